@@ -23,6 +23,7 @@ from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Unreadable
 from efface.engine.storage.segment_store import SegmentStore
 from efface.node.local import LocalCluster
+from tests.snapshots.living import contents
 
 PATIENCE_S = 120
 
@@ -58,7 +59,7 @@ class Person:
 
 
 def everything_under(folder):
-    return b"\0".join(path.read_bytes().strip(b"\0") for path in folder.rglob("*") if path.is_file())
+    return b"\0".join(content.strip(b"\0") for _, content in contents(folder))
 
 
 def shares_of(data):

@@ -1,9 +1,12 @@
 """What the tests on real clusters share."""
 
+import contextlib
 import errno
 import json
+import os
 import shutil
 import time
+from pathlib import Path
 
 from efface.base.config import trust
 from efface.proof.check import check, parse
@@ -32,14 +35,17 @@ def until(look, patience_s=90):
     return found
 
 
-def files_with(folder, text):
-    def holds(path):
-        try:
-            return path.is_file() and text.encode() in path.read_bytes()
-        except FileNotFoundError:
-            return False
+def contents(folder):
+    """Each file's path and bytes. A running node may delete files and folders meanwhile, which would fail `rglob`."""
+    for parent, _, names in os.walk(folder):
+        for path in (Path(parent, name) for name in names):
+            with contextlib.suppress(FileNotFoundError):
+                if path.is_file():
+                    yield path, path.read_bytes()
 
-    return [path for path in folder.rglob("*") if holds(path)]
+
+def files_with(folder, text):
+    return [path for path, content in contents(folder) if text.encode() in content]
 
 
 def copy_of(folder, target):
