@@ -96,6 +96,18 @@ def test_erase_previews_and_does_nothing_unconfirmed(efface, client, tenant, ans
     assert client.count_erasures(tenant=tenant) == 0
 
 
+def test_the_preview_names_what_other_people_lose(efface, client, tenant):
+    client.put_records(tenant, [Record("mine", ["u1"]), Record("ours", ["u1", "u2"]), Record("theirs", ["u3"])])
+    parents, recipes = [{"record": "mine"}, {"record": "theirs"}], {"posted": None, "digest": "no worker's"}
+    posts = [{"id": id, "kind": "note", "parents": parents, "text": id, "recipe": how} for id, how in recipes.items()]
+    client.put_artifacts(tenant, posts)
+    shown = efface("erase", tenant, "u1", "--dry-run")
+    assert "1 of 2 records is shared and goes whole:\n  ours\n1 artifact will be rebuilt" in shown
+    assert "1 of 2 artifacts is lost for good:\n  posted  (also made from records that stay)\n" in shown
+    result = efface("erase", tenant, "u1", "--dry-run", "--json")
+    assert (result["shared_records"], result["lost_shared_artifacts"]) == (["ours"], ["posted"])
+
+
 def test_from_erase_to_a_verified_certificate(efface, cluster, tenant):
     efface("erase", tenant, "T-1002", "--records", answer="y\n")
     result = efface("erase", tenant, "ada@example.com", "--yes", "--wait", "--reference", "CASE-1", "--json")

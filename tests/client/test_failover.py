@@ -321,7 +321,7 @@ def test_servers_do_not_import_the_client_and_the_client_does_not_import_numpy()
 @pytest.mark.parametrize("fault", [problem(503), None], ids=["503", "silence"])
 def test_a_wait_for_an_erasure_ends_on_time_while_no_node_can_answer(node, connect, monkeypatch, fault):
     monkeypatch.setitem(session.Session.call.__kwdefaults__, "patience_s", 3600)
-    blocked = 200, {"erasures": [{"id": "e", "state": "blocked"}]}
+    blocked = 200, {"erasures": [{"id": "e" * 32, "state": "blocked"}]}
     scripted = node(lambda request: blocked if request.method == "POST" else fault)
     with pytest.raises(TimeoutError, match="1 of 1 erasures are blocked"):
         connect(urls=[scripted.url], token="t", retry_s=3600).erase("t", "u").wait(0.2)

@@ -33,6 +33,10 @@ def test_awkward_ids_arrive_as_sent_and_no_person_is_logged(front, cluster, conn
         [erasure] = client.erase(its, person, reference=name).ids
         assert (direct.erasure(erasure).tenant, direct.get_record(its, name)) == (its, None)
         assert [each.id for each in client.erasures(tenant=its, reference=name)] == [erasure]
+        assert (list(client.erasures(reference=person)), client.count_erasures(reference=person)) == ([], 0)
+        for by_erasure_id in client.erasure, client.certificate, client.remains:
+            with pytest.raises(Refused, match="no such erasure"):
+                by_erasure_id(person)
     logged = front.log.read_text()
     assert "/lookup/record" in logged and "secret" not in logged
 

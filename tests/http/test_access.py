@@ -18,6 +18,7 @@ FOLLOWING = {
     "look_up_lineage",
     "preview",
     "list_erasures",
+    "look_up_erasures",
     "get_erasure",
     "certificate",
     "report",
@@ -85,6 +86,7 @@ async def test_each_role_on_each_route(site, role):
         ("admin", ("GET", "/v1/jobs?tenant=other", b"")),
         ("admin", ("POST", "/v1/jobs/retry", {"tenant": "other"})),
         ("audit", ("GET", "/v1/erasures?tenant=other", b"")),
+        ("audit", ("POST", "/v1/lookup/erasures", b'{"tenant": "other"}')),
         ("erase", ("POST", "/v1/tenants/own/erasures", {"targets": [{"subject": "u"}, {"everything": True}]})),
     ],
 )

@@ -31,7 +31,7 @@ def test_records_and_people_count_once(counts_bytes, monkeypatch):
         await plain.store(*(s.Record(f"r{n}", ["ada", "ada's other id", "ben"]) for n in range(11)))
         reaches = await preview(plain, "ada", "ada's other id")
         assert [reach.other_subjects for reach in reaches.results] == [1, 1]
-        assert reaches.total == s.ReachTotals(2, 11, 0, 0, 1, 0)
+        assert reaches.total == s.ReachTotals(2, 11, 0, 0, 1, 0, shared_records=11)
         [erasure] = (await plain.ask("erase", s.Erase(subjects("ada")))).erasures
         status = await completed(plain, erasure)
         certificate = await plain.ask("certificate", id=erasure.id)

@@ -543,14 +543,22 @@ class LineageTotals(Reply):
     chunks: int
     artifacts: int
     copies: int
+    shared_records: int = 0
+    lost_artifacts: int = 0
+    lost_shared_artifacts: int = 0
 
 
 class Lineage(Reply):
+    """The last three lists mark some of this page's ids, and mean the same as in a preview."""
+
     records: list[str]
     artifacts: list[str]
     other_subjects: int
     totals: LineageTotals
     next: str | None
+    shared_records: list[str] = []
+    lost_artifacts: list[str] = []
+    lost_shared_artifacts: list[str] = []
 
 
 # Erasures
@@ -590,6 +598,10 @@ class Reach(Reply, omit_defaults=True, kw_only=True):
     """What erasing one target would remove now, and what it would leave. `erased`: it already has an erasure,
     and `found` then says whether that matched a record.
 
+    `shared_records` name several subjects, of whom one is no target. They go whole. `lost_artifacts` will not be
+    rebuilt if all the targets are erased, and the other artifacts will. `lost_shared_artifacts` are the lost ones that
+    were also made from records that stay.
+
     `other_subjects` are on its records and are not targets. `near` are stored subjects that look like the target and
     would stay. `mentions` are records that would stay and hold its e-mail address, and `named_artifacts` have the
     address in their ids. Each list stops at 1,000, and the audit role gets only the counts."""
@@ -598,6 +610,9 @@ class Reach(Reply, omit_defaults=True, kw_only=True):
     chunks: int
     artifacts: int
     other_subjects: int
+    shared_records: int
+    lost_artifacts: int
+    lost_shared_artifacts: int
     erased: bool
     found: bool | None = None
     near: list[str] | None = None
@@ -618,12 +633,20 @@ class ReachTotals(Reply):
     other_subjects: int
     mentions: int
     named_artifacts: int = 0
+    shared_records: int = 0
+    lost_artifacts: int = 0
+    lost_shared_artifacts: int = 0
 
 
 class Reaches(Reply):
+    """The lists name up to 1,000 of what `total` counts under the same names. They are null for the audit role."""
+
     results: list[Reach]
     total: ReachTotals | None = None
     unknown_tenant: bool = False
+    shared_records: list[str] | None = None
+    lost_artifacts: list[str] | None = None
+    lost_shared_artifacts: list[str] | None = None
 
 
 class Erase(Request):

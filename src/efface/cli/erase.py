@@ -214,7 +214,8 @@ def _show_result(preview: Preview, repeats: Sequence[Entry], as_json: bool) -> N
             for item in sorted(items, key=lambda item: item.line or math.inf)
         ]
         about = {"tenant": preview.tenant, "unknown_tenant": preview.unknown_tenant, "total": preview.total}
-        print_json(about | {"targets": targets})
+        losses = "shared_records", "lost_artifacts", "lost_shared_artifacts"
+        print_json(about | {name: getattr(preview.reaches, name) for name in losses} | {"targets": targets})
     else:
         notes = {True: "", False: "nothing found", None: "unknown"}
         rows = [(item.erasure, item.state, item.label, notes[item.found]) for item in preview.items]

@@ -43,7 +43,7 @@ class Preview:
     def _ask(self, targets: list[tuple[Target, int | None]]) -> None:
         reaches = self._client.survey(self.tenant, *(target for target, _ in targets))
         self.items = [Item(*asked, reach) for asked, reach in zip(targets, reaches.results, strict=True)]
-        self.total, self.unknown_tenant = reaches.total, reaches.unknown_tenant
+        self.total, self.unknown_tenant, self.reaches = reaches.total, reaches.unknown_tenant, reaches
         self._names = {target.name for target, _ in targets}
 
     @property
@@ -88,6 +88,7 @@ class Preview:
             tell(f"and {len(self.items) - ROWS_SHOWN:,} more (--dry-run --json lists them all)")
         for line in (
             *self._totals(of_records),
+            *self._losses(),
             *self._doubts(),
             *describe_remains(self.remains, "" if self.total else "at most "),
         ):
@@ -106,6 +107,29 @@ class Preview:
         elif others:
             people = counted(others, "other person", "other people")
             yield f"The records are shared with {bound}{people}, who will lose them too."
+
+    def _losses(self) -> Iterator[str]:
+        """Without a total they are sums too, and an artifact that loses its parents to several calls counts in none."""
+        about, reaches = "" if self.total else "About ", self.reaches
+
+        def count(name: str) -> int:
+            return sum(getattr(part, name) for part in ([self.total] if self.total else reaches.results))
+
+        def some(name: str, of: str, one: str, many: str) -> str:
+            return f"{about}{count(name):,} of {counted(count(of + 's'), of)} {one if count(name) == 1 else many}"
+
+        if shared := count("shared_records"):
+            yield some("shared_records", "record", "is shared and goes whole:", "are shared and go whole:")
+            yield from _listed(reaches.shared_records, shared)
+        if rebuilt := count("artifacts") - count("lost_artifacts"):
+            yield f"{about}{counted(rebuilt, 'artifact')} will be rebuilt from what is left."
+        if (lost := count("lost_artifacts")) and not self.items[0].target.everything:
+            yield some("lost_artifacts", "artifact", "is", "are") + " lost for good:"
+            marked = dict.fromkeys(reaches.lost_shared_artifacts or (), "  (also made from records that stay)")
+            names = marked | {name: marked.get(name, "") for name in reaches.lost_artifacts or ()}
+            yield from _listed([name + mark for name, mark in names.items()], lost)
+        if mixed := count("lost_shared_artifacts"):
+            yield f"{about}{counted(mixed, 'lost artifact')} also covered records that stay, and must be posted again."
 
     def _doubts(self) -> Iterator[str]:
         if self.unknown_tenant:
@@ -140,7 +164,7 @@ def describe_remains(remains: Remains, bound: str = "") -> Iterator[str]:
         yield f"The address is also in {bound}{counted(count, 'other record')}, which this does not erase:"
         yield from _listed(remains.mentions, count)
     if count := remains.named_artifacts_count:
-        yield f"The address is in the id of {bound}{counted(count, 'artifact')}, and a rebuilt one keeps its id:"
+        yield f"The address is in the id of {bound}{counted(count, 'artifact')}:"
         yield from _listed(remains.named_artifacts, count)
 
 

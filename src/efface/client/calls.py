@@ -15,7 +15,7 @@ from efface.base.config.settings import ConfigError
 from efface.base.errors import Refused, Unavailable
 from efface.base.spellings import SubjectMatch
 from efface.client.access import StrPath, find_nodes
-from efface.client.encoding import batches, encode, segment, tenant_path, with_query
+from efface.client.encoding import batches, encode, erasure_path, segment, tenant_path, with_query
 from efface.client.erasing import AsyncErasing
 from efface.client.halving import change_in_parts, send_in_parts
 from efface.client.merging import HasErasedSubject
@@ -34,6 +34,7 @@ POLL_S = 0.5
 PAGE_SIZE = 1000
 CLOCK_SKEW = timedelta(seconds=60)  # between this machine and the nodes
 _is_partial = attrgetter("partial")
+_losses_in = attrgetter("shared_records", "lost_artifacts", "lost_shared_artifacts")
 
 
 class AsyncClient:
@@ -182,6 +183,9 @@ class AsyncClient:
             more = await page(lineage.next)
             lineage.records += more.records
             lineage.artifacts += more.artifacts
+            lineage.shared_records += more.shared_records
+            lineage.lost_artifacts += more.lost_artifacts
+            lineage.lost_shared_artifacts += more.lost_shared_artifacts
             lineage.next = more.next
         return lineage
 
@@ -203,7 +207,11 @@ class AsyncClient:
         if len(replies) == 1:
             return replies[0]
         results = [reach for reply in replies for reach in reply.results]
-        return schemas.Reaches(results, None, any(reply.unknown_tenant for reply in replies))
+        lists = (
+            None if None in parts else sorted({name for part in parts for name in part})
+            for parts in zip(*map(_losses_in, replies), strict=True)
+        )
+        return schemas.Reaches(results, None, any(reply.unknown_tenant for reply in replies), *lists)
 
     async def erase(
         self, tenant: str, *targets: str | Target, reference: str | None = None, allow_unknown_tenant: bool = False
@@ -244,7 +252,7 @@ class AsyncClient:
 
     async def erasure(self, erasure_id: str) -> schemas.Erasure:
         """One erasure's state, timeline and what it waits for."""
-        return await self._get(f"/v1/erasures/{segment(erasure_id)}", schemas.Erasure)
+        return await self._get(erasure_path(erasure_id), schemas.Erasure)
 
     async def erasures(
         self,
@@ -257,8 +265,7 @@ class AsyncClient:
         """Every erasure that matches, newest first."""
         cursor = None
         while True:
-            query = {"tenant": tenant, "state": state, "reference": reference, "cursor": cursor}
-            page = await self._get(with_query("/v1/erasures", **query, limit=page_size), schemas.Erasures)
+            page = await self._erasures(tenant=tenant, state=state, reference=reference, cursor=cursor, limit=page_size)
             for erasure in page.erasures:
                 yield erasure
             if (cursor := page.next) is None:
@@ -268,16 +275,19 @@ class AsyncClient:
         self, *, tenant: str | None = None, state: State | None = None, reference: str | None = None
     ) -> int:
         """How many erasures match."""
-        path = with_query("/v1/erasures", tenant=tenant, state=state, reference=reference, limit=1)
-        return (await self._get(path, schemas.Erasures)).total
+        return (await self._erasures(tenant=tenant, state=state, reference=reference, limit=1)).total
+
+    async def _erasures(self, **query: object) -> schemas.Erasures:
+        """The filter goes in the body, since proxies log URLs and someone may type a person's id as the reference."""
+        return await self._session.call(b"POST", "/v1/lookup/erasures", schemas.Erasures, encode(query), is_read=True)
 
     async def certificate(self, erasure_id: str) -> Json:
         """The signed proof. Refused, with status 409, until the erasure is complete."""
-        return await self._get(f"/v1/erasures/{segment(erasure_id)}/certificate", dict)
+        return await self._get(erasure_path(erasure_id, "/certificate"), dict)
 
     async def remains(self, erasure_id: str) -> schemas.Remains:
         """The other records, and the artifacts' ids, that hold the erased person's e-mail address now."""
-        return await self._get(f"/v1/erasures/{segment(erasure_id)}/remains", schemas.Remains)
+        return await self._get(erasure_path(erasure_id, "/remains"), schemas.Remains)
 
     async def events(self, cursor: str | None = None, *, follow: bool = False) -> AsyncGenerator[schemas.Events, None]:
         """Pages of state changes, oldest first. Save a page's `next` once it is handled, and resume from it.

@@ -16,6 +16,7 @@ from efface.base.errors import Refused
 # Far below the server's limit, so that one batch never holds up a node's other calls for long.
 BATCH_BYTES = 2 * limits.MIB
 _BINARY = (bytes, bytearray, memoryview)
+_ERASURE_ID = re.compile(r"[0-9a-fA-F]{32}")
 _PLAIN_NAME = re.compile(r"[A-Za-z0-9_-][A-Za-z0-9_.-]*")
 
 
@@ -94,6 +95,13 @@ def tenant_path(tenant: str, rest: str = "") -> str:
     if _PLAIN_NAME.fullmatch(tenant):
         return f"/v1/tenants/{tenant}{rest}"
     return with_query(f"/v1/tenants/-{rest}", tenant=tenant)
+
+
+def erasure_path(erasure_id: str, rest: str = "") -> str:
+    """A person's id, given by mistake, must not get into a URL. So it is refused here, as a node would."""
+    if not _ERASURE_ID.fullmatch(erasure_id.strip()):
+        raise Refused(404, "unknown_erasure", "there is no such erasure: an erasure's id is 32 hexadecimal digits")
+    return f"/v1/erasures/{erasure_id.strip()}{rest}"
 
 
 def with_query(path: str, **parameters: str | int | None) -> str:

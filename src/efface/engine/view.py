@@ -3,7 +3,7 @@
 import asyncio
 
 from efface.base.errors import Unavailable
-from efface.base.items import Chunk, Item
+from efface.base.items import Body, Chunk, Item
 from efface.engine.phrases import Phrases
 from efface.engine.slice import STEP_ITEMS, Slice
 
@@ -77,6 +77,16 @@ class View(PeerView):
         if key in self.catalog.hidden and key not in self.catalog.recipes:
             raise KeyError("the item is dead")
         return self._slice.read(self._slice.segment_store.get_id, key)
+
+    def outline(self, artifact: bytes) -> Item | None:
+        """The id, recipe and lineage of one that is alive or will be rebuilt, without its content."""
+        if artifact not in self.catalog.artifact_keys or not self.catalog.has_future(artifact):
+            return None
+        item = self._slice.stored(artifact)
+        return Item(item.head, Body(body.id, body.label, [], body.detail)) if (body := item.body) else None
+
+    def holds_erased_address(self, id_: str) -> bool:
+        return self._slice.holds_erased_address(id_)
 
     def stored_bytes(self, key: bytes) -> int:
         return self._slice.stored_bytes(key)

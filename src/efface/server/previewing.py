@@ -69,8 +69,16 @@ class Previewing(Front):
                 size.add_ids([*(reach.near or ()), *(reach.mentions or ()), *(reach.named_artifacts or ())])
         whole = _sum([part.together for part in by_shard], all_others, False, False)
         taken = whole.records, whole.chunks, whole.artifacts, whole.other_subjects
-        total = s.ReachTotals(len(set(targets)), *taken, whole.mentions_count, whole.named_artifacts_count)
-        return s.Reaches(results, total, unknown_tenant=not (tenant and tenant.shards))
+        losses = whole.shared_records, whole.lost_artifacts, whole.lost_shared_artifacts
+        total = s.ReachTotals(len(set(targets)), *taken, whole.mentions_count, whole.named_artifacts_count, *losses)
+        return s.Reaches(
+            results,
+            total,
+            unknown_tenant=not (tenant and tenant.shards),
+            shared_records=_listed((name for part in by_shard for name in part.shared), lists),
+            lost_artifacts=_listed((name for part in by_shard for name in part.lost), lists),
+            lost_shared_artifacts=_listed((name for part in by_shard for name in part.lost_shared), lists),
+        )
 
     async def matched(self, key: bytes, targets: list[bytes]) -> list[bool | None]:
         """Whether each target has or had records, which its tombstone does not change. None if a shard cannot say.
@@ -140,17 +148,22 @@ class Previewing(Front):
             self.survey(at, key, [calls.Question(target)], lists=False),
             self._ask_all(at, known, calls.ListReached, key, target, after, request.limit + 1),
         )
-        [reach], rows = surveyed.results, sorted({row for page in pages for row in page})
+        [reach], rows = surveyed.results, sorted({row.key: row for page in pages for row in page}.values())
         shown = rows[: request.limit]
+        records, artifacts = [row for row in shown if not row.is_artifact], [row for row in shown if row.is_artifact]
         replicas = max(len(self.state.shards[shard].holders) for shard in known.shards)
         return s.Lineage(
-            records=[name for _, is_artifact, name in shown if not is_artifact],
-            artifacts=[name for _, is_artifact, name in shown if is_artifact],
+            records=[row.id for row in records],
+            artifacts=[row.id for row in artifacts],
             other_subjects=reach.other_subjects,
             totals=s.LineageTotals(
-                reach.records, reach.chunks, reach.artifacts, replicas * (reach.records + reach.artifacts)
+                *(reach.records, reach.chunks, reach.artifacts, replicas * (reach.records + reach.artifacts)),
+                *(reach.shared_records, reach.lost_artifacts, reach.lost_shared_artifacts),
             ),
-            next=(target[:_MARK_BYTES] + shown[-1][0]).hex() if len(rows) > len(shown) else None,
+            next=(target[:_MARK_BYTES] + shown[-1].key).hex() if len(rows) > len(shown) else None,
+            shared_records=[row.id for row in records if row.is_shared],
+            lost_artifacts=[row.id for row in artifacts if row.is_lost],
+            lost_shared_artifacts=[row.id for row in artifacts if row.is_shared],
         )
 
     async def _ask_all(self, at: ReadIndex, tenant: Tenant, kind: Callable[..., Call[T]], *fields: Any) -> list[T]:
@@ -165,22 +178,26 @@ class Previewing(Front):
         return [answer for answer in answers if answer is not None]
 
 
-def _sum(parts: Sequence[calls.Reached], other_subjects: int, erased: bool, lists: bool) -> s.Reach:
-    def listed(ids: Iterable[str]) -> list[str] | None:
-        return sorted(ids)[:LEFT_LISTED] if lists else None
+def _listed(ids: Iterable[str], lists: bool) -> list[str] | None:
+    return sorted(ids)[:LEFT_LISTED] if lists else None
 
+
+def _sum(parts: Sequence[calls.Reached], other_subjects: int, erased: bool, lists: bool) -> s.Reach:
     near = {name for part in parts for name in part.near}
     return s.Reach(
         records=sum(part.records for part in parts),
         chunks=sum(part.chunks for part in parts),
         artifacts=sum(part.artifacts for part in parts),
         other_subjects=other_subjects,
+        shared_records=sum(part.shared for part in parts),
+        lost_artifacts=sum(part.lost for part in parts),
+        lost_shared_artifacts=sum(part.lost_shared for part in parts),
         erased=erased,
-        near=listed(near),
+        near=_listed(near, lists),
         near_count=len(near),
-        mentions=listed(name for part in parts for name in part.mentions),
+        mentions=_listed((name for part in parts for name in part.mentions), lists),
         mentions_count=sum(part.mentions_count for part in parts),
-        named_artifacts=listed(name for part in parts for name in part.named),
+        named_artifacts=_listed((name for part in parts for name in part.named), lists),
         named_artifacts_count=sum(part.named_count for part in parts),
     )
 

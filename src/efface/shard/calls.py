@@ -266,12 +266,18 @@ class Reached(Struct, array_like=True):
     mentions_count: int = 0
     named: list[str] = []
     named_count: int = 0
+    shared: int = 0  # records that name someone who stays
+    lost: int = 0  # artifacts that would not be rebuilt
+    lost_shared: int = 0  # those of them that were also made from records that stay
 
 
 class Previewed(Struct, array_like=True):
     each: list[Reached]
     together: Reached
     groups: list[bytes] = []  # each of distinct subjects that are not targets. Many targets may share one
+    shared: list[str] = []  # the ids of some of what `together` counts, as in the next two
+    lost: list[str] = []
+    lost_shared: list[str] = []
 
 
 class Preview(ReadRanges[Previewed]):
@@ -293,8 +299,16 @@ class ListNear(ReadRanges[list[list[str]]]):
     questions: list[Question]
 
 
-class ListReached(ReadRanges[list[tuple[bytes, bool, str]]]):
-    """The key, whether it is an artifact, and the id of what a target reaches, in order of key."""
+class ReachedItem(Struct, array_like=True, order=True):
+    key: bytes
+    is_artifact: bool
+    id: str
+    is_shared: bool  # a record that names someone who stays, or a lost artifact that was also made from what stays
+    is_lost: bool
+
+
+class ListReached(ReadRanges[list[ReachedItem]]):
+    """What a target reaches, in order of key."""
 
     target: bytes
     after: bytes

@@ -10,6 +10,7 @@ from efface.base.tasks import paced, paced_by
 from efface.engine.traces import UNPARSED, Traces, mention_tag, name_tag, near_tag
 from efface.engine.view import View
 from efface.shard import calls
+from efface.shard.forecast import Lost, lost_with
 from efface.shard.listed import ListedSize
 from efface.shard.writes.updates import body_of
 
@@ -44,15 +45,23 @@ def _is_alive(view: View, key: bytes) -> bool:
     return (head := view.catalog.heads.get(key)) is not None and not view.catalog.is_dead(head)
 
 
-async def list_reached(view: View, call: calls.ListReached) -> list[tuple[bytes, bool, str]]:
-    keys, rows, last = list[bytes](), list[tuple[bytes, bool, str]](), call.after
+def _is_shared(record: Head, targets: set[bytes]) -> bool:
+    """Whether it names several subjects, of whom one stays."""
+    return len(record.subjects) > DIGEST_BYTES and not targets.issuperset(unpack(record.subjects))
+
+
+async def list_reached(view: View, call: calls.ListReached) -> list[calls.ReachedItem]:
+    keys, rows, last, targets = list[bytes](), list[calls.ReachedItem](), call.after, {call.target}
+    lost, shared = await lost_with(view, targets)
     async for records, artifacts in _reach(view, call.target):
+        shared.update(head.key for head in records if _is_shared(head, targets))
         for key in filter(call.after.__lt__, [head.key for head in records] + artifacts):
             heapq.heappush(keys, key)
     async for some in paced((heapq.heappop(keys) for _ in range(len(keys))), HEADS_A_STEP):
         for key in some:
             if key > last and _is_alive(view, key):  # an erasure may come between two steps
-                rows.append((last := key, key in view.catalog.artifact_keys, view.get_id(key)))
+                is_artifact, last = key in view.catalog.artifact_keys, key
+                rows.append(calls.ReachedItem(key, is_artifact, view.get_id(key), key in shared, key in lost))
                 if len(rows) == call.limit:
                     return rows
     return rows
@@ -82,7 +91,8 @@ def nothing_previewed(call: calls.Preview) -> calls.Previewed:
 
 
 async def preview(view: View, call: calls.Preview) -> calls.Previewed:
-    answer, tally = nothing_previewed(call), _Tally({question.target for question in call.questions})
+    answer, targets = nothing_previewed(call), {question.target for question in call.questions}
+    tally = _Tally(targets, await lost_with(view, targets))
     async for some in paced(list(zip(call.questions, answer.each, strict=True)), TARGETS_A_STEP):
         for question, reached in some:
             await tally.add(view, question.target, reached)
@@ -93,29 +103,42 @@ async def preview(view: View, call: calls.Preview) -> calls.Previewed:
         return calls.Previewed(each, whole, tally.groups)
     groups = list(range(len(tally.groups)))
     together = calls.Reached(len(tally.records), tally.chunks, len(tally.artifacts), groups)
+    tally.count_losses(together, tally.shared, tally.artifacts)
     together.mentions_count, together.named_count = await _add_what_stays(view, call, answer.each, tally)
-    return calls.Previewed(answer.each, together, tally.groups)
+    losses = tally.shared, tally.lost.artifacts, tally.lost.shared
+    listed = [await _ids(view, await _first(keys, call.listed)) for keys in losses]
+    return calls.Previewed(answer.each, together, tally.groups, *listed)
+
+
+async def _first(keys: set[bytes], count: int) -> list[bytes]:
+    first: list[bytes] = []
+    async for some in paced(keys if count else (), HEADS_A_STEP):
+        first = sorted(first + some)[:count]
+    return first
 
 
 class _Tally:
     """What all the targets reach together."""
 
-    def __init__(self, targets: set[bytes]) -> None:
-        self.targets = targets
+    def __init__(self, targets: set[bytes], lost: Lost) -> None:
+        self.targets, self.lost, self.shared = targets, lost, set[bytes]()
         self.records, self.chunks, self.artifacts = set[bytes](), 0, set[bytes]()
         self.groups: list[bytes] = []
         self.listed = ListedSize()
         self._crowds: dict[bytes, int] = {}  # by record, the place of its group
 
     async def add(self, view: View, target: bytes, reached: calls.Reached) -> None:
-        artifacts, others = set[bytes](), set[bytes]()
+        artifacts, others, shared = set[bytes](), set[bytes](), set[bytes]()
         async for heads, made in _reach(view, target):
             artifacts.update(made)
             self.artifacts.update(made)
             reached.records += len(heads)
             reached.chunks += sum(head.chunks for head in heads)
-            self.chunks += sum(head.chunks for head in heads if head.key not in self.records)
-            self.records.update(head.key for head in heads)
+            unseen = [head for head in heads if head.key not in self.records]
+            self.chunks += sum(head.chunks for head in unseen)
+            self.records.update(head.key for head in unseen)
+            self.shared.update(head.key for head in unseen if _is_shared(head, self.targets))
+            shared |= self.shared.intersection(head.key for head in heads)
             few = b"".join(head.subjects for head in heads if len(head.subjects) <= CROWD_BYTES)
             if fresh := set(unpack(few)) - others - self.targets:
                 others |= fresh
@@ -126,7 +149,12 @@ class _Tally:
                         self._crowds[head.key] = self._group(set(unpack(head.subjects)) - self.targets)
                     reached.groups.append(self._crowds[head.key])
         reached.artifacts = len(artifacts)
+        self.count_losses(reached, shared, artifacts)
         self.listed.add(len(reached.groups) * _A_PLACE_BYTES)
+
+    def count_losses(self, reached: calls.Reached, shared: set[bytes], artifacts: set[bytes]) -> None:
+        reached.shared = len(shared)
+        reached.lost, reached.lost_shared = (len(artifacts & keys) for keys in self.lost)
 
     def _group(self, subjects: set[bytes]) -> int:
         self.listed.add(len(subjects) * DIGEST_BYTES + _A_PLACE_BYTES)
@@ -137,7 +165,8 @@ class _Tally:
 def _whole(view: View) -> calls.Reached:
     catalog = view.catalog
     guests = [head.chunks for head in map(catalog.readable, view.guests()) if head]
-    return calls.Reached(catalog.records - len(guests), catalog.chunks - sum(guests), catalog.artifacts)
+    records, chunks = catalog.records - len(guests), catalog.chunks - sum(guests)
+    return calls.Reached(records, chunks, catalog.artifacts, lost=catalog.artifacts)
 
 
 async def _add_what_stays(view: View, call: calls.Preview, each: list[calls.Reached], tally: _Tally) -> tuple[int, int]:

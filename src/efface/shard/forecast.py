@@ -1,0 +1,102 @@
+"""Which artifacts an erasure would take for good. The door's own rule decides, on the slice as it would be then."""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from efface.base.tasks import paced, paced_by
+from efface.engine.catalog import Catalog, DeadNumbers
+from efface.engine.door import can_rebuild
+from efface.engine.lineage.encoding import Numbers, decode
+from efface.engine.slice import STEP_BYTES, STEP_ITEMS
+from efface.engine.traces import Traces
+from efface.engine.view import View
+
+TARGETS_A_STEP = 8
+KEYS_A_STEP = 1024
+
+
+class Lost(NamedTuple):
+    """The living artifacts that would not be rebuilt. Those that are `shared` were also made from records that stay."""
+
+    artifacts: set[bytes]
+    shared: set[bytes]
+
+
+class _DeadAfterwards(DeadNumbers):
+    def __init__(self, catalog: Catalog, taken: Numbers) -> None:
+        super().__init__(catalog.heads)
+        self._taken = np.sort(taken)
+
+    def issuperset(self, numbers: Numbers | Sequence[int]) -> bool:
+        asked = np.asarray(numbers, np.uint64)
+        is_taken: NDArray[np.bool_] = self._taken.take(self._taken.searchsorted(asked), mode="clip") == asked
+        return super().issuperset(asked[~is_taken])
+
+
+class _Afterwards:
+    """The door's `Surroundings` once the targets are erased."""
+
+    def __init__(self, view: View, targets: set[bytes], taken: Numbers) -> None:
+        self.tenant, self.shard, self._view, self._targets = view.tenant, view.shard, view, targets
+        self._traces = Traces(view.context.env.digests, view.tenant)
+        self.dead_numbers: DeadNumbers = _DeadAfterwards(view.catalog, taken)
+        self.gone = set[bytes]()
+
+    def has_future(self, artifact: bytes) -> bool:
+        return artifact not in self.gone and self._view.catalog.has_future(artifact)
+
+    def holds_erased_address(self, id_: str) -> bool:
+        addresses = self._traces.addresses(id_, is_id=True)
+        return not self._targets.isdisjoint(addresses) or self._view.holds_erased_address(id_)
+
+
+async def lost_with(view: View, targets: set[bytes]) -> Lost:
+    """If all the targets are erased together."""
+    catalog, lost = view.catalog, Lost(set(), set())
+    taken, reached = list[Numbers](), set[bytes]()
+    async for some in paced(targets if catalog.artifact_keys else (), TARGETS_A_STEP):
+        async for keys in paced(catalog.heads.covered(b"".join(some), False), KEYS_A_STEP):
+            numbers = catalog.living(keys)[1]
+            taken.append(numbers[numbers != 0])
+            reached |= catalog.ancestry.reached(taken[-1])
+    if not reached:
+        return lost
+    afterwards = _Afterwards(view, targets, np.concatenate(taken))
+    in_order = filter(catalog.artifact_keys.__contains__, await _parents_first(catalog, reached))
+    async for keys in paced_by(in_order, STEP_BYTES, lambda key: STEP_BYTES // STEP_ITEMS + view.stored_bytes(key)):
+        for key in keys:
+            if (artifact := view.outline(key)) and not can_rebuild(afterwards, artifact, afterwards.has_future):
+                afterwards.gone.add(key)
+                if not catalog.is_dead(artifact.head):
+                    lost.artifacts.add(key)
+                    if not afterwards.dead_numbers.issuperset(decode(artifact.head.sources)):
+                        lost.shared.add(key)
+    return lost
+
+
+async def _parents_first(catalog: Catalog, artifacts: set[bytes]) -> Iterator[bytes]:
+    """As the catalog's own, but in short steps: a list of people may reach every artifact of a tenant."""
+    awaited: dict[bytes, int] = {}  # how many of its parents have yet to come
+    children: dict[bytes, list[bytes]] = {}
+    ready: list[bytes] = []
+    async for keys in paced_by(artifacts, KEYS_A_STEP, lambda key: 1 + len(catalog.parents.get(key, ()))):
+        for key in filter(catalog.has_future, keys):
+            parents = [each for each in catalog.parents.get(key, ()) if each in artifacts and catalog.has_future(each)]
+            for parent in parents:
+                children.setdefault(parent, []).append(key)
+            awaited[key] = len(parents)
+            if not parents:
+                ready.append(key)
+
+    def in_order() -> Iterator[bytes]:
+        while ready:
+            yield (key := ready.pop())
+            for child in children.get(key, ()):
+                awaited[child] -= 1
+                if not awaited[child]:
+                    ready.append(child)
+
+    return in_order()
