@@ -138,7 +138,9 @@ class Chunk(Request):
 
 
 class Record(Request):
-    """`merge`: what is stored under this id belongs to these subjects, so it is erased if one of them is."""
+    """`merge`: what is stored under this id belongs to these subjects, so it is erased if one of them is.
+
+    `if_related`: refuse to replace a stored record that has none of these subjects and another text."""
 
     id: Id
     subjects: Annotated[list[Id], Meta(min_length=1, max_length=limits.SUBJECTS)]
@@ -147,6 +149,7 @@ class Record(Request):
     meta: dict[str, Any] = {}
     if_version: Version | None = None
     merge: bool = False
+    if_related: bool = False
 
     def __post_init__(self) -> None:
         check_size("`id`", self.id, limits.ID_BYTES)
@@ -170,6 +173,7 @@ WriteStatus = Literal[
     "has_erased_subject",
     "conflict",
     "too_many_subjects",
+    "unrelated",
     "unknown_parent",
     "stale_parent",
     "cycle",

@@ -122,6 +122,7 @@ class Terms(Struct, array_like=True, frozen=True, gc=False):
     if_version: int | None
     merge: bool
     mark: bytes = b""  # the same for each try of a client's write
+    if_related: bool = False
 
 
 class Earlier(Struct, array_like=True):
