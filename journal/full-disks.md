@@ -30,3 +30,28 @@ size, so that a refusal always comes with a problem in the status; the reserve m
 ## Measured
 Three real nodes on tmpfs of 330 MB: a client's writes are refused with the node's name, a search and an erasure
 complete, no process ends, and after a remount at 600 MB the cluster is healthy and takes writes.
+
+## The places of the snapshots
+A snapshot of 300 small tenants filled a disk of 1 MB to its last block and failed. Its files stayed, and no erasure completed
+in the 100 s watched, even after every snapshot was deleted. Only a sweep or thinning deleted files, and both came after the
+leader had claimed the place and written the head and a pulse. A move whose keys filled the new disk hung in the same way. By
+default the places share a disk with the nodes, so the same snapshot would have taken etcd's room.
+
+Two things were done. Snapshots and copies look at the free blocks and inodes before each file, and stop a quarter above the
+nodes' reserve. That does nothing against a quota, a bucket or another program, so a full place is also freed without a write.
+
+| Way to free it | Outcome |
+| --- | --- |
+| Sweep before opening the archive | Rejected. With no write, no other leader is shut out, and one could still commit the key files that were swept |
+| A ballast file | Rejected. A program that fills the disk takes that room too, and a bucket gives no size to choose it by |
+| Delete only what no head can need again (`snapshots/shedding.py`) | Chosen |
+
+The argument needed one change elsewhere. A snapshot reused the files of the latest view, which might be that of a failed or
+deleted snapshot, so a late deletion could have taken a file from a new one. It now reuses only what a kept snapshot shows.
+Key files of the current turn cannot be judged from outside, so the task that wrote them deletes them when it meets a full place.
+
+A failed move discards what it copied before it writes its signpost. A discard must be fenced, because the same names come back in a later
+move, and on ext4 the fence's new folder needs a block. So on a full disk a claim renames the last writer's folder instead.
+
+What is left: a bucket that refuses every write cannot be cleared after a failed move until its quota is raised or the move is
+repeated with `--abandon`, since the note that guards against late deletions must be written first. The cost is one `statvfs` for each file.

@@ -1,6 +1,6 @@
 """An object store in memory, with conditional writes and a crash that comes after a set number of changes."""
 
-from efface.bundle.stores.objects import ArchiveError, Conflict, Stored, fetch
+from efface.bundle.stores.objects import ArchiveError, Conflict, Full, Stored, fetch
 
 
 class MemoryStore:
@@ -9,9 +9,14 @@ class MemoryStore:
         self.objects = {} if objects is None else objects
         self.changes_left = float("inf")
         self.bytes_written = 0
+        self.quota = float("inf")  # in bytes. The write that reaches it lands, and leaves no room at all
 
     def copy(self) -> "MemoryStore":
         return MemoryStore(dict(self.objects))
+
+    @property
+    def used(self) -> int:
+        return sum(map(len, self.objects.values()))
 
     def holds(self, text: str) -> bool:
         return any(text.encode() in data for data in self.objects.values())
@@ -38,6 +43,8 @@ class MemoryStore:
         stored = await self.get(name)
         if (stored and stored.tag) != tag:
             raise Conflict(self.place)
+        if self.quota < float("inf") and self.used >= self.quota:
+            raise Full(f"cannot use {self.place}: Disk quota exceeded")
         self._change()
         self.objects[name] = data
         self.bytes_written += len(data)
@@ -53,6 +60,9 @@ class MemoryStore:
 
     async def discard(self, names: list[str]) -> None:
         await self.delete(names)
+
+    async def require_room(self, size: int) -> None:
+        """A quota does not show beforehand."""
 
     async def require_no_history(self, prefix: str) -> None:
         """It keeps none."""

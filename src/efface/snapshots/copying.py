@@ -23,6 +23,7 @@ async def copy(source: ObjectStore, target: ObjectStore, names: Iterable[str]) -
         if (stored := await source.get(name)) is None:
             return None
         if old is None or old.data != stored.data:
+            await target.require_room(len(stored.data))
             await target.replace(name, stored.data, old.tag if old else None)
         return name
 

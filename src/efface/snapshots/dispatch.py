@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, now_s, together
-from efface.bundle.stores.objects import ArchiveError
+from efface.bundle.stores.objects import ArchiveError, Full
 from efface.cluster.control.commands import Loss
 from efface.cluster.control.follower import StateFollower
 from efface.snapshots import calls
@@ -22,7 +22,7 @@ from efface.snapshots.section import Ticket
 
 A = TypeVar("A", bound=calls.Answer)
 
-WAITING = "waiting"  # the code by which a worker passes `Waiting` on
+WAITING, FULL = "waiting", "place_full"  # the codes by which a worker passes `Waiting` and `Full` on
 ASK_S = 2.0
 UNANSWERED_MAX = 3
 DOUBT_S = 10.0  # a task that takes longer may be waiting for a write that hangs
@@ -90,7 +90,7 @@ class Dispatcher:
                 unanswered = 0 if running else unanswered + 1
             return answer.result()
         except Refused as refusal:
-            raise (Waiting if refusal.code == WAITING else ArchiveError)(refusal.message) from refusal
+            raise {WAITING: Waiting, FULL: Full}.get(refusal.code, ArchiveError)(refusal.message) from refusal
         finally:
             if not answer.cancel():
                 answer.exception()

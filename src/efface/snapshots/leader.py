@@ -15,7 +15,7 @@ from efface.base.duties import keep_up
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, now_s, together
-from efface.bundle.stores.objects import ArchiveError, ObjectStore, TakenOver
+from efface.bundle.stores.objects import ArchiveError, Full, ObjectStore, TakenOver
 from efface.bundle.succession import require_unclaimed
 from efface.cluster.control import calls as control_calls
 from efface.cluster.control import commands as c
@@ -32,6 +32,7 @@ from efface.snapshots.moving import ArchiveMover
 from efface.snapshots.outlook import Outlook
 from efface.snapshots.pulse import PULSE_S
 from efface.snapshots.relapse import adopt_earlier_copy, drop_earlier_head
+from efface.snapshots.shedding import Shedding
 from efface.snapshots.sites import MARKERS, Sites
 from efface.snapshots.taking import GIVE_UP_S, fail_snapshot
 from efface.snapshots.worker import SnapshotWorker
@@ -65,6 +66,7 @@ class SnapshotLeader:
         self._ledger, self._signer, self._election = ledger, signer, Election(mirror, self._sites)
         self._outlook, self._mover = Outlook(mirror, self._election), ArchiveMover(mirror, self._sites, self._election)
         self._disowning = Disowning(self._snapshots, self._sites)
+        self._shedding = Shedding(mirror, self._sites, self._secret)
         SnapshotWorker(mirror, self._sites, self._election)
         self._founded_ms, self._since_scheduled = 0, Age()
         self._leadership: Leadership | None = None
@@ -83,6 +85,7 @@ class SnapshotLeader:
             every(RETRY_S, self._stand_by, self._mirror.changed),
             keep_up(self._env, snapshots=self._lead),  # with no progress, it gives the role up
             keep_up(self._env, disowning=lambda: every(SEARCH_S, self._disown)),
+            keep_up(self._env, shedding=lambda: every(RETRY_S, self._shedding.look)),
         )
 
     @property
@@ -146,6 +149,8 @@ class SnapshotLeader:
         return self._failure or (self._leadership.trouble if self._leadership else "")
 
     def _note(self, failure: Unavailable) -> None:
+        if isinstance(failure, Full):
+            self._shedding.is_due = True
         if isinstance(failure, ArchiveError) and not isinstance(failure, TakenOver):
             self._failing_s = self._failing_s if self._failure else now_s()
             self._failed = str(failure), self._mover.situation()
@@ -215,7 +220,9 @@ class SnapshotLeader:
     async def _keep(self, archive: Archive) -> None:
         work: list[Coroutine[Any, Any, object]] = [self._beat(archive), self._mover.run(archive)]
         if not self._snapshots.is_frozen:
-            self._leadership = Leadership(self._mirror, self._ledger, self._signer, archive, self._election)
+            self._leadership = Leadership(
+                self._mirror, self._ledger, self._signer, archive, self._election, self._shedding
+            )
             work.append(self._leadership.run())
         try:
             await together(*work)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, now_s, together
-from efface.bundle.stores.objects import ArchiveError, TakenOver
+from efface.bundle.stores.objects import ArchiveError, Full, TakenOver
 from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Follow
 from efface.cluster.control.follower import StateFollower
@@ -30,6 +30,7 @@ from efface.snapshots.election import Election
 from efface.snapshots.inventory import Inventory
 from efface.snapshots.loading import Loader
 from efface.snapshots.section import Section, Ticket
+from efface.snapshots.shedding import Shedding
 from efface.snapshots.sites import for_each
 from efface.snapshots.taking import Taking, fail_snapshot
 
@@ -51,7 +52,13 @@ SCRUB_BYTES_S = 256 << 10  # of each shard, so 22 GB a day
 
 class Leadership:
     def __init__(
-        self, mirror: StateFollower, ledger: Ledger, signer: Signer, archive: Archive, election: Election
+        self,
+        mirror: StateFollower,
+        ledger: Ledger,
+        signer: Signer,
+        archive: Archive,
+        election: Election,
+        shedding: Shedding,
     ) -> None:
         self._mirror, self._env, self._state, self._snapshots = mirror, mirror.env, mirror.state, mirror.state.snapshots
         self.archive, self._dispatcher = archive, Dispatcher(mirror, archive, self._report_losses)
@@ -63,6 +70,7 @@ class Leadership:
         self._troubles: dict[tuple[int, str], str] = {}  # by shard and kind of work
         self._failing_s: dict[int, float] = {}  # since when each shard's purges fail
         self._load_trouble = ""
+        self._shedding = shedding
 
     @property
     def trouble(self) -> str:
@@ -137,6 +145,8 @@ class Leadership:
             return False
         except Unavailable as failure:
             self.archive.has_litter, is_stuck = True, False
+            if isinstance(failure, Full):
+                self._shedding.is_due = True
             if kind == "purge" and not isinstance(failure, Waiting):
                 is_stuck = now_s() > self._failing_s.setdefault(shard, began_s) + STUCK_S
             elif kind == "purge":

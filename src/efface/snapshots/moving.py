@@ -281,10 +281,19 @@ class ArchiveMover:
                 async with _if_it_answers():  # or a move back would take it for another cluster's
                     ours = filter(here.is_own_marker, await store.names(MARKERS))
                     await store.delete([name for name in ours if name not in self._snapshots.abandoned])
-        if archive and left.bundle is not here.bundle:
+        if not archive:
+            return
+        if move.failure:  # the copied content may have filled a disk that the bundle shares
+            await self._leave_content(move, marker, archive)
+        if left.bundle is not here.bundle:
             async with unless_hung([left.bundle], marker):
                 await self._clear_bundle(move, left.bundle, marker, Head(here.cluster, b"", b"", here.bundle.place))
-        if archive and left.content is not here.content:
+        if not move.failure:
+            await self._leave_content(move, marker, archive)
+
+    async def _leave_content(self, move: ArchiveMove, marker: str, archive: Archive) -> None:
+        here, left = self._sites.at(), self._sites.at(move.left)
+        if left.content is not here.content:
             has_plain = (await self._sealed_files(archive))[1]
             if has_plain and any(map(_takes_any_writer, (left.content, here.content))):
                 await self._copies.await_all()
@@ -296,20 +305,25 @@ class ArchiveMover:
     async def _clear_bundle(self, move: ArchiveMove, store: ObjectStore, marker: str, signpost: Head) -> None:
         await _require_marker(store, marker)
         await store.claim()
+        if move.failure:  # perhaps for want of room, which the signpost needs too
+            await self._discard_keys(move, store)
         old = await store.get(HEAD)
         await self._require_stage(move, "clearing")
         await store.swap(HEAD, signpost.encode(), old.tag if old else None)
         await _require_no_history(store, HEAD)
+        await self._discard_keys(move, store)
+        await self._discard(move, store, [self._snapshots.marker, pulse.name_of(signpost.cluster)])
+
+    async def _discard_keys(self, move: ArchiveMove, store: ObjectStore) -> None:
         for folder in (*KEY_FOLDERS, PARTS):
             await self._discard(move, store, await own_names(store, folder))
-        await self._discard(move, store, [self._snapshots.marker, pulse.name_of(signpost.cluster)])
 
     async def _clear_content(self, move: ArchiveMove, left: Site, marker: str, archive: Archive) -> None:
         was_in_force = not move.failure
         await _require_marker(store := left.content, marker)
         await store.claim()
-        for shard in range(len(self._state.shards)):
-            if was_in_force and _takes_any_writer(store):
+        for shard in range(len(self._state.shards)) if was_in_force else ():
+            if _takes_any_writer(store):
                 await await_writers(self._mirror, archive, shard)
             await store.claim_part(f"shard-{shard}")  # which removes the drafts of writers that crashed
         await self._discard(move, store, await own_names(store, archive.catalog.archive))

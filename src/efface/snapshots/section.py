@@ -4,14 +4,15 @@ It only adds objects. What it makes useless is named in its `Change`, and delete
 Keys that cannot be read are left out, and noted among its losses.
 """
 
-from collections.abc import Iterable
+import contextlib
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import replace
 
 from msgspec import Struct
 
 from efface.bundle.copies import Damaged
 from efface.bundle.sealing import new_key
-from efface.bundle.stores.objects import own_names
+from efface.bundle.stores.objects import Full, own_names
 from efface.cluster.control.commands import Loss
 from efface.snapshots.archive import Change
 from efface.snapshots.bundle import (
@@ -41,12 +42,21 @@ class Ticket(Struct, array_like=True, frozen=True):
     turn: Turn
 
 
+def views_shown(since: list[int], snapshots: list[int], outdated_through: int) -> set[int]:
+    """Of a slice's views. The snapshots after an outdated one were written afresh, so they show none of its views."""
+    cut = outdated_through + 1
+    ends = zip(since, [*since[1:], LAST], strict=True)
+    spans = ((first, min(end, cut) if first < cut else end) for first, end in ends)
+    return {first for first, end in spans if any(first <= number < end for number in snapshots)}
+
+
 class Section:
     def __init__(self, site: Site, ticket: Ticket, manifest: Manifest) -> None:
         self.site, self.shard, self.turn, self.slices = site, ticket.shard, ticket.turn, dict(manifest)
         self._ticket, self._before = ticket, manifest
         self.losses: list[Loss] = []
         self.renews_manifest = False  # even if nothing in it has changed
+        self._written_keys: list[str] = []
         self._dropped_keys: list[str] = []
         self._dropped_content: list[str] = []
 
@@ -70,8 +80,22 @@ class Section:
         ref = self._ticket.manifest
         if self.slices != self._before or self.renews_manifest:
             self._dropped_keys += [ref.name] if ref else []
-            ref = await write_manifest(self.site.bundle, self.turn, self.slices) if self.slices else None
+            async with self._undone_if_full():
+                ref = await write_manifest(self.site.bundle, self.turn, self.slices) if self.slices else None
         return Change(ref, self._dropped_keys, self._dropped_content)
+
+    async def for_each(self, tenants: Iterable[bytes], change: Callable[[bytes], Awaitable[None]]) -> None:
+        async with self._undone_if_full():
+            await for_each(tenants, change)
+
+    @contextlib.asynccontextmanager
+    async def _undone_if_full(self) -> AsyncIterator[None]:
+        """Only the task itself knows that it gives no answer, and so that no head will refer to its key files."""
+        try:
+            yield
+        except Full:
+            await self.site.bundle.delete(self._written_keys)
+            raise
 
     def folder_of(self, tenant: bytes) -> str:
         return content_folder(self._ticket.archive, SliceName(self.shard, tenant))
@@ -98,6 +122,7 @@ class Section:
             content = list(map(last_part, after.objects))
             ref = KeyFileRef(self.turn.new_name("keys"), new_key(), since, items, content)
             await write(self.site.bundle, ref, after)
+            self._written_keys.append(ref.name)
             self.slices[tenant] = ref
         elif replaced:
             del self.slices[tenant]
@@ -119,22 +144,15 @@ class Section:
         return ref.items
 
     async def retain(self, snapshots: list[int], outdated_through: int = 0) -> None:
-        """Keeps only these snapshots. A view that none of them shows goes, with the files that only it used.
-
-        The snapshots after an outdated one were written afresh, so they show none of its views.
-        """
+        """Keeps only these snapshots. A view that none of them shows goes, with the files that only it used."""
 
         async def thin(tenant: bytes) -> None:
             since = self.slices[tenant].views_since
-            cut = outdated_through + 1
-            ends = zip(since, [*since[1:], LAST], strict=True)
-            spans = ((first, min(end, cut) if first < cut else end) for first, end in ends)
-            needed = {first for first, end in spans if any(first <= number < end for number in snapshots)}
-            if not needed:
+            if not (needed := views_shown(since, snapshots, outdated_through)):
                 await self.drop_slice(tenant)
             elif len(needed) < len(since):
                 before = await self.key_file(tenant)
                 views = [view for view in before.views if view.since in needed]
                 await self.stage(tenant, before, KeyFile(before.files, views))
 
-        await for_each(list(self.slices), thin)
+        await self.for_each(list(self.slices), thin)

@@ -22,7 +22,7 @@ from efface.cluster.control.commands import Loss
 from efface.engine.catalog import seqno_in
 from efface.engine.lineage.encoding import decode
 from efface.engine.slice import size_of
-from efface.snapshots.bundle import KeyFile, View
+from efface.snapshots.bundle import LAST, KeyFile, View
 from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile, Inspection
 from efface.snapshots.section import Section
@@ -47,17 +47,19 @@ class Live(Protocol):
     def owns(self, record: bytes) -> bool: ...
 
 
-async def save(section: Section, number: int, tenant: bytes, live: Live, afresh: bool = False) -> None:
-    """Stages the slice as part of snapshot `number`."""
+async def save(section: Section, number: int, tenant: bytes, live: Live, base: int = LAST) -> None:
+    """Stages the slice as part of snapshot `number`. It reuses files of snapshot `base`, or of its own earlier try."""
     listed = await live.states()
     before = await section.key_file(tenant)
     files, missing = list(before.files), dict(listed)
     earlier = before.rows_in(number)
-    rows = {} if afresh else await _reuse(section, tenant, before, number, missing, live)
+    base = number if base and before.view_of(number).since == number else min(base, number)
+    rows = await _reuse(section, tenant, before, base, missing, live) if base else {}
 
     async def write(items: list[Item]) -> None:
         file_name = section.turn.new_name(section.folder_of(tenant))
         file, data = await section.site.offload(lambda: content.pack(file_name, items, section.site.plain))
+        await section.site.content.require_room(len(data))
         await section.site.content.put(file.name, data)
         files.append(file)
         rows[file.name] = _pack_rows(np.ones(file.tree.rows, np.bool_))
@@ -79,6 +81,7 @@ async def save(section: Section, number: int, tenant: bytes, live: Live, afresh:
     if rows != earlier:
         after = replace(after, views=[*(view for view in before.views if view.since < number), View(number, rows)])
     if after != before:
+        await section.site.bundle.require_room(0)
         await section.stage(tenant, before, after)
 
 

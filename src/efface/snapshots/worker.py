@@ -15,14 +15,14 @@ from efface.base.items import Item, Kind
 from efface.base.net.rpc import Call
 from efface.base.tasks import Signal, now_s
 from efface.bundle.copies import Damaged
-from efface.bundle.stores.objects import ArchiveError, TakenOver
+from efface.bundle.stores.objects import ArchiveError, Full, TakenOver
 from efface.cluster.control.follower import StateFollower
 from efface.engine.slice import steps
 from efface.shard.routing import ask_primary, settle_links
 from efface.shard.spread.taking import TakeMoved
 from efface.snapshots import calls, pulse, slices, verify
 from efface.snapshots.bundle import Turn
-from efface.snapshots.dispatch import WAITING, Waiting
+from efface.snapshots.dispatch import FULL, WAITING, Waiting
 from efface.snapshots.election import Election
 from efface.snapshots.purge import purge
 from efface.snapshots.reach import Erased, Reach
@@ -70,6 +70,8 @@ class SnapshotWorker:
                 raise
             except Waiting as failure:
                 raise Refused(503, WAITING, str(failure)) from failure
+            except Full as failure:
+                raise Refused(503, FULL, str(failure)) from failure
             except ArchiveError as failure:
                 raise Refused(503, "archive_trouble", str(failure)) from failure
             finally:
@@ -115,7 +117,8 @@ class SnapshotWorker:
             raise Unavailable("the snapshot has ended")
         number = snapshots.by_id[call.snapshot].number
         section = await self._claim(brief.ticket)
-        afresh = snapshots.has_outdated  # the earlier files may hold erased rows again
+        # An outdated snapshot's files may hold erased rows again, and those of one that is not kept may be shed.
+        base = 0 if snapshots.has_outdated else max((kept for kept in snapshots.kept if kept < number), default=0)
         deadline_s, saved, obstacles = now_s() + STEP_S, list[bytes](), list[str]()
 
         def due() -> Iterator[bytes]:
@@ -125,14 +128,14 @@ class SnapshotWorker:
             try:
                 if not self._state.tenants[tenant].gone:
                     await self._settle_links(section.shard, tenant)
-                    await slices.save(section, number, tenant, _LiveSlice(self._mirror, brief, tenant), afresh)
+                    await slices.save(section, number, tenant, _LiveSlice(self._mirror, brief, tenant), base)
                 saved.append(tenant)
             except ArchiveError:
                 raise
             except Unavailable as failure:
                 obstacles.append(str(failure))
 
-        await for_each(due(), save)
+        await section.for_each(due(), save)
         return calls.Saved(section.losses, await section.finish(), saved, next(iter(obstacles), ""))
 
     async def _settle_links(self, shard: int, tenant: bytes) -> None:
@@ -177,7 +180,7 @@ class SnapshotWorker:
                     damage.append(f"{failure}, and is given up once a new snapshot does without it")
 
         await for_each(call.targets, reach)  # first, since any of them may have to wait for another shard
-        await for_each(call.targets, purge_slice)
+        await section.for_each(call.targets, purge_slice)
         return calls.Purged(section.losses, await section.finish(), +removed, min(damage, default=""))
 
     async def _verify(self, call: calls.VerifySlices) -> calls.Verified:

@@ -2,7 +2,8 @@
 
 A file system has no compare-and-swap, and a lock would be held for ever by a frozen process. So each writer drafts
 its files in a folder of its own and renames them into place, and a new writer takes the earlier ones' folders away:
-their renames then fail, however late they come. It discards a file by a rename the other way.
+their renames then fail, however late they come. It discards a file by a rename the other way. On a full disk
+the new writer renames the last one's folder instead of making its own, so neither a claim nor a discard needs room.
 
 A swap does the same among equals. It makes its draft, deletes every other draft of that object, compares, and renames.
 Of two rivals at least one sees the other's draft, and then reads the object only after that draft has landed or gone.
@@ -13,6 +14,7 @@ that holds for all inside, so that machines whose users have different numbers c
 
 import asyncio
 import contextlib
+import errno
 import hashlib
 import os
 import random
@@ -26,7 +28,8 @@ from pathlib import Path
 from typing import TypeVar
 
 from efface.base.config.files import sync_folder
-from efface.bundle.stores.objects import ArchiveError, Conflict, Stored, TakenOver
+from efface.base.room import fits_a_backup
+from efface.bundle.stores.objects import ArchiveError, Conflict, Full, Stored, TakenOver
 from efface.bundle.stores.threads import Threads
 
 T = TypeVar("T")
@@ -35,6 +38,7 @@ TIMEOUT_S = 120.0
 SWAP_TRIES = 12
 PAUSE_S = 0.002  # at most, and doubling, between rivals that have deleted each other's drafts
 
+_FULL = (errno.ENOSPC, errno.EDQUOT)
 _WRITER = "efface-writer-"  # and its turn
 _DRAFT = re.compile(r"([0-9a-f]{16}-)?[0-9a-f]{16}|taken-[0-9]+")
 
@@ -103,6 +107,10 @@ class FolderStore:
 
         await self._run(rename_away)
 
+    async def require_room(self, size: int) -> None:
+        if not fits_a_backup(size, await self._run(lambda: os.statvfs(self._root))):
+            raise Full(f"the disk of {self.place} is full, but for the room that is kept for erasures")
+
     async def require_no_history(self, prefix: str) -> None:
         """A file system does not tell of its own snapshots and backups."""
 
@@ -142,12 +150,8 @@ class FolderStore:
 
     def _claim(self, writers: Path) -> Path:
         self._make_folder(writers)
-        turn = 1 + max(_turns(writers), default=0)
+        turn = self._begin_turn(writers)
         mine = writers / f"{_WRITER}{turn}"
-        try:
-            mine.mkdir(0o700)
-        except FileExistsError:
-            raise TakenOver(self.place) from None
         with self._unless_taken(mine):
             self._hand_to_owner(mine, 0o700)
         others = _turns(writers) - {turn}
@@ -159,9 +163,24 @@ class FolderStore:
                 (writers / other).rename(mine / f"taken-{other}")
         with self._unless_taken(mine):
             for taken in os.listdir(mine):
-                shutil.rmtree(mine / taken)
+                (shutil.rmtree if (mine / taken).is_dir() else os.unlink)(mine / taken)
         sync_folder(writers)
         return mine
+
+    def _begin_turn(self, writers: Path) -> int:
+        last = max(_turns(writers), default=0)
+        try:
+            (writers / f"{_WRITER}{last + 1}").mkdir(0o700)
+            return last + 1
+        except FileExistsError:
+            raise TakenOver(self.place) from None
+        except OSError as error:
+            if error.errno not in _FULL or not last:
+                raise
+        turn = last + 2 + secrets.randbits(48)  # unlike any rival's, since a rename would replace an empty folder
+        with self._unless_taken(taken := writers / f"{_WRITER}{last}"):
+            taken.rename(writers / f"{_WRITER}{turn}")
+        return turn
 
     @contextlib.contextmanager
     def _unless_taken(self, drafts: Path) -> Iterator[None]:
@@ -216,7 +235,8 @@ class FolderStore:
             cause = error.strerror or "it does not answer"
             if isinstance(error, PermissionError):
                 cause += f" to user {os.geteuid()}, who must own it or be in a group that may write to it"
-            raise ArchiveError(f"cannot use {error.filename or self.place}: {cause}") from error
+            kind = Full if error.errno in _FULL else ArchiveError
+            raise kind(f"cannot use {error.filename or self.place}: {cause}") from error
 
 
 def _read(path: Path) -> Stored | None:

@@ -12,6 +12,10 @@ class ArchiveError(Unavailable):
     """The archive cannot be read or changed now. The message tells the operator why, and holds no personal data."""
 
 
+class Full(ArchiveError):
+    """The place has no room, or its quota is used up. Reading and deleting still work."""
+
+
 class TakenOver(ArchiveError):
     """A later writer has shut this one out. That is how the archive changes hands, and no fault."""
 
@@ -63,6 +67,9 @@ class ObjectStore(Protocol):
 
     async def discard(self, names: list[str]) -> None:
         """A deletion by the writer that holds the claim. In a folder the next claim stops it, however late it comes."""
+
+    async def require_room(self, size: int) -> None:
+        """Before a write that can be done without. Raises Full if it would take the room that erasures need."""
 
     async def require_no_history(self, prefix: str) -> None:
         """Raises if the store shows that it keeps what was overwritten or deleted under names that start so."""

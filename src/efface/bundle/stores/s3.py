@@ -13,13 +13,14 @@ from datetime import timedelta
 from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
 from obstore.store import S3Store
 
-from efface.bundle.stores.objects import ArchiveError, Conflict, Stored
+from efface.bundle.stores.objects import ArchiveError, Conflict, Full, Stored
 from efface.bundle.stores.versions import Bucket
 
 TRIES = 4
 PAUSE_S = 0.05  # doubles with each try
 
 _REQUIRED = ("AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
+_FULL = re.compile("QuotaExceeded|StorageFull|Insufficient ?Storage")  # in a server's refusal
 _FALSE_TAG = f'"{0:032}"'
 
 
@@ -104,6 +105,9 @@ class BucketStore:
     async def discard(self, names: list[str]) -> None:
         await self.delete(names)
 
+    async def require_room(self, size: int) -> None:
+        """A bucket does not tell how much room it has."""
+
     async def require_no_history(self, prefix: str) -> None:
         """Suspending versioning keeps the versions that there are, so then they are listed."""
         problem = f"{self.place} keeps old versions of objects, which would outlive an erasure"
@@ -177,4 +181,5 @@ class BucketStore:
         try:
             yield
         except (BaseError, OSError, ValueError) as error:
-            raise ArchiveError(f"cannot use {self.place}: {str(error).splitlines()[0]}") from error
+            kind = Full if _FULL.search(str(error)) else ArchiveError
+            raise kind(f"cannot use {self.place}: {str(error).splitlines()[0]}") from error
