@@ -65,11 +65,13 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     outdated: tuple[int, ...] = ()  # the chunks whose vector serves only until a job has made another
     set_aside: tuple[int, ...] = ()  # the chunks that no worker could embed
     writes: Writes = ()
-    begun: bytes = b""  # the mark of a write that has put its subjects and not its content, until any write is stored
+    begun: bytes = b""  # unused: earlier releases marked a write here that had put only its subjects
     # Until it is reported: its seqno just before a chunk that was set aside was taken back. It is negated if `reembed`
     # did that, and there is nothing else to report.
     retried: int = 0
     write_size: int = 0  # while it waits to be embedded: how many records its write had, if they were few
+    pending: bytes = b""  # the encoded draft of a write that has stored only its subjects (shard/writes/pending.py)
+    revision: int | None = None  # the source's own order, if a write has given one
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False):

@@ -79,6 +79,7 @@ class Catalog:
         self.waiting = Waiting(self.heads)
         self.set_aside: dict[bytes, str] = {}  # the recipes of jobs that are no longer offered
         self.unreported: dict[bytes, int] = {}  # records whose descendants have yet to follow a change, with `retried`
+        self.pending: dict[bytes, None] = {}  # living records that hold the first half of a write
         self.last_numbers: dict[int, int] = {}  # by term
         self.last_number = 0
         self.parent_links = self.encoded_sources_bytes = 0
@@ -193,7 +194,7 @@ class Catalog:
         """Adds an item in place of any other with its key."""
         head = item.head
         key, number = head.key, head.number
-        if self.waiting.records or self.waiting.by_key or self.set_aside or self.unreported:
+        if self.waiting.records or self.waiting.by_key or self.set_aside or self.unreported or self.pending:
             self._forget_work(key)
         if head.kind is Kind.ARTIFACT:
             key = self._enter_artifact(item)
@@ -221,6 +222,7 @@ class Catalog:
         self.waiting.discard(key)
         self.set_aside.pop(key, None)
         self.unreported.pop(key, None)
+        self.pending.pop(key, None)
 
     def _enter_artifact(self, item: Item) -> bytes:
         head, size = item.head, len(item.head.sources)
@@ -285,7 +287,7 @@ class Catalog:
         self.hidden |= dict.fromkeys(keys)
         for key in self.waiting.among(keys):
             self._forget_work(key)
-        for work in self.set_aside, self.unreported:
+        for work in self.set_aside, self.unreported, self.pending:
             for key in filter(work.__contains__, keys if work else ()):
                 self._forget_work(key)
         self.waiting.by_key |= {key: self.recipes[key] for key in filter(self.recipes.__contains__, keys)}

@@ -287,6 +287,8 @@ class Slice:
                         to_embed.setdefault(detail.write_size, []).append(head.number)
                     if detail.suggest:
                         self.phrases.add(key, detail.suggest)
+                    if detail.pending:
+                        catalog.pending[key] = None
                     if detail.unreported:
                         catalog.unreported[key] = detail.retried
             if self.on_job and (head.job or head.kind is Kind.ARTIFACT):
