@@ -72,3 +72,33 @@ reaches. A whole first pass was the other choice, and would double the reading t
 (a stray quote) that store no wrong ticket.
 
 Of 111 ways of saving three sample files, none was silently misread; 14 were refused with a message.
+
+## What exports do to ids, text and types
+
+Twenty public reports and files were tried on a real cluster, and seven of their faults were the importer's or the index's.
+
+**Lists.** PostgreSQL's `{4417,4423}` gave the people `{4417` and `4423}`, so an erased person came back. Refusing every id with
+a bracket would have ended the leak and left such users with no way in. So a flat list in braces or brackets is parsed when the user
+says that commas part people, and every other mark makes a bad row. The first parser took `[object Object]`, numpy's `[17 23]` and
+Java's `{id=17}` for lists of one person, so an element without quotes may hold no space and no `=`. `{6F96…}` is a Windows id or a
+PostgreSQL list of one; letter case tells them apart. A person called `0` is what a look-up writes for nobody, and is also a real first
+id, so it is accepted.
+
+**Escapes** are read in the index, not in the importer, so that every client gains and stored data needs no new import. A backslash
+cannot be decided: guessing COPY's format from a file turns `C:\new` into a line break and loses a word. Indexing both readings loses
+none, and costs a few junk words (`ew`). Raw mail's `=XX` was first read everywhere, which gave `id=1234` the word `34`; now only
+the bytes of a letter are. A text with an escape is split twice, which takes about 0.1 to 0.3 ms a kilobyte and is counted in a
+write's effort. `--format copy` is for those who want the stored text exact.
+
+**HTML** is converted by the importer, since tags also fill chunks and embeddings. Only a text that begins and ends with tags is, because
+a ticket may quote markup. The parser is Lexbor's (selectolax), which follows HTML5 and has no limit on depth; 20,000 open tags
+take it 0.4 s, and more are refused.
+
+**Numbers in CSV.** Letting a range of numbers match the text `"40"` would have mended stored data too, but would widen every filter
+and break the rule that values compare as JSON. Typing each value alone would give a column of postcodes two types. So a column is
+typed by its first rows, and the command line's `--meta n=40` matches either type. The cost is that a program which filters such a column by
+text must change, or the import must name it with `--text-meta-column`.
+
+**A stranger's ticket.** Reading each stored record before its row is written would need a token that may read, and would race with other writers. The
+primary has the old record in hand anyway, so the row carries `if_related`. The same text under a new person passes, since
+that is a change of requester or of column. A dry run sends its rows with a version that no record has, and so gets the same verdicts.

@@ -25,6 +25,37 @@ def test_letter_case_and_normal_form_make_no_difference(spellings: tuple[str, ..
     assert len(set(map(caseless, spellings))) == 1
 
 
+@pytest.mark.parametrize(
+    "spellings",
+    [
+        (
+            "\u0643\u062a\u0627\u0628",
+            "\u0643\u0650\u062a\u064e\u0627\u0628\u064c",
+            "\u0643\u062a\u0640\u0640\u0627\u0628",
+        ),
+        ("\u0627\u062d\u0645\u062f", "\u0623\u062d\u0645\u062f", "\u0671\u062d\u0645\u062f"),
+        ("\u0643\u064a\u0641", "\u06a9\u06cc\u0641"),
+        ("\u05e9\u05dc\u05d5\u05dd", "\u05e9\u05b8\u05c1\u05dc\u05d5\u05b9\u05dd", "\ufb2a\u05dc\ufb4b\u05dd"),
+        (
+            "\u0437\u0430\u043c\u043e\u043a",
+            "\u0437\u0430\u0301\u043c\u043e\u043a",
+            "\u0417\u0410\u041c\u041e\u0301\u041a",
+        ),
+        ("\u0435\u0449\u0435", "\u0435\u0449\u0451", "\u0415\u0429\u0401\u0301"),
+        ("\u0457\u0436\u0430", "\u0457\u0301\u0436\u0430"),
+        ("\u091c\u0930\u093e", "\u095b\u0930\u093e"),
+    ],
+    ids=["harakat and tatweel", "hamza", "Persian", "niqqud", "stress", "yo", "Ukrainian", "nukta"],
+)
+def test_optional_signs_make_no_difference(spellings: tuple[str, ...]) -> None:
+    assert len(set(map(caseless, spellings))) == 1
+
+
+@pytest.mark.parametrize("pair", ["\u0438\u0439", "\u0456\u0457", "\u0433\u0453", "\u043a\u045c", "\u0443\u045e"])
+def test_a_cyrillic_letter_with_a_sign_of_its_own_stays_apart(pair: str) -> None:
+    assert caseless(pair[0]) != caseless(pair[1])
+
+
 def test_other_accents_still_tell_words_apart() -> None:
     assert caseless("sch\u00f6n") != caseless("schon")
     assert caseless("\u017cal") != caseless("zal")

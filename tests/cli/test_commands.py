@@ -66,6 +66,28 @@ def test_a_merge_that_comes_after_the_erasure_is_named_and_then_erases(efface, c
     assert client.get_record(tenant, "T-1") is None
 
 
+def test_what_an_export_did_to_words_and_numbers_hides_no_ticket(efface, client):
+    tenant = uuid.uuid4().hex
+    rows = ["a,{1},<p>R&uuml;ckgabe</p>,5", "b,{2},Hello\\nRückgabe,40", 'c,"{3,4}",\x1b[31mRückgabe\x1b[0m,300']
+    Path("in.csv").write_text("\n".join(["id,subjects,text,amount", *rows]))
+    assert "taken as numbers" in efface("import", tenant, "in.csv", "--meta-column=amount", "--subject-separator=,")
+
+    def found(*options):
+        return sorted(hit["record"] for hit in efface("search", tenant, "rückgabe", *options, "--json")["hits"])
+
+    assert (found(), found("--subject", "4")) == (["a", "b", "c"], ["c"])
+    assert (found("--meta", 'amount:={"$gte":30}'), found("--meta", "amount=40")) == (["b", "c"], ["b"])
+
+
+def test_a_dry_run_shows_what_an_erasure_covers_and_changes_nothing(efface, client, tenant):
+    version = client.get_record(tenant, "T-1002").version
+    client.erase(tenant, "ada@example.com")
+    assert efface("import", tenant, EXAMPLES / "tickets.jsonl", "--dry-run", "--json")["erased"] == 3
+    assert client.get_record(tenant, "T-1002").version == version
+    efface("import", unknown := uuid.uuid4().hex, EXAMPLES / "tickets.jsonl", "--dry-run")
+    assert client.get_tenant(unknown) is None
+
+
 def test_another_encoding_must_be_named(efface, client, tenant):
     Path("in.csv").write_text("id,subjects,text\na,zoë,café\n", encoding="cp1252")
     assert "--encoding" in efface("import", tenant, "in.csv", code=Exit.BAD_INPUT)

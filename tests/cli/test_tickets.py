@@ -303,6 +303,14 @@ DAMAGED = ["8052.0", "9.876543210987654e+16", "1E+11", "NULL", "None", "undefine
 DAMAGED += ["8.052", "1.234.567", "8'052", "#N/A", "'8052", "3-Mar", "[object Object]", "ren\ufffde@example.com"]
 DAMAGED += ["ren\u00c3\u00a9e@example.com", "mailto:ada@example.com", "'ada@example.com'", "8\u00a0052"]
 DAMAGED += ["'+15550142", "'-7", "'@ada", "'=ada"]
+DAMAGED += ["#REF!", "#NV", "#BEZUG!", "#\u00a1VALOR!", "#\u041d/\u0414", "#Deleted", "Err:502", "4.4E+15", "4.4E15"]
+DAMAGED += ["System.Object[]", "System.Collections.Generic.List`1[System.String]", "Array", "[object Promise]"]
+DAMAGED += ["[Ljava.lang.String;@1b6d3586", "com.acme.User@1b6d3586", "ARRAY(0x55d0c8)", "[Record]", "<nil>", "NaT"]
+DAMAGED += ["NA", "(blank)", "[deleted]", "<no value>", "character(0)", "Infinity", "-1", "2147483647", "{{user.id}}"]
+DAMAGED += ["00000000-0000-0000-0000-000000000000", "ada.lovelace@exam...", "a***@example.com"]
+DAMAGED += ["{4417", "4423}", "{4417}", "{}", "4423]", "(4417)", "'4417'", "\u201cada\u201d", "{ada@example.com"]
+DAMAGED += ["b'ada'", "np.int64(17)", "ObjectId(5f43a1)", "Some(ada)", "@{id=17}", "CORP\\\\ada", "ada@example.com\\r"]
+DAMAGED += ["17\\n23", "ren\\u00e9e", "4417_x000D_"]
 DAMAGED += [
     name.encode().decode("cp1252") for name in ("gro\u00df", "\u00d6mer", "micha\u0142", "\u0418\u0432", "\u738b")
 ]
@@ -329,6 +337,8 @@ def test_a_damaged_id_is_bad_in_every_format_and_in_an_erasure_list(name):
     "name",
     [
         *("007", "1e5", "3e41", "1.10", "192.168.100.200", "v2.0", "nancy", "null@example.com", "T-12", "o'neil"),
+        *("(202) 555-0142", "Ann (Sales)", "dependabot[bot]", "#1042", "CORP\\nancy", "James'", "0", "Na"),
+        *("{6F9619FF-8B86-D011-B42D-00C04FC964FF}", "<ada@example.com>", "empty", "array", "a.B@cafe.de", "ada@beef"),
         *("+15550142", "'t-hooft", "JOS\u00c9\u2019S", "\u00c5sa", "Ni\u00f1o", "m\u00e1\u0161"),
     ],
 )
@@ -423,3 +433,67 @@ def test_a_column_of_people_that_a_spreadsheet_has_rounded_stops_the_import():
         rows("ada", 123456789012345000, 223456789012345000)
     assert len(rows(123456789012345001, 123456789012345000, 223456789012345000, 323456789012345000)) == 4
     assert len(rows(*[123456789012345000] * 9)) == 9
+
+
+def people_in(cell, **layout):
+    csv.writer(file := io.StringIO()).writerows([("id", "subjects", "cc", "text"), ("1", cell, "cy", "x")])
+    [(_, found)] = read(read_csv, file.getvalue(), subjects=("subjects", "cc"), **layout)
+    return found if isinstance(found, str) else found.subjects[:-1]
+
+
+@pytest.mark.parametrize(
+    ("cell", "expected"),
+    [
+        *((cell, ["4417", "4423"]) for cell in ("{4417,4423}", "[4417, 4423]", '["4417","4423"]', "['4417', '4423']")),
+        ("{4417}", ["4417"]),
+        ("{8,520}", ["8", "520"]),
+        ('{"Lee, Ann <a@x.org>",b@x.org}', ["Lee, Ann <a@x.org>", "b@x.org"]),
+        (r'["CORP\\ada", "ren\u00e9e"]', ["CORP\\ada", "ren\u00e9e"]),
+        *((cell, []) for cell in ("{}", "[]", "NULL", "\\N")),
+    ],
+)
+def test_the_marks_of_an_exported_list_come_off(cell, expected):
+    assert people_in(cell, subject_separator=",") == expected
+
+
+@pytest.mark.parametrize("separator", [None, "", ",", ";", " "])
+@pytest.mark.parametrize(
+    "cell",
+    [
+        *("(4417, 4423)", "('4417',)", 'c("a", "b")', "[4417 4423]", "['a' 'b']", "{4417;4423}", "{{1,2},{3,4}}"),
+        *('{"id": 17}', "{id=17, name=Ada}", "[{'id': 17}]", '"4417","4423"', "'4417,4423'", '"ada@example.com"'),
+        *('a:1:{i:0;s:4:"4417";}', "[object Object]", "[List]", "[u'ada']", "{4417,NULL}", "17;#Ada", "{4417,44"),
+    ],
+)
+def test_marks_that_cannot_be_taken_off_for_sure_make_a_bad_row(cell, separator):
+    assert isinstance(people_in(cell, subject_separator=separator), str)
+
+
+@pytest.mark.parametrize("address", [{"email": ""}, {"email": None}, {}])
+def test_a_person_needs_only_one_of_the_fields_that_name_people(address):
+    paths = ("author.id", "author.email", "cc.id", "cc.email")
+    full = {"id": "u1", "email": "a@x.org"}
+    lines = [
+        {"id": "1", "author": {"id": "u2"} | address, "cc": [full, {"id": "u3"} | address], "text": "x"},
+        {"id": "2", "author": full, "cc": [{"name": "Cy"} | address], "text": "x"},
+    ]
+    (_, record), (_, problem) = read(read_json_lines, "\n".join(map(json.dumps, lines)), subjects=paths)
+    assert (record.subjects, problem) == (["u2", "u1", "u3", "a@x.org"], "someone in 'cc' has no 'id'")
+
+
+def test_a_databases_text_export_is_read_with_its_escapes():
+    lines = [
+        "id\tsubjects\tcc\ttext",
+        '1\tCORP\\\\ada\t\\N\t"Hello\\nRefund\\tC:\\\\new',
+        "2\tben\tcy\tone\\",
+        "two\\\tthree",
+    ]
+    text = "\n".join([*lines, "3\tdi\t\\N\t\\N", "\\.", ""])
+    layout = dataclasses.replace(LAYOUT, subjects=("subjects", "cc"))
+    assert list(read_csv(io.StringIO(text, newline=""), layout, escaped=True)) == [
+        (2, Record("1", ["CORP\\ada"], [Chunk('"Hello\nRefund\tC:\\new')])),
+        (3, Record("2", ["ben", "cy"], [Chunk("one\ntwo\tthree")])),
+        (5, Record("3", ["di"], [])),
+    ]
+    with pytest.raises(BadFile, match="--format copy"):
+        read(read_csv, text)

@@ -1,6 +1,7 @@
 """Only a vector travels as base64."""
 
 import json
+from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
 
 import numpy as np
@@ -62,3 +63,32 @@ def test_a_buffer_of_doubles_is_not_taken_for_twice_as_many_floats():
     with pytest.raises(TypeError, match="float32"):
         encode({"vector": np.ones(2).data})
     assert encode({"vector": np.ones(2, "<f4").data}) == encode({"vector": np.ones(2)})
+
+
+class Timestamp(datetime):
+    """As pandas has it."""
+
+
+@pytest.mark.parametrize(
+    ("value", "plain"),
+    [
+        (np.datetime64("2026-05-01T10:00", "ns"), datetime(2026, 5, 1, 10)),
+        (np.array(["2026-05-01T10:00"], "datetime64[ns]"), ["2026-05-01T10:00:00"]),
+        (np.datetime64("2026-05-01"), date(2026, 5, 1)),
+        (Timestamp(2026, 5, 1, 10, tzinfo=UTC), "2026-05-01T10:00:00Z"),
+        (datetime(2026, 5, 1, 12, tzinfo=timezone(timedelta(hours=2))), "2026-05-01T10:00:00Z"),
+        (np.float32(19.9), 19.9),
+        (np.array([0.1], np.float16), [0.1]),
+        (np.True_, True),
+    ],
+)
+def test_a_librarys_value_is_sent_as_the_plain_one_that_a_filter_would_name(value, plain):
+    assert encode({"meta": {"at": value}}) == encode({"meta": {"at": plain}})
+
+
+@pytest.mark.parametrize(
+    "value", [np.timedelta64(5, "ns"), timedelta(days=1), np.datetime64("NaT", "ns"), np.ma.array([1, 2], mask=[0, 1])]
+)
+def test_a_value_that_json_has_no_type_for_is_refused(value):
+    with pytest.raises((TypeError, ValueError), match="`took` holds"):
+        encode({"meta": {"took": value}})

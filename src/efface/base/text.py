@@ -16,7 +16,27 @@ _LIKE_LETTERS = re.compile(
     "\u2460-\u24ff\u2776-\u2793\u3200-\u33ff\U0001f100-\U0001f2ff]"
 )
 # Marks that a change of case adds or drops: the dot of Turkish and Lithuanian i, and all accents in Greek.
-_CASE_MARKS = re.compile("(?<=[ij])\u0307|(?<=i\u0328)\u0307|(?<=[\u0370-\u03ff])[\u0300-\u036f]+")
+_CASE_MARKS = "(?<=[ij])\u0307|(?<=i\u0328)\u0307|(?<=[\u0370-\u03ff])[\u0300-\u036f]+"
+# Signs that a writer may leave out: stress on a Cyrillic vowel, and the dots of the letter yo.
+_STRESS_MARKS = (
+    "(?:(?<=[\u0430\u0435\u0438\u043e\u0443\u044a\u044b\u044d-\u044f\u0454\u0456])|(?<=[\u0435\u0456]\u0308))"
+    "[\u0300\u0301\u030f\u0311]|(?<=\u0435)\u0308"
+)
+# Hebrew and Syriac points, Arabic vowel signs, hamza and tatweel, and Devanagari's nukta and accents.
+_POINTS = (
+    "[\u0591-\u05bd\u05bf\u05c1\u05c2\u05c4\u05c5\u05c7\ufb1e\u0610-\u061a\u0640\u064b-\u065f\u0670\u06d6-\u06dc"
+    "\u06df-\u06e8\u06ea-\u06ed\u08d3-\u08e1\u08e3-\u08ff\u0711\u0730-\u074a\u093c\u0951-\u0954]+"
+)
+_OPTIONAL = re.compile(f"(?=[\u0300-\u0954\ufb1e])(?:{_POINTS}|{_STRESS_MARKS}|{_CASE_MARKS})")
+# Letters that are typed for each other: the dotless i, and Arabic's with and without their sign or their dots.
+_SAME_LETTERS = (
+    ("\N{LATIN SMALL LETTER DOTLESS I}", "i"),
+    ("\N{ARABIC LETTER ALEF WASLA}", "\N{ARABIC LETTER ALEF}"),
+    ("\N{ARABIC LETTER ALEF MAKSURA}", "\N{ARABIC LETTER YEH}"),
+    ("\N{ARABIC LETTER FARSI YEH}", "\N{ARABIC LETTER YEH}"),
+    ("\N{ARABIC LETTER KEHEH}", "\N{ARABIC LETTER KAF}"),
+    ("\N{ARABIC LETTER TEH MARBUTA}", "\N{ARABIC LETTER HEH}"),
+)
 # Scripts written without spaces (Thai, Lao, Myanmar, Khmer, kana, Han), and Hangul, whose words carry their particles.
 UNSPACED = "[\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3005\u3040-\u30ff\u3400-\u9fff\uac00-\ud7af\U00020000-\U000323af]"
 
@@ -51,11 +71,13 @@ def parted(text: str) -> str:
 
 
 def caseless(text: str) -> str:
-    """Equal for texts that differ only in normal form, in invisible characters or in any language's letter case.
+    """Equal for texts that differ only in normal form, invisible characters, optional signs or any language's case.
 
     The language is not known. `I` is the capital of `i` in English and of the dotless i in Turkish, so all are one.
     """
     if text.isascii() and text.isprintable():
         return text.lower()
     folded = unicodedata.normalize("NFD", legible(text).casefold())
-    return unicodedata.normalize("NFC", _CASE_MARKS.sub("", folded.replace("\N{LATIN SMALL LETTER DOTLESS I}", "i")))
+    for letter, same in _SAME_LETTERS:
+        folded = folded.replace(letter, same)
+    return unicodedata.normalize("NFC", _OPTIONAL.sub("", folded))

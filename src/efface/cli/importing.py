@@ -17,16 +17,17 @@ from msgspec.structs import replace
 from efface.api import limits
 from efface.api.schemas import Record
 from efface.base import spellings
-from efface.base.errors import Refused
+from efface.base.errors import Refused, Unavailable
 from efface.cli.exits import Exit, Stop
 from efface.cli.files import open_text
 from efface.cli.options import encoding_option, json_option, tenant_argument, with_client
 from efface.cli.output import counted, print_json, progress_bar, remark, say, table
-from efface.client import Client, HasErasedSubject
+from efface.client import Chunk, Client, HasErasedSubject
 from efface.client.encoding import batches as client_batches
+from efface.importing.ahead import Parsed
 from efface.importing.rounding import unrounded
 from efface.importing.sheet import BadFile
-from efface.importing.tickets import Layout, Parsed, read_csv, read_json_lines, read_records
+from efface.importing.tickets import Layout, Notes, read_csv, read_json_lines, read_records
 from efface.importing.vectors import of_one_size
 
 FORMATS = {".csv": "csv", ".tsv": "csv", ".jsonl": "jsonl", ".ndjson": "jsonl", ".json": "jsonl"}
@@ -35,6 +36,10 @@ HOPELESS_AFTER = 100
 # Refusals that one record can cause, such as a vector of the wrong size.
 ROW_STATUSES = (400, 409, 413, 422)
 SAMPLE_ROWS = 5
+PROBLEMS = {
+    "unrelated": "the stored record with its id has another text and none of its people, so it was left as it is;"
+    " give this source's rows other ids, or pass --reassign if it is the same ticket",
+}
 
 Batch = list[tuple[int, Record]]
 
@@ -55,8 +60,8 @@ class Tally:
             self.has_erased_subject.append(line)
             remark(f"line {line}: it would add an erased person to a stored record, which was left as it is")
         else:
-            self.bad_rows.append({"line": line, "problem": outcome})
-            remark(f"line {line}: {outcome}")
+            self.bad_rows.append({"line": line, "problem": PROBLEMS.get(outcome, outcome)})
+            remark(f"line {line}: {PROBLEMS.get(outcome, outcome)}")
 
 
 @click.command("import")
@@ -65,8 +70,9 @@ class Tally:
 @click.option(
     "--format",
     "file_format",
-    type=click.Choice(["csv", "jsonl", "records"]),
-    help="`records` is JSON Lines in the API's own shape.  [default: by the file's extension]",
+    type=click.Choice(["csv", "copy", "jsonl", "records"]),
+    help="`copy` is PostgreSQL's or MySQL's text export, and `records` is JSON Lines in the API's own shape."
+    "  [default: by the file's extension]",
 )
 @encoding_option
 @click.option("--id-column", default="id", show_default=True, help="The record's id.")
@@ -81,6 +87,7 @@ class Tally:
 @click.option("--text-column", multiple=True, default=["text"], show_default=True, help="The text. Repeatable.")
 @click.option("--suggest-column", multiple=True, help="A phrase for autocomplete. Repeatable.")
 @click.option("--meta-column", multiple=True, help="A value to filter by. Repeatable.")
+@click.option("--text-meta-column", multiple=True, help="The same, but text even if it looks like numbers. Repeatable.")
 @click.option("--vector-column", help="The text's vector, as a JSON list or base64. The text is then not cut.")
 @click.option(
     "--chunk-chars",
@@ -90,7 +97,9 @@ class Tally:
     help="Cut longer text into chunks.",
 )
 @click.option("--literal-ids", is_flag=True, help="Take ids such as NULL or 8052.0 as meant, not as damaged.")
+@click.option("--literal-text", is_flag=True, help="Keep the markup of HTML, and pasted files in base64.")
 @click.option("--merge", is_flag=True, help="Erase a stored record whose row adds an erased person: it is theirs.")
+@click.option("--reassign", is_flag=True, help="Replace a stored record even if it has none of its row's people.")
 @click.option("--dry-run", is_flag=True, help="Read the whole file and show how it is understood. Stores nothing.")
 @click.option("--parallel", type=click.IntRange(1, 64), default=4, show_default=True, help="Batches in flight.")
 @json_option
@@ -107,10 +116,13 @@ def import_file(
     text_column: tuple[str, ...],
     suggest_column: tuple[str, ...],
     meta_column: tuple[str, ...],
+    text_meta_column: tuple[str, ...],
     vector_column: str | None,
     chunk_chars: int,
     literal_ids: bool,
+    literal_text: bool,
     merge: bool,
+    reassign: bool,
     dry_run: bool,
     parallel: int,
     as_json: bool,
@@ -124,21 +136,29 @@ def import_file(
         subject_column,
         text_column,
         suggest_column,
-        meta_column,
+        meta_column + text_meta_column,
         vector_column,
         subject_separator,
         chunk_chars,
         literal_ids,
+        literal_text,
+        text_meta_column,
     )
 
     def read(file: TextIO) -> Iterator[Parsed]:
         rows = _read(file, file_format, layout)
-        return of_one_size(rows if literal_ids else unrounded(rows), None if dry_run else partial(_dim, client, tenant))
+        rows = of_one_size(rows if literal_ids else unrounded(rows), None if dry_run else partial(_dim, client, tenant))
+        for line, record in rows:
+            if not isinstance(record, str):
+                record.merge |= merge
+                record.if_related |= not (record.merge or reassign)
+            yield line, record
 
     tally = Tally()
     if dry_run:
         with open_text(path, encoding) as file:
-            rows = _rehearse(_batches(read(file), tally), tally, as_json)
+            rows = _rehearse(_compared(client, tenant, _batches(read(file), tally), tally), tally, as_json)
+        _show(layout.notes)
         _conclude(tally, rows, path)
         return
     try:
@@ -146,16 +166,50 @@ def import_file(
             seekable = file.seekable()
             with progress_bar("Importing", path.stat().st_size if seekable else 0) as advance:
                 batches = _batches(read(file), tally)
-                if merge:
-                    batches = ([(line, replace(record, merge=True)) for line, record in batch] for batch in batches)
                 _upload(client, tenant, batches, parallel, tally, lambda: seekable and advance(file.buffer.tell()))
     finally:
+        _show(layout.notes)
         if as_json:
             print_json(asdict(tally))
         elif tally.stored or tally.erased:
             refused = f" Left out {tally.erased:,} that an erasure covers." if tally.erased else ""
             say(f"Stored {counted(tally.stored, 'record')}.{refused}")
     _conclude(tally, tally.stored + tally.erased, path)
+
+
+def _show(notes: Notes) -> None:
+    for note in *notes.of_columns, *(f"{counted(count, 'row')} {what}." for what, count in notes.of_rows.items()):
+        remark(note)
+
+
+def _compared(client: Client, tenant: str, batches: Iterable[Batch], tally: Tally) -> Iterator[Batch]:
+    """Counts the rows that the cluster would refuse. Each is sent with a version that no record has, so none is stored.
+
+    A tenant that is unknown has nothing to compare with, and a write would create it.
+    """
+    rest = iter(batches)
+    for first in rest:
+        yield first
+        try:
+            if client.get_tenant(tenant):
+                _compare(client, tenant, first, tally)
+                for batch in rest:
+                    yield batch
+                    _compare(client, tenant, batch, tally)
+        except (Refused, Unavailable) as failure:
+            remark(f"The rows were not all compared with the stored records: {failure}")
+        yield from rest
+
+
+def _compare(client: Client, tenant: str, batch: Batch, tally: Tally) -> None:
+    def probe(record: Record) -> Record:
+        chunks = [Chunk(chunk.text) for chunk in record.chunks]  # a vector would fix the tenant's size
+        return replace(record, chunks=chunks, merge=False, if_version=limits.VERSION)
+
+    merging = {line for line, record in batch if record.merge}
+    for line, outcome in _write(client, tenant, [(line, probe(record)) for line, record in batch]):
+        if outcome != "conflict":
+            tally.add(line, "erased" if outcome == "has_erased_subject" and line in merging else outcome)
 
 
 def _rehearse(batches: Iterable[Batch], tally: Tally, as_json: bool) -> int:
@@ -170,7 +224,9 @@ def _rehearse(batches: Iterable[Batch], tally: Tally, as_json: bool) -> int:
     elif count:
         rows = [[repr(value) if isinstance(value, list) else value for value in row.values()] for row in sample]
         click.echo(table(["LINE", "ID", "SUBJECTS", "CHUNKS"], rows))
-        say(f"Read {counted(count, 'record')} of {counted(len(people), 'person', 'people')}. Nothing was stored.")
+        erased = f" An erasure covers {tally.erased:,}, which would be left out." if tally.erased else ""
+        whose = counted(len(people), "person", "people")
+        say(f"Read {counted(count, 'record')} of {whose}.{erased} Nothing was stored.")
     return count
 
 
@@ -195,7 +251,9 @@ def _dim(client: Client, tenant: str) -> int | None:
 def _read(file: TextIO, file_format: str, layout: Layout) -> Iterator[Parsed]:
     if file_format == "records":
         return read_records(file, layout)
-    return read_csv(file, layout) if file_format == "csv" else read_json_lines(file, layout)
+    if file_format == "jsonl":
+        return read_json_lines(file, layout)
+    return read_csv(file, layout, escaped=file_format == "copy")
 
 
 def _batches(rows: Iterable[Parsed], tally: Tally) -> Iterator[Batch]:

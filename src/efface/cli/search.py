@@ -1,5 +1,6 @@
 """`efface search`."""
 
+import re
 from typing import Any
 
 import click
@@ -13,6 +14,7 @@ from efface.cli.output import print_json, remark, table
 from efface.client import Client
 
 TEXT_SHOWN = 100
+_NUMBER = re.compile(r"-?(0|[1-9][0-9]{0,17})(\.[0-9]+)?")
 
 
 def _parse_vector(_ctx: click.Context, _param: click.Parameter, text: str | None) -> list[float] | None:
@@ -30,10 +32,17 @@ def _parse_meta(_ctx: click.Context, _param: click.Parameter, pairs: tuple[str, 
         if not equals or name in meta:
             raise click.BadParameter(f"{pair!r} is not KEY=TEXT or KEY:=JSON, with each key once")
         try:
-            meta[name] = value if name == key else msgspec.json.decode(value)
+            meta[name] = _as_typed(value) if name == key else msgspec.json.decode(value)
         except msgspec.DecodeError as error:
             raise click.BadParameter(f"{value!r} is not JSON; for text, write {name}={value}") from error
     return meta
+
+
+def _as_typed(text: str) -> Any:
+    """Whoever types `3` or `true` does not care whether it is stored as text, and an import may not have."""
+    if text.lower() in ("true", "false"):
+        return {"$in": [text, text.lower() == "true"]}
+    return {"$in": [text, msgspec.json.decode(text)]} if _NUMBER.fullmatch(text) else text
 
 
 @click.command()

@@ -4,6 +4,7 @@ import functools
 import math
 import re
 from collections.abc import Iterable, Iterator, Mapping
+from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -36,16 +37,37 @@ class _Array:
 
 
 def _convert_other(value: Any) -> Any:
-    # numpy is recognised by its attributes, so that a program without vectors does not wait for its import.
-    if hasattr(value, "ndim") and hasattr(value, "astype"):
-        return _Array(value) if value.ndim else float(value) if value.dtype.kind == "f" else value.item()
+    # numpy and pandas are recognised by their attributes, so that a program without them does not wait for an import.
+    if hasattr(value, "ndim") and hasattr(value, "astype") and hasattr(value, "dtype"):
+        return _Array(value) if value.ndim else _from_numpy(value)
     if isinstance(value, Mapping):
         return dict(value)
+    if isinstance(value, datetime) and value == value:  # a pandas Timestamp; NaT is not equal to itself
+        return datetime.combine(value.date(), value.timetz())
+    if isinstance(value, timedelta):
+        return timedelta()  # which `_settle` refuses, with the field's name
     raise TypeError(f"a {type(value).__name__} cannot be sent as JSON")
 
 
+def _from_numpy(scalar: Any) -> Any:
+    kind = scalar.dtype.kind
+    if getattr(scalar, "mask", False) or (kind == "M" and scalar != scalar):
+        return math.nan  # a missing value, which is refused like any other
+    if kind == "f":  # by its digits, or a float32's 0.1 would be 0.10000000149, which no filter asks for
+        return float(str(scalar))
+    if kind == "m":
+        return timedelta()
+    value = scalar.item()
+    if kind == "M" and isinstance(value, int):  # nanoseconds, or a year that Python has no date for
+        value = scalar.astype("datetime64[us]").item()
+        return math.nan if isinstance(value, int) else value
+    return value
+
+
 def _to_builtins(value: Any) -> Any:
-    return msgspec.to_builtins(value, builtin_types=(*_BINARY, _Array, Decimal), enc_hook=_convert_other)
+    return msgspec.to_builtins(
+        value, builtin_types=(*_BINARY, _Array, Decimal, datetime, timedelta), enc_hook=_convert_other
+    )
 
 
 def _settle(value: Any, field: str = "the request", in_meta: bool = False) -> Any:
@@ -57,6 +79,10 @@ def _settle(value: Any, field: str = "the request", in_meta: bool = False) -> An
         return value
     if isinstance(value, Decimal):  # msgspec would send text, which filters compare by its letters
         value = int(value) if value.is_finite() and value == value.to_integral_value() else float(value)
+    if isinstance(value, datetime):  # filters compare times as text, which works only within one zone
+        return msgspec.to_builtins(value if value.utcoffset() is None else value.astimezone(UTC))
+    if isinstance(value, timedelta):
+        raise TypeError(f"`{field}` holds a duration, which JSON has no type for; give a number, such as its seconds")
     if isinstance(value, float) and not math.isfinite(value):
         raise ValueError(f"`{field}` holds {value}, which JSON cannot carry; give a number, or None")
     if field == "vector" and not in_meta:
@@ -70,7 +96,9 @@ def _settle(value: Any, field: str = "the request", in_meta: bool = False) -> An
     if isinstance(value, list | tuple):
         return [_settle(inner, field, in_meta) for inner in value]
     if isinstance(value, _Array):
-        return _settle(_to_builtins(value.array.tolist()), field, in_meta)
+        array = value.array  # a pandas column of float32 gives doubles, unless it is read as numpy's
+        elements = array.to_numpy() if hasattr(array, "to_numpy") and array.dtype.kind == "f" else array
+        return _settle(_to_builtins(list(elements)), field, in_meta)
     if isinstance(value, _BINARY):
         raise TypeError(f"`{field}` holds bytes; decode them to text")
     return value

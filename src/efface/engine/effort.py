@@ -2,6 +2,7 @@
 of Chinese or of `meta` keys hundreds. An estimate, unlike a clock, lets the simulation repeat itself.
 """
 
+from efface.base.escapes import may_have_escapes
 from efface.base.items import Item, Kind
 from efface.base.mail import base64_bodies, is_quoted_mail
 from efface.base.mentions import count_marks
@@ -11,11 +12,15 @@ HEAVY_US = 500_000  # a write ends after this much, so that no other's commit wa
 _AN_ADDRESS_US, _A_LINK_US = 10, 400  # an address in a link has up to 81 readings
 _FEW_ADDRESSES = 16  # in a chunk; more may be a list of links
 _FOREIGN_BYTES_A_US = 3
-_MAIL_CHARS_A_US = 8
+_MAIL_CHARS_A_US = _ESCAPED_CHARS_A_US = 8
 
 
 def words_us(text: str) -> int:
-    return 0 if text.isascii() else len(text.encode()) // _FOREIGN_BYTES_A_US
+    splitting = 0 if text.isascii() else len(text.encode()) // _FOREIGN_BYTES_A_US
+    if not may_have_escapes(text):
+        return splitting
+    marks = sum(map(text.count, "\\&%=[")) + text.count("_x0")
+    return splitting + (splitting or len(text) // _ESCAPED_CHARS_A_US) + marks
 
 
 def parsing_us(item: Item) -> int:

@@ -3,6 +3,7 @@
 Stored, such an id puts a ticket beyond its person's erasure. Erased, it takes nobody, or everybody who shares it.
 """
 
+import json
 import re
 from itertools import pairwise
 
@@ -16,16 +17,37 @@ _AS_TEXT = "format the column as text and fill it in again"
 # any longer character, and then the rest.
 _LATER_BYTE = f"[\x80-\xbf{bytes(range(0x80, 0xA0)).decode('cp1252', 'ignore')}]"
 _MISREAD = rf"[\xc2-\xc8\xce-\xd1\xd7-\xdb]{_LATER_BYTE}|[\xe0-\xf4]{_LATER_BYTE}{{2}}"
+_MISSING = (
+    r"null|none|nil|undefined|unknown|nan|n/a|n\.a\.|(?-i:NA|NaT|Nothing)|na_(character|integer|real)_|dbnull"
+    r"|missing value|no (value|data|e-?mail)|not (set|available|found|provided)|deleted user|anonymous"
+    r"|(?<=[(<\[])(blank|empty|missing|deleted|removed|redacted|hidden)"
+)
+# What programs write when they are asked for the text of a list or an object.
+_LOST = (
+    r"\[object \w+\]|(?-i:Array|Object|(System|Microsoft)(\.[A-Z]\w*)+([`+\[].*)?)|\[(record|list|table|binary|error)\]"
+    r"|(\[+[a-z]|\[*(\w+\.)+(?-i:[A-Z])[\w$]*;?)@[0-9a-f]{1,8}|([\w:]+=)?[a-z]+\(0x[0-9a-f]+\)|#<.*>|%!\w\(.*\)"
+    r"|[a-z]+\(0\)|resource id #\d+|invalid date"
+)
+_TEMPLATE = r"\{\{.*\}\}|\$\{.*\}|\*\|.*\|\*|%\w+%|%[sd]"
+_SPREADSHEET_ERROR = (
+    r"#[\u00a1\u00bf]?[^\W\d]+(/0)?[!?]|#(n/a( .*)?|nv|n/[bd]|\u043d/\u0434|i/t|yok)"  # in any language
+    r"|#(error|deleted|getting_data|#+)|err:5\d\d"
+)
 _DAMAGE = [
-    (r"[-+]?\d+([.,]\d+)?e[-+]\d+", f"is what a spreadsheet made of an id; {_AS_TEXT}"),
+    (r"[-+]?\d+(([.,]\d+)?e[-+]|[.,]\d+e)\d+", f"is what a spreadsheet made of an id; {_AS_TEXT}"),
     (rf"\d\d?-({_MONTH})|({_MONTH})-\d\d", f"is an id that a spreadsheet took for a date; {_AS_TEXT}"),
-    (r"#(n/a|ref!|value!|name\?|div/0!|num!|null!|error!|spill!|#+)", "is a spreadsheet's error, not an id"),
+    (_SPREADSHEET_ERROR, "is a spreadsheet's error, not an id"),
     (r"[-+]?\d+[.,]0+", f"is a whole number that has gained decimals; {_AS_TEXT}"),
     (r"""'\d+|'[-+=@\t\r].*|=".*\"""", "still has a spreadsheet's mark for text around it; take that off"),
     (
-        r"[(<]?(null|none|nil|undefined|unknown|nan|<na>|n/a)[)>]?|\\n|-+|\?+|\[object object\]|true|false",
+        rf"[(<\[]?({_MISSING})[)>\]]?|\\n|[-\u2013\u2014?*._]+|true|false|-1|0{{8}}(-0{{4}}){{3}}-0{{12}}|0{{24}}",
         "stands for a missing value, not for an id; fill it in or leave it empty",
     ),
+    (
+        rf"{_LOST}|{_TEMPLATE}|[-+]?(inf(inity)?|1\.#(qnan|ind|inf))|2147483647|-2147483648|-?922337203685477580[78]",
+        "is what a program wrote in place of a value that it had lost; export the ids again",
+    ),
+    (r".*(\.\.\.|\u2026)|.*\*\*.*", "has been cut short or masked; export the whole ids"),
     (
         r"\d{1,3}(([,\u00a0\u202f'\u2019]\d{3})+|(\.\d{3}){1,2})",
         f"is a number whose digits a spreadsheet has grouped; {_AS_TEXT}",
@@ -37,6 +59,23 @@ _DAMAGE = [
     ),
 ]
 _DAMAGED = re.compile("|".join(f"(?P<rule{at}>{pattern})" for at, (pattern, _) in enumerate(_DAMAGE)), re.I | re.S)
+_MARKS = "has an export's brackets or quotes on it; give the bare id, or import lists with --subject-separator ,"
+_PAIRS = dict(zip("{[(<\"'`\u201c\u201e\u2018\u00ab", "}])>\"'`\u201d\u201c\u2019\u00bb", strict=True))
+_GUID_IN_BRACES = re.compile(r"\{[0-9A-F]{8}(-[0-9A-F]{4}){3}-[0-9A-F]{12}\}")  # Windows. PostgreSQL's is in lower case
+# As `b'ada'`, `ObjectId("5f")`, `np.int64(17)`, `Optional[ada]`, `@{id=17}`, PHP's, YAML's and SharePoint's.
+_IN_CODE = re.compile(
+    r"""[buN]?(['"]).*\1|[A-Za-z][\w.]*[(\[](['"].*['"]|\d+L?)[)\]]|(Some|Optional|List|ARRAY|ObjectId|c)[(\[].*[)\]]"""
+    r"""|@\{.*|(a:\d+:\{|s:\d+:"|i:\d+;).*|- .*|\d+;#.*""",
+    re.S,
+)
+_ESCAPED = re.compile(
+    r""".*(\\[\\"',;]|\\u[0-9a-f]{4}|\\[nrt]$|[\d@].*\\[nrt]\d|_x00[01][0-9A-F]_|&(quot|#0?3[49]|[lg]t);)"""
+)
+_ELEMENT = re.compile(
+    r"""\s*(?:"((?:[^"\\]|\\.)*)"|'((?:[^'\\]|\\.)*)'|([^,"'\s{}\[\]=][^,"\s{}\[\]=]*))\s*(?:,|\Z)""", re.S
+)
+_IN_QUOTES = re.compile(r"""\\(["'\\/])|(?:\\u[0-9a-fA-F]{4})+""")
+_PLAIN = re.compile(r"(?!.*_x00)[\w.+@-]+", re.ASCII)
 _LIST = re.compile(r"[,;|\t\r\n]|^\[")
 _LIST_BEFORE_NAME = re.compile(r"[;|\t\r\n]|[\d_].*,")
 _KEPT_WHOLE = r'"[^"]*"(?=\s*<)|@[^\s@<>(),;|]+\s*\([^()]*\)'
@@ -48,8 +87,45 @@ def damage(name: str) -> str | None:
     """Says what is wrong, if this is not the id that was meant."""
     if len(name.encode()) > limits.ID_BYTES:
         return f"an id is longer than {limits.ID_BYTES} bytes; check the quotes and the column"
-    found = _DAMAGED.fullmatch(name.strip())
-    return f"{name!r} {_DAMAGE[int(found.lastgroup.removeprefix('rule'))][1]}" if found and found.lastgroup else None
+    if (found := _DAMAGED.fullmatch(name.strip())) and found.lastgroup:
+        return f"{name!r} {_DAMAGE[int(found.lastgroup.removeprefix('rule'))][1]}"
+    if _PLAIN.fullmatch(name):
+        return None
+    bare = spellings.address_of(name) or visible(name).strip()  # a display name may hold anything
+    if _ESCAPED.match(bare):
+        return f"{name!r} has an export's escape in it; give the id itself, or import such a file with --format copy"
+    return f"{name!r} {_MARKS}" if _has_marks(bare) else None
+
+
+def _has_marks(name: str) -> bool:
+    """Whether it is in brackets or quotes, or is the first or last piece of something that was."""
+    if not name or _GUID_IN_BRACES.fullmatch(name):
+        return False
+    first, last = name[0], name[-1]
+    if len(name) > 1 and _PAIRS.get(first) == last and (last not in name[1:-1] or name[1] == first):
+        return True
+    unpaired = any(
+        name.count(left) != name.count(right) for left, right in ("{}", "[]", "()") if {left, right} & {first, last}
+    )
+    return unpaired or ('"' in (first, last) and name.count('"') % 2 == 1) or bool(_IN_CODE.fullmatch(name))
+
+
+def elements(value: str) -> list[tuple[str, bool]] | None:
+    """Of a list in braces or brackets, as PostgreSQL, JSON and Python write one: each, and whether it was in quotes."""
+    text = value.strip()
+    if text[:1] + text[-1:] not in ("{}", "[]") or _GUID_IN_BRACES.fullmatch(text) or _DAMAGED.fullmatch(text):
+        return None
+    found, at, inner = [], 0, text[1:-1].strip()
+    while at < len(inner):
+        if not (element := _ELEMENT.match(inner, at)):
+            return None
+        quoted, at = element[1] if element[2] is None else element[2], element.end()
+        found.append((element[3], False) if quoted is None else (_IN_QUOTES.sub(_unescape, quoted), True))
+    return found
+
+
+def _unescape(escape: re.Match[str]) -> str:
+    return escape[1] or str(json.loads(f'"{escape[0]}"'))
 
 
 def may_be_a_list(value: str) -> bool:

@@ -2,8 +2,8 @@
 
 from collections.abc import Iterable, Iterator
 
+from efface.importing.ahead import Parsed
 from efface.importing.sheet import BadFile
-from efface.importing.tickets import Parsed
 
 KEPT_DIGITS = 15
 TELLING_ZEROS = 6  # true ids begin with as many by chance in one file of a million

@@ -20,6 +20,9 @@ SECOND_HEADER = "it looks like a second header, unlike the first; keep one table
 _LINE_END = re.compile(r"\r\n?|\n")
 _REST_OF_AMOUNT = re.compile(r"\d{3}(?:\.\d| \S)")
 _NEAR_IDS = 100
+_ESCAPED_CELL = re.compile(r"((?:[^\t\\]++|\\.)*+)\t", re.S)
+_ESCAPE = re.compile(r"\\(.)", re.S)
+_ESCAPES = dict(zip("bfnrtv0Z", "\b\f\n\r\t\v\0\x1a", strict=True))
 
 
 class BadFile(Exception):
@@ -38,17 +41,26 @@ def heading(text: str) -> str:
 
 
 class Sheet:
-    """`title` holds the rows above the header. With no `key` heading, the file is one column with no header."""
+    """`title` holds the rows above the header. With no `key` heading, the file is one column with no header.
 
-    def __init__(self, lines: Iterable[str], key: str | None) -> None:
+    `escaped`: it is a database's text export, with tabs and backslashes and no quoting.
+    """
+
+    def __init__(self, lines: Iterable[str], key: str | None, *, escaped: bool = False) -> None:
         csv.field_size_limit(limits.BATCH_BODY_BYTES)
         lines = iter(lines)
         start = list(itertools.islice(lines, HEADER_WITHIN_LINES))
-        self.separator, self.title, self.header = (",", [], Row(0, [""])) if key is None else _find_header(start, key)
+        self._is_escaped = escaped
+        found = (",", [], Row(0, [""])) if key is None else _find_header(start, key, "\t" if escaped else SEPARATORS)
+        self.separator, self.title, self.header = found
         skipped = max(0, self.header.line - 1)
         spaced = all(cell.startswith(" ") for cell in self.header.cells[1:] or [""])
         body = itertools.chain(start[skipped:], lines)
-        self._rows = _rows(body, self.separator, skipped, strict=True, spaced=spaced)
+        self._rows = (
+            _escaped_rows(body, skipped)
+            if escaped
+            else _rows(body, self.separator, skipped, strict=True, spaced=spaced)
+        )
         if key is not None:
             self.header = next(self._rows)
         self._headings = [heading(cell) for cell in self.header.cells]
@@ -147,7 +159,7 @@ class Sheet:
         A line that fits the headings is such a row. Prose may fit by chance, so its ids must be like the first's.
         """
         line, width = row.line, len(self._headings)
-        for index, cell in enumerate(row.cells):
+        for index, cell in enumerate(() if self._is_escaped else row.cells):
             if len(lines := _lines(cell)) > 1:
                 for split, fits in (self._split, self._fits), (self._split_at_all, self._begins_like):
                     first, *others = map(split, lines)
@@ -237,11 +249,37 @@ def _rows(lines: Iterable[str], separator: str, skipped: int, *, strict: bool, s
                 yield Row(line, cells)
             line = skipped + reader.line_num + 1
     except csv.Error as error:
-        raise BadFile(f'line {line} has a stray or unclosed quote ({error}); write a " inside a cell as ""') from error
+        cure = (
+            'write a " inside a cell as ""' + (separator == "\t") * ", or import a database's export with --format copy"
+        )
+        raise BadFile(f"line {line} has a stray or unclosed quote ({error}); {cure}") from error
 
 
-def _find_header(lines: list[str], key: str) -> tuple[str, list[Row], Row]:
-    readings = {separator: list(_rows(lines, separator, 0, strict=False)) for separator in SEPARATORS}
+def _escaped_rows(lines: Iterable[str], skipped: int) -> Iterator[Row]:
+    """As PostgreSQL's COPY and MySQL write them. MySQL may put a backslash before a real tab or line break."""
+    held: list[str] = []
+    for number, line in enumerate(lines, skipped + 1):
+        held.append(line)
+        if line.endswith("\r") or (line.endswith("\n") and (len(line) - len(line[:-1].rstrip("\\"))) % 2 == 0):
+            continue  # MySQL leaves a carriage return as it is
+        yield from _escaped_row(number + 1 - len(held), "".join(held).removesuffix("\n").removesuffix("\r"))
+        held = []
+    if held:
+        raise BadFile(f"line {number + 1 - len(held)} ends in the middle of a row")
+
+
+def _escaped_row(line: int, text: str) -> Iterator[Row]:
+    cells = ["" if cell == "\\N" else _ESCAPE.sub(_unescape, cell) for cell in _ESCAPED_CELL.findall(text + "\t")]
+    if text != "\\." and any(map(str.strip, cells)):
+        yield Row(line, cells)
+
+
+def _unescape(escape: re.Match[str]) -> str:
+    return _ESCAPES.get(escape[1], escape[1])
+
+
+def _find_header(lines: list[str], key: str, separators: str) -> tuple[str, list[Row], Row]:
+    readings = {separator: list(_rows(lines, separator, 0, strict=False)) for separator in separators}
     found = [
         (separator, rows[:index], row)
         for separator, rows in readings.items()

@@ -6,8 +6,9 @@ cell that may hold several people, or a number that may have been rounded, is a 
 
 import itertools
 import re
-from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
 from typing import Any, TextIO, TypeVar
 
 import msgspec
@@ -18,7 +19,10 @@ from efface.base import spellings
 from efface.base.mentions import count_marks
 from efface.base.strict_json import repeated_key
 from efface.importing import ids
+from efface.importing.ahead import Parsed
+from efface.importing.markup import readable
 from efface.importing.sheet import SECOND_HEADER, BadFile, MissingHeading, Sheet
+from efface.importing.values import typed
 
 _NAME_THEM = "Name the columns with --id-column, --subject-column and --text-column."
 _BREAKS = ("\n\n", "\n", ". ", "? ", "! ", "\u3002", " ")
@@ -27,10 +31,19 @@ _TOTALS = re.compile(r"((.+ |sub)?totals?|sum|count):?", re.IGNORECASE)
 _STATISTIC = r"(sub-?)?totals?|sum|count|average|avg|mean|median|max(imum)?|min(imum)?|product|std?devp?|varp?"
 _FOOTER = re.compile(rf"(.+ )?({_STATISTIC})( ?\(\d[^()]*\))?(:( \d+)?)?", re.IGNORECASE)
 _MISSING = object()
+_NULLS = ("NULL", "\\N")  # a database's word for an empty cell
+_ESCAPE = re.compile(r"\\[nrt\\]")
 _decode_object = msgspec.json.Decoder(dict[str, Any]).decode
 
 T = TypeVar("T")
-Parsed = tuple[int, Record | str]
+
+
+@dataclass
+class Notes:
+    """What the user should know about how a file was read."""
+
+    of_rows: Counter[str] = field(default_factory=Counter)  # how many rows each holds for
+    of_columns: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -46,6 +59,9 @@ class Layout:
     subject_separator: str | None
     chunk_chars: int
     literal_ids: bool = False
+    literal_text: bool = False
+    text_meta: tuple[str, ...] = ()  # those of `meta` that stay text in a CSV file
+    notes: Notes = field(default_factory=Notes)
 
     @property
     def columns(self) -> list[str]:
@@ -74,14 +90,20 @@ def split_text(text: str, most_chars: int) -> list[str]:
     return [chunk for chunk in chunks if chunk]
 
 
-def read_csv(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
+def read_csv(lines: Iterable[str], layout: Layout, *, escaped: bool = False) -> Iterator[Parsed]:
     """An option that is repeatable reads every column under its heading."""
     try:
-        sheet = Sheet(lines, layout.id)
+        sheet = Sheet(lines, layout.id, escaped=escaped)
         indexes = {name: sheet.some_columns(name) for name in layout.columns}
         indexes |= {name: [sheet.column(name)] for name in (layout.id, layout.vector) if name}
     except MissingHeading as error:
         raise BadFile(*error.args, _NAME_THEM) from error
+    rows = _read_sheet(sheet, indexes, layout, may_be_escaped=sheet.separator == "\t" and not escaped)
+    columns = [name for name in layout.meta if name not in layout.text_meta]
+    yield from typed(rows, columns, sheet.separator, layout.notes.of_columns.append) if columns else rows
+
+
+def _read_sheet(sheet: Sheet, indexes: dict[str, list[int]], layout: Layout, may_be_escaped: bool) -> Iterator[Parsed]:
     last = max(map(max, indexes.values()))
 
     def parse(cells: list[str]) -> Record:
@@ -90,6 +112,10 @@ def read_csv(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
             values[name] = cells[first].strip()
             if more:
                 values[name] = [cell for index in (first, *more) if (cell := cells[index].strip())]
+        for name in values.keys() - {layout.id, *layout.subjects}:
+            values[name] = "" if values[name] == "\\N" else values[name]
+        if may_be_escaped and any(map(_ESCAPE.search, _texts(values, layout.text))):
+            layout.notes.of_rows["had backslashes, which stay; if a database wrote the file, pass --format copy"] += 1
         if layout.vector and values[layout.vector].startswith("["):
             values[layout.vector] = msgspec.json.decode(values[layout.vector])
         record = _record(values, layout)
@@ -126,12 +152,13 @@ def _may_be_a_ticket(cells: list[str], parts: list[list[int]]) -> bool:
 
 
 def read_json_lines(file: TextIO, layout: Layout) -> Iterator[Parsed]:
-    columns, people = layout.columns, set(layout.subjects)
+    columns, people = layout.columns, layout.subjects
 
     def parse(line: str) -> Record:
         fields = _decode_object(line)
         _refuse_repeats(line)
-        values = {name: value for name in columns if (value := _field(fields, name, name in people)) is not _MISSING}
+        found = {name: _field(fields, name, people if name in people else ()) for name in columns}
+        values = {name: value for name, value in found.items() if value is not _MISSING}
         if values.keys().isdisjoint(layout.text):
             raise ValueError(f"it has no field {_either(layout.text)}; name the right one with --text-column")
         return _record(values, layout)
@@ -150,7 +177,7 @@ def _find_fields(lines: Iterable[str], names: list[str]) -> None:
     for _, fields in _read_lines(lines, _decode_object):
         if isinstance(fields, dict):
             has_objects = True
-            unseen -= {name for name in unseen if _field(fields, name, False) is not _MISSING}
+            unseen -= {name for name in unseen if _field(fields, name) is not _MISSING}
         if not unseen:
             return
     if has_objects:
@@ -197,23 +224,32 @@ def _attempt(parse: Callable[[Any], T], row: object) -> T | str:
         return "its JSON is nested too deeply"
 
 
-def _field(fields: dict[str, Any], path: str, names_people: bool) -> Any:
-    """Through a list, it gives a list. A person's object must have the field, or that person would be lost."""
+def _field(fields: dict[str, Any], path: str, people: Sequence[str] = ()) -> Any:
+    """Through a list, it gives a list. `people` has all the paths that name people, if this is one of them.
+
+    A person's object must have one of those fields, or that person would be lost.
+    """
     if path in fields:
         return fields[path]
     first, _, rest = path.partition(".")
     inner, found = fields.get(first), []
+    within = [other.removeprefix(f"{first}.") for other in people if other.startswith(f"{first}.")]
     for one in inner if isinstance(inner, list) else [inner]:
-        value = _field(one, rest, names_people) if isinstance(one, dict) else _MISSING
+        value = _field(one, rest, within) if isinstance(one, dict) else _MISSING
         # Above a list or an object that may be left out, an object is not yet a person. In a list, it is.
         is_person = "." not in rest or (isinstance(inner, list) and not _leads_to_nobody(one, rest))
-        if names_people and one and is_person and value in (_MISSING, None, ""):
+        says_none = value is not _MISSING and not isinstance(inner, list)  # as an empty cell does
+        if people and one and is_person and value in (_MISSING, None, "") and not (says_none or _is_named(one, within)):
             raise ValueError(f"someone in {first!r} has no {rest!r}")
         if value is not _MISSING:
             found.append(value)
     if found and isinstance(inner, list):
         return [item for value in found for item in (value if isinstance(value, list) else [value])]
     return found[0] if found else _MISSING
+
+
+def _is_named(person: Any, paths: list[str]) -> bool:
+    return isinstance(person, dict) and any(_field(person, path) not in (_MISSING, None, "", []) for path in paths)
 
 
 def _leads_to_nobody(value: Any, path: str) -> bool:
@@ -226,14 +262,28 @@ def _record(values: dict[str, Any], layout: Layout) -> Record:
     if len(names) != 1:
         raise ValueError(f"{layout.id!r} must hold the record's one id (--id-column)")
     _check_ids(names, layout)
-    subjects = _people(_texts(values, layout.subjects), layout)
+    people = _texts(values, layout.subjects)
+    subjects = _people([cell for cell in people if layout.literal_ids or cell not in _NULLS] or people, layout)
     if not subjects:
         raise ValueError(f"{_either(layout.subjects)} must name at least one person (--subject-column)")
-    text = "\n\n".join(_texts(values, layout.text))
+    remarks: set[str] = set()
+    texts = _texts(values, layout.text)
+    text = "\n\n".join(texts if layout.literal_text else [readable(each, remarks.add) for each in texts])
+    layout.notes.of_rows.update(remarks)
+    if (size := len(text.encode())) > limits.RECORD_TEXT_BYTES:
+        raise ValueError(
+            f"its text is too long: it has {size:,} bytes, and a record takes {limits.RECORD_TEXT_BYTES:,}"
+        )
     if vector := values.get(layout.vector) if layout.vector else None:
         chunks = [{"text": text, "vector": vector}]  # the vector stands for the whole text, which so stays whole
+        if size > limits.TEXT_BYTES:
+            raise ValueError(
+                f"its text is too long for one vector, which stands for {limits.TEXT_BYTES:,} bytes at most"
+            )
     else:
         chunks = [{"text": piece} for piece in split_text(text, layout.chunk_chars)]
+    if len(chunks) > limits.CHUNKS:
+        raise ValueError(f"its text is so long that it makes over {limits.CHUNKS:,} chunks; raise --chunk-chars")
     fields = {
         "id": names[0],
         "subjects": subjects,
@@ -260,16 +310,24 @@ def _texts(values: dict[str, Any], columns: tuple[str, ...]) -> list[str]:
 
 
 def _people(values: list[str], layout: Layout) -> list[str]:
+    return list(dict.fromkeys(name for value in values for name in _people_in(value, layout)))
+
+
+def _people_in(value: str, layout: Layout) -> list[str]:
     separator = layout.subject_separator
-    names = [
-        name for value in values for name in (ids.split(value, separator) if separator else [value]) if name.strip()
-    ]
+    listed = ids.elements(value) if separator and separator.strip() == "," else None
+    if listed is not None:
+        names = [name for name, _ in listed]
+    else:
+        names = ids.split(value, separator) if separator else [value]
+    names = [name for name in names if name.strip()]
     for name in names:
         if ids.may_be_a_list(name) if separator != "" else spellings.names_several(name):
             raise ValueError(f"{name!r} may name several people; pass --subject-separator with what parts them, or ''")
     _check_ids(names, layout)
-    _check_ids([value for value in values if len(value.encode()) <= limits.ID_BYTES], layout)  # such as `8,052`
-    return list(dict.fromkeys(names))
+    if len(value.encode()) <= limits.ID_BYTES and listed is None and names != [value]:
+        _check_ids([value], layout)  # such as `8,052`
+    return names
 
 
 def _check_ids(names: list[str], layout: Layout) -> None:

@@ -5,10 +5,8 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
 
 from efface.api.schemas import Record
+from efface.importing.ahead import Parsed, read_ahead
 from efface.importing.sheet import BadFile
-from efface.importing.tickets import Parsed
-
-ROWS_AHEAD = 1000
 
 
 def of_one_size(rows: Iterable[Parsed], tenant_dim: Callable[[], int | None] | None) -> Iterator[Parsed]:
@@ -20,18 +18,11 @@ def of_one_size(rows: Iterable[Parsed], tenant_dim: Callable[[], int | None] | N
         yield first
     else:
         return
-    ahead, failure = [first], None
-    try:
-        while len(ahead) < ROWS_AHEAD and (row := next(rest, None)):
-            ahead.append(row)
-    except (BadFile, UnicodeError) as error:  # the rows before it are imported all the same
-        failure = error
+    ahead, rest = read_ahead(chain([first], rest))
     dim = (tenant_dim and tenant_dim()) or _commonest(ahead)
-    for line, record in chain(ahead, rest):
+    for line, record in rest:
         odd = [size for size in _sizes(record) if size != dim]
         yield line, f"its vector has {odd[0]} dimensions, and the others have {dim}" if odd else record
-    if failure:
-        raise failure
 
 
 def _sizes(record: Record | str) -> list[int]:

@@ -16,7 +16,7 @@ class Parser:
     @asynccontextmanager
     async def ahead(self, items: Iterable[Item]) -> AsyncIterator[None]:
         """The words are kept only inside. It may wait, so the decision to store the items goes inside too."""
-        texts = [chunk.text for item in items if item.body for chunk in item.body.chunks if not chunk.text.isascii()]
+        texts = [chunk.text for item in items if item.body for chunk in item.body.chunks if words_us(chunk.text)]
         if sum(map(words_us, texts)) < 4 * STEP_US:
             texts = []
         try:

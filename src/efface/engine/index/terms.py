@@ -4,6 +4,7 @@ import re
 import unicodedata
 from collections.abc import Mapping
 
+from efface.base.escapes import has_escapes, may_have_escapes, rendered, unescaped
 from efface.base.text import UNSPACED, caseless
 
 _UNSPACED = re.compile(UNSPACED + "+")
@@ -37,19 +38,32 @@ _END = bytes(8)  # the kernel reads eight bytes at a time
 
 def query_words(text: str) -> bytes:
     """Words in lower case, each followed by a zero."""
-    return (text.encode() if text.isascii() else delimited(text)).translate(_FOLD) + _END
+    return _split(rendered(text) if may_have_escapes(text) else text).translate(_FOLD) + _END
 
 
 def batch_words(texts: list[str], parsed: Mapping[str, bytes] | None = None) -> bytes:
     """The same, with the byte 0xFF after each text. `parsed` has what `delimited` gave for some of them."""
-    if all(map(str.isascii, texts)):
-        return "\0\xff".join([*texts, "\0" * len(_END)]).encode("latin-1").translate(_FOLD)
+    if all(map(str.isascii, texts)) and not may_have_escapes(joined := "\0\xff".join([*texts, "\0" * len(_END)])):
+        return joined.encode("latin-1").translate(_FOLD)
     each = [(parsed and parsed.get(text)) or delimited(text) for text in texts]
     return b"\0\xff".join([*each, _END]).translate(_FOLD)
 
 
 def delimited(text: str) -> bytes:
-    """Text in which every word is delimited by ASCII."""
+    """Text in which every word is delimited by ASCII.
+
+    `C:\\new` is a path or has a line break, and nothing tells which, so the words of both readings are given.
+    """
+    if not has_escapes(text):
+        return _split(text)
+    words = _split(text := rendered(text)).translate(_FOLD)
+    if (other := unescaped(text)) == text:
+        return words
+    known = set(words.split(b"\0"))
+    return b"\0".join([words, *(word for word in _split(other).translate(_FOLD).split(b"\0") if word not in known)])
+
+
+def _split(text: str) -> bytes:
     if not text.isascii():
         folded = caseless(text.translate(_SIGNS)).translate(_SEPARATORS)
         text = _UNSPACED.sub(_singles_and_pairs, folded)
