@@ -495,7 +495,7 @@ class Bundled(Base):
 
 
 class LogSubjects(Base):
-    """All the subjects of records that are about to be written with another list. See losses.py."""
+    """All the committed subjects of records that are written with another list. See losses.py."""
 
     tenant: bytes
     subjects: dict[bytes, bytes]  # by record
@@ -504,7 +504,7 @@ class LogSubjects(Base):
 
 
 class RetractSubjects(Base):
-    """Logged subjects of writes that were then refused. One that has been logged again since `seen` stays."""
+    """Only in old logs: subjects of writes that were then refused. One that was logged again since `seen` stays."""
 
     tenant: bytes
     subjects: dict[bytes, bytes]  # by record
@@ -512,11 +512,13 @@ class RetractSubjects(Base):
 
 
 class LogReached(Base):
-    """Records that erasures have reached, whose ids must stay erased after a restore."""
+    """Records that erasures have reached, whose ids must stay erased after a restore. The snapshots lose their rows."""
 
     tenant: bytes
     records: bytes
     is_rescued: bool = False
+    remote_records: bytes = b""  # only the first shard's rows go, and the ids stay free: their records may be lost
+    after: int = 0  # the erasures that reached them all come after this position
 
 
 class Uncompared(Base):

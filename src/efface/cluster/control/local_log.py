@@ -4,7 +4,7 @@ Only the log process writes here. A power loss may take the newest entries, whic
 """
 
 import contextlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
 from typing import Any
 
@@ -27,6 +27,7 @@ CREATE TABLE IF NOT EXISTS subjects (
 ) WITHOUT ROWID;
 CREATE INDEX IF NOT EXISTS subjects_by_subject ON subjects (subject);
 CREATE TABLE IF NOT EXISTS reached (digest BLOB PRIMARY KEY, position INTEGER NOT NULL) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS reaching (tenant BLOB, position INTEGER, PRIMARY KEY (tenant, position)) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS unindexed (id INTEGER PRIMARY KEY, position INTEGER NOT NULL, digests BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS checkpoint (only INTEGER PRIMARY KEY, state BLOB NOT NULL);
 """
@@ -67,6 +68,7 @@ class LocalLog:
                             starts = range(0, len(command.records), INDEX_STEP_BYTES)
                             steps = [(entry.position, command.records[at : at + INDEX_STEP_BYTES]) for at in starts]
                             self._db.executemany("INSERT INTO unindexed VALUES (NULL, ?, ?)", steps)
+                            self._db.execute("REPLACE INTO reaching VALUES (?, ?)", (command.tenant, entry.position))
                         case c.LogSubjects():
                             logged_at = 0 if command.is_backdated else entry.position
                             self._db.executemany(_LOG_SUBJECT, _rows(command.subjects, logged_at))
@@ -161,6 +163,21 @@ class Tombstones:
         waiting = self._db.execute("SELECT digests FROM unindexed WHERE position <= ?", (through,))
         found = set(records).intersection(digest for (packed,) in waiting for digest in unpack(packed))
         return found | self._among("reached", records, through)
+
+    def reaching(self, since: Mapping[bytes, int], through: int) -> list[int]:
+        """The positions of the entries with a `LogReached` of any of these tenants, each from its own position on."""
+        query = "SELECT position FROM reaching WHERE tenant = ? AND position BETWEEN ? AND ?"
+        rows = self._db.executemany(query, [(tenant, first, through) for tenant, first in since.items()])
+        return sorted({position for (position,) in rows})
+
+    def entry(self, position: int) -> c.Entry:
+        return c.decode(self._db.execute("SELECT raw FROM entries WHERE position = ?", (position,)).get)
+
+    def last_logged(self, records: Sequence[bytes], through: int) -> dict[bytes, int]:
+        """For each of the records that has logged subjects, the position at which the last of them was first logged."""
+        query = "SELECT record, max(position) FROM carray(?) JOIN subjects ON record = value WHERE position <= ?"
+        rows = self._db.execute(f"{query} GROUP BY record", (apsw.carray(tuple(records)), through)) if records else ()
+        return dict(rows)
 
     def subjects(self, records: Sequence[bytes], through: int) -> list[tuple[bytes, bytes, int]]:
         """Each record with each of its logged subjects, and the position of that.
