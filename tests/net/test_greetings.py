@@ -10,7 +10,7 @@ from efface.base.versions import Versions
 
 def greet(listener="n1/log", **caller):
     one, other = (Identity("c", b"s" * 32, node, node.encode() * 16, None) for node in ("n1", "n2"))
-    one.speaks = Versions(2, 3)
+    one.speaks = other.speaks = Versions(2, 3)
     vars(other).update(caller)
     return one.hear(b"caller", listener, b"nonces", other.greet(b"caller", listener, b"nonces"), asyncio.Transport({}))
 
