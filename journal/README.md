@@ -97,6 +97,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [The baseline](baseline.md)
 - [Measuring the peers](peers.md)
 - [The simulation](simulation.md)
+- [Splitting the tests](test-tiers.md)
 - [Checking from outside](chaos.md)
 - [Checks that had been loosened](loosened-checks.md)
 - [Bugs found by testing](bugs.md)

@@ -1,0 +1,40 @@
+# Splitting the tests
+
+**Problem.** CI took 26 to 28 minutes, and failed by chance. One test ran 2,048 schedules on every core, while twelve workers ran
+real clusters against wall-clock limits.
+
+**Where the time went,** by a run of e656f5a without the schedules, on 20 workers (394 s in all):
+
+| Tests | Seconds, added up | What they wait for |
+| --- | --- | --- |
+| On real nodes | about 3,400, of which `tests/cluster` is 1,780 | Elections, leases and starts |
+| Scenarios in the simulation, and units | about 2,000 | The CPU |
+| A schedule, not in that run | about 13 each, so 27,000 for 2,048 | The CPU |
+
+So the schedules were over four fifths of the work. Without them the longest file set the time: the four tests of
+`test_damaged_folders.py` take 307 s in a row, and a file stayed on one worker.
+
+## Decision
+
+- `./dev test` runs two tiers, one after the other. The tests marked `real` get two cores a worker and no other load. The rest get
+  a worker a core, with 256 schedules.
+- A test is `real` unless its folder is listed as using only the CPU and simulated time. A new folder is therefore in the safe tier.
+- The long files whose tests share no fixture are spread over the workers, and start first.
+- `./dev soak` runs all 2,048 schedules, before a change of a protocol or a format.
+
+The first full CI then took 9 min 35 s with lint and installation, on a machine that had other work: 314 s for the real tier and 190 s
+for the rest.
+
+## What was rejected
+
+- **A mark on each test.** Of the 4,900 tests about half would need one, and a forgotten mark puts real nodes beside the schedules again.
+- **Telling the tiers apart by what a test does.** An audit hook saw `fork` or a socket in 2,416 tests, but 1,449 of them were
+  the simulation's, which forks for each scenario. A session's shared cluster is started by only the first test that uses it.
+- **Spreading every file over the workers.** A module's fixture would then start its own cluster on each worker.
+
+**What it costs.** CI sees an eighth of the schedules. A bug that one schedule in 1,000 shows passes CI three times in four, so
+the soak is not optional.
+
+## A failure by chance that the measurement found
+
+`Path.rglob` raises if a folder is deleted while it walks. Tests that search a running node's folders now use `os.walk`.
