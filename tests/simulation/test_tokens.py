@@ -11,6 +11,7 @@ from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
 from efface.cluster.control import commands as c
+from efface.server.noting import FLOOD
 from tests.simulation.faults import Faults
 from tests.simulation.gateway import Gateway
 from tests.simulation.scenarios import TENANT, delay, is_a, scenario
@@ -159,10 +160,10 @@ async def test_look_ups_are_all_counted_once_in_few_entries_and_name_nobody(clie
         await asyncio.sleep(0.7)
     await asyncio.sleep(60)
     lines = [line for line in await trail(clients) if line[1] == "look_up"]
-    assert len(set(notes)) == len(lines) == len(notes) - 1 < 12
+    assert len(set(notes)) == len(lines) == len(notes) - 1 < FLOOD + 12
     assert {line[:3] for line in lines} == {(token.id, "look_up", TENANT)}
     words = [line[3].split() for line in lines]
-    assert (sum(int(one[1]) for one in words), sum(int(one[3]) for one in words)) == (200, 2000)
+    assert (sum(int(one[-4]) for one in words), sum(int(one[-2]) for one in words)) == (200, 2000)
     assert "guess" not in repr(lines)
 
 
@@ -234,17 +235,19 @@ async def test_a_token_that_is_refused_for_many_tenants_adds_few_entries(clients
     world, token = clients.world, await new_token(clients, "read")
     for number in range(40):
         await clients.read("put_tenant", f"t{number}", s.TenantSettings())
+    for _ in range(FLOOD):
+        assert await refusal(ask_as(clients, token, "preview", "none", s.Preview([s.Target("a")]))) == "forbidden"
     before = world.etcd.state.position
     for number in range(40):
         assert await refusal(ask_as(clients, token, "preview", f"t{number}", s.Preview([s.Target("a")]))) == "forbidden"
     assert world.etcd.state.position - before <= 12
-    assert sum(line[1] == "refused" for line in await trail(clients)) == 40
+    assert sum(line[1] == "refused" and line[2] is not None for line in await trail(clients)) == 40
 
 
 @scenario(nodes=1)
 async def test_a_token_cannot_hide_a_look_up_behind_refusals(clients):
     token = await new_token(clients, "audit")
-    for number in range(12):
+    for number in range(FLOOD + 12):
         await clients.read("put_tenant", f"t{number}", s.TenantSettings())
         assert await refusal(ask_as(clients, token, "condense", f"t{number}", s.Empty())) == "forbidden"
     await ask_as(clients, token, "preview", TENANT, s.Preview([s.Target("ada")]))

@@ -71,7 +71,7 @@ class AuditTrail:
 
 
 def _tallied(tally: c.Tally) -> Line:
-    calls = _counted(tally.calls, "call")
+    calls = "at least " * tally.at_least + _counted(tally.calls, "call")
     if tally.refusal:
         return Line(tally.by, "refused", f"{tally.route}: {tally.refusal}, {calls}", tally.sealed_tenant)
     return Line(

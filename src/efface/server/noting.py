@@ -1,14 +1,14 @@
 """Tells the audit trail of look-ups and refusals, which change nothing and so are in no other command.
 
-Every entry of the log is kept for ever and read by every process, so calls are counted here and noted together, at gaps
-that double up to a minute. A call is noted before its reply, unless the last minute has a line for the same token,
-route, tenant and outcome, or ten for that token.
-So a process that is killed can lose how often a token looked, and not that it did.
+A call is noted before its reply. But every entry of the log is kept for ever and read by every process, so a flood of
+one token's calls is counted here and noted together, at gaps that double up to a minute. A process that is killed loses
+that count, so the lines of a flood say "at least", and the first of them is noted before any call goes unnoted.
 """
 
 import asyncio
 import secrets
-from collections import deque
+from collections import defaultdict, deque
+from dataclasses import astuple, dataclass, field
 from typing import NoReturn
 
 from efface.api import schemas as s
@@ -20,19 +20,45 @@ from efface.server.front import Front
 FIRST_GAP_S, LONGEST_GAP_S = 0.25, 60.0
 WRITE_WAIT_S = 1.0
 TALLIES_A_NOTE = 500
-HURRIES = 10  # the notes that one token can call for in a minute by its refusals, and by each kind of look-up
+FLOOD = 60  # calls of one token in a minute: its refusals, or one kind of look-up
+HURRIES = 10  # the notes that a flood can call for in a minute, by lines that the last minute lacks
 SEVERAL = "several"  # in place of a token, a route or a reason
 
 Line = tuple[str, str, str, str]  # a token, a route, a tenant, and why it was refused
 
 
+@dataclass
+class _Count:
+    calls: int = 0
+    targets: int = 0
+    at_least: bool = False
+
+
+class _Recent:
+    """When something has last happened, as often as it may in a minute."""
+
+    def __init__(self, most: int) -> None:
+        self.times_s = deque[float](maxlen=most)
+
+    @property
+    def is_full(self) -> bool:
+        return len(self.times_s) == self.times_s.maxlen and self.times_s[0] > now_s() - LONGEST_GAP_S
+
+
+@dataclass
+class _Caller:
+    calls: _Recent = field(default_factory=lambda: _Recent(FLOOD))
+    hurries: _Recent = field(default_factory=lambda: _Recent(HURRIES))
+    note: int = 0  # the last that it has waited for
+
+
 class Noting(Front):
     def __init__(self, mirror: StateFollower) -> None:
         super().__init__(mirror)
-        self._tallies: dict[Line, list[int]] = {}  # the calls and targets of each
+        self._tallies: dict[Line, _Count] = {}
         self._unsent: tuple[c.Note, list[Line]] | None = None
         self._noted_s: dict[Line, float] = {}
-        self._hurried_s: dict[tuple[str, str], deque[float]] = {}  # when such calls have last called for a note
+        self._callers = defaultdict[tuple[str, str], _Caller](_Caller)  # by token and route; no route for refusals
         self._sent_s = -FIRST_GAP_S
         self._made = self._landed = self._awaited = 0  # notes, by their numbers
         self._counted, self._hurried, self._noted, self._sending = Signal(), Signal(), Signal(), asyncio.Lock()
@@ -44,17 +70,20 @@ class Noting(Front):
         if line not in self._tallies and len(self._tallies) >= TALLIES_A_NOTE:
             is_full = len(self._tallies) >= 2 * TALLIES_A_NOTE
             line = SEVERAL if is_full else grant.id, SEVERAL, "", refusal and SEVERAL
-        tally = self._tallies.setdefault(line, [0, 0])
-        tally[0] += 1
-        tally[1] += targets
+        tally, caller = self._tallies.setdefault(line, _Count()), self._callers[grant.id, "" if refusal else route]
+        is_flood = caller.calls.is_full
+        caller.calls.times_s.append(now_s())
+        tally.calls += 1
+        tally.targets += targets
+        tally.at_least |= caller.calls.is_full
         self._counted.notify()
-        since_s, alike = now_s() - LONGEST_GAP_S, (grant.id, "" if refusal else route)
-        hurried_s = self._hurried_s.setdefault(alike, deque(maxlen=HURRIES))
-        if self._noted_s.get(line, since_s) > since_s or (len(hurried_s) == HURRIES and hurried_s[0] > since_s):
-            return 0
-        if self._awaited <= self._made:  # else it shares a note that is called for already, as all do in an outage
-            hurried_s.append(now_s())
-        self._awaited = self._made + 1
+        if is_flood:
+            since_s = now_s() - LONGEST_GAP_S
+            if self._noted_s.get(line, since_s) > since_s or caller.hurries.is_full:
+                return caller.note if caller.note > self._landed else 0
+            if self._awaited <= self._made:  # else it shares a note that is called for already, as all do in an outage
+                caller.hurries.times_s.append(now_s())
+        caller.note = self._awaited = self._made + 1
         self._hurried.notify()
         return self._awaited
 
@@ -91,8 +120,8 @@ class Noting(Front):
                 self._sent_s = now_s()
                 counted, self._tallies = self._tallies, {}
                 tallies = [
-                    c.Tally(by, route, self.sealer.seal_name(tenant) if tenant else None, refusal, *counts)
-                    for (by, route, tenant, refusal), counts in counted.items()
+                    c.Tally(by, route, self.sealer.seal_name(tenant) if tenant else None, refusal, *astuple(count))
+                    for (by, route, tenant, refusal), count in counted.items()
                 ]
                 self._unsent = c.Note(secrets.token_bytes(12), tallies), list(counted)
                 self._made += 1

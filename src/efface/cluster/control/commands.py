@@ -48,6 +48,26 @@ class PutTenant(Base):
     subject_match: SubjectMatch = "exact"  # as in logs from before spellings were folded
 
 
+class ChangeModel(Base):
+    """Ends the use of all of the tenant's vectors, if its `model_at` is still `follows`."""
+
+    since: ClassVar[int] = 4
+    tenant: bytes
+    follows: int
+    model: str
+    dim: int  # 0 leaves it as it is
+    rebuild: bool  # artifacts with a recipe get their new vectors from a build
+
+
+class Reembedded(Base):
+    """The shard has no job left that it had at the position `opened_at`."""
+
+    since: ClassVar[int] = 4
+    tenant: bytes
+    shard: int
+    opened_at: int
+
+
 class Spread(Base):
     """Adds shards to the tenant until it has this many, the preferred ones first. Its ranges then move to them."""
 
@@ -461,6 +481,7 @@ class Tally(Struct, array_like=True):
     refusal: str
     calls: int
     targets: int
+    at_least: bool = False  # they are part of a flood, whose last calls may never be logged
 
 
 class Note(Base):
@@ -699,6 +720,8 @@ SnapshotCommand = (
 Command = (
     Found
     | PutTenant
+    | ChangeModel
+    | Reembedded
     | Spread
     | BeginMove
     | FlipMove

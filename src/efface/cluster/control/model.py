@@ -127,6 +127,9 @@ class Tenant(Struct, array_like=True, gc=False):
     least_term: int = 0  # of new versions, so that a range's new owner repeats none that its old one gave out
     subject_match: SubjectMatch = "exact"  # fixed by the first command that names the tenant
     handing_over: tuple[int, ...] = ()  # the shards whose old folders may still have other shards' records
+    model: str = ""  # the name of its embedding model, if it has been given one
+    model_at: int = 0  # the position at which that last changed, by which its chunks name it
+    rebuilt_at: int = 0  # the same, of the last change that had its artifacts built again
 
     def shard_of(self, record: bytes) -> int:
         return self.owners[bisect_right(self.starts, slot_of(record)) - 1]
@@ -146,6 +149,13 @@ class Tenant(Struct, array_like=True, gc=False):
     def writer_of(self, record: bytes) -> int | None:
         """The shard that may change this record now: none while it is being moved, or may be."""
         return None if self.handing_over or self.is_moving(record) else self.shard_of(record)
+
+
+class Reembedding(Struct, array_like=True, frozen=True):
+    """A tenant's shards that may lack vectors of its current model."""
+
+    shards: tuple[int, ...]
+    since: int  # a position: of the change, or of a later move or loss that may have brought items without them
 
 
 class Token(Struct, frozen=True):

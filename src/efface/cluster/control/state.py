@@ -19,7 +19,7 @@ from efface.cluster.control.bundle import BundleState
 from efface.cluster.control.keyring import Keyring
 from efface.cluster.control.links import Links
 from efface.cluster.control.losses import Losses
-from efface.cluster.control.model import Node, Shard, Tenant, Token, is_last_admin, without
+from efface.cluster.control.model import Node, Reembedding, Shard, Tenant, Token, is_last_admin, without
 from efface.cluster.control.placement import REPLICAS, first_placement
 from efface.cluster.control.settings import SharedSettings
 from efface.cluster.control.snapshots import CUSTODIAN, Snapshots
@@ -47,6 +47,7 @@ class ClusterState(Keyring, Struct):
     losses: Losses = msgspec.field(default_factory=Losses)
     nights: dict[int, tuple[str, int]] = {}  # by shard, as in its last `NightsDone`
     absences: Absences = msgspec.field(default_factory=Absences)
+    reembedding: dict[bytes, Reembedding] = {}  # by tenant
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -65,6 +66,7 @@ class ClusterState(Keyring, Struct):
 
     def apply(self, command: c.Command) -> None:
         """Applies one command of the entry at `self.position`."""
+        lost_at = self.losses.latest_at
         match command:
             case c.Erase():
                 self._erase(command)
@@ -149,6 +151,14 @@ class ClusterState(Keyring, Struct):
                 running = (name for name, node in self.nodes.items() if node.boot and self.may_hold_key(name))
                 self.absences.settings_change(self.settings.values, command.values, running, self.position)
                 self.settings.change(command.values, self.position)
+            case c.ChangeModel():
+                self._change_model(command)
+            case c.Reembedded() if (left := self.reembedding.get(command.tenant)) and left.since == command.opened_at:
+                self.reembedding[command.tenant] = replace(
+                    left, shards=tuple(n for n in left.shards if n != command.shard)
+                )
+                if not self.reembedding[command.tenant].shards:
+                    del self.reembedding[command.tenant]
             case c.Spread():
                 self._spread(command)
             case c.BeginMove() | c.FlipMove() | c.EndMove():
@@ -193,6 +203,9 @@ class ClusterState(Keyring, Struct):
                     self.settings.change(places, self.position)
             case _ if isinstance(command, c.SnapshotCommand):
                 self.snapshots.apply(command)
+        if self.losses.latest_at != lost_at:  # items may have gone back to before a change of their model
+            for key in self.tenants:
+                self._await_vectors(key)
         if isinstance(command, CHANGES):
             self.admissions.apply(command, self.nodes)
         if isinstance(command, c.Erase | c.RemoveToken) and self.bundle.decided_at:
@@ -253,6 +266,7 @@ class ClusterState(Keyring, Struct):
             tenant.gone, tenant.move, tenant.handing_over = True, None, ()
             self.spreading.pop(command.tenant, None)
             self.links.pop(command.tenant, None)
+            self.reembedding.pop(command.tenant, None)
         elif command.tenant in self.links:
             self.links[command.tenant].strike(command.digests)
 
@@ -266,6 +280,21 @@ class ClusterState(Keyring, Struct):
             tenant.shards = tenant.owners = self._fill_up((), count)
             tenant.starts = ranges.even_starts(count)
         tenant.dim = tenant.dim or command.dim
+
+    def _change_model(self, command: c.ChangeModel) -> None:
+        tenant = self.tenants.get(command.tenant)
+        if tenant and tenant.shards and not tenant.gone and tenant.model_at == command.follows:
+            tenant.model, tenant.model_at, tenant.dim = command.model, self.position, command.dim or tenant.dim
+            tenant.rebuilt_at = self.position if command.rebuild else tenant.rebuilt_at
+            self._await_vectors(command.tenant)
+
+    def has_new_model(self, key: bytes) -> bool:
+        """Whether the entry that is being applied has changed the tenant's model."""
+        return key in self.tenants and self.tenants[key].model_at == self.position
+
+    def _await_vectors(self, key: bytes) -> None:
+        if (tenant := self.tenants[key]).model_at and not tenant.gone:
+            self.reembedding[key] = Reembedding(tenant.shards, self.position)
 
     def _fill_up(self, shards: tuple[int, ...], count: int) -> tuple[int, ...]:
         """Takes shards in turn, and an avoided one only when there is no other."""
@@ -309,6 +338,8 @@ class ClusterState(Keyring, Struct):
                 snapshot.ranges.setdefault(key, (tenant.starts, tenant.owners))
         tenant.starts, tenant.owners = starts, owners
         tenant.flipped_at, tenant.least_term = self.position, self.last_term
+        if key in self.reembedding:  # the range may go to a shard that had finished
+            self._await_vectors(key)
 
     def _reshaped(self, key: bytes) -> None:
         """Ends any move. The tenant goes last among those that have more to move."""

@@ -1,16 +1,17 @@
-"""Repeats of a look-up that the audit trail loses."""
+"""What the audit trail says of repeated look-ups after a process is killed."""
 
 import asyncio
 
+import pytest
+
 from efface.api import schemas as s
 from efface.base.net.rpc import Address
-from tests.known_bugs.marks import known_bug
+from efface.server.noting import FLOOD
 from tests.set_up import need
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
 
 
-@known_bug("killed_process_loses_look_ups")
 @simulated(nodes=1)
 async def test_a_look_up_is_in_the_trail_though_its_process_is_killed(shop):
     async def look_ups():
@@ -24,3 +25,15 @@ async def test_a_look_up_is_in_the_trail_though_its_process_is_killed(shop):
     shop.world.machines["n1"].kill_process(Address("n1", "serve", 0))
     await asyncio.sleep(70)
     assert await look_ups() == 2
+
+
+@pytest.mark.parametrize("calls", [FLOOD - 1, FLOOD, 3 * FLOOD])
+@simulated(nodes=1)
+async def test_a_count_of_look_ups_is_exact_or_says_that_it_is_a_lower_bound(shop, calls):
+    await shop.store(record("r", "text", who="ada"))
+    for _ in range(calls):
+        await shop.ask("preview", s.Preview([s.Target("ada")]))
+    shop.world.machines["n1"].kill_process(Address("n1", "serve", 0))
+    lines = [one.detail for one in (await shop.ask("audit", s.Page(limit=1000))).entries if one.action == "look_up"]
+    assert sum(int(line.split()[-4]) for line in lines) >= min(calls, FLOOD)
+    assert ("at least" in lines[0]) == (calls >= FLOOD) and "at least" not in "".join(lines[1 - FLOOD :])
