@@ -49,7 +49,7 @@ class NodeService(Access, Writing, Reading, Working, Backlog, Erasing, Operating
                 self.env.notices.problem("no_rounds", "it answers no read, since no freshness round succeeds")
             if not self.mirror.booted:
                 return
-            self._caught_up = self._caught_up or (self._has_caught_up() and await self._votes_if_wanted())
+            self._caught_up = self._caught_up or (await self._votes_if_wanted() and self._has_caught_up())
             if self.state.nodes[self.env.node].stopping and not self._stopping and self.env.me.slot == 0:
                 await self.mirror.propose(c.Restarted(self.env.node, self.env.boot, False))  # only a process stopped
 
@@ -71,19 +71,24 @@ class NodeService(Access, Writing, Reading, Working, Backlog, Erasing, Operating
         return not await self.env.net.call(Address(self.env.node, "supervisor"), LacksVote(), READY_ROUND_S)
 
     def _has_caught_up(self) -> bool:
+        """Just after a start the log still trusts replicas that are loading, and their primaries may yet drop them."""
         me = self.env.node
-        return all(me in shard.trusted for shard in self.state.shards if me in shard.wanted and me in shard.holders)
+        own = (shard for shard in self.state.shards if me in shard.wanted and me in shard.holders)
+        return all(me in shard.trusted for shard in own) and self._serves_trusted_replicas()
+
+    def _serves_trusted_replicas(self) -> bool:
+        me, board = self.env.node, self.env.board
+        return all(board.serving(n) & 1 for n, shard in enumerate(self.state.shards) if me in shard.trusted)
 
     def _round_succeeded_within(self, age_s: float) -> bool:
         return self.rounds.succeeded_s is not None and now_s() - self.rounds.succeeded_s < age_s
 
     def ready(self) -> bool:
         """Whether it reaches a majority, and has loaded and caught up, so that the next node may be restarted."""
-        me, board = self.env.node, self.env.board
-        if self._stopping or not self._caught_up or not self.state.usable(me):
+        if self._stopping or not self._caught_up or not self.state.usable(self.env.node):
             return False
-        loaded = all(board.serving(n) & 1 for n, shard in enumerate(self.state.shards) if me in shard.trusted)
-        return loaded and not self.state.snapshots.restoring and self._round_succeeded_within(3 * READY_ROUND_S)
+        is_loaded = self._serves_trusted_replicas() and not self.state.snapshots.restoring
+        return is_loaded and self._round_succeeded_within(3 * READY_ROUND_S)
 
     async def metrics(self) -> str:
         return metrics.render(await metrics.collect(self.env))
