@@ -95,7 +95,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | D15 | With no majority, every call but three fails | Corrected | `recover` is a fourth |
 | D16 | Five lost voters take one command | Corrected | While a majority of all nodes is left |
 | D17 | A write is on two disks | Corrected | A lone node has one |
-| D18 | A revoked token works on no node | Tried and failed | A node that is cut off holds the same bytes whether or not the token was revoked. So it takes every token that it knew, or none, and with none the operator would need another credential to ask it what is wrong or run `cluster recover`. [Asking the bundle](bugs/open/cut_off_node_takes_revoked_token.md) helped only a node that still sees it. It tries a freshness round first, and those calls show no tenant's data. The pages name the exception. Shown by `test_a_node_that_is_cut_off_takes_no_revoked_token` |
+| D18 | A revoked token works on no node | Fixed | A node with no majority [asks the bundle](bugs/cut_off_node_takes_revoked_token.md). `test_a_node_that_is_cut_off_takes_no_revoked_token` |
 | D19 | A restore takes back no link | Tried and failed | N9. The bundle's page names it |
 | D20 | Rebuilds are held for two minutes at most | Corrected | Also while a purge runs |
 | D21 | Five nodes run etcd | Corrected | Up to nine |

@@ -33,6 +33,9 @@ class Recorder:
     def grant(self, token):
         return self.grants.get(token)
 
+    async def is_revoked(self, grant):
+        return False
+
     def search_many(self, tenants, requests, at):
         return [b""] * len(requests)
 

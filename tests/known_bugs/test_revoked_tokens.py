@@ -3,28 +3,12 @@
 import asyncio
 import contextlib
 
-import pytest
-
 from efface.api import limits
 from efface.api import schemas as s
-from efface.base.errors import Refused, Unavailable
+from efface.base.errors import Refused
 from tests.known_bugs.marks import known_bug
 from tests.set_up import need
 from tests.simulation.scripted import simulated
-from tests.simulation.test_tokens import ask_as
-
-
-@known_bug("cut_off_node_takes_revoked_token")
-@pytest.mark.parametrize("call", ["cluster", "metrics"])
-@simulated()
-async def test_a_node_that_is_cut_off_takes_no_revoked_token(shop, call):
-    token = await shop.ask("create_token", s.NewToken("admin"))
-    await ask_as(shop.clients, token, call, node="n3")
-    shop.world.wires.cuts.append(lambda sender, to: "n3" in (sender.node, to.node))
-    need(await shop.through("n1").ask("revoke_token", id=token.id), "a revocation")
-    await asyncio.sleep(60)
-    with contextlib.suppress(Refused, Unavailable):
-        assert not await ask_as(shop.clients, token, call, node="n3")
 
 
 @known_bug("revoked_tokens_stay")

@@ -74,6 +74,8 @@ class Route:
         object.__setattr__(self, "overwrites", self.overwrites or (self.cluster_wide and not self.reads_only))
         if self.looks_up:
             object.__setattr__(self, "act", partial(_look_up, self.name, self.act))
+        if not self.fresh and self.roles is not None:
+            object.__setattr__(self, "act", partial(_unless_revoked, self.act))
 
     def note_refusal(self, service: Service, grant: Grant, tenant: str, refusal: Refused) -> int:
         """The audit trail has every denial, and any refusal of what it would have listed. As `note_call`."""
@@ -85,7 +87,7 @@ class Route:
     def authorize(self, grant: Grant | None, tenant: str) -> Grant:
         """The grant, if it may use this route on the tenant in the path (empty if there is none)."""
         if grant is None:
-            raise Refused(401, "unauthorized", "send a valid token as `Authorization: Bearer TOKEN`")
+            raise _unauthorized()
         if grant.role not in (self.roles or ()) and grant.role != "admin":
             raise _forbidden(f"the {grant.role} role may not {self.line}")
         if grant.tenant is not None and (self.cluster_wide or (tenant and tenant != grant.tenant)):
@@ -103,6 +105,21 @@ async def _once_noted(service: Service, note: int, act: Callable[[], Any]) -> An
         answer = await answer
     await service.until_noted(note, LOOK_UP_WAIT_S)
     return answer
+
+
+def _unless_revoked(act: Callable[[Service, Call], Any], service: Service, call: Call) -> Any:
+    """With no round, the token was judged by a log that may lack its revocation."""
+
+    async def ask_first() -> Any:
+        if await service.is_revoked(call.grant):
+            raise _unauthorized()
+        return await answer if inspect.isawaitable(answer := act(service, call)) else answer
+
+    return act(service, call) if call.fresh else ask_first()
+
+
+def _unauthorized() -> Refused:
+    return Refused(401, "unauthorized", "send a valid token as `Authorization: Bearer TOKEN`")
 
 
 def _forbidden(message: str) -> Refused:

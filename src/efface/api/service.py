@@ -31,6 +31,9 @@ class Service(Protocol):
     def grant(self, token: bytes) -> Grant | None:
         """What the token may do, by the state that this process has now."""
 
+    async def is_revoked(self, grant: Grant) -> bool:
+        """For a request whose round has failed. Raises Unavailable if the recovery bundle cannot say either."""
+
     def ready(self) -> bool: ...
 
     def metrics(self) -> Answer[str]:

@@ -13,6 +13,7 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, insist, together
 from efface.bundle.stores import places
 from efface.bundle.stores.objects import ObjectStore
+from efface.cluster.bundling.revocations import Revocations
 from efface.cluster.bundling.witness import OutsideWitness
 from efface.cluster.control.calls import KeptItsLog, ProvenThrough, Stats
 from efface.cluster.control.doorkeeper import Doorkeeper
@@ -72,6 +73,7 @@ async def run_log(
     log = Log(env, store, disk_is_current)
     witness = OutsideWitness(env, log, open_store)
     recovery = Recovery(env, log, store, disk_is_current, open_store)
+    revocations = Revocations(env, log, open_store)
     kept_its_log = disk_is_current and log.state.position > 0
     env.net.handle(KeptItsLog, lambda _: kept_its_log)
     _report(env, lambda: {"efface_log_position": log.state.position}, witness.gauges)
@@ -79,7 +81,7 @@ async def run_log(
     async def show_state() -> None:
         on_state(log.state)
 
-    await together(every(1.0, show_state), log.run(witness), witness.run(), recovery.run())
+    await together(every(1.0, show_state), log.run(witness), witness.run(), recovery.run(), revocations.run())
 
 
 async def run_steward(

@@ -8,6 +8,8 @@ from typing import cast
 from efface.api import limits
 from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
+from efface.base.net.rpc import Address
+from efface.cluster.bundling.revocations import PATIENCE_S, IsRevoked
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Token, is_last_admin
@@ -51,6 +53,9 @@ class Access(Front):
         if not self.mirror.booted and not (known and self.kept_its_log):
             raise Unavailable("this node is starting")
         return self._grants.setdefault(token, self._describe(known)) if known else None
+
+    async def is_revoked(self, grant: s.Grant) -> bool:
+        return await self.env.net.call(Address(self.env.node, "log"), IsRevoked(grant.id), PATIENCE_S + 1)
 
     def _describe(self, token: Token) -> s.Grant:
         tenant = self.sealer.open_name(token.sealed_tenant) if token.sealed_tenant else None

@@ -1,0 +1,28 @@
+# A node that was cut off took a token that had been revoked since
+
+Found by models that compared the manual's pages (row D18 of [the outcomes](../outcomes.md)).
+
+**Cause.** `/v1/cluster`, `/v1/cluster/recover` and `/metrics` must answer with no majority. After a freshness round that failed,
+they judged the token by the node's own log.
+
+**Options.**
+
+| Option | Result |
+| --- | --- |
+| Answer 503 unless the round succeeds | `cluster recover` is refused whenever it is needed. |
+| Ask the bundle, and take the token if the bundle does not answer | Tried earlier and not landed, since a machine that loses its network loses the bundle too. It also copied the whole state for each request. |
+| Take only a signature of the operator's key | Reasoned only. Prometheus, the console and anybody with only `client.toml` lose the status in every outage, and a cluster whose `signing.key` is lost could never be recovered. |
+| Take only the oldest admin token, and acknowledge its revocation once every node has it | Reasoned only. One dead node would hold up the revocation that is most urgent. |
+| Ask the bundle, and answer 503 if it does not answer | Taken. |
+
+**Fix.** No revocation is acknowledged before the bundle has it. After a failed round, the log process therefore looks at the
+bundle, reads the entries that it has not read before, and notes the tokens that they revoke (`cluster/bundling/revocations.py`).
+The look begins after the request has arrived, and one look serves all requests that wait. A recovery needs the bundle anyway.
+
+**Tests.** `tests/simulation/test_cut_off_tokens.py`.
+
+**Cost.** A node that reaches neither a majority nor the bundle shows no status and no metrics. Its reply says so, its log names
+its problems, and Prometheus reports it as down. Each scrape of a node with no majority costs one read of the bundle.
+
+**Left.** A bundle that the operator has abandoned, and that the cut-off node still sees, lacks later revocations. A cluster that has
+no bundle yet judges the token by the node's own log.

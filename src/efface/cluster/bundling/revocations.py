@@ -1,0 +1,86 @@
+"""Lets a node with no majority find out whether a token has been revoked, by asking the recovery bundle.
+
+No revocation is acknowledged before the bundle has it. So a look that begins after a request has arrived is as good
+as a freshness round for judging that request's token.
+"""
+
+import asyncio
+from collections.abc import Callable
+from functools import cache
+
+from efface.base.environment import Environment
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import Call
+from efface.base.tasks import Signal, attempt
+from efface.bundle.stores.objects import ArchiveError, ObjectStore
+from efface.bundle.succession import follow_moves
+from efface.bundle.tail import Bundle
+from efface.cluster.control import commands as c
+from efface.cluster.control.log import Log
+
+PATIENCE_S = 3.0
+LOOK_S = 60.0
+CANNOT_TELL = (
+    "this node reaches neither a majority of the control nodes nor the recovery bundle, so it cannot tell whether the"
+    " token has been revoked. Ask another node, or read this one's log"
+)
+
+
+class IsRevoked(Call[bool]):
+    own_node_only = True
+
+    token_id: str
+
+
+class Revocations:
+    def __init__(self, env: Environment, log: Log, open_store: Callable[[str], ObjectStore]) -> None:
+        self._env, self._log, self._open_store = env, log, cache(open_store)
+        self._revoked: set[str] = set()  # by entries that this node's log lacked
+        self._read: tuple[str, int] = ("", 0)  # a bundle's origin, and how far it has been read
+        self._asked = self._answered = 0  # counts of questions
+        self._is_known = False
+        self._changed = Signal()
+        env.net.handle(IsRevoked, self._answer)
+
+    async def run(self) -> None:
+        """One look serves all who asked before it began. It goes on after they have given up, in case it is long."""
+        while True:
+            if (asked := self._asked) == self._answered:
+                await self._changed.wait(60)
+                continue
+            self._is_known, self._answered = bool(await attempt(self._look())), asked
+            self._changed.notify()
+
+    async def _answer(self, call: IsRevoked) -> bool:
+        self._asked = question = self._asked + 1
+        self._changed.notify()
+        await self._changed.until(lambda: self._answered >= question, PATIENCE_S, CANNOT_TELL)
+        if call.token_id in self._revoked or call.token_id in self._log.state.removed_tokens:
+            return True
+        if not self._is_known:
+            raise Unavailable(CANNOT_TELL)
+        return False
+
+    async def _look(self) -> bool:
+        known = self._log.state.bundle
+        try:
+            async with asyncio.timeout(LOOK_S):
+                first = Bundle.of(self._env.config, self._open_store(self._env.settings.bundle_path))
+                bundle, tail = await follow_moves(first, self._open_store)
+                if tail is None:
+                    return not known.shared
+                after = max(known.holds, self._read[1] if self._read[0] == tail.origin else 0)
+                async for page in bundle.pages(tail, after):
+                    self._note(page)
+                    self._read = tail.origin, (after := after + len(page))
+        except (ArchiveError, TimeoutError):
+            return not known.shared
+        return True
+
+    def _note(self, page: list[bytes]) -> None:
+        """An entry that this node has applied is left to its state, which may have refused the revocation."""
+        for raw in page:
+            entry = c.decode(raw)
+            revoked = {command.id for command in entry.commands if isinstance(command, c.RemoveToken)}
+            if revoked and self._log.archive.link(entry.position) != c.link_of(raw):
+                self._revoked |= revoked
