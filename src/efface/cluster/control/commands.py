@@ -690,6 +690,7 @@ class Restored(Base):
     whole: list[str]  # the snapshots that were found whole; the others are forgotten
     marker: str
     drill: bool = False  # the cluster lives on elsewhere, and this one must never speak for it
+    abandons_ms: int = 0  # when the lost cluster's archive was given up, if the restore's places do not hold it
 
 
 class RestoreLoaded(Base):
