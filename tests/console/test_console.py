@@ -61,7 +61,7 @@ def test_from_request_to_certificate_with_the_keyboard_alone(page, cluster, api,
     page.keyboard.type(f"{ADA}\n\n")
     tab_to(page, page.get_by_label("Reference"))
     page.keyboard.type("<u>case</u> 7\n")
-    expect(page.get_by_role("cell")).to_have_text([ADA, "2", "4", "1", "1", ""])
+    expect(page.get_by_role("cell")).to_have_text([ADA, "2", "4", "1", "1", "1 shared1 summary lost"])
     expect(page.get_by_text("Other people share")).to_be_visible()
     assert total(api, tenant) == 0
 
@@ -120,7 +120,7 @@ def test_the_lineage_picture(page, cluster, api, tenant):
     page.keyboard.press("Enter")
     picture = page.get_by_role("img", name="2 records, 4 chunks, 1 summary, 9 stored copies")
     expect(picture).to_be_visible()
-    assert sorted(picture.locator("title").all_text_contents()) == [ADA, "<i>r1</i>", "digest", "r2"]
+    assert page.locator("main .name").all_text_contents() == [ADA, "r2", "<i>r1</i>", "digest"]
     assert "ada" not in page.url
     page.get_by_label("Id").fill("nobody")
     page.keyboard.press("Enter")

@@ -80,7 +80,7 @@ def test_an_erasure_that_fails_after_its_page_was_left_is_reported(page, cluster
 
 
 def test_a_late_refusal_does_not_call_a_token_revoked_after_signing_out(page, cluster):
-    late = hold(page, "**/v1/erasures?*")
+    late = hold(page, "**/v1/lookup/erasures")
     sign_in(page, cluster.token)
     route = late()
     page.get_by_role("button", name="Sign out").click()
@@ -90,7 +90,7 @@ def test_a_late_refusal_does_not_call_a_token_revoked_after_signing_out(page, cl
 
 def test_a_reload_with_no_majority_keeps_the_token(page, cluster):
     sign_in(page, cluster.token, "Lineage")
-    page.route("**/v1/whoami?*", lambda route: route.fulfill(**UNAVAILABLE), times=1)
+    page.route("**/v1/whoami", lambda route: route.fulfill(**UNAVAILABLE), times=1)
     page.reload()
     expect(page.get_by_role("heading", name="Lineage")).to_be_visible()
 
@@ -100,7 +100,7 @@ def test_the_cluster_page_asks_nothing_that_its_token_may_not(page, api):
     page.on("response", lambda response: response.status == 403 and refused.append(response.url))
     sign_in(page, api.ok("POST", "/v1/tokens", {"role": "erase"})["token"], "Cluster")
     expect(page.get_by_role("heading", name="Nodes")).to_be_visible()
-    with page.expect_response("**/v1/cluster?*"):
+    with page.expect_response("**/v1/cluster"):
         pass
     assert not refused
 

@@ -3,7 +3,7 @@
 const TOKEN = "efface-token";
 const POLL_MS = 2000;
 const PATIENCE_MS = 60_000;
-const POLL_PATIENCE_MS = 10_000;
+export const POLL_PATIENCE_MS = 10_000;
 
 export const session = {
   get token() {
@@ -26,15 +26,13 @@ async function send(path, patienceMs, options = {}) {
   throw Object.assign(new Error(message[0].toUpperCase() + message.slice(1)), { refused: response.status < 500 });
 }
 
-export const query = (values) => new URLSearchParams(Object.entries(values).filter(([, value]) => value));
-
 /** The name goes in the query, since a browser or a proxy would resolve `..` and `/` in a path. */
 export const tenantPath = (tenant, rest) => `/v1/tenants/-/${rest}?${new URLSearchParams({ tenant })}`;
 
-export const get = async (path, parameters = {}) => (await send(`${path}?${query(parameters)}`, POLL_PATIENCE_MS)).json();
+export const get = async (path) => (await send(path, POLL_PATIENCE_MS)).json();
 
-export const post = async (path, body) =>
-  (await send(path, PATIENCE_MS, { method: "POST", body: JSON.stringify(body) })).json();
+export const post = async (path, body, patienceMs = PATIENCE_MS) =>
+  (await send(path, patienceMs, { method: "POST", body: JSON.stringify(body) })).json();
 
 /** Saves the reply's exact bytes. */
 export async function download(path, filename) {

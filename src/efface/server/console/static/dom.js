@@ -1,6 +1,7 @@
 // Builds the page. A string only ever becomes a text node or an attribute's value, never markup.
 
-function build(node, attributes, children) {
+export function el(tag, attributes = {}, ...children) {
+  const node = document.createElement(tag);
   for (const [name, value] of Object.entries(attributes)) {
     if (typeof value === "function") node.addEventListener(name.slice("on".length), value);
     else if (value !== false && value != null) node.setAttribute(name, value === true ? "" : value);
@@ -10,11 +11,6 @@ function build(node, attributes, children) {
 }
 
 const present = (children) => children.flat(Infinity).filter((child) => child !== false && child != null);
-
-export const el = (tag, attributes = {}, ...children) => build(document.createElement(tag), attributes, children);
-
-export const svg = (tag, attributes = {}, ...children) =>
-  build(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
 export const fill = (region, ...children) => region.replaceChildren(...present(children));
 

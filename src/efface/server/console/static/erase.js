@@ -1,14 +1,17 @@
 // Requests erasures. What is sent is exactly what was previewed: any edit withdraws the preview.
 
-import { post, query, tenantPath } from "./api.js";
+import { post, tenantPath } from "./api.js";
 import { action, answering, badge, card, el, field, fill, input, name, notice, select, table, tenantInput } from "./dom.js";
-import { idList, remains } from "./remains.js";
+import { filterErasures } from "./erasures.js";
+import { idList, markedList } from "./lists.js";
+import { marked, sharedRecords, summariesNotice } from "./losses.js";
+import { remains } from "./remains.js";
 import { NO_MATCH, TARGETS, count, number, spelledOut } from "./words.js";
 
 const ROWS_SHOWN = 200;
 const GUARD_MS = 1000;
 
-export function erasePage({ grant }) {
+export function erasePage({ grant, kept, reportLate }) {
   const kinds = Object.entries(TARGETS).filter(([kind]) => kind !== "everything" || grant.role === "admin");
   const tenant = tenantInput(grant, { required: true });
   const kind = select("kind", Object.fromEntries(kinds));
@@ -22,19 +25,22 @@ export function erasePage({ grant }) {
     withdraw();
   }
 
-  function askPreview(targets, replacesOne) {
+  /** Only the ids near those that were `typed` are offered: an id near those in turn may be a stranger's. */
+  function askPreview(typed, included = []) {
+    const targets = [...typed, ...included];
     const request = { tenant: tenant.value, targets, reference: reference.value.trim() || null };
     const reaching = () => post(tenantPath(request.tenant, "lineage"), { targets }).catch(byLine(targets, ids.value.split("\n")));
-    ask(reaching, (reaches) => showPreview(request, reaches, replacesOne));
+    ask(reaching, (reaches) => showPreview(request, reaches, typed));
   }
 
-  function showPreview(request, reaches, replacesOne) {
+  function showPreview(request, reaches, typed) {
     const { targets } = request;
-    const near = nearIds(targets, reaches.results);
-    const include = () => askPreview([...targets, ...near.map((subject) => ({ subject }))], true);
-    const parts = [preview(targets, reaches), near.length > 0 && nearOffer(near, reaches.results, include), leftovers(reaches)];
-    const form = confirmation(request, reaches, near, controls, outcome);
-    if (replacesOne) guard(form.querySelector("button"));
+    const ofTyped = reaches.results.slice(0, typed.length);
+    const near = nearIds(targets, ofTyped);
+    const include = () => askPreview(typed, [...targets.slice(typed.length), ...near.map((subject) => ({ subject }))]);
+    const parts = [preview(targets, reaches), losses(targets, reaches), near.length > 0 && nearOffer(near, ofTyped, include), leftovers(reaches)];
+    const form = confirmation(request, reaches, near, { controls, outcome, kept, reportLate });
+    if (targets.length > typed.length) guard(form.querySelector("button"));
     fill(outcome, card("What will be erased", parts, form));
     focusHeading(outcome);
   }
@@ -82,12 +88,15 @@ const label = (target) => target.subject ?? target.record ?? TARGETS.everything;
 function remark(id, reach) {
   if (reach.found === false) return badge("already blocked, no match", "warn");
   if (reach.erased) return badge(reach.found ? "already blocked, had records" : "already blocked", "plain");
-  return isMiss(reach) && badge(id === id.trim() ? "no match" : "no match: note its spaces", "warn");
+  if (isMiss(reach)) return badge(id === id.trim() ? "no match" : "no match: note its spaces", "warn");
+  return [
+    reach.shared_records > 0 && badge(`${number(reach.shared_records)} shared`, "warn"),
+    reach.lost_artifacts > 0 && badge(`${count(reach.lost_artifacts, "summary", "summaries")} lost`, "bad"),
+  ];
 }
 
 function preview(targets, { results, total, unknown_tenant }) {
   const misses = results.filter(isMiss).length;
-  const people = count(total.other_subjects, "person", "people");
   const shown = Math.max(ROWS_SHOWN, misses);
   const rows = results
     .map((reach, index) => [label(targets[index]), reach])
@@ -98,16 +107,27 @@ function preview(targets, { results, total, unknown_tenant }) {
       ...[reach.records, reach.chunks, reach.artifacts, reach.other_subjects].map(number),
       remark(id, reach),
     ]);
-  const whose = targets[0].record ? `What is erased belongs to ${people}.` : `Other people share these records: ${people}.`;
   return [
     unknown_tenant && notice("bad", "This tenant is not known to have held data. Check its name."),
     !unknown_tenant && misses > 0 && notice("warn", `Nothing matches ${count(misses, "target")}. ${NO_MATCH}`),
-    total.other_subjects > 0 && notice("warn", `${whose} Each record goes whole.`),
     table(["Target", "Records", "Chunks", "Summaries", targets[0].record ? "People" : "Other people", "Note"], rows),
     results.length > shown && el("p", {}, `And ${count(results.length - shown, "more target")}.`),
     total.targets < results.length && el("p", {}, `These ${number(results.length)} spellings name ${count(total.targets, "target")}.`),
     results.length > 1 &&
       el("p", {}, `In all: ${count(total.records, "record")} and ${count(total.artifacts, "summary", "summaries")}.`),
+  ];
+}
+
+function losses(targets, reaches) {
+  const { total } = reaches;
+  const people = count(total.other_subjects, "person", "people");
+  const whose = targets[0].record ? `What is erased belongs to ${people}.` : `Other people share these records: ${people}.`;
+  const { records, summaries } = marked(reaches);
+  return [
+    total.other_subjects > 0 && notice("warn", `${whose} ${total.shared_records ? sharedRecords(total) : "Each record goes whole."}`),
+    markedList("Shared records", records, total.shared_records),
+    summariesNotice(total),
+    markedList("Lost summaries", summaries, total.lost_artifacts),
   ];
 }
 
@@ -123,7 +143,7 @@ const nearOffer = (near, results, onclick) => [
     "warn",
     `${atLeast(results)}${count(near.length, "stored id is", "stored ids are")} spelled almost the same, and would stay.`,
   ),
-  idList(near),
+  idList("Near spellings", near),
   el("p", {}, el("button", { onclick }, "Include them")),
 ];
 
@@ -143,7 +163,7 @@ function checkbox(required) {
   return el("input", { type: "checkbox", required, onkeydown });
 }
 
-function confirmation({ tenant, targets, reference }, { results, total, unknown_tenant }, near, controls, outcome) {
+function confirmation({ tenant, targets, reference }, { results, total, unknown_tenant }, near, { controls, outcome, kept, reportLate }) {
   const matches = targets.filter((_, index) => !isMiss(results[index]));
   const typed = targets[0].everything && input("typed", { required: true });
   const anyway = matches.length < targets.length && checkbox(!matches.length);
@@ -168,11 +188,12 @@ function confirmation({ tenant, targets, reference }, { results, total, unknown_
     try {
       const reply = await post(tenantPath(tenant, "erasures"), { targets: sent, reference, require_tenant: !unknown_tenant });
       const missed = sent.filter((target, index) => !(reply.erasures[index].found ?? matches.includes(target)));
-      fill(outcome, blocked(tenant, reference, reply.erasures, missed, targets.length - sent.length));
+      fill(outcome, blocked(kept, tenant, reference, reply.erasures, missed, targets.length - sent.length));
       focusHeading(outcome);
     } catch (error) {
       const message = error.refused ? error.message : `The erasure may not have arrived, and is safe to send again. ${error.message}`;
-      if (!own.isConnected) reportLate(notice("bad", "An erasure in ", name(tenant), ` failed after you left its page. ${message}`));
+      const anonymous = error.refused ? "Your last erasure was refused, and erased nothing." : "Your last erasure may not have arrived. Sign in and send it again.";
+      if (!own.isConnected) reportLate(["An erasure in ", name(tenant), ` failed after you left its page. ${message}`], anonymous);
       throw new Error(message);
     } finally {
       controls.disabled = own.disabled = false;
@@ -193,23 +214,17 @@ function confirmation({ tenant, targets, reference }, { results, total, unknown_
   return el("form", { onsubmit, onchange: () => fill(button, caption()), class: "confirm" }, own);
 }
 
-/** Above every page, until it is dismissed. */
-function reportLate(report) {
-  report.append(" ", el("button", { onclick: () => report.remove() }, "Dismiss"));
-  document.querySelector("#late").append(report);
-}
-
-function blocked(tenant, reference, erasures, missed, unsent) {
+function blocked(kept, tenant, reference, erasures, missed, unsent) {
   const ids = [...new Set(erasures.map((erasure) => erasure.id))];
-  const address = ids.length > 1 ? `erasures?${query({ tenant, reference })}` : `erasure?id=${ids[0]}`;
-  const follow = el("a", { href: `#${address}` }, ids.length > 1 && !reference ? "See all of this tenant's erasures" : "Follow the purge");
+  const to = ids.length > 1 ? { href: "#erasures", onclick: () => filterErasures(kept, { tenant, reference }) } : { href: `#erasure?id=${ids[0]}` };
+  const follow = el("a", to, ids.length > 1 && !reference ? "See all of this tenant's erasures" : "Follow the purge");
   const found = missed.length < erasures.length;
   const effect = found ? "no search or read returns the data any more" : "whatever arrives later is refused";
   return card(
     "Blocked",
     notice(found ? "good" : "plain", `Blocked ${count(ids.length, "target")}: ${effect}. `, follow),
     // The preview knows only what is stored now, so only an erasure's own page can say that there never was a record.
-    missed.length > 0 && [notice("warn", `No stored record matched ${count(missed.length, "target")}. ${NO_MATCH}`), idList(missed.map(label))],
+    missed.length > 0 && [notice("warn", `No stored record matched ${count(missed.length, "target")}. ${NO_MATCH}`), idList("Blocked with no match", missed.map(label))],
     unsent > 0 && notice("warn", `Left out ${count(unsent, "target")} that matched nothing.`),
   );
 }

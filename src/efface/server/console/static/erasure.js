@@ -6,7 +6,8 @@ import { remains } from "./remains.js";
 import { NO_MATCH, STATES, TARGETS, outcome, time, timeLeft } from "./words.js";
 
 export function erasurePage({ parameters: { id = "" }, watch }) {
-  const path = `/v1/erasures/${encodeURIComponent(id)}`;
+  if (!/^[0-9a-f]{32}$/i.test(id)) return [notice("bad", "There is no such erasure.")];
+  const path = `/v1/erasures/${id}`;
   const region = el("div");
   watch(async () => {
     const erasure = await get(path);

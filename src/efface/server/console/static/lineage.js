@@ -2,8 +2,13 @@
 
 import { post, tenantPath } from "./api.js";
 import { answering, card, el, field, fill, input, notice, select, tenantInput } from "./dom.js";
+import { markedList } from "./lists.js";
+import { marked, sharedRecords, summariesNotice } from "./losses.js";
 import { picture } from "./picture.js";
 import { TARGETS, count } from "./words.js";
+
+const LISTS = ["records", "artifacts", "shared_records", "lost_artifacts", "lost_shared_artifacts"];
+const IDS_A_CALL = 10_000;
 
 export function lineagePage({ grant }) {
   const tenant = tenantInput(grant, { required: true });
@@ -14,25 +19,41 @@ export function lineagePage({ grant }) {
 
   function onsubmit(event) {
     event.preventDefault();
-    const target = { kind: kind.value, id: id.value };
-    ask(() => post(tenantPath(tenant.value, "lookup/lineage"), { [target.kind]: target.id }), (lineage) => show(target, lineage));
-  }
-
-  function show(target, lineage) {
-    if (!lineage.totals.records && !lineage.totals.artifacts) {
-      fill(outcome, notice("warn", "Nothing matches. The id or the tenant may be mistyped, or the records may have been erased, perhaps with someone else's."));
-      return;
-    }
-    const others = lineage.other_subjects;
-    const whose =
-      target.kind === "record"
-        ? `It belongs to ${count(others, "person", "people")}.`
-        : `Shared with ${count(others, "other person", "other people")}.`;
-    const shared = others > 0 && el("p", {}, whose);
-    fill(outcome, card("What an erasure would reach", el("div", { class: "scroll" }, picture(target, lineage)), shared));
+    const target = { tenant: tenant.value, kind: kind.value, id: id.value };
+    ask(() => wholeLineage(target), (lineage) => fill(outcome, reach(target, lineage)));
   }
 
   const fields = [field("Tenant", tenant), field("Target", kind), field("Id", id)];
   const form = el("form", { class: "row", onsubmit, oninput: withdraw }, fields, el("button", { class: "primary" }, "Show lineage"));
   return [card(null, form), outcome];
+}
+
+/** Every page, since the shared records may be on any and are shown first. */
+async function wholeLineage({ tenant, kind, id }) {
+  const pages = [];
+  do pages.push(await post(tenantPath(tenant, "lookup/lineage"), { [kind]: id, cursor: pages.at(-1)?.next, limit: IDS_A_CALL }));
+  while (pages.at(-1).next);
+  return { ...pages[0], ...Object.fromEntries(LISTS.map((list) => [list, pages.flatMap((page) => page[list])])) };
+}
+
+function reach(target, lineage) {
+  const { totals, other_subjects: others } = lineage;
+  if (!totals.records && !totals.artifacts) {
+    return notice("warn", "Nothing matches. The id or the tenant may be mistyped, or the records may have been erased, perhaps with someone else's.");
+  }
+  const whose =
+    target.kind === "record"
+      ? `It belongs to ${count(others, "person", "people")}.`
+      : `${sharedRecords(totals)} ${count(others, "other person loses", "other people lose")} ${totals.shared_records === 1 ? "it" : "them"} too.`;
+  const { records, summaries } = marked(lineage);
+  const lists = Object.entries({ Records: records, Summaries: summaries }).filter(([, rows]) => rows.length);
+  return [
+    card(
+      "What an erasure would reach",
+      others > 0 && notice(totals.shared_records ? "warn" : "plain", whose),
+      summariesNotice(totals),
+      picture(target, totals),
+    ),
+    el("div", { class: "columns" }, lists.map(([title, rows]) => card(title, markedList(title, rows)))),
+  ];
 }

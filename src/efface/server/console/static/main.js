@@ -20,8 +20,9 @@ const PAGES = {
   cluster: { title: "Cluster", show: clusterPage, allows: (grant) => grant.tenant === null },
 };
 
-const [main, nav, account] = ["main", "nav", "#account"].map((selector) => document.querySelector(selector));
+const [main, nav, account, late] = ["main", "nav", "#account", "#late"].map((selector) => document.querySelector(selector));
 let grant = null;
+let kept = {}; // what the pages remember, until the user signs out
 let shown = new AbortController();
 
 function open(title) {
@@ -40,8 +41,10 @@ function showPage() {
   const [wanted, search] = location.hash.slice(1).split("?");
   const key = allowed.includes(wanted) ? wanted : allowed[0];
   const page = PAGES[key];
+  // A browser does nothing for a link to the address that it shows.
+  const onclick = ({ target }) => target.hash === location.hash && showPage();
   const link = (to) =>
-    el("a", { href: `#${to}`, "aria-current": to === (page.under ?? key) && "page" }, PAGES[to].title);
+    el("a", { href: `#${to}`, onclick, "aria-current": to === (page.under ?? key) && "page" }, PAGES[to].title);
   fill(nav, allowed.filter((to) => !PAGES[to].under).map(link));
   if (!page) {
     fill(open("Nothing to show"), notice("warn", "The console needs a token with the erase, audit or admin role."));
@@ -52,8 +55,19 @@ function showPage() {
   const banner = el("div");
   trouble.before(banner);
   watchHealth(shown.signal, banner, grant.tenant === null && key !== "cluster");
-  main.append(...page.show({ grant, signal: shown.signal, parameters: Object.fromEntries(new URLSearchParams(search)), watch }));
+  const parameters = Object.fromEntries(new URLSearchParams(search));
+  main.append(...page.show({ grant, kept, signal: shown.signal, parameters, watch, reportLate: reporterFor(grant) }));
 }
+
+/** A report stays above every page until it is dismissed. Only its own user may read it: others are told no `details`. */
+const reporterFor = (user) => (details, anonymous) => {
+  if (user === grant) {
+    const report = notice("bad", details, " ", el("button", { onclick: () => report.remove() }, "Dismiss"));
+    late.append(report);
+  } else if (!grant) {
+    main.querySelector("h1").after(notice("bad", anonymous));
+  }
+};
 
 async function signIn() {
   const { token } = session;
@@ -68,8 +82,8 @@ async function signIn() {
 function signOut(reason) {
   session.end();
   grant = null;
-  fill(nav);
-  fill(account);
+  kept = {};
+  for (const region of [nav, account, late]) fill(region);
   const trouble = open("Sign in");
   fill(trouble, reason && notice("bad", reason));
   const token = input("token", { type: "password", required: true, pattern: "\\s*[!-~]+\\s*" });
