@@ -9,6 +9,7 @@ class Used(Struct, array_like=True):
     cpu_s: float  # every process since the node started, etcd and dead ones too
     memory_bytes: int  # resident, with shared memory counted once
     disk_bytes: int
+    cpu_s_by_kind: dict[str, float] = {}  # of process; the dead count for the one that started them
 
 
 class Usage(Call[Used]):

@@ -108,6 +108,8 @@ async def run_steward(
         found |= health.checkups.gauges() | lost.gauges()
         if used := await attempt(env.net.call(supervisor, Usage(), 1.5)):
             found["efface_node_cpu_seconds_total"] = used.cpu_s
+            for kind, cpu_s in used.cpu_s_by_kind.items():
+                found[f'efface_process_cpu_seconds_total{{kind="{kind}"}}'] = cpu_s
             found |= {"efface_memory_bytes": used.memory_bytes, "efface_disk_bytes": used.disk_bytes}
         return found
 

@@ -4,11 +4,15 @@ import contextlib
 import os
 import threading
 import time
+from collections import defaultdict
+from copy import copy
 from pathlib import Path
 
 import psutil
 
 from efface.node.calls import Used
+
+KINDS = "serve", "store", "log", "steward", "etcd"
 
 
 class Meter:
@@ -23,21 +27,25 @@ class Meter:
         with self._lock:
             tree = [self._root, *self._root.children(recursive=True)]
             # A process that is reaped during the walk is missed once, and a counter must not fall.
-            self._used.cpu_s = max(self._used.cpu_s, sum(map(_cpu_s, tree)))
+            by_kind: defaultdict[str, float] = defaultdict(float)
+            for kind, cpu_s in map(_cpu_s, tree):
+                by_kind[kind] += cpu_s
+            self._used.cpu_s, self._used.cpu_s_by_kind = max(self._used.cpu_s, sum(by_kind.values())), dict(by_kind)
             if time.monotonic() >= self._sizes_due:
                 began_s = time.thread_time()
                 self._used.memory_bytes = sum(map(_memory_bytes, tree))
                 self._used.disk_bytes = _disk_bytes(self._data)
                 self._sizes_due = time.monotonic() + 100 * (time.thread_time() - began_s)
-            return Used(self._used.cpu_s, self._used.memory_bytes, self._used.disk_bytes)
+            return copy(self._used)
 
 
-def _cpu_s(process: psutil.Process) -> float:
+def _cpu_s(process: psutil.Process) -> tuple[str, float]:
+    """With the kind of process."""
     try:
-        times = process.cpu_times()
+        times, name = process.cpu_times(), process.name().removeprefix("efface-").rstrip("0123456789")
     except psutil.Error:
-        return 0.0
-    return times.user + times.system + times.children_user + times.children_system
+        return "other", 0.0
+    return name if name in KINDS else "other", times.user + times.system + times.children_user + times.children_system
 
 
 def _memory_bytes(process: psutil.Process) -> int:

@@ -10,6 +10,7 @@ STATS_S = 2.0
 
 HELP = {
     "efface_node_cpu_seconds_total": "CPU time of all the node's processes, etcd included.",
+    "efface_process_cpu_seconds_total": "The same by kind of process. A process that has ended counts as `other`.",
     "efface_memory_bytes": "Resident memory of the node, with shared memory counted once.",
     "efface_disk_bytes": "Size of the node's data folder.",
     "efface_tls_expiry_timestamp_seconds": "When the node's TLS certificate expires. etcd needs it even with tls off.",
