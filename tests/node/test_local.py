@@ -7,8 +7,10 @@ import subprocess
 import sys
 import time
 
+import psutil
 import pytest
 
+from efface import Client
 from efface.base.errors import Unavailable
 from efface.node import ports
 from efface.node.local import LocalCluster
@@ -18,10 +20,12 @@ def is_running(config):
     return ports.obstacle(config.me.host, config.me.port) is not None
 
 
-@pytest.mark.parametrize(("number", "status"), [(signal.SIGINT, 0), (signal.SIGKILL, -signal.SIGKILL)])
+@pytest.mark.parametrize(
+    ("number", "status"), [(signal.SIGINT, 0), (signal.SIGHUP, 0), (signal.SIGKILL, -signal.SIGKILL)]
+)
 def test_nodes_end_with_up(tmp_path, number, status):
     with contextlib.closing(LocalCluster(tmp_path, nodes=1, workers=1, stores=1)) as cluster:
-        command = [sys.executable, "-m", "efface", "up", tmp_path]
+        command = ["env", "--default-signal=HUP", sys.executable, "-m", "efface", "up", tmp_path]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, process_group=0) as up:
             try:
                 assert any(line.startswith(f"Ready at {cluster.urls[0]}") for line in up.stdout)
@@ -31,6 +35,27 @@ def test_nodes_end_with_up(tmp_path, number, status):
             assert up.wait(60) == status
         while is_running(cluster.configs[0]):
             time.sleep(0.05)
+
+
+@pytest.mark.parametrize("command", ["up", "node"])
+def test_no_process_of_a_node_heeds_a_hang_up_under_nohup(tmp_path, command):
+    with contextlib.closing(LocalCluster(tmp_path, nodes=1, workers=1, stores=1)) as cluster:
+        folder = tmp_path if command == "up" else cluster.configs[0].folder
+        words = ["nohup", sys.executable, "-m", "efface", command, folder]
+        with (
+            subprocess.Popen(words, stdout=subprocess.DEVNULL, process_group=0) as job,
+            Client(cluster.client_toml) as client,
+        ):
+            try:
+                client.put_records("desk", [{"id": "before", "subjects": ["ada"]}])
+                tree = [psutil.Process(job.pid), *psutil.Process(job.pid).children(recursive=True)]
+                for group in {os.getpgid(process.pid) for process in tree}:
+                    os.killpg(group, signal.SIGHUP)
+                client.erase("desk", "ada").wait()
+                assert all(process.is_running() and process.status() != psutil.STATUS_ZOMBIE for process in tree)
+            finally:
+                job.terminate()
+            assert job.wait(60) == 0
 
 
 def test_only_its_own_user_can_read_the_logs_also_in_a_folder_of_an_earlier_release(tmp_path):

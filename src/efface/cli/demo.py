@@ -14,6 +14,7 @@ import numpy as np
 
 from efface.api.schemas import Hits, Job, StoredArtifact
 from efface.base.config import trust
+from efface.base.signals import stop_signals
 from efface.cli.exits import Exit, Stop
 from efface.cli.output import say, table
 from efface.client import Artifact, Chunk, Client, Erasing, Parent, Record, pack_vector
@@ -49,7 +50,7 @@ PATIENCE_S = 60
 def demo() -> None:
     """Show an erasure from start to finish on a throw-away cluster of three nodes."""
     started = time.monotonic()
-    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+    for number in stop_signals():
         signal.signal(number, _interrupt)
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="efface-demo-"))) / "cluster"
@@ -66,7 +67,7 @@ def demo() -> None:
 
 def _interrupt(*_: object) -> NoReturn:
     # A second Ctrl-C must not cut the clean-up short.
-    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+    for number in stop_signals():
         signal.signal(number, signal.SIG_IGN)
     raise KeyboardInterrupt
 

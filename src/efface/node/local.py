@@ -18,6 +18,7 @@ from typing import Any, Self
 
 from efface.base.config import layout
 from efface.base.errors import Unavailable
+from efface.base.signals import stop_signals
 from efface.cluster.etcd.notes import memory_path
 from efface.node import ports
 
@@ -196,7 +197,7 @@ class LocalCluster(NodeGroup):
 
 def run_all(folder: Path, say: Callable[[str], None]) -> None:
     """Runs every node under `folder` until a signal says to stop."""
-    group, numbers = NodeGroup(folder), (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+    group, numbers = NodeGroup(folder), stop_signals()
     for number in numbers:
         signal.signal(number, signal.default_int_handler)
     try:

@@ -26,6 +26,7 @@ from efface.base.config import ownership, pki
 from efface.base.config.settings import ConfigError, NodeConfig
 from efface.base.disk import RealDisk, require_same_folder
 from efface.base.net.rpc import Address
+from efface.base.signals import stop_signals
 from efface.engine.index.arena import create_arena
 from efface.node import child, logs, ports, wal_indexes, warden
 from efface.node.context import BOARD_BYTES, Context
@@ -33,7 +34,6 @@ from efface.node.watchdog import Pulse
 from efface.placement.checkup import SETTLED_S
 from efface.server.http.balancing import Inbox
 
-STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
 STOP_GRACE_S = 8.0  # for each of the three stages of a shutdown
 CLAIM_PATIENCE_S = 3.0  # the processes of a node that was just killed take a moment to go
 CRASH_LOOP = 4  # boots in a row that end early, after which the node says that it is sick
@@ -56,7 +56,7 @@ def run_node(config: NodeConfig, run: Run, *, trust_disk: bool = False, parent: 
     ownership.check(RealDisk(config.data), config)
     logs.configure(config.me.name, "node")
     logger.info("starting on %s with its data in %s", config.me.url(config.settings.tls), config.data)
-    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCHLD, *STOP_SIGNALS})
+    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCHLD, *stop_signals()})
     gc.freeze()  # or each child's first collection would copy every page that it shares with this process
     supervisor = _Supervisor(config, folder, run, trust_disk, parent)
     try:
@@ -227,8 +227,8 @@ class _Supervisor:
 
     def _wait(self, timeout_s: float) -> None:
         """Sleeps until a child ends or the time is up."""
-        received = signal.sigtimedwait({signal.SIGCHLD, *STOP_SIGNALS}, timeout_s)
-        if (received and received.si_signo in STOP_SIGNALS) or self._parent not in (None, os.getppid()):
+        received = signal.sigtimedwait({signal.SIGCHLD, *stop_signals()}, timeout_s)
+        if (received and received.si_signo in stop_signals()) or self._parent not in (None, os.getppid()):
             raise _Stop
         self._require_folder()
         for address, status in self._reap():

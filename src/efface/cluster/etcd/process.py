@@ -8,6 +8,7 @@ import ipaddress
 import math
 import os
 import shutil
+import subprocess
 import threading
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
@@ -83,7 +84,7 @@ class Folder:
 
 
 class Running:
-    def __init__(self, process: asyncio.subprocess.Process, barred: Roll) -> None:
+    def __init__(self, process: subprocess.Popen[bytes], barred: Roll) -> None:
         self.pid = process.pid
         self.barred = barred  # its withdrawn nodes have never been connected to this process
         self.output = ""
@@ -95,10 +96,12 @@ class Running:
         causes = (line for line in lines if line.startswith(("panic", "fatal")) or '"level":"fatal"' in line)
         return next(causes, lines[-1]).partition(',"stacktrace"')[0][:600]
 
-    async def _drain(self, process: asyncio.subprocess.Process) -> int:
-        while process.stdout and (chunk := await process.stdout.read(OUTPUT_BYTES_KEPT)):
+    async def _drain(self, process: subprocess.Popen[bytes]) -> int:
+        output = asyncio.StreamReader()
+        await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(output), process.stdout)
+        while chunk := await output.read(OUTPUT_BYTES_KEPT):
             self.output = self.output[-OUTPUT_BYTES_KEPT:] + chunk.decode(errors="replace")
-        return await process.wait()
+        return await asyncio.to_thread(process.wait)
 
 
 def bar_withdrawn(config: NodeConfig) -> Roll:
@@ -125,12 +128,13 @@ async def run_etcd(
         barred = Roll()
         if not _barred_path(config).exists():  # a full disk leaves the list as it was
             raise
-    process = await asyncio.create_subprocess_exec(
-        binary.path,
-        *(f"--{flag}={value}" for flag, value in _flags(binary, config, peers, founding, era).items()),
-        stdin=asyncio.subprocess.DEVNULL,
-        stdout=asyncio.subprocess.PIPE,
-        stderr=asyncio.subprocess.STDOUT,
+    flags = [f"--{flag}={value}" for flag, value in _flags(binary, config, peers, founding, era).items()]
+    # Not through the event loop: uvloop resets every signal, and etcd must go on ignoring a terminal's hang-up.
+    process = subprocess.Popen(
+        [binary.path, *flags],
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
         env=plain_environment() | {"GOMAXPROCS": str(min(THREADS_MAX, math.ceil(resources.cores())))},
         preexec_fn=functools.partial(prctl.die_with, os.getpid()),
     )
@@ -139,12 +143,10 @@ async def run_etcd(
         yield running
     finally:
         try:
-            with contextlib.suppress(ProcessLookupError):
-                process.terminate()
+            process.terminate()
             await asyncio.wait([running.ended], timeout=STOP_GRACE_S)
         finally:
-            with contextlib.suppress(ProcessLookupError):
-                process.kill()
+            process.kill()
         await running.ended
 
 
