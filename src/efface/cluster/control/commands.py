@@ -122,6 +122,9 @@ class Erase(Base):
     reference: str | None
     by: str
     subject_match: SubjectMatch = "exact"  # that the digests were made by, for a log that lacks the tenant
+    # By the place of each target that is an address or a number, the digest that its mentions are tagged with, or no
+    # bytes if that is its own. None in entries of earlier releases.
+    sought: dict[int, bytes] | None = None
 
 
 class LinkSubjects(Base):
