@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from efface.base.era import Era
 from efface.cluster.control import commands as c
-from efface.cluster.control import joining, ranges, refills, regrouping, revocation
+from efface.cluster.control import joining, ranges, refills, regrouping, revocation, upgrade
 from efface.cluster.control.absences import Absences
 from efface.cluster.control.admissions import CHANGES, Admissions
 from efface.cluster.control.bundle import BundleState
@@ -23,6 +23,7 @@ from efface.cluster.control.model import Node, Reembedding, Shard, Tenant, Token
 from efface.cluster.control.placement import REPLICAS, first_placement
 from efface.cluster.control.settings import SharedSettings
 from efface.cluster.control.snapshots import CUSTODIAN, Snapshots
+from efface.cluster.control.upgrade import Upgrade
 
 FOUNDING_TOKEN = "admin"
 TERMS_LOST_AT_MOST = 10_000  # between the last update of the recovery bundle and the loss of the cluster
@@ -48,6 +49,7 @@ class ClusterState(Keyring, Struct):
     nights: dict[int, tuple[str, int]] = {}  # by shard, as in its last `NightsDone`
     absences: Absences = msgspec.field(default_factory=Absences)
     reembedding: dict[bytes, Reembedding] = {}  # by tenant
+    upgrade: Upgrade = msgspec.field(default_factory=Upgrade)
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -201,6 +203,8 @@ class ClusterState(Keyring, Struct):
             case c.MoveArchive() | c.AdvanceArchiveMove():
                 if places := self.snapshots.steer_move(command, self.settings.values):
                     self.settings.change(places, self.position)
+            case _ if isinstance(command, c.UpgradeCommand):
+                upgrade.apply(self, command)
             case _ if isinstance(command, c.SnapshotCommand):
                 self.snapshots.apply(command)
         if self.losses.latest_at != lost_at:  # items may have gone back to before a change of their model
@@ -319,6 +323,8 @@ class ClusterState(Keyring, Struct):
     def _advance_move(self, command: c.BeginMove | c.FlipMove | c.EndMove) -> None:
         if (tenant := self.tenants[command.tenant]).handing_over:
             return
+        if not isinstance(command, c.EndMove) and command.move.source in self.upgrade.unlogged_shards:
+            return  # the upgrade's pass would miss records that went to a shard which it has been through
         if isinstance(command, c.BeginMove):
             # A snapshot saves a tenant's slices one after another, and would miss a range that moved between them.
             if command.shaped_at == tenant.shaped_at and not (tenant.move or tenant.gone or self.snapshots.taking):

@@ -1,0 +1,74 @@
+"""What the cluster state knows of the one pass over earlier releases' data. The package `upgrade` does the work."""
+
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+
+from efface.cluster.control import commands as c
+from efface.cluster.control.losses import TrustedStart
+
+if TYPE_CHECKING:
+    from efface.cluster.control.state import ClusterState
+
+
+class Upgrade(Struct):
+    began_at: int = 0  # a position. It stays 0 in a cluster that this release founded
+    began_ms: int = 0
+    ended_at: int = 0
+    unlogged_shards: list[int] = []  # whose records may have gained subjects that the log lacks
+    swapped: dict[str, int] = {}  # by node: the incarnation whose key also opens a disk that was taken out
+    waits_for_keys: bool = False  # no erasure completes while one of those keys lives
+
+    @property
+    def is_running(self) -> bool:
+        return bool(self.began_at and not self.ended_at)
+
+    @property
+    def has_logged_subjects(self) -> bool:
+        return bool(self.began_at and not self.unlogged_shards)
+
+
+def exposed_nodes(state: "ClusterState") -> list[str]:
+    """Those whose key of a disk that was taken out has yet to be destroyed."""
+    nodes = ((state.nodes[name], incarnation) for name, incarnation in state.upgrade.swapped.items())
+    return [
+        node.member.name
+        for node, incarnation in nodes
+        if node.incarnation == incarnation and not (node.revoked_at and state.is_destroyed(node.secret))
+    ]
+
+
+def awaited_keys(state: "ClusterState") -> list[str]:
+    """The exposed nodes that erasures wait for."""
+    return exposed_nodes(state) if state.upgrade.waits_for_keys else []
+
+
+def apply(state: "ClusterState", command: c.UpgradeCommand) -> None:
+    upgrade = state.upgrade
+    match command:
+        case c.Upgraded() if not upgrade.began_at:
+            _begin(state, command)
+        case c.ShardUpgraded() if command.shard in upgrade.unlogged_shards:
+            upgrade.unlogged_shards.remove(command.shard)
+        case c.AbandonSwappedDisks():
+            upgrade.waits_for_keys = False
+        case c.UpgradeEnded() if upgrade.is_running:
+            upgrade.ended_at, upgrade.waits_for_keys = state.position, False
+
+
+def _begin(state: "ClusterState", command: c.Upgraded) -> None:
+    upgrade, losses = state.upgrade, state.losses
+    upgrade.began_at, upgrade.began_ms = state.position, command.at_ms
+    upgrade.unlogged_shards = list(range(len(state.shards))) if command.lacks_subjects else []
+    upgrade.swapped, upgrade.waits_for_keys = command.swapped, bool(command.swapped)
+    state.snapshots.inherits_plain &= not command.was_always_sealed
+    # A start that was logged as trusted, or a restore, has done all this for the starts before it.
+    covered = max(losses.trusted_at, state.snapshots.restored_at)
+    starts = [TrustedStart(*start) for start in command.unvouched_starts if start[1] > covered]
+    if starts:
+        losses.trusted_starts += starts
+        losses.trusted_at = starts[-1].position
+    reloaded = {shard for shard, position in losses.reloaded_at.items() if position <= command.strays_through}
+    for key, tenant in state.tenants.items():
+        if tenant.flipped_at and not tenant.gone and (starts or reloaded.intersection(tenant.shards)):
+            tenant.handing_over, state.spreading[key] = tenant.shards, None
