@@ -54,6 +54,13 @@ def test_a_restore_takes_nothing_back_and_shuts_the_thawed_cluster_out():
     assert summary["faults_by_kind"] == {"restore_frozen": 1}
 
 
+def test_a_restore_from_the_folders_loses_no_write():
+    summary = chaos(
+        "--seconds=30", "--seed=1", "--rate=600", "--fault=restore_folders", "--set=workers=1", "--set=stores=1"
+    )
+    assert summary["faults_by_kind"] == {"restore_folders": 1}
+
+
 def test_a_rebuild_makes_its_own_snapshot():
     summary = chaos("--seconds=20", "--seed=1", "--rate=1000", "--fault=rebuild", "--set=workers=1", "--set=stores=1")
     assert summary["faults_by_kind"].keys() == {"snapshot", "rebuild"}

@@ -9,7 +9,7 @@ from efface.cluster.etcd.calls import Standing
 from tests.simulation.bundling import Backup, bundle_away, bundle_store, copy_of_bundle, running_on
 from tests.simulation.clients import Clients
 from tests.simulation.faults import Faults
-from tests.simulation.restoring import destroy, restore, take_snapshot
+from tests.simulation.restoring import as_input, destroy, restore, take_snapshot
 from tests.simulation.workload import Workload
 
 
@@ -21,7 +21,8 @@ class Disasters:
     async def run(self) -> None:
         """Of a cluster that has settled."""
         trouble = self._random.choice((self.absent_bundle, self.old_bundle, self.bare_majority))
-        disaster = self._random.choice((self.loss, self.loss, self.thaw, self.take_over, self.backup, self.empty))
+        restores = self.loss, self.loss, self.loss_but_for_folders, self.thaw, self.take_over
+        disaster = self._random.choice((*restores, self.backup, self.empty))
         self._workload.leave_snapshots_alone()
         for each in trouble, disaster:
             self._world.note(f"DISASTER {each.__name__}")
@@ -98,6 +99,19 @@ class Disasters:
         destroy(self._world)
         await load
         await restore(self._clients, snapshot)
+        await self._under_load(8, faults=False)
+
+    async def loss_but_for_folders(self) -> None:
+        """They are as a power cut has left them, so the restore may lose no write that was acknowledged."""
+        world = self._world
+        if self._random.random() < 0.5:
+            await self._snapshot()
+        load = self._load(6, faults=False)
+        await asyncio.sleep(self._random.uniform(0.5, 5))
+        destroy(world)
+        await load
+        folders = as_input(world, Backup(world))
+        await restore(self._clients, (None, self._clients.history.tick()), folders=folders)
         await self._under_load(8, faults=False)
 
     async def thaw(self) -> None:

@@ -4,16 +4,19 @@ import asyncio
 import copy
 import tempfile
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, BinaryIO
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 from efface.base.tasks import insist
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import DATABASE, LocalLog
+from efface.snapshots import liveness, seed
 from efface.snapshots import restore as real
-from efface.snapshots import seed
+from efface.snapshots.folders.inputs import Folder, Inputs
+from tests.simulation.bundling import Backup
 from tests.simulation.clients import Clients
 from tests.simulation.etcd import Etcd
 from tests.simulation.machine import EPOCH_MS
@@ -40,11 +43,26 @@ def destroy(world: World) -> None:
         machine.kill(power=True)
 
 
+def as_input(world: World, *backups: Backup, without: Sequence[str] = (), given_up: Sequence[int] = ()) -> Inputs:
+    """Any change to one of their disks fails the test."""
+
+    def refuse() -> None:
+        raise AssertionError("the restore has changed a folder")
+
+    folders = []
+    for name, (disk, databases) in (image for backup in backups for image in backup.images.items()):
+        (disk := disk.image())._count_change = refuse
+        log = LocalLog(databases.after_kill().open(DATABASE))
+        folders.append(Folder(f"{name}/data", world.config.cluster_id, name, disk, log if log.tip().position else None))
+    return Inputs(folders, without, given_up, world.config)
+
+
 async def restore(
     clients: Clients,
-    snapshot: tuple[str, int],
+    snapshot: tuple[str | None, int],
     logs: Sequence[LocalLog] = (),
     meanwhile: asyncio.Task[object] | None = None,
+    folders: Inputs | None = None,
 ) -> Clients:
     """From now on the clients call the new cluster. Returns others, with the same history, that call the old one.
 
@@ -53,7 +71,7 @@ async def restore(
     world = clients.world
     first = 1 + max(int(name[1:]) for name in world.etcd.state.nodes)
     config = world.successor([world.member(first + at) for at in range(world.shape.nodes)])
-    pages, secret = await run_command(world, config, snapshot[0], logs)
+    pages, secret = await run_command(world, config, snapshot[0], logs, folders)
     if meanwhile:
         await meanwhile
 
@@ -80,8 +98,17 @@ async def restore_and_wait(clients: Clients, snapshot: tuple[str, int], logs: Se
     return old
 
 
+def at_once() -> AbstractContextManager[object]:
+    """The simulation has no threads."""
+
+    async def run(work: Callable[[], object]) -> object:
+        return work()
+
+    return patch("asyncio.to_thread", run)
+
+
 async def run_command(
-    world: World, config: Any, snapshot: str | None, logs: Sequence[LocalLog] = ()
+    world: World, config: Any, snapshot: str | None, logs: Sequence[LocalLog] = (), folders: Inputs | None = None
 ) -> tuple[list[list[bytes]], bytes]:
     """Gives the pages of the log that the new nodes start with, and the archive's secret."""
     planted: list[tuple[list[list[bytes]], bytes]] = []
@@ -90,9 +117,6 @@ async def run_command(
     def plant(_: Path, log_file: BinaryIO, secret: bytes) -> None:
         log_file.seek(0)
         planted.append((list(seed.read_pages(log_file)), secret))
-
-    async def at_once(work: Callable[[], object]) -> object:
-        return work()
 
     def open_store(place: str) -> object:
         return world.stores[next(each for each in (*places, *world.stores) if Path(each).name == Path(place).name)]
@@ -104,7 +128,8 @@ async def run_command(
         "_found": lambda *_: [config],
         "_plant": plant,
     }
-    source = real.Source(*places, world.recovery_key, snapshot, logs)
-    with tempfile.TemporaryDirectory() as root, patch.multiple(real, **stand_ins), patch("asyncio.to_thread", at_once):
-        await real.restore(Path(root), [], {}, source, "take over")  # which asks no node whether it answers
+    silence = patch.object(liveness, "_answers", AsyncMock(return_value=False))
+    source = real.Source(*places, world.recovery_key, snapshot, logs, folders)
+    with tempfile.TemporaryDirectory() as root, patch.multiple(real, **stand_ins), at_once(), silence:
+        await real.restore(Path(root), [], {}, source, "take over")
     return planted[0]

@@ -113,6 +113,8 @@ class RealDisk:
     Given the folder that was `claimed`, it makes nothing in another, and calls nothing absent or synced there.
     """
 
+    _ACCESS = os.O_RDWR
+
     def __init__(self, root: Path, max_open_files: int | None = None, claimed: os.stat_result | None = None) -> None:
         self.root, self._claimed = root, claimed
         self._max_open = max_open_files or min(_MAX_OPEN_FILES, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4)
@@ -247,7 +249,7 @@ class RealDisk:
         with self._files_lock:
             file = self._files.get(path)
             if file is None:
-                file = self._files[path] = _OpenFile(os.open(f"{self.root}/{path}", os.O_RDWR | flags, 0o600))
+                file = self._files[path] = _OpenFile(os.open(f"{self.root}/{path}", self._ACCESS | flags, 0o600))
                 if len(self._files) > self._max_open:
                     del self._files[next(iter(self._files))]
             return file
@@ -255,3 +257,9 @@ class RealDisk:
     def _close(self, path: str) -> None:
         with self._files_lock:
             self._files.pop(path, None)
+
+
+class ReadOnlyDisk(RealDisk):
+    """Opens files only for reading, as a read-only mount demands."""
+
+    _ACCESS = os.O_RDONLY

@@ -20,6 +20,7 @@ BULK_OPS = frozenset({"search_words", "search_vector", "search_both", "suggest",
 NO_REPLY = 0
 UNDECIDED = frozenset({NO_REPLY, 429, 503})
 BEFORE_SNAPSHOTS = "from before the first snapshot"  # in the detail of a fault that put such a bundle in place
+FROM_FOLDERS = "restore_folders"  # the name of the restore that may lose no write
 
 _HEAD = struct.Struct("<BI")
 _CALLS_PER_BLOCK = 2000

@@ -12,7 +12,7 @@ import msgspec
 from efface.chaos import canaries
 from efface.chaos.checks import erased, kept, lasting, proof, running, status, writes
 from efface.chaos.facts import NEVER, Facts
-from efface.chaos.history import BULK, CALLS, UNDECIDED, Block, Call, History
+from efface.chaos.history import BULK, CALLS, FROM_FOLDERS, UNDECIDED, Block, Call, History
 
 REPLY_CHECKERS: list[Callable[[Facts, Call], Iterator[str]]] = [
     erased.no_leak_after_blocked,
@@ -185,7 +185,8 @@ def too_idle(facts: Facts, verdict: Verdict) -> Iterator[str]:
     if facts.closed:
         least["calls to closed nodes"] = 1
     if facts.restore:
-        least |= {"writes that the restore could lose": 1, "certificates since the restore": 1}
+        least["certificates since the restore"] = 1
+        least["writes that the restore could lose"] = int(facts.restore.name != FROM_FOLDERS)
     for what, count in least.items():
         if verdict.evidence[what] < count:
             yield f"{what}: {verdict.evidence[what]}, and at least {count} are needed"

@@ -2,11 +2,8 @@
 
 import asyncio
 import os
-import shutil
-import tempfile
 from pathlib import Path
 
-import apsw
 import click
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -17,16 +14,15 @@ from efface.base.config.layout import CLIENT_FILE
 from efface.base.config.settings import ConfigError
 from efface.base.sealing import Sealer
 from efface.cli.cluster import split_settings
+from efface.cli.data_folders import read_folders, surviving_log
 from efface.cli.exits import Exit, Stop
 from efface.cli.output import counted, say
 from efface.cluster.control import commands as c
-from efface.cluster.control import local_log
-from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.snapshots import describe_loss
-from efface.node import databases
 from efface.proof.documents import rfc3339
 from efface.snapshots import restore as restoring
-from efface.snapshots.checking import Findings, check
+from efface.snapshots.checking import Findings
+from efface.snapshots.folders.examining import Examination
 from efface.snapshots.restore import Source, Survey
 
 
@@ -47,6 +43,28 @@ from efface.snapshots.restore import Source, Survey
     type=click.Path(exists=True, file_okay=False, path_type=Path),
     help="The data folder of a node that has survived. Its erasures are added to the bundle's. Repeatable.",
 )
+@click.option(
+    "--folder",
+    "folders",
+    metavar="DATA",
+    multiple=True,
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="A node's data folder, or a backup of it of any age. Its records are restored too. Once for each node.",
+)
+@click.option(
+    "--without",
+    metavar="NAME",
+    multiple=True,
+    help="With --folder: a node whose folder is lost, or `snapshots` or `bundle` if that is destroyed. Repeatable.",
+)
+@click.option(
+    "--give-up",
+    "given_up",
+    metavar="SHARD",
+    type=int,
+    multiple=True,
+    help="With --folder: take what there is of a shard of which no folder has a whole copy. Repeatable.",
+)
 @click.option("--set", "pairs", metavar="KEY=VALUE", multiple=True, help="Overrides an inherited setting. Repeatable.")
 @click.option("--check", "only_check", is_flag=True, help="Read and decrypt everything, print counts, store nothing.")
 @click.option("--drill", is_flag=True, help="Only read both places, and write a separate cluster with its own keys.")
@@ -59,6 +77,9 @@ def restore(
     key: Path,
     snapshot: str | None,
     logs: tuple[Path, ...],
+    folders: tuple[Path, ...],
+    without: tuple[str, ...],
+    given_up: tuple[int, ...],
     pairs: tuple[str, ...],
     only_check: bool,
     drill: bool,
@@ -67,11 +88,14 @@ def restore(
     """Write to DIR a cluster that continues a lost one. Starts nothing.
 
     It claims the bundle, which shuts the old cluster out. So it is refused, and changes nothing, while a node of that
-    cluster answers or either place is being written.
+    cluster answers or either place is being written. Data folders that are given with --folder are only read.
     """
     if only_check + drill + take_over > 1:
         raise click.UsageError("give only one of --check, --drill and --take-over")
-    source = Source(snapshots, bundle, _operator_key(key), snapshot, [_surviving_log(data) for data in logs])
+    if (without or given_up) and not folders:
+        raise click.UsageError("--without and --give-up need --folder")
+    inputs = read_folders(folders, without, given_up) if folders else None
+    source = Source(snapshots, bundle, _operator_key(key), snapshot, list(map(surviving_log, logs)), inputs)
     if only_check:
         return asyncio.run(_check(source))
     if folder is None or not addresses:
@@ -88,16 +112,16 @@ def restore(
         say("This is a drill. Its cluster has its own signing keys, tokens and places, and the other is untouched.")
         say("It is an export: no erasure in the other reaches it, and no certificate covers it. Destroy it afterwards.")
     else:
-        taken_ms = done.survey.remains.state.snapshots.by_id[done.survey.snapshot].at_ms
-        say(f"What cannot be brought back: writes since {rfc3339(taken_ms)}. Send them again.")
+        if not done.survey.folders:
+            taken_ms = done.survey.remains.state.snapshots.by_id[done.survey.snapshot].at_ms
+            say(f"What cannot be brought back: writes since {rfc3339(taken_ms)}. Send them again.")
         say("Certificates will list the old nodes as abandoned, since nobody has inspected their disks: destroy those.")
         say(f"Give auditors the new {folder / trust.FILE}. Under it, those nodes can sign no further certificate.")
     return None
 
 
 async def _check(source: Source) -> None:
-    found = await restoring.survey(source)
-    findings = await check(found.remains, found.snapshot)
+    found, findings = await restoring.rehearse(source)
     _describe(found, findings)
     try:
         await found.remains.require_current()
@@ -111,7 +135,10 @@ async def _check(source: Source) -> None:
 def _describe(found: Survey, findings: Findings | None) -> None:
     state, last = found.remains.state, c.decode(found.remains.last_entry)
     say(f"The log has {counted(state.position, 'entry', 'entries')}, the last from {rfc3339(last.at_ms)}.")
-    name = f"Snapshot {found.snapshot}, from {rfc3339(state.snapshots.by_id[found.snapshot].at_ms)}"
+    if found.folders:
+        name = "What the folders and any snapshot have, without all that was erased"
+    else:
+        name = f"Snapshot {found.snapshot}, from {rfc3339(state.snapshots.by_id[found.snapshot].at_ms)}"
     if findings is None:
         say(f"{name}, is too large to be read here. `efface status` will say if any of it is damaged.")
     else:
@@ -122,30 +149,20 @@ def _describe(found: Survey, findings: Findings | None) -> None:
             tenant = state.tenants.get(loss.tenant)
             say(f"  damaged: {describe_loss(loss, sealer.open_name(tenant.sealed_name) if tenant else '')}")
     others = [f"{one}{'' if whole else ' (lacks files)'}" for one, whole in found.restorable.items()]
-    if len(others) > 1:
+    if found.folders:
+        _describe_folders(found.folders)
+    elif len(others) > 1:
         say(f"For --snapshot: {', '.join(others)}.")
 
 
-class _Copies(databases.Databases):
-    def _on_error(self, code: int, _: str) -> None:
-        """A node would end at once. Here the call that met the damage raises."""
-
-
-def _surviving_log(data: Path) -> LocalLog:
-    """A copy, since opening a database changes it. It holds no personal data."""
-    if not (files := list((data / databases.FOLDER).glob(f"{local_log.DATABASE}.db*"))):
-        raise click.BadParameter(f"{data} is not the data folder of a node", param_hint="--log")
-    scratch = Path(click.get_current_context().with_resource(tempfile.TemporaryDirectory()))
-    copies = _Copies(scratch)
-    for file in files:
-        shutil.copy(file, scratch / databases.FOLDER)
-    try:
-        database = copies.open(local_log.DATABASE)
-        if database.pragma("quick_check") == "ok":
-            return LocalLog(database)
-    except (apsw.Error, ValueError):
-        pass
-    raise click.BadParameter(f"the log in {data} is damaged", param_hint="--log")
+def _describe_folders(folders: Examination) -> None:
+    for copy in folders.copies:
+        if copy.damage or (copy.flaw and copy.shard in folders.given_up):
+            say(f"  not whole: {copy.name}: {copy.flaw}")
+    if folders.given_up:
+        say(f"Given up: shard {', '.join(map(str, folders.given_up))}. Any of its writes may be missing.")
+    if folders.whole_at_ms:
+        say(f"Writes since the folders were copied are missing. That was at {rfc3339(folders.whole_at_ms)} or later.")
 
 
 def _operator_key(path: Path) -> X25519PrivateKey:

@@ -10,6 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from efface.base.config.settings import ConfigError
 from efface.bundle import succession
+from efface.bundle.sealing import new_key
 from efface.bundle.stores.objects import ObjectStore
 from efface.bundle.tail import Bundle, Tail
 from efface.cluster.bundling.union import united
@@ -17,7 +18,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.state import ClusterState
 from efface.snapshots import pulse
-from efface.snapshots.bundle import HEAD, Head, Turn, read_log_part
+from efface.snapshots.bundle import HEAD, Catalog, Head, Turn, read_log_part
 from efface.snapshots.inventory import Inventory
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import MARKERS, Site, for_each
@@ -43,14 +44,25 @@ class Remains:
 
     @classmethod
     async def open(
-        cls, content: ObjectStore, bundle: ObjectStore, operator_key: X25519PrivateKey, open_store: OpenStore
+        cls,
+        content: ObjectStore,
+        bundle: ObjectStore,
+        operator_key: X25519PrivateKey,
+        open_store: OpenStore,
+        stand_in: Bundle | None = None,
     ) -> "Remains":
-        if (stored := await bundle.get(HEAD)) is None:
-            if log := await Bundle.unlock(bundle, operator_key):
-                succession.require_unmoved(log, await log.require())
-                raise ConfigError(f"{bundle.place} holds the keys of no snapshot")
+        """With a `stand_in`, which has the cluster's secrets, a bundle that has no head counts as one with no keys."""
+        if stored := await bundle.get(HEAD):
+            head = Head.decode(stored.data, bundle.place)
+        elif stand_in:
+            public_key = operator_key.public_key().public_bytes_raw()
+            head = Head.of(stand_in.cluster, Catalog("", stand_in.credentials), new_key(), public_key)
+        elif log := await Bundle.unlock(bundle, operator_key):
+            succession.require_unmoved(log, await log.require())
+            raise ConfigError(f"{bundle.place} holds the keys of no snapshot. Give the nodes' data with --folder")
+        else:
             raise ConfigError(f"{bundle.place} holds no recovery bundle")
-        if (head := Head.decode(stored.data, bundle.place)).moved_to:
+        if head.moved_to:
             raise ConfigError(f"the recovery bundle has moved from {bundle.place} to {head.moved_to}")
         remains = cls(content, bundle, operator_key, head)
         remains.pulse = await pulse.read(content, head.cluster)
@@ -63,6 +75,11 @@ class Remains:
             if remains.tail is None:
                 succession.require_unmoved(remains.log, tail)
         return remains
+
+    @property
+    def bundled_through(self) -> int:
+        """How far the bundle itself has the log."""
+        return max([self.tail.position if self.tail else 0, *(part.last for part in self.catalog.log)])
 
     async def refresh(self) -> None:
         head, _ = await self.site.head()
@@ -102,6 +119,11 @@ class Remains:
             )
         generation = max(self.tail.generation if self.tail else 0, self.state.bundle.generation)
         if self.noted and (self.noted.generation > generation or self.noted.position > self.state.position):
+            if not self.bundled_through:
+                raise ConfigError(
+                    f"{content} shows that the cluster went on after the folders' logs end, and erasures since would"
+                    " be forgotten. Give the bundle, or later folders"
+                )
             raise ConfigError(
                 f"{bundle} is an old copy of the recovery bundle: {content} shows that the cluster went on, and"
                 " erasures since would be forgotten. Give the current bundle, or a surviving node's log with --log"
@@ -123,9 +145,9 @@ class Remains:
         """Returns what the work found damaged. It is repeated if a purge has replaced the keys meanwhile."""
         losses, known = list[c.Loss](), self.state.tenants
         for shard in range(len(self.state.shards)):
-            section, head = await self._section(shard), self._head
+            section, head = await self.section(shard), self._head
             while section.losses and await self._has_changed(head):
-                section, head = await self._section(shard), self._head
+                section, head = await self.section(shard), self._head
             tenants = [tenant for tenant in section.slices if tenant in known and not known[tenant].gone]
             losses += chain(section.losses, *await for_each(tenants, partial(self._in_slice, work, section, head)))
         return losses
@@ -135,7 +157,7 @@ class Remains:
             alone = Section(self.site, self._ticket(section.shard), {tenant: ref})
             await work(alone, tenant)
             if alone.losses and await self._has_changed(head):
-                section, head = await self._section(section.shard), self._head
+                section, head = await self.section(section.shard), self._head
             if not alone.losses or section.slices.get(tenant) == ref:
                 return alone.losses
         return []
@@ -147,7 +169,7 @@ class Remains:
     def _ticket(self, shard: int) -> Ticket:
         return Ticket(self.catalog.archive, shard, self.catalog.manifests.get(shard), Turn(0, 0))
 
-    async def _section(self, shard: int) -> Section:
+    async def section(self, shard: int) -> Section:
         if earlier := {name.tenant: ref for name, ref in self.catalog.slices.items() if name.shard == shard}:
             return Section(self.site, self._ticket(shard), earlier)
         return await Section.read(self.site, self._ticket(shard))

@@ -3,7 +3,8 @@
 The new nodes start with the lost cluster's whole log and one entry more, which replaces the nodes. So every tombstone
 is in force before the first item is loaded, and completed erasures replay to the same certificates.
 
-Whatever can refuse it comes first. All that it writes to the lost cluster's places is its claim of each.
+Whatever can refuse it comes first. All that it writes to the lost cluster's places is its claim of each, and a snapshot
+of its data folders if it is given any.
 """
 
 import asyncio
@@ -14,7 +15,7 @@ import shutil
 import tempfile
 import time
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Any, BinaryIO, Literal
@@ -35,10 +36,15 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.admissions import entrusting
 from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.state import ClusterState
+from efface.erasure.audit import BY_RECOVERY_KEY
 from efface.erasure.ledger import Ledger, Tally
 from efface.erasure.ledger_store import LedgerStore
 from efface.snapshots import drill, liveness, seed
 from efface.snapshots.checking import Findings, check
+from efface.snapshots.folders.examining import Examination, examine
+from efface.snapshots.folders.gathering import Gathering
+from efface.snapshots.folders.inputs import Inputs
+from efface.snapshots.folders.places import open_remains, require_no_snapshots
 from efface.snapshots.remains import Pages, Remains
 from efface.snapshots.section import Section
 from efface.snapshots.unlogged import gained_subjects
@@ -57,15 +63,22 @@ class Source:
     operator_key: X25519PrivateKey
     snapshot: str | None = None
     logs: Sequence[LocalLog] = ()  # of nodes that have survived
+    folders: Inputs | None = None
+
+    @property
+    def all_logs(self) -> list[LocalLog]:
+        return [*self.logs, *(self.folders.logs if self.folders else ())]
 
 
 @dataclass(frozen=True)
 class Survey:
     remains: Remains
-    snapshot: str
+    snapshot: str  # with folders it may be empty, until they have been saved as one
     restorable: dict[str, bool]  # whether each has all its files
     unlogged: list[c.LogSubjects]
     has_unlogged_encrypt: bool  # its files show that it encrypted, which earlier releases did not log
+    log: apsw.Connection  # with folders, a scratch copy of the log
+    folders: Examination | None = None
 
 
 @dataclass(frozen=True)
@@ -80,12 +93,14 @@ async def survey(source: Source, log_file: BinaryIO | None = None) -> Survey:
     places = parse_settings({"snapshot_dir": source.snapshots, "bundle_path": source.bundle})
     content, bundle = open_store(places.snapshot_dir), open_store(places.bundle_path)
     for tries_left in reversed(range(READ_TRIES)):
-        remains = await Remains.open(content, bundle, source.operator_key, open_store)
+        opening = partial(open_remains, source.folders) if source.folders else Remains.open
+        remains, scratch = await opening(content, bundle, source.operator_key, open_store), apsw.Connection("")
         if log_file:
             log_file.truncate(log_file.seek(0))
             seed.begin_log(log_file)
         try:
-            await remains.replay(remains.pages(source.logs), partial(seed.write_page, log_file) if log_file else None)
+            keep = partial(_keep, log_file, LocalLog(scratch) if source.folders else None)
+            await remains.replay(remains.pages(source.all_logs), keep)
             break
         except ForeignLog as error:
             raise ConfigError(f"--log: {error}") from None
@@ -93,9 +108,47 @@ async def survey(source: Source, log_file: BinaryIO | None = None) -> Survey:
             if not tries_left:
                 raise
     restorable = await remains.restorable()
-    snapshot = _choose(restorable, source.snapshot, content.place)
+    if not source.folders or source.snapshot:
+        snapshot = _choose(restorable, source.snapshot, content.place)
+    elif current := _not_rolled_back(remains.state, restorable):
+        snapshot = _choose(current, None, content.place)
+    else:
+        require_no_snapshots(source.folders, remains)
+        return Survey(remains, "", {}, [], False, scratch)
     encrypts = "encrypt" not in remains.state.settings.values and await _has_only_sealed_files(remains)
-    return Survey(remains, snapshot, restorable, await gained_subjects(remains, snapshot), encrypts)
+    return Survey(remains, snapshot, restorable, await gained_subjects(remains, snapshot), encrypts, scratch)
+
+
+def _keep(log_file: BinaryIO | None, scratch: LocalLog | None, page: list[bytes]) -> None:
+    if log_file:
+        seed.write_page(log_file, page)
+    if scratch:
+        scratch.append([(c.decode(raw), raw) for raw in page])
+
+
+def _not_rolled_back(state: ClusterState, restorable: dict[str, bool]) -> dict[str, bool]:
+    """The others hold writes that an earlier restore has undone."""
+    known = state.snapshots
+    return {name: whole for name, whole in restorable.items() if known.by_id[name].number not in known.rolled_back}
+
+
+def _examined(source: Source, found: Survey) -> Survey:
+    if not source.folders:
+        return found
+    return replace(found, folders=examine(source.folders, found.remains, LocalLog(found.log)))
+
+
+def _gathering(found: Survey) -> Gathering | None:
+    if not found.folders:
+        return None
+    return Gathering(found.folders, found.remains, found.log, found.snapshot, found.unlogged)
+
+
+async def rehearse(source: Source) -> tuple[Survey, Findings]:
+    """Reads all that a restore would, and stores nothing."""
+    found = _examined(source, await survey(source))
+    gathering = _gathering(found)
+    return found, await (gathering.read() if gathering else check(found.remains, found.snapshot))
 
 
 async def _has_only_sealed_files(remains: Remains) -> bool:
@@ -124,20 +177,27 @@ async def restore(
     findings: Findings | None
     with tempfile.TemporaryFile() as log_file:  # the log holds no personal data
         if mode == "drill":
-            found = await survey(source, log_file)
+            found = _examined(source, await survey(source, log_file))
             secret, tail, findings = await _export(root, settings, source, found, log_file)
         else:
-            tail, findings = await _shut_out(root, source, mode == "take over")
-            found = await survey(source, log_file)  # now it holds all that the old cluster ever acknowledged
+            tail, findings, examined = await _shut_out(root, source, mode == "take over")
+            # Now the log holds all that the old cluster ever acknowledged.
+            found = replace(await survey(source, log_file), folders=examined)
             if found.remains.tail != tail:
                 raise ConfigError(
                     f"another restore has claimed {source.bundle} since this one did. Nothing was written"
                 )
             await found.remains.require_current()
             secret = found.remains.secret
+            if gathering := _gathering(found):
+                secret, findings = await gathering.save()
+        saving, abandons_ms = list[c.Command](), 0
+        if found.folders:
+            found, saving, abandons_ms = await _with_new_snapshot(found, found.folders, mode == "drill")
         nodes = _found(root, addresses, settings, source, found, log_file, mode == "drill")
         try:
-            _extend_log(log_file, found, _founding(nodes[0], settings, found, tail, mode == "drill"))
+            founding = _founding(nodes[0], settings, found, tail, mode == "drill", abandons_ms)
+            _extend_log(log_file, found, [*saving, *founding])
             for node in nodes:
                 _plant(node.folder, log_file, secret)
         except BaseException:
@@ -145,6 +205,19 @@ async def restore(
                 shutil.rmtree(node.folder)
             raise
     return Restoration(nodes, found, findings)
+
+
+async def _with_new_snapshot(
+    found: Survey, folders: Examination, is_drill: bool
+) -> tuple[Survey, list[c.Command], int]:
+    """The one that the folders were saved as, its command, and when the old archive was given up, if it was."""
+    remains, name, now_ms = found.remains, secrets.token_hex(8), time.time_ns() // 1_000_000
+    state, marker = remains.state, remains.state.snapshots.marker
+    is_gone = marker and not (is_drill or found.snapshot or await remains.site.has_marker(marker))
+    state.apply(taking := c.TakeSnapshot(name, now_ms, BY_RECOVERY_KEY))
+    encrypts = "encrypt" not in state.settings.values and folders.is_encrypted
+    found = replace(found, snapshot=name, restorable=found.restorable | {name: True}, has_unlogged_encrypt=encrypts)
+    return found, [taking], now_ms if is_gone else 0
 
 
 def _require_foundable(root: Path, addresses: Sequence[str], settings: Mapping[str, Any]) -> None:
@@ -156,22 +229,25 @@ def _require_foundable(root: Path, addresses: Sequence[str], settings: Mapping[s
         raise ConfigError(f"{root} already holds {min(taken)}, and restore never overwrites: choose another folder")
 
 
-async def _shut_out(root: Path, source: Source, take_over: bool) -> tuple[Tail, Findings | None]:
+async def _shut_out(root: Path, source: Source, take_over: bool) -> tuple[Tail, Findings | None, Examination | None]:
     found = await survey(source)
     remains = found.remains
     await _require_replaceable(remains, source, take_over)
     await remains.require_current()
+    found = _examined(source, found)
     root.mkdir(parents=True, exist_ok=True)
     tempfile.TemporaryFile(dir=root).close()
     if remains.tail is None:
-        await succession.begin(remains.log, remains.pages())
+        await succession.begin(remains.log, remains.pages(() if remains.bundled_through else source.all_logs))
     elif remains.tail.moved_to:
         await succession.follow_moves(remains.log, open_store)
     snapshots = (remains.site.content, marker) if (marker := remains.state.snapshots.marker) else None
+    claiming = succession.claim(remains.log, above=remains.state.bundle.generation, snapshots=snapshots)
+    if found.folders:
+        return await claiming, None, found.folders
     reading = asyncio.ensure_future(check(remains, found.snapshot))
     try:
-        claimed = await succession.claim(remains.log, above=remains.state.bundle.generation, snapshots=snapshots)
-        return claimed, reading.result() if reading.done() and not reading.exception() else None
+        return await claiming, reading.result() if reading.done() and not reading.exception() else None, None
     finally:
         reading.cancel()
 
@@ -187,6 +263,8 @@ async def _require_replaceable(remains: Remains, source: Source, take_over: bool
             if may_read_no_tail
             else "to shut it out for good, add --take-over"
         )
+        if remains.tail is None and not remains.bundled_through:
+            cure = "with no bundle nothing can shut its nodes out, so stop them first"
         raise ConfigError(f"the cluster is not lost: {sign}. Nothing was changed. To practise, add --drill; {cure}")
 
 
@@ -200,8 +278,12 @@ async def _export(
             raise ConfigError(f"a drill only reads the cluster's places, and {place} lies in one of them")
     content, bundle = map(open_store, places)
     await drill.require_vacant(content, bundle)
-    secret = await drill.export(remains, found.snapshot, content, bundle)
     generation = remains.state.bundle.generation + 1
+    if gathering := _gathering(found):
+        secret, findings = await gathering.save(replace(remains.site, content=content, bundle=bundle))
+        tail = await succession.begin(remains.log.at(bundle), _pages_of(log_file), generation=generation)
+        return secret, tail, findings
+    secret = await drill.export(remains, found.snapshot, content, bundle)
     tail = await succession.begin(remains.log.at(bundle), _pages_of(log_file), generation=generation)
     copied = await Remains.open(content, bundle, source.operator_key, open_store)
     copied.state = remains.state
@@ -266,13 +348,14 @@ def _heads(cluster: str, log_file: BinaryIO) -> list[tuple[int, bytes]]:
 
 
 def _founding(
-    first: NodeConfig, given: Mapping[str, Any], found: Survey, tail: Tail, is_drill: bool
+    first: NodeConfig, given: Mapping[str, Any], found: Survey, tail: Tail, is_drill: bool, abandons_ms: int
 ) -> list[c.Command]:
     state, position = found.remains.state, found.remains.state.position + len(found.unlogged) + 1
     kept, marker = [found.snapshot] if is_drill else list(found.restorable), found.remains.site.new_marker()
+    nodes = first.founders, first.control, first.admin_token_hash
     commands: list[c.Command] = [
         *([c.SeedSettings("", {"encrypt": True})] if found.has_unlogged_encrypt else []),
-        c.Restored(first.founders, first.control, first.admin_token_hash, found.snapshot, kept, marker, is_drill),
+        c.Restored(*nodes, found.snapshot, kept, marker, is_drill, abandons_ms=abandons_ms),
         c.ClaimBundle(tail.origin, tail.generation),
         *entrusting(first, state.admissions),
         *map(c.Withdraw, state.nodes),

@@ -5,6 +5,7 @@ its files or reach its peers, which alone could tell it so.
 """
 
 from collections.abc import Mapping
+from pathlib import Path
 from zlib import crc32
 
 import msgspec
@@ -31,7 +32,7 @@ class _Checked(Struct):
     owner: msgspec.Raw
 
 
-def _read(disk: Disk, config: NodeConfig) -> _Owner | None:
+def _read(disk: Disk, data: Path) -> _Owner | None:
     """A damaged file counts as none, or one flipped bit would keep the rightful node down."""
     try:
         stored = msgspec.json.decode(disk.read_file(FILE) or b"", type=_Checked)
@@ -40,14 +41,14 @@ def _read(disk: Disk, config: NodeConfig) -> _Owner | None:
     if crc32(stored.owner) != stored.crc32:
         return None
     if (found := msgspec.json.decode(stored.owner)["format"]) != FORMAT:
-        raise ConfigError(f"{config.data / FILE} has format {found}, and this release reads format {FORMAT}")
+        raise ConfigError(f"{data / FILE} has format {found}, and this release reads format {FORMAT}")
     return msgspec.json.decode(stored.owner, type=_Owner)
 
 
 def record(disk: Disk, config: NodeConfig, settings: Mapping[str, shared.Value]) -> list[str]:
     """Returns the settings that have been edited in the node's file to no effect."""
     fixed = {name: settings[name] for name in shared.FIXED if name in settings}
-    stored, in_file = _read(disk, config), shared.in_file(config)
+    stored, in_file = _read(disk, config.data), shared.in_file(config)
     before = stored.in_file if stored else {}
     edited = {name: was for name, was in before.items() if in_file.get(name, was) not in (was, settings.get(name))}
     owner = _Owner(FORMAT, config.cluster_id, config.me.name, fixed, in_file | edited)
@@ -57,14 +58,19 @@ def record(disk: Disk, config: NodeConfig, settings: Mapping[str, shared.Value])
     return list(edited)
 
 
+def owner_of(disk: Disk, data: Path) -> tuple[str, str] | None:
+    """The cluster and the node. The first releases did not record them."""
+    return (owner.cluster_id, owner.node) if (owner := _read(disk, data)) else None
+
+
 def knows_fixed(disk: Disk, config: NodeConfig) -> bool:
-    owner = _read(disk, config)
+    owner = _read(disk, config.data)
     return bool(owner and owner.fixed)
 
 
 def check(disk: Disk, config: NodeConfig) -> None:
     """Takes a folder that has no owner yet."""
-    if (owner := _read(disk, config)) is None:
+    if (owner := _read(disk, config.data)) is None:
         record(disk, config, {})
         return
     if (owner.cluster_id, owner.node) != (config.cluster_id, config.me.name):

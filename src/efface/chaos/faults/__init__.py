@@ -72,6 +72,7 @@ FAULTS = {
         _alone(disasters.absent_bundle, 1, "folders"),
         _alone(disasters.old_bundle, 1, "folders"),
         _alone(disasters.restore_lost, 1, "folders"),
+        _alone(disasters.restore_folders, 1, "folders"),
         _alone(disasters.restore_frozen, 1, "folders"),
         _alone(disasters.restore_living, 1, "folders"),
     )

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from efface.chaos import probes, requests
 from efface.chaos.facts import UNHEALTHY_S
 from efface.chaos.faults.scene import Scene
-from efface.chaos.history import BEFORE_SNAPSHOTS, Event
+from efface.chaos.history import BEFORE_SNAPSHOTS, FROM_FOLDERS, Event
 from efface.chaos.sandbox import run
 from efface.chaos.wire import PATIENCE_S
 
@@ -110,6 +110,10 @@ async def _restore(scene: Scene, harm: int | None, wake: Callable[[int], None], 
         scene.up.clear()  # nobody starts them again
         if harm:
             scene.signal(old, harm)
+    if scene.name == FROM_FOLDERS:
+        for node in old:
+            scene.lab.kill(node)
+        snapshot_at, flags = time.monotonic(), tuple(f"--folder={scene.lab.disks[node].data}" for node in old)
     try:
         await asyncio.to_thread(scene.lab.restore, *flags)
     except OSError as refusal:
@@ -144,6 +148,11 @@ async def restore_lost(scene: Scene) -> None:
         scene.lab.start(node)
 
     await _restore(scene, signal.SIGKILL, start_again)
+
+
+async def restore_folders(scene: Scene) -> None:
+    """The same, and the restore is given their data folders. So it may lose no write that was acknowledged."""
+    await restore_lost(scene)
 
 
 async def restore_frozen(scene: Scene) -> None:

@@ -253,6 +253,8 @@ class Snapshots(Struct):
             if self.is_frozen:
                 self.abandoned[name] = move.at_ms
             move.stage, move.failure = "ended", "the cluster was lost"
+        if command.abandons_ms:
+            self._abandon(command.abandons_ms)
         self.marker, self.trouble, self.is_drill = command.marker, "", self.is_drill or command.drill
         self.restored_at, self.restoring, self.refills = position, command.snapshot, {}
 

@@ -1,0 +1,101 @@
+"""The copies of replicas that the folders hold, and which of them are whole."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from efface.cluster.control.local_log import LocalLog
+from efface.cluster.control.state import ClusterState
+from efface.cluster.keys.replica_keys import FOLDER, manifest_of
+from efface.engine.offline import OfflineReplica, Unreadable
+from efface.snapshots.folders.inputs import Folder
+from efface.snapshots.folders.keys import Keys
+
+
+@dataclass
+class Copy:
+    """It is *whole* if it has every write that was acknowledged before it was made."""
+
+    folder: Folder
+    shard: int
+    incarnation: str
+    files: OfflineReplica
+    key: bytes | None = field(default=None, repr=False)
+    tenants: set[bytes] = field(default_factory=set)  # whose slices can be read
+    damage: str = ""
+    doubt: str = ""  # why it may lack writes, though its files are sound
+    term: int = 0  # if it is whole by itself: its shard's term then, in the history that is being restored
+
+    @property
+    def name(self) -> str:
+        return f"shard {self.shard} in {self.folder.path}"
+
+    @property
+    def flaw(self) -> str:
+        """Empty if it is whole."""
+        return self.damage or self.doubt
+
+
+def find_copies(folders: Sequence[Folder], keys: Keys, state: ClusterState, log: LocalLog) -> list[Copy]:
+    """Reads every file once, and keeps none of it."""
+    copies = [_read(folder, *place, keys, state) for folder in folders for place in _places(folder, state)]
+    sound = {(shard, folder.node) for folder in folders for shard in range(len(folder.state.shards))}
+    sound -= {(copy.shard, copy.folder.node) for copy in copies if copy.damage}
+    for copy in copies:
+        own = copy.folder.state
+        unmerged = own.losses.unmerged.get(copy.shard, ())
+        owed = [node for node in unmerged if node in own.shards[copy.shard].holders and own.usable(node)]
+        if absent := [node for node in owed if node != copy.folder.node and (copy.shard, node) not in sound]:
+            copy.doubt = f"it had yet to get the writes that only {', '.join(absent)} may have"
+        copy.doubt = _doubt(copy, state) or copy.doubt
+        if not (copy.flaw or owed) and copy.folder.log and copy.folder.log.tip().link == log.link(own.position):
+            copy.term = own.shards[copy.shard].term
+    return copies
+
+
+def _places(folder: Folder, state: ClusterState) -> list[tuple[str, int]]:
+    """By incarnation and shard. A replica that is empty has no files, and one that is lost only a manifest."""
+    disk, shards = folder.disk, enumerate(folder.state.shards)
+    found = {(_incarnation(folder, number), number) for number, shard in shards if folder.node in shard.holders}
+    for top in FOLDER, manifest_of(FOLDER):
+        for incarnation in (name for name in disk.listdir(top) if disk.is_folder(f"{top}/{name}")):
+            names = disk.listdir(f"{top}/{incarnation}")
+            found.update((incarnation, number) for number in range(len(state.shards)) if str(number) in names)
+    return sorted(found)
+
+
+def _incarnation(folder: Folder, shard: int) -> str:
+    node = folder.state.nodes[folder.node]
+    return str(node.kept.get(shard, node.incarnation))
+
+
+def _read(folder: Folder, incarnation: str, shard: int, keys: Keys, state: ClusterState) -> Copy:
+    path = f"{FOLDER}/{incarnation}/{shard}"
+    copy = Copy(folder, shard, incarnation, OfflineReplica(folder.disk, path, manifest_of(path)))
+    for tenant in (key for key in copy.files.tenants() if key in state.tenants and not state.tenants[key].gone):
+        try:
+            copy.key = keys.of_replica(folder.node, incarnation, shard)
+            store = copy.files.open(tenant, copy.key)
+            if sum(1 for _ in store.load()):
+                copy.tenants.add(tenant)
+            if store.is_damaged:
+                copy.damage = "some of its files are damaged, old or missing"
+        except (Unreadable, OSError) as error:
+            copy.damage = f"it cannot be read: {error}"
+    return copy
+
+
+def _doubt(copy: Copy, today: ClusterState) -> str:
+    node, own = copy.folder.node, copy.folder.state
+    if node not in own.nodes:
+        return "its folder has no log that says whether it was in sync"
+    is_current = copy.incarnation == _incarnation(copy.folder, copy.shard)
+    if not is_current or node not in own.shards[copy.shard].trusted or copy.shard in own.snapshots.refills:
+        return "it was not in sync"
+    # A power cut may have taken the end of the node's log, and so the word that it deleted the replica.
+    if not copy.tenants and node not in today.shards[copy.shard].holders and copy.shard in shards_in_use(own):
+        return "it is empty, and the shard has left that node"
+    return ""
+
+
+def shards_in_use(state: ClusterState) -> set[int]:
+    return {shard for tenant in state.tenants.values() if not tenant.gone for shard in tenant.shards}

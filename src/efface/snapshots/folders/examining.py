@@ -1,0 +1,95 @@
+"""Finds out what the folders hold, or refuses them, before the restore has claimed or written anything."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from efface.base.config.settings import ConfigError
+from efface.cluster.control import commands as c
+from efface.cluster.control.local_log import LocalLog
+from efface.cluster.control.state import ClusterState
+from efface.snapshots.folders.copies import Copy, find_copies, shards_in_use
+from efface.snapshots.folders.inputs import BUNDLE, SNAPSHOTS, Folder, Inputs
+from efface.snapshots.folders.keys import Keys
+from efface.snapshots.remains import Remains
+
+
+@dataclass(frozen=True)
+class Examination:
+    copies: list[Copy]
+    given_up: list[int]
+    is_encrypted: bool
+    whole_at_ms: int  # the other shards have every write that was acknowledged before this; 0 if there are none
+
+
+def examine(inputs: Inputs, remains: Remains, log: LocalLog) -> Examination:
+    """Raises ConfigError. `log` is the one that `remains` has replayed."""
+    state = remains.state
+    _require_one_history(inputs.folders, remains, log)
+    _require_every_node(inputs, state)
+    keys = Keys(inputs.folders, log.entries(0))
+    copies = find_copies(inputs.folders, keys, state, log)
+    given_up = _require_every_shard(inputs, state, copies)
+    _require_logged_erasures(copies, log)
+    whole = [copy for copy in copies if not copy.flaw]
+    times = (
+        max(copy.folder.logged_at_ms for copy in whole if copy.shard == shard)
+        for shard in shards_in_use(state).difference(given_up)
+    )
+    return Examination(copies, given_up, keys.are_in_use, min(times, default=0))
+
+
+def _require_one_history(folders: Sequence[Folder], remains: Remains, log: LocalLog) -> None:
+    """A restore may undo writes, so folders from its two sides do not mix."""
+    state, tail = remains.state, remains.tail
+    restored_at = state.snapshots.restored_at
+    for folder in folders:
+        own, node, claim = folder.state.snapshots.restored_at, state.nodes.get(folder.node), folder.state.bundle
+        if node and 0 < node.revoked_at <= restored_at and own < restored_at:
+            raise ConfigError(f"{folder.path} is from before this cluster was last restored: leave it out")
+        is_same = not folder.log or (own, folder.log.link(own)) == (restored_at, log.link(restored_at))
+        has_claimed = tail and tail.origin == claim.origin and tail.generation >= claim.generation
+        if not (node and is_same) or (0 < remains.bundled_through < own and not has_claimed):
+            raise ConfigError(f"{folder.path} is of a restore or a drill that this bundle knows nothing of")
+
+
+def _require_every_node(inputs: Inputs, state: ClusterState) -> None:
+    if unknown := sorted(set(inputs.without) - {*state.nodes, SNAPSHOTS, BUNDLE}):
+        raise ConfigError(f"--without takes a node's name, {SNAPSHOTS} or {BUNDLE}, and {unknown[0]} is none of these")
+    given = {*(folder.node for folder in inputs.folders), *inputs.without}
+    living = (name for name, node in state.nodes.items() if node.boot and node.state != "removed")
+    if absent := [name for name in living if name not in given]:
+        raise ConfigError(
+            f"no folder was given for {', '.join(absent)}, which may have newer writes than the others. Give each with"
+            f" --folder, or if they are lost, add {' '.join(f'--without {name}' for name in absent)}"
+        )
+
+
+def _require_every_shard(inputs: Inputs, state: ClusterState, copies: Sequence[Copy]) -> list[int]:
+    """Returns the shards that are given up."""
+    if unknown := sorted(set(inputs.given_up) - set(range(len(state.shards)))):
+        raise ConfigError(f"--give-up: the shards are 0 to {len(state.shards) - 1}, and {unknown[0]} is none of them")
+    lost = sorted(shards_in_use(state) - {copy.shard for copy in copies if not copy.flaw})
+    if refused := [shard for shard in lost if shard not in inputs.given_up]:
+        flaws = [f"\n  {copy.name}: {copy.flaw}" for copy in copies if copy.shard in refused]
+        raise ConfigError(
+            f"no folder has a whole copy of shard {', '.join(map(str, refused))}, so acknowledged writes may be"
+            " missing. Give more folders, or keep what these and the newest snapshot have with"
+            f" {' '.join(f'--give-up {shard}' for shard in refused)}{''.join(flaws)}"
+        )
+    return lost
+
+
+def _require_logged_erasures(copies: Sequence[Copy], log: LocalLog) -> None:
+    """Releases of version 1 logged neither whom a record gained nor which records an erasure reached."""
+    early = (entry for entry in log.entries(0) if entry.format == 1)
+    erased_at = {one.tenant: e.position for e in early for one in e.commands if isinstance(one, c.Erase)}
+    known_through: dict[int, int] = {}
+    for copy in (copy for copy in copies if not copy.flaw):
+        known_through[copy.shard] = max(known_through.get(copy.shard, 0), copy.folder.state.position)
+    for copy in copies:
+        through = max(known_through.get(copy.shard, 0), copy.folder.state.position)
+        if any(erased_at.get(tenant, 0) > through for tenant in copy.tenants):
+            raise ConfigError(
+                f"{copy.folder.path} is older than an erasure under a release that did not log which records it"
+                " reached, so erased records could come back. Give later folders too, or restore without --folder"
+            )

@@ -1,0 +1,83 @@
+"""Passes a merged slice through the door, and hands it to `slices.save` as a replica would."""
+
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator
+
+from msgspec.structs import replace
+
+from efface.base.digests import Digests
+from efface.base.items import Item, Kind
+from efface.base.tasks import paced
+from efface.cluster.control.state import ClusterState
+from efface.engine.catalog import Catalog
+from efface.engine.door import Door, artifact_stub
+from efface.engine.lineage.encoding import decode
+from efface.engine.traces import Traces
+from efface.shard.refilling import as_owned
+from efface.snapshots.folders.merging import Choices
+from efface.snapshots.folders.sources import Source
+
+STEP_KEYS = 4096
+
+
+class MergedSlice:
+    """The door decides from the outlines, and so each body is read only when it is saved."""
+
+    def __init__(
+        self, state: ClusterState, door: Door, digests: Digests, tenant: bytes, shard: int, chosen: Choices
+    ) -> None:
+        self.tenant, self.shard, self._door, self._chosen = tenant, shard, door, chosen
+        self._known, self._position = state.tenants[tenant], state.position
+        self._catalog, self._traces = Catalog(), Traces(digests, tenant)
+        self.dead_numbers, self.has_future = self._catalog.dead_numbers, self._catalog.has_future
+
+    def holds_erased_address(self, id_: str) -> bool:
+        return bool(self._door.logged.among(list(self._traces.addresses(id_, is_id=True)), self._position))
+
+    async def screen(self) -> None:
+        """Records come first, and parents before their children, since the door judges an artifact by them."""
+        artifacts = [key for key, choice in self._chosen.items() if choice.head.kind is Kind.ARTIFACT]
+        others = [choice.outline for choice in self._chosen.values() if choice.head.kind is not Kind.ARTIFACT]
+        async for outlines in paced(others, STEP_KEYS):
+            screened = self._door.screen(self, outlines)
+            # A stub names the person who was erased only until the log has its id.
+            dead = [item.head.key for item in screened if item.head.purged]
+            logged = self._door.logged.reached(dead, self._position)
+            for item in screened:
+                self._keep(Item(replace(item.head, subjects=b""), None) if item.head.key in logged else item)
+        for key in artifacts:
+            self._catalog.enter(self._chosen[key].outline)
+        for key in self._catalog.parents_first(artifacts):
+            [item] = self._door.screen(self, [self._chosen[key].outline])
+            # No erasure could find one that was made from a record which is lost.
+            is_traceable = self._catalog.knows_all(decode(item.head.sources)) if item.head.sources else True
+            self._keep(item if is_traceable else artifact_stub(self, item))
+
+    def _keep(self, outline: Item) -> None:
+        self._catalog.enter(outline)
+        self._chosen[outline.head.key] = self._chosen[outline.head.key]._replace(outline=outline)
+
+    def counts(self) -> Counter[str]:
+        living = [choice.head for choice in self._chosen.values() if not choice.head.purged]
+        chunks = [head.chunks for head in living if head.kind is Kind.RECORD and self.owns(head.key)]
+        artifacts = sum(head.kind is Kind.ARTIFACT for head in living)
+        return Counter(records=len(chunks), chunks=sum(chunks), artifacts=artifacts)
+
+    async def states(self) -> dict[bytes, int]:
+        return {key: choice.head.seqno << 2 | choice.head.purged for key, choice in self._chosen.items()}
+
+    async def items(self, keys: list[bytes]) -> AsyncIterator[list[Item]]:
+        by_source = defaultdict[Source, list[bytes]](list)
+        for choice in filter(None, map(self._chosen.get, keys)):
+            if not choice.head.purged:
+                by_source[choice.source].append(choice.head.key)
+            elif choice.head.kind is Kind.ARTIFACT:
+                yield [choice.outline]
+            else:
+                yield as_owned(self._known, self.shard, [Item(replace(choice.head, job=""), None)])
+        for source, some in by_source.items():
+            async for item in source.fetch(some):
+                yield as_owned(self._known, self.shard, [Item(self._chosen[item.head.key].head, item.body)])
+
+    def owns(self, record: bytes) -> bool:
+        return self._known.shard_of(record) == self.shard
