@@ -14,23 +14,23 @@ with the key and the index for most of an hour.
 | Revoke at once, and release the custodian later | Chosen. Only the certificates wait, and only they make the claim. |
 
 **Fix.** `Revoke` says that it is early. The node then stays a holder of its shards until the leader logs `Lapsed`: once it has been
-silent for `evict_after_s`, or once its machine refuses connections to each kind of process that holds the key. That is asked only
-after the key is destroyed, so no restart can fetch it again. A node that hears of its revocation in time logs `Lapsed` itself, once it
+silent for `evict_after_s`. A node that hears of its revocation in time logs `Lapsed` itself, once it
 has started again without the key, and tries until the log has it (`test_a_node_that_hears_of_its_early_revocation_says_that_its_key_is_gone`).
 
 **Tests.** `test_no_erasure_completes_while_a_node_that_left_while_cut_off_has_its_key`, and on real nodes
-`test_erasures_wait_for_a_removed_node_until_its_processes_have_ended`.
-`test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_be_destroyed` has two cases, both with an hour's `evict_after_s`. If the
-removed node's machine is up, the erasure completes. If it is off, the keys go as soon, and the erasure waits for that node alone.
+`test_the_operator_is_told_how_long_erasures_wait_for_a_removed_node`.
 
 **No bug.** Seed 37 of `test_growth.changing` left key shares on a removed node. The node was withdrawn before it had read of the new
 dealings. A real warden then wipes it, but the simulation's stand-in did so only if the node had missed its revocation.
 
-**Cost.** Removing a machine that is off no longer hastens erasures. They complete when they would have without the removal.
+**Cost.** Removing a node that is away never hastens erasures, which may wait for up to an hour. They complete when they would have
+without the removal. The command and the erasure's status say how long that is.
 
-**What is left.** A firewall that rejects looks like a machine with closed ports. Without that sign, each removal of a stopped node
-would hold erasures for an hour. The end of a connection is no better sign, since a killed process may reset it as a firewall does.
-Nor can the node go by refusals of its own calls: behind a rule for incoming packets, those only time out.
+**Tried, and taken out.** The leader also logged `Lapsed` once the node's machine refused connections to each kind of process that
+holds the key. A firewall that rejects gives the same sign, so certificates were wrong behind one
+(`test_no_erasure_completes_while_a_removed_node_behind_a_firewall_has_its_key`). The end of a connection is no better sign, since a
+killed process may reset it as a firewall does. Nor can the node go by refusals of its own calls: behind a rule for incoming packets,
+those only time out.
 
 **A frozen disk.** A process that waits for one outlives SIGKILL. The supervisor waited for its end before it ended the others, so
 they kept the key too. It now ends them at once, and empties the index's shared memory. That process's own memory is beyond any

@@ -73,19 +73,17 @@ def test_with_no_shared_bundle_the_command_keeps_every_erasure(tmp_path):
         wait_for(lambda: client.erasure(erasure).state == "complete", "the erasure")
 
 
-def test_erasures_wait_for_a_removed_node_until_its_processes_have_ended(tmp_path):
+def test_the_operator_is_told_how_long_erasures_wait_for_a_removed_node(tmp_path):
     with LocalCluster(tmp_path, nodes=4, shards=1, **SMALL) as cluster:
         cluster.wait_healthy()
         with Client(cluster.client_toml, urls=cluster.urls[:1]) as client:
             client.put_records("a", [record(1)])
             name = [node.name for node in client.cluster().nodes if node.wanted][-1]
-            cluster.signal(number := int(name[1:]) - 1, signal.SIGSTOP)
-            client.remove_node(name)
+            cluster.signal(int(name[1:]) - 1, signal.SIGSTOP)
+            wait_for(lambda: "away" in [node.state for node in client.cluster().nodes], "it to be missed")
+            assert "has been away for 60 minutes" in command(cluster, "remove", name, "--yes")
             [erasure] = client.erase("a", "u1").ids
             wait_for(lambda: name not in [node.name for node in client.cluster().nodes], "the removal to end")
             wait_for(lambda: len(client.erasure(erasure).waiting_on) <= 1, "the others to sign")
-            assert ["in memory" in each.reason for each in client.erasure(erasure).waiting_on] == [True]
-            cluster.kill(number)
-            wait_for(lambda: client.erasure(erasure).state == "complete", "the erasure")
-            listed = client.certificate(erasure)["custodians"]
-            assert [each["outcome"] for each in listed if each["name"] == name] == ["revoked"]
+            [waiting] = client.erasure(erasure).waiting_on
+            assert waiting.name == name and "in memory" in waiting.reason and "min more" in waiting.reason

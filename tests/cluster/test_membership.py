@@ -83,7 +83,7 @@ def test_one_node_grows_to_six_and_shrinks_to_three_others(tmp_path):
 
 
 def test_a_dead_control_node_is_replaced(tmp_path):
-    with LocalCluster(tmp_path, shards=2, **SMALL) as cluster:
+    with LocalCluster(tmp_path, shards=2, evict_after_s=30.0, **SMALL) as cluster:  # erasures wait that long for it
         cluster.wait_healthy()
         with Traffic(cluster, TENANTS):
             cluster.kill(0)

@@ -7,7 +7,6 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from efface.base.errors import NotListening
 from efface.base.net import wire
 from efface.base.net.handlers import Answer, Handlers
 from efface.base.net.roll import Roll
@@ -106,8 +105,6 @@ class Endpoint:
                 return
             if outcome == wire.OK:
                 reply.set_result(wire.codec(kind).reply.decode(answered))
-            elif answered is _NOT_LISTENING:
-                reply.set_exception(NotListening("cannot connect"))
             else:
                 reply.set_exception(wire.decode_failure(outcome, answered))
 

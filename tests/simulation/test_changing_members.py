@@ -64,7 +64,7 @@ async def test_remove_drops_no_replica_while_the_node_that_would_take_it_is_away
 @pytest.mark.parametrize("is_off", [False, True])
 @simulated(shards=2)
 async def test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_be_destroyed(shop, is_off):
-    """A machine that is off may only be cut off. So its key goes as soon, and erasures wait for its lease alone."""
+    """A node that looks stopped may only be cut off. So its key goes as soon, and erasures wait for its lease alone."""
     etcd = shop.world.etcd
     await shop.store(record("r1", "text", who="ada"))
     await shop.spread(2)
@@ -82,7 +82,7 @@ async def test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_
     await asyncio.sleep(30)
     shop.lose("n2")
     status = await shop.status_after(180, await shop.erase("ada"))
-    assert ([one.name for one in status.waiting_on] == ["n3"]) if is_off else (status.state == "complete")
+    assert [one.name for one in status.waiting_on] == ["n3"]
     for node in map(etcd.state.nodes.get, ["n2", "n3"]):
         assert node.revoked_at and etcd.state.is_destroyed(node.secret)
 

@@ -8,13 +8,14 @@ from unittest import mock
 import pytest
 
 from efface.base.errors import Unavailable
+from efface.base.net import wire
 from efface.base.net.rpc import Address
-from efface.base.notices import Knock
 from efface.cluster.control.commands import Lapsed
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.keys.vault import Vault
 from efface.erasure.custodian import LEAST_OVERDUE_S, NodeCustodian
 from efface.placement.checkup import Checkups
+from tests.simulation import network
 from tests.simulation.plain import record
 from tests.simulation.scripted import Tenant, reach, simulated
 
@@ -187,12 +188,43 @@ async def test_no_erasure_completes_while_a_node_that_left_while_cut_off_has_its
     assert store.dead
 
 
+def reject_connections(wires, node):
+    """To the node and from it, as a firewall does. The simulated etcd goes by the links to supervisors."""
+    deliver = wires.deliver
+
+    def reject(era, sender, to, kind, body, answer):
+        if sender.node != to.node and node in (sender.node, to.node):
+            answer(wire.UNAVAILABLE, network._NOT_LISTENING)
+        else:
+            deliver(era, sender, to, kind, body, answer)
+
+    wires.deliver = reject
+    wires.cuts.append(lambda *ends: any(end.node == node for end in ends) and "supervisor" in {e.role for e in ends})
+
+
 @simulated(nodes=4)
-async def test_a_removed_node_whose_machine_shows_that_it_has_stopped_holds_up_no_erasure(shop):
+async def test_no_erasure_completes_while_a_removed_node_behind_a_firewall_has_its_key(shop):
+    await shop.store(record("a", "canary", who="ada"))
+    node = shop.shards[0].members[-1]
+    store, shop = store_of(shop, node), shop.through(shop.shards[0].primary)
+    reject_connections(shop.world.wires, node)
+    await shop.ask("remove_node", id=node)
+    erasure = await shop.erase("ada")
+    await reach("its key to be destroyed", lambda: shop.world.etcd.state.nodes[node].revoked_at)
+    status = await shop.status_after(60, erasure)
+    assert status.state != "complete" or store.dead
+
+
+@simulated(nodes=4, evict_after_s=150.0)
+async def test_erasures_say_how_long_they_wait_for_a_stopped_node_that_is_removed(shop):
     await shop.store(*ADAS)
     shop.world.machines[node := shop.shards[0].members[-1]].kill()
     await shop.ask("remove_node", id=node)
-    assert (await shop.status_after(30, await shop.erase("ada"))).state == "complete"
+    erasure = await shop.erase("ada")
+    for wait_s, left in (60, "about 2 min more"), (70, "about 1 min more"):
+        [waiting] = (await shop.status_after(wait_s, erasure)).waiting_on
+        assert waiting.name == node and left in waiting.reason
+    assert (await shop.status_after(30, erasure)).state == "complete"
 
 
 def sick(node: str):
@@ -243,7 +275,6 @@ async def test_a_node_that_hears_of_its_early_revocation_says_that_its_key_is_go
     await shop.store(*ADAS)
     node, world = shop.shards[0].members[-1], shop.world
     store, shop = store_of(shop, node), shop.through(shop.shards[0].primary)
-    world.wires.taps.append(lambda _, to, call: 1e6 if to.node == node and isinstance(call, Knock) else None)
     cut_off(shop, node)
     await shop.ask("remove_node", id=node)
     await reach("an early revocation", lambda: world.etcd.state.nodes[node].has_lease, 0.05)
@@ -265,7 +296,6 @@ async def test_a_node_that_is_revoked_while_it_fetches_its_key_drops_it_before_a
     await shop.store(*ADAS)
     node, world = shop.shards[0].members[-1], shop.world
     machine, shop = world.machines[node], shop.through(shop.shards[0].primary)
-    world.wires.taps.append(lambda _, to, call: 1e6 if to.node == node and isinstance(call, Knock) else None)
     with mock.patch.object(Vault, "open", open_slowly):
         machine.kill()
         machine.start()

@@ -21,9 +21,5 @@ class Overloaded(Unavailable):
     """A bounded queue is full."""
 
 
-class NotListening(Unavailable):
-    """The peer's machine answers, and says that no process has that port."""
-
-
 class Internal(Unavailable):
     """A bug of ours. A client gets a 500; the rules go on as they do past any peer that does not answer."""

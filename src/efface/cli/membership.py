@@ -1,5 +1,6 @@
 """The commands under `efface cluster` that change the running cluster's nodes, and DIR with them."""
 
+import math
 import shutil
 import time
 from collections.abc import Callable, Iterator
@@ -63,6 +64,7 @@ def remove(folder: Path, name: str, yes: bool, wait: bool) -> None:
             return
         # The cluster no longer lists a node that it has removed, and DIR may not know that yet.
         url = _written_url(folder, name) or _find(client.cluster(), folder, name).url
+        _tell_of_wait(client, name)
         if not yes:
             confirm(f"Remove {name} at {url} for good?")
         client.remove_node(name)
@@ -82,6 +84,7 @@ def replace(folder: Path, name: str, address: str, yes: bool, wait: bool) -> Non
     """Add a node, in NODE's zone unless another is given, and remove NODE once it has started. NODE may be dead."""
     with _client(folder) as client:
         node = _find(client.cluster(), folder, name)
+        _tell_of_wait(client, name)
         if not yes:
             confirm(f"Replace {name} at {node.url} for good?")
         _admit(client, folder, f"{address}@{node.zone}" if node.zone and "@" not in address else address, name)
@@ -143,6 +146,15 @@ def _client(folder: Path) -> Iterator[Client]:
     layout.load_nodes(folder)
     with connected(folder) as client:
         yield client
+
+
+def _tell_of_wait(client: Client, name: str) -> None:
+    if any(node.name == name and node.state == "away" for node in client.cluster().nodes):
+        minutes = math.ceil(float(client.settings()["evict_after_s"]) / 60)
+        say(
+            f"{name} is away, and may still be running. Erasures of its shards hide at once, but complete only when it "
+            f"has been away for {counted(minutes, 'minute')} (evict_after_s). Removing it does not shorten that wait."
+        )
 
 
 def _find(known: s.Cluster, folder: Path, name: str) -> s.Node:

@@ -1,5 +1,6 @@
 """Answers about erasures, from the book."""
 
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from inspect import isawaitable
@@ -206,12 +207,12 @@ class StatusQueries:
                 name, name, self._state.snapshots.trouble or "has yet to destroy its keys to the erased items"
             )
         if node.has_lease and self._state.is_destroyed(node.secret):
-            reason = "is removed, and may hold its key in memory until it has been away for evict_after_s"
+            reason = f"is removed, and may hold its key in memory for {self._lease_left(name)} more"
         elif node.revoked_at or node.shed_at:
             reason = "is revoked, and a majority of the keepers has yet to destroy its key"
         elif self._is_away(name):
             end = "revoked" if self._env.settings.encrypt else "removed, and is then abandoned"
-            reason = f"is away; it must come back, or be {end} after evict_after_s"
+            reason = f"is away; it must come back, or be {end} after evict_after_s, in {self._lease_left(name)}"
         elif node.stray_key:
             reason = "has a replaced disk, whose key is destroyed once the other replicas and the keepers are up"
         elif any(name not in self._state.shards[shard].trusted for shard in shards):
@@ -219,6 +220,12 @@ class StatusQueries:
         else:
             reason = "has yet to purge and verify"
         return s.Waiting(name, "node", f"{reason} (shards {', '.join(map(str, shards))})")
+
+    def _lease_left(self, name: str) -> str:
+        """Until the node has been away for `evict_after_s`."""
+        absences = self._state.absences
+        left_s = absences.limit_s(name, self._env.settings.evict_after_s) - absences.mark(name).away_s
+        return f"at most about {max(math.ceil(left_s / 60), 1)} min"
 
     async def _certificate(self, call: calls.GetCertificate) -> dict[str, Any]:
         row = self._find(call.erasure, call.tenant)

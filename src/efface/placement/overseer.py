@@ -21,7 +21,6 @@ from efface.gate.witness import Announcer
 from efface.placement import balance, plan, voters
 from efface.placement.absences import AbsenceNotes
 from efface.placement.health import Health
-from efface.placement.leases import Leases
 from efface.placement.load import Meter, Survey
 
 log = logging.getLogger(__name__)
@@ -46,7 +45,6 @@ class Overseer:
         self._announcer = Announcer(self._env, self._state)
         self._owing_s: dict[tuple[str, tuple[int, ...]], float] = {}  # by node and case
         self._etcd_in_step = False
-        self._leases = Leases(mirror, health)
         self._meter = Meter(mirror, health)
         self._weights: list[float] = []  # of the shards, at the last survey
         self._stirred_at = 0
@@ -62,7 +60,7 @@ class Overseer:
             overseeing=lambda: every(STEP_S, self._oversee),
             voting=lambda: every(1.0, self._look_after_node),
             noting=AbsenceNotes(self._mirror, self._health, self._longest_debts).run,
-            outwaiting=self._leases.run,
+            outwaiting=lambda: every(STEP_S, self._end_leases),
             metering=self._meter.run,
             balancing=lambda: every(BALANCE_S, self._balance),
         )
@@ -146,11 +144,22 @@ class Overseer:
             commands.append(change)
         if commands:
             await self._mirror.propose(*commands)
-        keyless = [name for name in lost if not state.nodes[name].leaving or self._leases.has_ended(name)]
+        keyless = [name for name in lost if not state.nodes[name].leaving or name in long_gone]
         for some in plan.replica_revocations(state, away, keyless) if settings.encrypt else ():
             log.warning("revoking the replicas of %s, except those of lost shards", some.node)
             await replica_keys.set_aside(self._vault, state.nodes[some.node], some.kept)
             await self._mirror.propose(some)
+
+    async def _end_leases(self) -> None:
+        """A removed node is revoked at once, but may run on with its key in memory until its lease ends (lease.py).
+
+        Only its own word or that much silence shows the end. Closed ports do not, since a firewall can close them.
+        """
+        state, health = self._state, self._health
+        nodes = state.nodes.items() if health.leads and self._mirror.booted else ()
+        held = [name for name, node in nodes if node.has_lease and state.is_destroyed(node.secret)]
+        if lapsed := list(filter(health.is_long_gone, held)):
+            await self._mirror.propose(*map(c.Lapsed, lapsed))
 
     def _tell_of_stuck_vote(self, lost: Collection[str]) -> None:
         health, notices, spare = self._health, self._env.notices, self._meter.unclaimed_bytes

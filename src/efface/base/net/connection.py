@@ -13,7 +13,7 @@ from typing import Any
 
 import msgspec
 
-from efface.base.errors import NotListening, Overloaded, Unavailable
+from efface.base.errors import Overloaded, Unavailable
 from efface.base.net import wire
 from efface.base.net.handshake import Greeting, Identity, Stranger
 from efface.base.net.reset import reset_on_close
@@ -40,7 +40,6 @@ class Connection:
         self._unsent_bytes = 0
         self._retry_at = 0.0
         self._failure = ""
-        self._failed = Unavailable  # the kind of that failure
         # One timer, set for the earliest deadline, stands in for a timer on every call.
         self._sweep_at = math.inf
         self._sweeper: asyncio.TimerHandle | None = None
@@ -57,7 +56,7 @@ class Connection:
         elif unsent_bytes > wire.MAX_UNSENT_BYTES or len(self._open) >= wire.MAX_OPEN_CALLS:
             future.set_exception(Overloaded(f"too much is waiting for {self._peer}"))
         elif now < self._retry_at:
-            future.set_exception(self._failed(f"{self._peer}: {self._failure}"))
+            future.set_exception(Unavailable(f"{self._peer}: {self._failure}"))
         else:
             self._number = number = self._number % 0xFFFF_FFFF + 1
             deadline = now + timeout_s
@@ -72,7 +71,7 @@ class Connection:
 
     def close(self) -> asyncio.Task[None] | None:
         """Fails every call, now and later. Returns the task that is still to end, if there is one."""
-        self._retry_at, self._failure, self._failed = math.inf, "the link is closed", Unavailable
+        self._retry_at, self._failure = math.inf, "the link is closed"
         self._fail_all(self._failure)
         if self._sweeper is not None:
             self._sweeper.cancel()
@@ -95,7 +94,6 @@ class Connection:
 
     async def _keep_connection(self) -> None:
         connection = _Stream(self._peer, self._identity, self._answer)
-        self._failed = Unavailable
         try:
             try:
                 async with asyncio.timeout(wire.HANDSHAKE_S):
@@ -106,7 +104,6 @@ class Connection:
             except OSError as error:
                 connection.listener = None  # uvloop closes a dial that is cancelled, though `is_closing` stays false
                 connection.reason = f"cannot connect ({error.strerror or type(error).__name__})"
-                self._failed = NotListening if isinstance(error, ConnectionRefusedError) else Unavailable
             if connection.listener and not connection.transport.is_closing():
                 self._connection, self._failure = connection, ""
                 connection.transport.writelines(list(self._unsent.values()))
@@ -145,7 +142,7 @@ class Connection:
         failed, self._open, self._unsent, self._unsent_bytes = self._open, {}, {}, 0
         for future, _, _ in failed.values():
             if not future.done():
-                future.set_exception(self._failed(f"{self._peer}: {reason}"))
+                future.set_exception(Unavailable(f"{self._peer}: {reason}"))
 
     def _sweep_later(self, when: float) -> None:
         if self._sweeper is not None:
