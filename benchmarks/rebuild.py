@@ -56,6 +56,8 @@ def main(nodes: int, shards: int, chunks: int, tenants: int, place: str | None) 
         ]
         bench += [f"--chunks={chunks}", f"--tenants={tenants}", f"--shard-chunks={chunks // shards}"]
         subprocess.run([*bench, "--stage=load"], check=True, stdout=subprocess.DEVNULL)
+        for snapshot in client.snapshots():  # the load stage takes one
+            client.delete_snapshot(snapshot.id)
 
         @contextlib.contextmanager
         def timed(what: str):

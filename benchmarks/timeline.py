@@ -112,7 +112,7 @@ def report(run: Run, burst_s: int, seconds: list[Second], sizes: Counter[str]) -
     marks = run.marks
     ends = [marks.calm.at_s, marks.burst.at_s, marks.burst.at_s + burst_s]
     ends += [(marks.certified or marks.rebuilt).at_s, marks.rebuilt.at_s]
-    tallies = [run.seconds[at_s] for at_s in range(ends[-1])]
+    tallies = [run.seconds.get(at_s, Tally()) for at_s in range(ends[-1])]
     for name, (first, end) in zip(("calm", "burst", "purge", "rebuild"), pairwise(ends), strict=True):
         print(f"{name} {first}-{end}: {describe(seconds[first:end], tallies[first:end], sizes)}")
     p99_ms = {at_s: tallies[at_s].latency.quantile_ms(0.99) or 0 for at_s in range(ends[0], ends[-1])}

@@ -36,6 +36,12 @@ class Model:
     def put_settings(self, grant, request):
         return request
 
+    def create_snapshot(self, grant):
+        return s.SnapshotStarted("only")
+
+    def get_snapshot(self, snapshot):
+        return s.Snapshot(snapshot, "ready")
+
     def get_tenant(self, tenant):
         return s.TenantInfo(1, None, [self.url])
 

@@ -56,6 +56,7 @@ async def test_a_real_cluster_keeps_every_promise():
     assert report["erasures_blocked"] == report["certificates_verified"] == 24
     assert min(report["recall_large"], report["recall_small"]) >= 0.95
     assert min(report["searches_per_cpu_s"], report["summaries_invalidated"], report["wide_person_summaries"]) > 0
+    assert report["snapshot_s"] > 0 and {"serve", "store", "etcd"} <= report["burst_cpu_s_by_kind"].keys()
 
 
 async def test_each_flaw_of_a_server_is_named(tmp_path):

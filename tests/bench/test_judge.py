@@ -17,22 +17,41 @@ def second(fast=1000, slow=0, **failed):
 
 
 def reading(at_s):
-    return Reading(at_s, {"n1": {CPU_S: 0.2 * at_s}, "n2": {CPU_S: 100 + 0.3 * at_s}})
+    """Two nodes idle on 0.1 cores; writes add 0.1 and searches 0.3; the burst adds 1 for its first 70 s."""
+    cpu_s = 0.1 * at_s + 0.1 * max(0, at_s - 10) + 0.3 * max(0, at_s - 20) + min(max(0, at_s - 43), 70)
+    return Reading(at_s, {"n1": {CPU_S: 0.4 * cpu_s}, "n2": {CPU_S: 100 + 0.6 * cpu_s}})
 
 
 def sound(part=0, parts=1):
     counts = {"large found": 96, "large wanted": 100, "small found": 100, "small wanted": 100}
     evidence = Evidence({}, {VICTIM + part: 29.999}, counts | {"aimed": 10, "aimed true": 10}, {"blocked": [0.01] * 99})
-    marks = Marks(reading(3), reading(23), reading(93), reading(95))
-    run = Run({at_s: second() for at_s in range(97)}, {VICTIM + part: 30.0}, marks, 2, 1.0, evidence)
-    return Result(1, {"parts": parts, "burst_s": 60, "tenant_sizes": ["large", "small"]}, part, run=run)
+    marks = Marks(*map(reading, (0, 10, 20, 23, 43, 133, 113, 115)))
+    run = Run({at_s: second() for at_s in range(20, 135)}, {VICTIM + part: 30.0}, marks, 2, 1.0, evidence)
+    settings = {"parts": parts, "burst_s": 60, "erasures": 7000, "chunk_writes_per_s": 2000, "records_per_call": 10}
+    return Result(2, settings | {"tenant_sizes": ["large", "small"]}, part, run=run)
 
 
-def test_a_sound_run_is_valid_and_counts_every_nodes_cpu():
+def test_a_sound_run_is_valid_and_counts_every_nodes_cpu_for_90_s():
     report = judge([msgspec.json.decode(msgspec.json.encode(sound()), type=Result)])
     assert report.valid
-    assert report.figures["searches_per_cpu_s"] == pytest.approx(2000)
+    assert report.figures["searches_per_cpu_s"] == pytest.approx(90_000 / (90 * 0.5 + 70))
     assert (report.figures["last_certificate_s"], report.figures["last_certificate_after_burst_s"]) == (70, 10)
+
+
+def test_each_step_of_the_load_costs_what_it_adds():
+    wanted = {"idle_cores": 0.1, "write_cpu_ms": 2, "search_cpu_us": 300, "burst_cpu_s": 70, "erasure_cpu_ms": 10}
+    figures = judge([sound()]).figures
+    assert {name: figures[name] for name in wanted} == pytest.approx(wanted)
+
+
+def test_putting_the_bursts_work_off_gains_nothing():
+    result = sound()
+    marks = result.run.marks
+    marks.window.nodes["n2"][CPU_S] -= 50
+    marks.certified, marks.rebuilt = reading(400), reading(500)
+    assert judge([result]).figures["searches_per_cpu_s"] == pytest.approx(
+        judge([sound()]).figures["searches_per_cpu_s"]
+    )
 
 
 @pytest.mark.parametrize(
@@ -41,14 +60,14 @@ def test_a_sound_run_is_valid_and_counts_every_nodes_cpu():
         (lambda run: run.evidence.sight(VICTIM, 30.001), Fault.LEAK),
         (lambda run: run.evidence.fault(Fault.LOST), Fault.LOST),
         (lambda run: run.seconds.update({50: second(800, 200)}), "worst_window_p99_ms"),
-        (lambda run: run.seconds.update({32: second(940, 60), 33: second(940, 60)}), "worst_window_p99_ms"),
-        (lambda run: run.seconds.update({92: second(partial=40, busy=40)}), "failed_share"),
+        (lambda run: run.seconds.update({52: second(940, 60), 53: second(940, 60)}), "worst_window_p99_ms"),
+        (lambda run: run.seconds.update({132: second(partial=50, busy=50)}), "failed_share"),
         (lambda run: run.evidence.count("small wanted", 6), "recall_small"),
         (lambda run: run.evidence.counts.pop("large wanted"), "recall_large"),
         (lambda run: run.evidence.time("blocked", 0.2, 0.2), "blocked_p99_ms"),
         (lambda run: run.evidence.count("aimed", 5), "aimed_true_share"),
         (lambda run: setattr(run.marks, "certified", None), "last_certificate_s"),
-        (lambda run: run.marks.certified.nodes.clear(), "searches_per_cpu_s"),
+        (lambda run: run.marks.window.nodes.clear(), "searches_per_cpu_s"),
     ],
 )
 def test_one_broken_condition_voids_the_run(spoil, complaint):
@@ -62,15 +81,15 @@ def test_one_broken_condition_voids_the_run(spoil, complaint):
 
 def test_slowness_outside_the_burst_does_not_count():
     result = sound()
-    result.run.seconds.update({22: second(0, 1000), 93: second(0, 1000)})
+    result.run.seconds.update({42: second(0, 1000), 133: second(0, 1000)})
     assert judge([result]).valid
 
 
 def test_a_restarted_node_is_reported_and_never_lowers_the_cpu_total():
     result = sound()
-    result.run.marks.certified.nodes["n2"][CPU_S] = 1.0
+    result.run.marks.window.nodes["n2"][CPU_S] = 1.0
     figures = judge([result]).figures
-    assert (figures["nodes_unmetered"], figures["server_cores"]) == (1, pytest.approx(0.2))
+    assert (figures["nodes_unmetered"], figures["server_cores"]) == (1, pytest.approx(0.4 * (0.5 + 70 / 90)))
 
 
 @pytest.mark.parametrize(("seen_s", "leaks"), [(30.5, 0), (31.1, 1)])

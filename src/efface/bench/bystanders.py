@@ -55,7 +55,7 @@ class _Bystanders:
     async def keep_writing(self, tasks: asyncio.TaskGroup) -> None:
         plan = self._plan
         for turn in itertools.count(plan.part, plan.parts):
-            due_s = turn * RECORDS_PER_CALL * CHUNKS_PER_RECORD / plan.chunk_writes_per_s
+            due_s = plan.writes_at_s + turn * RECORDS_PER_CALL * CHUNKS_PER_RECORD / plan.chunk_writes_per_s
             await asyncio.sleep(self._clock.until(due_s))
             if self._stop.is_set():
                 return
@@ -70,7 +70,7 @@ class _Bystanders:
         except Unavailable:
             evidence.fault(Fault.UNACKNOWLEDGED)
             return
-        evidence.time("written", self._clock.now() - due_s)
+        evidence.time("written" if due_s >= self._plan.burst_at_s else "written calmly", self._clock.now() - due_s)
         self.result.calls.append(call)
         stored, doomed = np.array([result.status == "stored" for result in results]), self._victims.doomed(new.numbers)
         evidence.fault(Fault.BYSTANDER, int(np.sum(~stored & ~doomed)))

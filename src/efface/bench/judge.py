@@ -7,7 +7,8 @@ from typing import Any
 
 import numpy as np
 
-from efface.bench import meters
+from efface.bench import costs, meters
+from efface.bench.costs import ratio
 from efface.bench.plan import CERTIFIED_WITHIN_S
 from efface.bench.results import Evidence, Fault, Finale, Load, Reading, Result, Run, Tally
 
@@ -91,40 +92,31 @@ def worst_window_p99_ms(seconds: Sequence[Tally]) -> float | None:
 def _judge_run(report: Report, runs: Sequence[Run]) -> None:
     figures, settings, marks = report.figures, report.settings, runs[0].marks
     evidence = Evidence().absorb(*(run.evidence for run in runs))
-    counts, end = evidence.counts, marks.certified or marks.rebuilt
+    counts = evidence.counts
 
     def between(first: Reading, last: Reading) -> list[Tally]:
         return [Tally.total([run.seconds.get(at_s, Tally()) for run in runs]) for at_s in range(first.at_s, last.at_s)]
 
-    def cpu_s(first: Reading, last: Reading) -> float:
-        return meters.growth(first.nodes, last.nodes, meters.CPU_S)
-
     def grown(name: str) -> float:
         return meters.growth(marks.burst.nodes, marks.rebuilt.nodes, f"efface_{name}_total")
 
-    calm, seconds = Tally.total(between(marks.calm, marks.burst)), between(marks.burst, end)
-    burst, to_rebuilt = Tally.total(seconds), Tally.total(between(marks.burst, marks.rebuilt))
-    in_burst, in_calm = (
-        _ratio(burst.answered, cpu_s(marks.burst, end)),
-        _ratio(calm.answered, cpu_s(marks.calm, marks.burst)),
-    )
+    calm, burst = Tally.total(between(marks.calm, marks.burst)), Tally.total(between(marks.burst, marks.window))
     if any(run.stopped for run in runs):
         report.missed.append("the run was stopped before its audit")
-    report.require("searches_per_cpu_s", in_burst)
-    figures["calm_searches_per_cpu_s"] = in_calm
-    figures["burst_to_calm"] = _ratio(in_burst or 0, in_calm or 0)
-    figures["until_rebuilt_searches_per_cpu_s"] = _ratio(to_rebuilt.answered, cpu_s(marks.burst, marks.rebuilt))
-    figures["searches_per_s"] = _ratio(burst.answered, len(seconds))
-    figures["server_cores"] = _ratio(cpu_s(marks.burst, end), len(seconds))
-    figures["nodes_unmetered"] = runs[0].cluster_nodes - len(meters.steady(marks.burst.nodes, end.nodes))
+    report.require("searches_per_cpu_s", costs.main_figure(marks, burst.answered))
+    figures |= costs.apart(marks, settings, calm.answered, burst.answered)
+    figures["searches_per_s"] = ratio(burst.answered, marks.window.at_s - marks.burst.at_s)
+    metered = (meters.steady(marks.burst.nodes, last.nodes) for last in (marks.window, marks.last))
+    figures["nodes_unmetered"] = runs[0].cluster_nodes - min(map(len, metered))
     for phase, tally in (("calm", calm), ("burst", burst)):
         figures[f"{phase}_p50_ms"], figures[f"{phase}_p99_ms"] = map(tally.latency.quantile_ms, (0.5, 0.99))
+    seconds = between(marks.burst, marks.last)
     report.require("worst_window_p99_ms", worst_window_p99_ms(seconds), most=SEARCH_P99_MS)
-    failed = sum(burst.failed.values())
-    report.require("failed_share", _ratio(failed, failed + burst.answered), most=FAILED_SHARE)
-    figures["failed"], figures["cached_share"] = burst.failed, _ratio(burst.cached, burst.answered)
+    failed = sum((judged := Tally.total(seconds)).failed.values())
+    report.require("failed_share", ratio(failed, failed + judged.answered), most=FAILED_SHARE)
+    figures["failed"], figures["cached_share"] = judged.failed, ratio(burst.cached, burst.answered)
     for size in settings["tenant_sizes"]:
-        recall = _ratio(counts.get(f"{size} found", 0), counts.get(f"{size} wanted", 0))
+        recall = ratio(counts.get(f"{size} found", 0), counts.get(f"{size} wanted", 0))
         report.require(f"recall_{size}", recall, least=RECALL)
 
     figures["erasures_blocked"] = sum(len(run.acknowledged_s) for run in runs)
@@ -132,11 +124,12 @@ def _judge_run(report: Report, runs: Sequence[Run]) -> None:
     report.require("blocked_p99_ms", _quantile(evidence, "blocked", 0.99, 1000), most=BLOCKED_P99_MS)
     if counts.get("aimed"):
         report.require("aimed_true_share", counts["aimed true"] / counts["aimed"], least=AIMED_TRUE_SHARE)
-    report.require("last_certificate_s", len(seconds) if marks.certified else None, most=CERTIFIED_WITHIN_S)
-    figures["last_certificate_after_burst_s"] = len(seconds) - settings["burst_s"] if marks.certified else None
+    certified_s = marks.certified.at_s - marks.burst.at_s if marks.certified else None
+    report.require("last_certificate_s", certified_s, most=CERTIFIED_WITHIN_S)
+    figures["last_certificate_after_burst_s"] = certified_s and certified_s - settings["burst_s"]
     figures["last_rebuild_s"] = marks.rebuilt.at_s - marks.burst.at_s
     figures["summaries_invalidated"] = counts.get("summaries reached", 0)
-    figures["rebuilds_per_summary"] = _ratio(grown("summaries_rebuilt"), counts.get("summaries reached", 0))
+    figures["rebuilds_per_summary"] = ratio(grown("summaries_rebuilt"), counts.get("summaries reached", 0))
     figures["summary_missing_p50_s"] = _quantile(evidence, "summary missing", 0.5)
     figures["summary_missing_max_s"] = _quantile(evidence, "summary missing", 1)
     if missing_s := evidence.timings.get("summary missing"):
@@ -144,14 +137,15 @@ def _judge_run(report: Report, runs: Sequence[Run]) -> None:
     if settings.get("backlog"):
         figures["behind_backlog_max_s"] = _quantile(evidence, "behind backlog", 1)
         figures["backlog_drained_s"] = _quantile(evidence, "backlog drained", 1)
-        found = _ratio(counts.get("backlog found", 0), counts.get("backlog wanted", 0))
+        found = ratio(counts.get("backlog found", 0), counts.get("backlog wanted", 0))
         report.require("recall_backlog", found, least=RECALL)
-    figures["bytes_written_per_byte_erased"] = _ratio(grown("purge_bytes_written"), grown("purge_bytes_erased"))
+    figures["bytes_written_per_byte_erased"] = ratio(grown("purge_bytes_written"), grown("purge_bytes_erased"))
+    figures["calm_write_p99_ms"] = _quantile(evidence, "written calmly", 0.99, 1000)
     figures["write_p99_ms"] = _quantile(evidence, "written", 0.99, 1000)
     figures["searchable_p99_s"] = _quantile(evidence, "searchable", 0.99)
     figures["late_writes_refused"] = counts.get("late writes refused", 0)
     figures["generator_lag_p99_ms"] = burst.generator_lag.quantile_ms(0.99)
-    figures["generator_cores"] = sum(run.generator_cpu_s / len(run.seconds) for run in runs)
+    figures["generator_cores"] = sum(run.generator_cpu_s / max(1, len(run.seconds)) for run in runs)
 
 
 def _judge_load(report: Report, loads: Sequence[Load]) -> None:
@@ -159,6 +153,7 @@ def _judge_load(report: Report, loads: Sequence[Load]) -> None:
     figures["ingest_chunks_per_s"] = sum(load.chunks for load in loads) / max(load.ingest_s for load in loads)
     figures["ingest_searchable_p99_s"] = _quantile(Evidence().absorb(*(x.evidence for x in loads)), "searchable", 0.99)
     figures["summaries_built_s"] = max(load.summaries_s for load in loads)
+    figures["snapshot_s"] = next(filter(None, (load.snapshot_s for load in loads)), None)
     figures["settled"] = all(load.settled for load in loads)
     for name, metric in {
         "lineage_memory": 'efface_lineage_bytes{where="memory"}',
@@ -166,21 +161,17 @@ def _judge_load(report: Report, loads: Sequence[Load]) -> None:
         "memory": "efface_memory_bytes",
         "disk": "efface_disk_bytes",
     }.items():
-        figures[f"{name}_bytes_per_chunk"] = _ratio(meters.total(nodes, metric), meters.total(nodes, "efface_chunks"))
+        figures[f"{name}_bytes_per_chunk"] = ratio(meters.total(nodes, metric), meters.total(nodes, "efface_chunks"))
 
 
 def _judge_finale(report: Report, finale: Finale) -> None:
     figures, evidence = report.figures, finale.evidence
-    figures["repeated_searches_per_cpu_s"] = _ratio(finale.cached.answered, finale.cached_cpu_s)
-    figures["repeated_cached_share"] = _ratio(finale.cached.cached, finale.cached.answered)
+    figures["repeated_searches_per_cpu_s"] = ratio(finale.cached.answered, finale.cached_cpu_s)
+    figures["repeated_cached_share"] = ratio(finale.cached.cached, finale.cached.answered)
     figures["wide_person_summaries"] = evidence.counts.get("wide summaries")
     figures["wide_person_others"] = evidence.counts.get("wide others")
     figures["wide_person_rebuilt_s"] = _quantile(evidence, "wide rebuilt", 1)
     figures["all_targets_in_one_call_s"] = _quantile(evidence, "one call", 1)
-
-
-def _ratio(above: float, below: float) -> float | None:
-    return above / below if below else None
 
 
 def _quantile(evidence: Evidence, name: str, share: float, unit: float = 1) -> float | None:

@@ -50,6 +50,23 @@ async def load(plan: Plan, crew: Crew) -> Load:
     )
 
 
+async def stop_scheduled_snapshots(plan: Plan) -> None:
+    """A new cluster takes one after a minute, which would fall in any phase and hold any part of the data."""
+    async with plan.client() as client:
+        await client.put_settings(Settings(snapshot_interval_s=0))
+
+
+async def take_snapshot(plan: Plan) -> float:
+    """The burst must purge a snapshot, as in any cluster, and should not pay for taking it. Returns the seconds."""
+    began = time.monotonic()
+    async with plan.client() as client:
+        if (snapshot := await client.create_snapshot()).state != "ready":
+            raise Unavailable(f"the snapshot failed: {snapshot.detail}")
+    taken_s = time.monotonic() - began
+    await settle(plan)  # It is read back at once.
+    return taken_s
+
+
 async def settle(plan: Plan) -> bool:
     """Waits until no job is queued and the servers use next to no CPU. False if that does not happen."""
     before, deadline = await meters.read(plan.client_toml), time.monotonic() + SETTLE_WITHIN_S

@@ -9,6 +9,7 @@ from efface.client.access import Node, find_nodes
 from efface.client.transport import AsyncioTransport
 
 CPU_S = "efface_node_cpu_seconds_total"
+CPU_S_BY_KIND = 'efface_process_cpu_seconds_total{kind="'
 JOBS_WAITING = "efface_jobs_waiting"
 PATIENCE_S = 2.0
 
@@ -40,6 +41,12 @@ def total(nodes: Mapping[str, Sample], name: str) -> float:
 def steady(before: Mapping[str, Sample], after: Mapping[str, Sample]) -> list[str]:
     """The nodes that gave both readings and did not restart in between."""
     return [url for url in before if url in after and after[url].get(CPU_S, -1.0) >= before[url].get(CPU_S, 0.0)]
+
+
+def kinds_of_process(nodes: Mapping[str, Sample]) -> dict[str, str]:
+    """Each with the name of its series of CPU time."""
+    names = sorted({name for sample in nodes.values() for name in sample if name.startswith(CPU_S_BY_KIND)})
+    return {name.split('"')[1]: name for name in names}
 
 
 def growth(before: Mapping[str, Sample], after: Mapping[str, Sample], name: str) -> float:

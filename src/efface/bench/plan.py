@@ -1,5 +1,6 @@
 """Everything that decides a run. Each generator process, on every machine, is handed the same plan."""
 
+import math
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,6 +14,7 @@ Mode = Literal["vector", "keyword", "hybrid"]
 K = 10
 CANDIDATES = 100
 WARM_UP_S = 3
+WINDOW_BURSTS = 1.5  # The main figure counts the searches of 90 s, where the erasures span 60.
 LEAVING_TENANT = 0
 
 SEARCHABLE_WITHIN_S = 60
@@ -21,7 +23,10 @@ CERTIFIED_WITHIN_S = 900
 
 @dataclass(frozen=True)
 class Plan:
-    """Rates and counts are for all parts together. Seconds are counted from the start of the warm-up."""
+    """Rates and counts are for all parts together. Seconds are counted from the start of the run.
+
+    The load begins in steps, so that each cost can be told apart: nothing, then writes, then searches, then erasures.
+    """
 
     workload: Workload
     client_toml: Path
@@ -40,8 +45,24 @@ class Plan:
     backlog: int = 0  # Records of one more tenant, which wait for their vectors when the burst begins.
 
     @property
+    def writes_at_s(self) -> int:
+        return math.ceil(self.calm_s / 2)
+
+    @property
+    def searches_at_s(self) -> int:
+        return 2 * self.writes_at_s
+
+    @property
+    def calm_at_s(self) -> int:
+        return self.searches_at_s + WARM_UP_S
+
+    @property
     def burst_at_s(self) -> int:
-        return WARM_UP_S + self.calm_s
+        return self.calm_at_s + self.calm_s
+
+    @property
+    def window_ends_s(self) -> int:
+        return self.burst_at_s + math.ceil(WINDOW_BURSTS * self.burst_s)
 
     @property
     def give_up_at_s(self) -> int:

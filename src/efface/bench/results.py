@@ -89,10 +89,20 @@ class Reading(Struct):
 
 
 class Marks(Struct):
+    """Taken as each step of the load begins, and as the window of the main figure and the burst's work end."""
+
+    idle: Reading
+    writes: Reading
+    searches: Reading
     calm: Reading
     burst: Reading
+    window: Reading
     certified: Reading | None  # None: the last certificate did not come in time.
     rebuilt: Reading
+
+    @property
+    def last(self) -> Reading:
+        return max(self.rebuilt, self.window, key=lambda reading: reading.at_s)
 
 
 class Load(Struct):
@@ -102,6 +112,7 @@ class Load(Struct):
     settled: bool
     nodes: dict[str, Sample]
     evidence: Evidence
+    snapshot_s: float | None = None
 
 
 class Run(Struct):
@@ -121,7 +132,7 @@ class Finale(Struct):
 
 
 class Result(Struct):
-    format: Literal[1]
+    format: Literal[2]
     settings: dict[str, Any]  # Equal in all parts of one run.
     part: int
     load: Load | None = None

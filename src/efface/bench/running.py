@@ -1,4 +1,4 @@
-"""The run stage: steady load through a warm-up, a calm phase and the burst, and then an audit.
+"""The run stage: the load begins in steps, and is kept up through a calm phase and the burst. An audit follows.
 
 The parts of a run never talk to each other. They share a start time, and each asks the cluster when all is certified.
 """
@@ -16,14 +16,14 @@ from efface.base.errors import Unavailable
 from efface.bench import audit, backlog, bystanders, erasing, fit, meters, recall, searching
 from efface.bench.crew import Crew, each, stop_at_exit
 from efface.bench.people import RECORDS_PER_SUMMARY
-from efface.bench.plan import WARM_UP_S, Clock, Plan
+from efface.bench.plan import Clock, Plan
 from efface.bench.results import Evidence, Marks, Reading, Run, Tally
 from efface.bench.victims import Victims
 from efface.bench.workload import RECORDS_PER_BLOCK, Stream, tenant_name
 from efface.client import AsyncClient
 from efface.client.access import find_nodes
 
-SEARCHES_PER_PROCESS_S = 10_000
+SEARCHES_PER_PROCESS_S, SEARCHES_PER_PROCESS_WITH_TLS_S = 10_000, 4_000
 OTHER_PROCESSES = 2  # One erases, and one writes.
 LEAD_S = 2.0
 OVERRUN_S = 2  # The other parts may see the end a poll later, and their last second must have the full load.
@@ -32,7 +32,8 @@ SUMMARIES_AUDITED = 25_000
 
 
 def search_processes(plan: Plan) -> int:
-    return math.ceil(plan.rate / plan.parts / SEARCHES_PER_PROCESS_S)
+    has_tls = any(node.tls for node in find_nodes(plan.client_toml, None, None, None))
+    return math.ceil(plan.rate / plan.parts / (SEARCHES_PER_PROCESS_WITH_TLS_S if has_tls else SEARCHES_PER_PROCESS_S))
 
 
 async def find_routes(plan: Plan) -> list[list[int]]:
@@ -62,7 +63,7 @@ async def run(plan: Plan, victims: Victims, crew: Crew, start_at: float | None) 
     async with plan.client() as client:
         cluster_nodes = len((await client.cluster()).nodes)
         with stop_at_exit() as stop, _first_signal() as signalled:
-            shares = [searching.Share(index, count, routes) for index in range(count)]
+            shares = [searching.Share(index, count, routes, plan.searches_at_s) for index in range(count)]
             searches = asyncio.gather(*(crew.do(searching.search, plan, s, victims, clock, stop) for s in shares))
             writes = crew.do(bystanders.carry_on, plan, victims, clock, stop)
             erasures = crew.do(erasing.erase, plan, aims, victims, clock, stop)
@@ -77,7 +78,7 @@ async def run(plan: Plan, victims: Victims, crew: Crew, start_at: float | None) 
         evidence.absorb(*await asyncio.gather(*audits, *([backlog.audit(plan)] if plan.backlog else [])))
     seconds = {
         at_s: Tally.total([share.seconds[at_s] for share in searched if at_s in share.seconds])
-        for at_s in range(marks.rebuilt.at_s + OVERRUN_S)
+        for at_s in range(plan.searches_at_s, marks.last.at_s + OVERRUN_S)
     }
     generator_cpu_s = sum(share.cpu_s for share in searched)
     return Run(seconds, erased.acknowledged_s, marks, cluster_nodes, generator_cpu_s, evidence, signalled.is_set())
@@ -123,8 +124,9 @@ async def _follow(plan: Plan, client: AsyncClient, clock: Clock, signalled: asyn
     def goes_on() -> bool:
         return clock.now() < plan.give_up_at_s and not signalled.is_set()
 
-    calm, burst = await read_at(WARM_UP_S), await read_at(plan.burst_at_s)
-    certified = None
+    steps_at_s = 0, plan.writes_at_s, plan.searches_at_s, plan.calm_at_s, plan.burst_at_s
+    idle, writes, searches, calm, burst = [await read_at(at_s) for at_s in steps_at_s]
+    window, certified = asyncio.ensure_future(read_at(plan.window_ends_s)), None
     await sleep_until(plan.burst_at_s + plan.burst_s - 0.5)
     while certified is None and goes_on():
         await sleep_until(next_second() + 0.8)  # Late in the second, as the phase ends on a whole one.
@@ -135,8 +137,9 @@ async def _follow(plan: Plan, client: AsyncClient, clock: Clock, signalled: asyn
     rebuilt = certified or await read_at(next_second())
     while meters.total(rebuilt.nodes, meters.JOBS_WAITING) and goes_on():
         rebuilt = await read_at(max(rebuilt.at_s + 1, next_second()))
-    await sleep_until(rebuilt.at_s + OVERRUN_S)
-    return Marks(calm, burst, certified, rebuilt)
+    marks = Marks(idle, writes, searches, calm, burst, await window, certified, rebuilt)
+    await sleep_until(marks.last.at_s + OVERRUN_S)
+    return marks
 
 
 async def _unless_failed(following: Awaitable[Marks], *jobs: Awaitable[object]) -> Marks:

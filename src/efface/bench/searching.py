@@ -37,6 +37,7 @@ class Share:
     index: int
     of: int  # Search processes in this part.
     routes: list[list[int]]
+    begins_s: int = 0
     repeats: bool = False  # Sends one batch of queries over and over, for the cache to answer.
 
 
@@ -68,10 +69,11 @@ class _Searcher:
     async def run(self, stop: Stop) -> Searched:
         per_node = math.ceil(self._rate * IN_FLIGHT_S / len(self._nodes))
         keepers = self._pool.keep_connected(max(LEAST_CONNECTIONS, per_node))
-        await asyncio.sleep(self._zero - time.monotonic())
+        begins = self._zero + self._share.begins_s
+        await stop.comes_within(begins - time.monotonic())
         gc.freeze()
         cpu_began = time.process_time()
-        calls = self._calls(max(self._zero, time.monotonic()))
+        calls = self._calls(max(begins, time.monotonic()))
         call, sweep_at, stopping = next(calls), 0.0, False
         while self._unsettled or not stopping:
             now = time.monotonic()

@@ -10,6 +10,7 @@ from efface.bench.crew import Crew
 from efface.bench.plan import LEAVING_TENANT, Plan
 from efface.bench.results import Result
 from efface.bench.victims import Victims
+from efface.bench.writes import RECORDS_PER_CALL
 
 STAGES = ("load", "run", "finale")
 
@@ -17,7 +18,7 @@ STAGES = ("load", "run", "finale")
 async def perform(
     plan: Plan, victims: Victims, stages: Collection[str], start_at: float | None, say: Callable[[str], None]
 ) -> Result:
-    result, began = Result(1, _settings(plan), plan.part), time.monotonic()
+    result, began = Result(2, _settings(plan), plan.part), time.monotonic()
 
     def reached(stage: str, doing: str) -> bool:
         if stage in stages:
@@ -27,7 +28,10 @@ async def perform(
     others = running.OTHER_PROCESSES + bool(plan.backlog)
     async with Crew(max(plan.processes, running.search_processes(plan) + others)) as crew:
         if reached("load", f"loading {plan.workload.chunks:,} chunks and their summaries"):
+            await loading.stop_scheduled_snapshots(plan)
             result.load = await loading.load(plan, crew)
+            if plan.part == 0 and reached("load", "taking a snapshot"):
+                result.load.snapshot_s = await loading.take_snapshot(plan)
         if reached("run", f"{plan.rate:,.0f} searches a second: {plan.calm_s} s of calm, the burst, an audit"):
             result.run = await running.run(plan, victims, crew, start_at)
             if result.run.stopped:
@@ -44,4 +48,4 @@ def _settings(plan: Plan) -> dict[str, Any]:
     # Which sizes of tenant have anything left for recall to be judged on.
     large = set(range(workload.large_tenants)) - ({LEAVING_TENANT} if plan.tenant_leaves else set())
     sizes = ["large"] * bool(large) + ["small"] * (workload.tenants > workload.large_tenants)
-    return {**settings.pop("workload"), **settings, "tenant_sizes": sizes}
+    return {**settings.pop("workload"), **settings, "records_per_call": RECORDS_PER_CALL, "tenant_sizes": sizes}

@@ -42,10 +42,11 @@ class Meter:
 def _cpu_s(process: psutil.Process) -> tuple[str, float]:
     """With the kind of process."""
     try:
-        times, name = process.cpu_times(), process.name().removeprefix("efface-").rstrip("0123456789")
+        times, name = process.cpu_times(), process.name().removeprefix("efface-")
     except psutil.Error:
         return "other", 0.0
-    return name if name in KINDS else "other", times.user + times.system + times.children_user + times.children_system
+    kind = next(filter(name.startswith, KINDS), "other")
+    return kind, times.user + times.system + times.children_user + times.children_system
 
 
 def _memory_bytes(process: psutil.Process) -> int:
