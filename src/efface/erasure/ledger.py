@@ -27,6 +27,7 @@ from efface.cluster.control.debts import debt_of
 from efface.cluster.control.model import owner_of
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.cluster.control.state import ClusterState
+from efface.cluster.control.upgrade import awaited_keys, exposed_nodes
 from efface.erasure.ledger_store import STATES, Batch, LedgerStore, Step, advance
 from efface.proof.completion import Custodian
 from efface.proof.custody import Asked, Debt
@@ -215,6 +216,8 @@ class Ledger:
                 tally.receipts.pop(CUSTODIAN, None)  # they were for another head
             case c.AbandonArchive() | c.MoveArchive() | c.AdvanceArchiveMove():
                 pass  # the archive may have stopped being a custodian
+            case c.AbandonSwappedDisks():
+                pass
             case c.Restored():
                 if entry.format > 1:
                     lost = [name for name, node in self.state.nodes.items() if node.revoked_at == entry.position]
@@ -382,7 +385,7 @@ class Ledger:
     def _complete(self, entry: c.Entry, tenants: Iterable[bytes]) -> None:
         tally = self.tally
         groups: dict[tuple[tuple[int, ...], int], list[Batch]] = {}
-        for tenant in tenants:
+        for tenant in () if awaited_keys(self.state) else tenants:
             through = min((self.signed_through(*each) for each in self.custodians_of(tenant)), default=entry.position)
             batches = tally.open[tenant]
             while batches and batches[0].position <= through:
@@ -434,4 +437,6 @@ class Ledger:
             departed.append(Custodian(CUSTODIAN, "snapshots", "abandoned", list(shards), [], max(lost.values()), []))
         # Even for a tenant with no shards here: a lost cluster may have taken its first writes in its last moments.
         abandoned = [replace(one, shards=list(shards)) for one in self.tally.abandoned]
+        swapped, since_ms = exposed_nodes(self.state), self.state.upgrade.began_ms
+        abandoned += [Custodian(name, "node", "abandoned", list(shards), [], since_ms, []) for name in swapped]
         return [*listed.values(), *(gone for gone in departed if set(gone.shards) & set(shards)), *abandoned]

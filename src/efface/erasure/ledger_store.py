@@ -116,6 +116,12 @@ class LedgerStore:
         rows: list[Any] = self.db.execute("SELECT DISTINCT tenant FROM batches ORDER BY tenant").fetchall()
         return [tenant for (tenant,) in rows]
 
+    def complete_through(self, position: int, at_ms: int) -> int:
+        """How far all erasures were complete at the entry with this position and time."""
+        query = "SELECT min(position) - 1 FROM batches WHERE position <= ? AND coalesce(complete_ms >= ?, true)"
+        first_open: int | None = self.db.execute(query, (position, at_ms)).get
+        return position if first_open is None else first_open
+
     def between(self, after: int, through: int) -> list[tuple[int, bytes, bytes]]:
         """The batch, tenant and digest of the erasures with these numbers."""
         query = f"SELECT id, tenant, digest FROM erasures JOIN {ITS_BATCH} WHERE number > ? AND number <= ?"

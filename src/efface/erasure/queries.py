@@ -16,6 +16,7 @@ from efface.base.tasks import paced
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import CUSTODIAN
+from efface.cluster.control.upgrade import awaited_keys
 from efface.erasure import calls
 from efface.erasure.cursors import Cursors
 from efface.erasure.ledger import Ledger
@@ -62,6 +63,7 @@ class Row(NamedTuple):
         return counts_by_kind(msgspec.msgpack.decode(self.removed) if self.removed else [])
 
 
+AWAITS_KEY = "has yet to rotate the key of a disk that was swapped under an earlier release"
 _COLUMNS = ", ".join(Row._fields).replace("batch,", "id,")
 
 
@@ -195,7 +197,8 @@ class StatusQueries:
                 owed.setdefault(name, []).append(shard)
         if any(batch.id == row.batch for proven in self._ledger.tally.proven for batch in proven.batches):
             return [s.Waiting(CUSTODIAN, CUSTODIAN, "the receipts have yet to reach the recovery bundle")]
-        return [self._explain(name, shards) for name, shards in owed.items()]
+        swapped = [s.Waiting(name, "node", AWAITS_KEY) for name in awaited_keys(self._state) if name not in owed]
+        return [self._explain(name, shards) for name, shards in owed.items()] + swapped
 
     def _explain(self, name: str, shards: list[int]) -> s.Waiting:
         node = self._state.nodes.get(name)

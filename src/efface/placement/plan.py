@@ -135,7 +135,7 @@ def problems(state: ClusterState, away: Collection[str], sick: Collection[str] =
         if len(shard.wanted) < min(REPLICAS, state.size):
             found.setdefault("too few nodes are up for all replicas", []).append(number)
     if unchecked := {number for key in state.spreading for number in state.tenants[key].handing_over}:
-        found["spread tenants wait until the records on trusted folders are handed over"] = sorted(unchecked)
+        found["spread tenants wait until their misplaced records are handed over"] = sorted(unchecked)
     stray = [
         f"{name} has yet to replace its earlier disk's key" for name, node in state.nodes.items() if node.stray_key
     ]
@@ -182,6 +182,8 @@ def changes(state: ClusterState, away: Collection[str] = ()) -> list[str]:
             told.append(f"rotating the data key of {name}")
     if state.former_control or len(state.control) != voter_count(state.size):
         told.append("changing the control nodes")
+    if state.upgrade.is_running:
+        told.append("mending what earlier releases have stored")
     if state.spreading:
         told.append(f"spreading tenants over more shards ({len(state.spreading)} left)")
     return told
