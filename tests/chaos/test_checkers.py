@@ -12,7 +12,22 @@ from efface.chaos.checks import proof
 from efface.chaos.history import BEFORE_SNAPSHOTS
 from efface.chaos.judge import HISTORY_CHECKERS, REPLY_CHECKERS, Verdict, too_idle
 from efface.proof.completion import Entry
-from tests.chaos.story import A1, A2, ADA, BEN, R1, R2, Story, T, certificate, chunk, custodian, erasure_id, signed
+from tests.chaos.story import (
+    A1,
+    A2,
+    ADA,
+    BEN,
+    R1,
+    R2,
+    Story,
+    T,
+    certificate,
+    chunk,
+    custodian,
+    erasure_id,
+    signed,
+    text,
+)
 
 CY, R3 = "zqs000000007", "zqr000000008"
 PROBES = probes.Probes("probes", 1)
@@ -42,6 +57,35 @@ def settle(story: Story, *records: tuple[str, str]) -> None:
     for record, subject in records:
         story.get(record, subject)
         story.search(record, chunk(record))
+
+
+def scan(story: Story, *pages: list[str]) -> None:
+    for page in pages:
+        records = [{"id": name, "version": 1, "chunks": [{"text": text(name)}]} for name in page]
+        story.call(requests.scan(T, "one", None, 9), {"records": records, "next": None if page is pages[-1] else "c"})
+
+
+@breaks("scans_are_whole")
+def scan_misses_a_record(story, bad):
+    story.erase(BEN, status=503)
+    scan(story, [], [] if bad else [R1])
+
+
+@breaks("scans_are_whole")
+def scan_repeats_a_record(story, bad):
+    scan(story, [R1, R2], [R2] if bad else [])
+
+
+@breaks("scans_are_whole")
+def scan_gives_an_old_version(story, bad):
+    story.put(R1, ADA, revision=2, status=200 if bad else 503)
+    scan(story, [R1, R2])
+
+
+@breaks("no_leak_after_blocked")
+def scan_shows_the_erased(story, bad):
+    story.erase(ADA)
+    scan(story, [R1, R2] if bad else [R2])
 
 
 @breaks("no_leak_after_blocked")

@@ -26,7 +26,7 @@ FOLLOWING = {
 }
 LOOKUPS = {"look_up_record", "look_up_artifact", "look_up_phrases"}
 ALLOWED = {
-    "read": ANYONE | {"get_tenant", "get_record", "get_artifact", "search", "suggest"} | LOOKUPS,
+    "read": ANYONE | {"get_tenant", "get_record", "get_artifact", "search", "suggest", "scan"} | LOOKUPS,
     "write": ANYONE | {"get_tenant", "put_tenant", "write_records", "write_artifacts", "condense", "reembed"},
     "erase": ANYONE | FOLLOWING | {"erase"},
     "worker": ANYONE | {"lease_jobs", "complete_jobs", "extend_leases", "fail_jobs", "backlogs"},

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from efface.api.conditions import check_conditions
 from efface.base.digests import unpack
-from efface.engine.index.tags import filter_tags, meta_tags
+from efface.engine.index.tags import filter_tags, meta_tags, meta_test
 from tests.index.harness import TENANT, clustered, digest, record
 
 COMPARE = {"$gt": operator.gt, "$gte": operator.ge, "$lt": operator.lt, "$lte": operator.le}
@@ -57,6 +57,7 @@ def test_tags_match_exactly_what_meets_the_condition(stored, condition):
         expected = any(meets(each, condition) for each in (value if isinstance(value, list) else [value]))
         assert asked.isdisjoint(unpack(meta_tags({"f": value}))) is not expected, value
         assert asked.isdisjoint(unpack(meta_tags({"g": value})))
+        assert [meta_test({"f": condition})({name: value}) for name in "fg"] == [expected, False], value
 
 
 async def test_a_range_keeps_its_recall_however_little_it_matches(node, rng):

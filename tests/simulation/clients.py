@@ -26,6 +26,7 @@ from tests.simulation.words import words_in
 from tests.simulation.world import CLIENT_S, World
 
 DIM = 8
+SCAN_FAILURES = 6
 COMMON = "common"  # a word in every text, so that one search finds them all
 DOMAIN = "@example.org"
 SPELLINGS = ("{}" + DOMAIN, "{}@Example.ORG ", "A Name <{}" + DOMAIN + ">", "\u200b{}\uff20example.org")
@@ -134,12 +135,40 @@ class Clients:
     async def get_record(self, name: str, node: str = "") -> s.StoredRecord | None:
         began = self.history.tick()
         found = await self.read("get_record", self.history.tenants[name], id=name, node=node)
+        self._saw_record(name, found, began)
+        return found
+
+    async def scan(self, tenant: str, limit: int, pause_s: float = 0, node: str = "") -> None:
+        """A page that fails is asked for again, so a scan lasts across faults. It is judged like a get of each."""
+        began, request, found, failures = self.history.tick(), s.Scan(limit=limit), {}, 0
+        while True:
+            try:
+                page = await self.read("scan", tenant, request, node=node)
+            except Unavailable:
+                if (failures := failures + 1) == SCAN_FAILURES:
+                    raise
+                await asyncio.sleep(0.5)
+                continue
+            for record in page.records:
+                if found.setdefault(record.id, record) is not record:
+                    raise Violation(f"scan: {record.id} came twice")
+                if record.id in self.history.records:  # a script may write others
+                    self._saw_record(record.id, record, began)
+            if page.next is None:
+                break
+            request.cursor = page.next
+            await asyncio.sleep(pause_s)
+        self.counts["scanned"] += 1
+        for name, record in self.history.records.items():
+            if record.tenant == tenant and name not in found:
+                self._saw_record(name, None, began)
+
+    def _saw_record(self, name: str, found: s.StoredRecord | None, began: int) -> None:
         if found:
             found.subjects = [subject.removesuffix(DOMAIN) for subject in found.subjects]
         self.history.saw_record(name, found, began)
         if found:
             self.order.saw(name, found.chunks[0].text, began)
-        return found
 
     async def search(self, tenant: str, node: str = "", by_vector: bool = False) -> s.Hits:
         """The same few queries come again and again, so that caches answer some."""

@@ -41,6 +41,7 @@ class Workload:
             self._post: 12,
             self._work: 6,
             self._read: 25,
+            self._scan: 1.5,
             self._erase: 2.5,
             self._follow: 10,
             self._condense: 0.5,
@@ -165,6 +166,10 @@ class Workload:
             case "lineage":
                 query = s.LineageQuery(subject=self._clients.spelt(self._some(tenant.subjects, 5)[0]))
                 await clients.read("lineage", tenant.name, query, node=node)
+
+    async def _scan(self, tenant: Tenant) -> None:
+        await self._clients.scan(tenant.name, self._random.choice((1, 3, 100)), self._random.choice((0, 0.05, 0.3)))
+        await self._clients.read("list_tenants", request=s.Page())
 
     async def _erase(self, tenant: Tenant) -> None:
         await self._erase_and_look(tenant, self._some(self._random.choice((tenant.records, tenant.subjects)), 4)[0])

@@ -136,6 +136,15 @@ def _erase(service: Service, call: Call) -> Any:
     return service.erase(call.grant, call.tenant, call.request)
 
 
+def _scan(service: Service, call: Call) -> Any:
+    """The audit trail lists a scan once, by its first page."""
+
+    def page(service: Service, call: Call) -> Any:
+        return service.scan(call.tenant, call.request, call.at)
+
+    return _look_up("scan", page, service, call) if call.request.cursor is None else page(service, call)
+
+
 def _in_own_tenant(call: Call) -> Any:
     """The request, confined to the tenant of a token that names one."""
     if call.grant.tenant is not None:
@@ -162,6 +171,8 @@ _BATCH = limits.BATCH_BODY_BYTES
 # fmt: off
 SECTIONS: dict[str, list[Route]] = {
     "Tenants and records": [
+        Route("list_tenants", "GET /v1/tenants", "The tenants by name, each with its counts of records and chunks",
+              (), lambda v, c: v.list_tenants(c.grant, c.request, c.at), s.Tenants, query=s.Page),
         Route("put_tenant", "PUT /v1/tenants/{tenant}", "Create a tenant, or set its shards and vector size",
               ("write",), lambda v, c: v.put_tenant(c.grant, c.tenant, c.request), s.TenantInfo, s.TenantSettings),
         Route("get_tenant", "GET /v1/tenants/{tenant}", "A tenant's settings and the nodes that hold it",
@@ -174,6 +185,8 @@ SECTIONS: dict[str, list[Route]] = {
         Route("look_up_record", "POST /v1/tenants/{tenant}/lookup/record", "A record, with its id in the body",
               ("read",), lambda v, c: v.get_record(c.tenant, c.request.id, c.at), s.StoredRecord, s.Lookup,
               reads_only=True),
+        Route("scan", "POST /v1/tenants/{tenant}/scan", "Every record, or those that match a filter, page by page",
+              ("read",), _scan, s.Scanned, s.Scan, reads_only=True),
     ],
     "Artifacts and jobs": [
         Route("write_artifacts", "POST /v1/tenants/{tenant}/artifacts", "Store artifacts, or queue their builds",

@@ -213,7 +213,10 @@ class Lookup(Request):
 
 
 class ChunkText(Reply):
+    """Only a scan that asks for vectors gives one. It is null while the chunk waits to be embedded."""
+
     text: str
+    vector: Vector | UnsetType | None = UNSET
 
 
 class StoredRecord(Reply):
@@ -472,6 +475,36 @@ class Filter(Request):
             check_conditions(self.meta)
         elif self.subject is UNSET:
             raise ValueError("the filter is empty; leave it out to search everything")
+
+
+class Scan(Request):
+    """`packed`: vectors come as base64 float32, which is a quarter as long as numbers are."""
+
+    filter: Filter | UnsetType = UNSET
+    cursor: Cursor | None = None
+    limit: Annotated[int, Meta(ge=1, le=limits.BATCH)] = 100
+    vectors: bool = False
+    packed: bool = False
+
+
+class Scanned(Reply):
+    """A page may have fewer records than were asked for, or none. The scan has ended only once `next` is null."""
+
+    records: list[StoredRecord]
+    next: str | None
+
+
+class TenantSize(Reply):
+    """Counts the living records, and their chunks."""
+
+    name: str
+    records: int
+    chunks: int
+
+
+class Tenants(Reply):
+    tenants: list[TenantSize]
+    next: str | None
 
 
 class Search(Request):

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from efface.chaos import canaries
-from efface.chaos.checks import erased, kept, lasting, proof, running, status, writes
+from efface.chaos.checks import erased, kept, lasting, proof, running, scans, status, writes
 from efface.chaos.facts import NEVER, Facts
 from efface.chaos.history import BULK, CALLS, FROM_FOLDERS, UNDECIDED, Block, Call, History
 
@@ -34,6 +34,7 @@ HISTORY_CHECKERS: list[Callable[[Facts], Iterator[str]]] = [
     kept.versions_only_rise,
     kept.repeating_changes_nothing,
     kept.stale_parents_are_refused,
+    scans.scans_are_whole,
     writes.no_late_write_lands,
     writes.refusals_are_truthful,
     status.status_is_monotonic,
@@ -151,6 +152,7 @@ def _evidence(facts: Facts) -> Counter[str]:
                 for write in facts.stored(record)
                 for subject in write.item["subjects"]
             ),
+            "scans finished": len(scans.finished_scans(facts)),
             "job inputs": sum(len(job["inputs"]) for call in facts.answered("lease") for job in call.json()["jobs"]),
             "late writes": sum(
                 is_late(c.sent, c) for op in ("put_records", "put_artifacts") for c in facts.answered(op)

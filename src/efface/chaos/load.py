@@ -136,6 +136,7 @@ class Load:
                 self._repeat(writer.erase_a_namesake, 3),
                 self._repeat(tokens.step, 1),
                 self._repeat(lambda: reader.poll_erasures(rng.choice(self.tenants).name), 0.05),
+                self._repeat(lambda: reader.scan(rng.choice(self.tenants).name), 2),
                 self._repeat(replace_tenant, 6 + 2 * number),
                 self._repeat(flood, 0.02),
             )

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import secrets
 import time
 from collections import deque
 from collections.abc import Sequence
@@ -14,6 +15,7 @@ from efface.chaos.wire import Nodes
 _BATCH = 32
 _FLOOD_CONNECTIONS, _FLOOD_DEPTH = 16, 256
 _OLD_PROBES = 50_000
+_SCAN_FAILURES = 15
 
 
 class Reader:
@@ -61,6 +63,16 @@ class Reader:
     async def flood(self, node: int) -> None:
         if batch := self._batch(_FLOOD_DEPTH):
             await asyncio.gather(*(self._nodes.send(node, batch) for _ in range(_FLOOD_CONNECTIONS)))
+
+    async def scan(self, tenant: str) -> None:
+        """Each page from any node. One that fails is asked for again, so that a scan lasts across a fault."""
+        name, cursor, limit, failures = f"scan-{secrets.token_hex(6)}", None, self._rng.choice((20, 200, 1000)), 0
+        while failures < _SCAN_FAILURES:
+            if (page := await self._nodes.ask(requests.scan(tenant, name, cursor, limit))) is None:
+                failures += 1
+                await asyncio.sleep(0.2)
+            elif (cursor := page["next"]) is None:
+                return
 
     def follow(self, erasures: list[str]) -> None:
         self._open += erasures

@@ -73,6 +73,10 @@ def get_record(tenant: str, record: str) -> Request:
     return _get("get_record", tenant, "records/", record)
 
 
+def scan(tenant: str, name: str, cursor: str | None, limit: int) -> Request:
+    return _post("scan", tenant, "scan", {"cursor": cursor, "limit": limit}, name)
+
+
 def get_artifact(tenant: str, artifact: str) -> Request:
     return _get("get_artifact", tenant, "artifacts/", artifact)
 

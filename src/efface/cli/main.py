@@ -20,6 +20,8 @@ COMMANDS = {
     "cluster": "efface.cli.membership:cluster",
     "demo": "efface.cli.demo:demo",
     "import": "efface.cli.importing:import_file",
+    "export": "efface.cli.exporting:export",
+    "tenants": "efface.cli.exporting:tenants",
     "search": "efface.cli.search:search",
     "erase": "efface.cli.erase:erase",
     "erasure": "efface.cli.erasure:erasure",

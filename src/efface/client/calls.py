@@ -102,6 +102,44 @@ class AsyncClient:
         """None if the record is unknown or erased."""
         return await self._find(tenant, "record", schemas.StoredRecord, record)
 
+    async def scan(
+        self, tenant: str, *, subject: str | None = None, meta: Mapping[str, Any] | None = None, vectors: bool = False
+    ) -> AsyncGenerator[schemas.StoredRecord, None]:
+        """Every record, or those that match, in no useful order. One that lives throughout comes exactly once."""
+        cursor = None
+        while True:
+            page = await self.scan_page(tenant, cursor, subject=subject, meta=meta, vectors=vectors)
+            for record in page.records:
+                yield record
+            if (cursor := page.next) is None:
+                return
+
+    async def scan_page(
+        self,
+        tenant: str,
+        cursor: str | None = None,
+        *,
+        subject: str | None = None,
+        meta: Mapping[str, Any] | None = None,
+        limit: int = PAGE_SIZE,
+        vectors: bool = False,
+        packed: bool = False,
+    ) -> schemas.Scanned:
+        """For a scan that must outlast its program: a page's `next` is the cursor of the following one, on any node."""
+        body = encode({"cursor": cursor, "limit": limit, "vectors": vectors, "packed": packed} | _filter(subject, meta))
+        path = tenant_path(tenant, "/scan")
+        return await self._session.call(b"POST", path, schemas.Scanned, body, tenant=tenant, is_read=True)
+
+    async def tenants(self, *, page_size: int = PAGE_SIZE) -> AsyncGenerator[schemas.TenantSize, None]:
+        """Every tenant by name, with the counts of its living records and their chunks."""
+        cursor = None
+        while True:
+            page = await self._get(with_query("/v1/tenants", cursor=cursor, limit=page_size), schemas.Tenants)
+            for tenant in page.tenants:
+                yield tenant
+            if (cursor := page.next) is None:
+                return
+
     async def put_artifacts(
         self, tenant: str, artifacts: Iterable[Artifact | Mapping[str, Any]]
     ) -> list[schemas.WriteResult]:
@@ -142,8 +180,7 @@ class AsyncClient:
             query["kinds"] = kinds
         if with_meta:
             query["with_meta"] = True
-        if given := {name: value for name, value in (("subject", subject), ("meta", meta)) if value is not None}:
-            query["filter"] = given
+        query |= _filter(subject, meta)
         return await self._session.call(
             b"POST",
             tenant_path(tenant, "/search"),
@@ -540,6 +577,11 @@ class AsyncClient:
             if not wait or attrgetter("state")(found) != "running":
                 return found
             await self._session.transport.sleep(POLL_S)
+
+
+def _filter(subject: str | None, meta: Mapping[str, Any] | None) -> Json:
+    given = {name: value for name, value in (("subject", subject), ("meta", meta)) if value is not None}
+    return {"filter": given} if given else {}
 
 
 def _as_targets(targets: Iterable[str | Target]) -> Iterable[Target]:

@@ -12,17 +12,17 @@ from msgspec import Struct
 from efface.base.disk import Disk
 from efface.base.read_index import ReadIndex
 from efface.cluster.control.model import Tenant
-from efface.engine.index import filters
+from efface.engine.index import tags
 from efface.engine.index.kernel import lib
 from efface.engine.index.merging import merge, statistics_wanted
 from efface.engine.index.reader import IndexReader
 from efface.engine.query import Gathered, Guests, Query
 from efface.gate.gate import Gate
 
-__all__ = ["Finished", "LocalIndex", "SearchView", "merged", "passes", "squared_length", "statistics_wanted"]
+__all__ = ["Finished", "LocalIndex", "SearchView", "merged", "meta_test", "squared_length", "statistics_wanted"]
 
 squared_length = lib.squared_length  # of packed float32s; a quarter of what numpy takes to get started
-passes = filters.passes
+meta_test = tags.meta_test
 
 _STARTS_A_TURN = 2  # of a long search. No replacement can spoil the second.
 

@@ -38,6 +38,10 @@ _decode_object = msgspec.json.Decoder(dict[str, Any]).decode
 T = TypeVar("T")
 
 
+class _Exported(Record):
+    version: int | None = None  # which means nothing to another tenant
+
+
 @dataclass
 class Notes:
     """What the user should know about how a file was read."""
@@ -165,34 +169,40 @@ def read_json_lines(file: TextIO, layout: Layout) -> Iterator[Parsed]:
 
     # A mistyped field must be known before any ticket is stored without it. A pipe is read ahead into memory.
     ahead, lines = (file, file) if file.seekable() else itertools.tee(file)
-    _find_fields(ahead, columns)
+    has_fields = _find_fields(ahead, columns)
     del ahead
     if file.seekable():
         file.seek(0)
-    return _read_lines(lines, parse)
+    return _read_lines(lines, parse) if has_fields else read_records(lines, layout)
 
 
-def _find_fields(lines: Iterable[str], names: list[str]) -> None:
+def _find_fields(lines: Iterable[str], names: list[str]) -> bool:
+    """False if no column was named and the lines are records already, as an export's are."""
     unseen, has_objects = set(names), False
     for _, fields in _read_lines(lines, _decode_object):
         if isinstance(fields, dict):
+            if not has_objects and names == ["id", "subjects", "text"] and "chunks" in fields and "text" not in fields:
+                return False
             has_objects = True
             unseen -= {name for name in unseen if _field(fields, name) is not _MISSING}
         if not unseen:
-            return
+            return True
     if has_objects:
         raise BadFile(f"no line has the field {_either(sorted(unseen))}, so nothing was imported", _NAME_THEM)
+    return True
 
 
 def read_records(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
-    """Lines that are records already, as the HTTP API takes them."""
-    decode = msgspec.json.Decoder(Record).decode
+    """Lines that are records already, as the HTTP API takes them or as an export gives them."""
+    decode = msgspec.json.Decoder(_Exported).decode
 
     def parse(line: str) -> Record:
-        record = decode(line)
+        *fields, version = msgspec.structs.astuple(decode(line))
+        record = Record(*fields)
         _refuse_repeats(line)
-        _check_ids([record.id], layout)
-        record.subjects = _people(record.subjects, layout)
+        if version is None:  # an export's ids are those that a cluster has held, whatever they look like
+            _check_ids([record.id], layout)
+            record.subjects = _people(record.subjects, layout)
         return record
 
     return _read_lines(lines, parse)

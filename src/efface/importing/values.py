@@ -12,9 +12,7 @@ from efface.importing.ahead import Parsed, read_ahead
 
 MOST_DIGITS = 15  # that a float keeps, and that a spreadsheet has not rounded
 _SPACES = " \u00a0\u202f'\u2019"
-_WITH_POINT = re.compile(
-    rf"-?(0|[1-9]\d*|[1-9]\d{{0,2}}([,{_SPACES}]\d{{3}})+)(\.\d+([eE][-+]\d\d?)?|[eE]-\d\d?)?", re.A
-)
+_WITH_POINT = re.compile(rf"-?(0|[1-9]\d*|[1-9]\d{{0,2}}([,{_SPACES}]\d{{3}})+)(\.\d+)?([eE][-+]\d\d?)?", re.A)
 _WITH_COMMA = re.compile(rf"-?(0|[1-9]\d*|[1-9]\d{{0,2}}([.{_SPACES}]\d{{3}})+)(,\d+)?", re.A)
 _NUMBER_LIKE = re.compile(rf"[-+]?[\d.,{_SPACES}]*\d([eE][-+]\d+)?")
 _AMOUNT = re.compile(

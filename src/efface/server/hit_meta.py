@@ -14,7 +14,7 @@ from efface.base.errors import Unavailable
 from efface.base.read_index import ReadIndex
 from efface.base.tasks import attempt_all_for_client
 from efface.engine.query import Query
-from efface.engine.search import passes
+from efface.engine.search import meta_test
 from efface.server.front import Front, group
 from efface.shard import calls
 from efface.shard.reads import text_sum
@@ -51,7 +51,7 @@ def _add_meta(hit: s.Hit, now: calls.RecordMeta | None, query: Query) -> bool:
         return True
     hit.meta = meta = msgspec.json.decode(now.meta)
     has_text = now.text_sums[hit.chunk : hit.chunk + 1] == [text_sum(hit.text)]
-    return has_text and (not query.meta or passes(meta, query.meta))
+    return has_text and (not query.meta or meta_test(query.meta)(meta))
 
 
 async def _read_metas(front: Front, at: ReadIndex, tenant: bytes, records: list[str]) -> _Metas:

@@ -4,17 +4,15 @@ import heapq
 from array import array
 from collections import Counter
 
-import msgspec
-
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
-from efface.base.items import record_detail
 from efface.base.read_index import ReadIndex
 from efface.base.tasks import attempt_all_for_client, paced
 from efface.base.text import caseless
 from efface.cluster.control.model import Tenant
 from efface.server.front import Front, not_found
 from efface.shard import calls
+from efface.shard.reads import stored_record
 from efface.shard.routing import across_moves
 from efface.shard.writes.updates import body_of
 
@@ -35,10 +33,7 @@ class Reading(Front):
         )
         if not item:
             raise not_found("record")
-        body = body_of(item)
-        detail, chunks = record_detail(body.detail), [s.ChunkText(chunk.text) for chunk in body.chunks]
-        meta = msgspec.json.decode(detail.meta)
-        return s.StoredRecord(body.id, item.head.version, detail.subjects, chunks, meta, detail.suggest)
+        return stored_record(item)
 
     async def get_artifact(self, tenant: str, artifact: str, at: ReadIndex) -> s.StoredArtifact:
         key = self.tenant_key(tenant)

@@ -15,6 +15,7 @@ from efface.server import metrics
 from efface.server.access import Access
 from efface.server.backlog import Backlog
 from efface.server.erasing import Erasing
+from efface.server.listing import Listing
 from efface.server.operating import Operating
 from efface.server.reading import Reading
 from efface.server.search import Searcher
@@ -27,7 +28,7 @@ READY_ROUND_S = 1.0
 HAND_OVER_S = 2.0
 
 
-class NodeService(Access, Writing, Reading, Working, Backlog, Erasing, Operating, Configuring, Snapshotting):
+class NodeService(Access, Writing, Reading, Listing, Working, Backlog, Erasing, Operating, Configuring, Snapshotting):
     def __init__(self, mirror: StateFollower, index: LocalIndex) -> None:
         super().__init__(mirror)
         self.rounds, self.searcher = Rounds(mirror), Searcher(self, index)

@@ -1,7 +1,11 @@
 """What a replica answers from its rows."""
 
 import zlib
+from typing import Any
 
+import msgspec
+
+from efface.api import schemas as s
 from efface.base.items import Body, Item, Kind, record_detail
 from efface.engine.view import View
 from efface.shard import calls
@@ -16,6 +20,14 @@ def _record(view: View, key: bytes) -> Item | None:
 
 def get_record(view: View, call: calls.GetRecord) -> Item | None:
     return _record(view, call.key)
+
+
+def stored_record(item: Item) -> s.StoredRecord:
+    """As a client is shown it. It is only for encoding, since its `meta` is JSON already."""
+    body = body_of(item)
+    detail, chunks = record_detail(body.detail), [s.ChunkText(chunk.text) for chunk in body.chunks]
+    meta: Any = msgspec.Raw(detail.meta)
+    return s.StoredRecord(body.id, item.head.version, detail.subjects, chunks, meta, detail.suggest)
 
 
 def get_artifact(view: View, call: calls.GetArtifact) -> calls.ReadArtifact | None:

@@ -24,7 +24,7 @@ from efface.engine.storage.cipher import Cipher
 from efface.engine.view import View
 from efface.gate.gate import carried
 from efface.gate.witness import Announcer
-from efface.shard import calls, previews, reads, refilling
+from efface.shard import calls, previews, reads, refilling, scanning
 from efface.shard.hiding import Hiding
 from efface.shard.intake import Intake
 from efface.shard.regaining import regain_subjects
@@ -96,6 +96,8 @@ class Store:
         self.as_primary(calls.WriteArtifacts, once_bundled(artifacts.write_artifacts))
         self.as_primary(calls.SettleLinks, linking.settle_links)
         self.as_reader(calls.GetRecord, reads.get_record, lambda _: None)
+        self.as_reader(scanning.ScanRange, scanning.scan_range, scanning.nothing_scanned)
+        self.as_reader(scanning.CountRecords, scanning.count_records, lambda _: (0, 0))
         self.as_reader(calls.GetArtifact, reads.get_artifact, lambda _: None)
         self.as_reader(calls.TopPhrases, reads.top_phrases, lambda _: [])
         self.as_reader(calls.ListPhrases, reads.list_phrases, lambda _: ([], "", 0))

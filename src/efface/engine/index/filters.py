@@ -1,15 +1,11 @@
 """Works out which of a part's rows a filtered search may return, as a byte for each that the scans test."""
 
-from collections.abc import Mapping
-from typing import Any
-
-from efface.base.digests import unpack
 from efface.engine.index.arena import Arena
 from efface.engine.index.batch import ANY_KIND, RECORD
 from efface.engine.index.hits import RECORD_LABEL
 from efface.engine.index.kernel import Pointer, ffi, u8
 from efface.engine.index.runs import mark_tagged
-from efface.engine.index.tags import filter_tags, label_tag, meta_tags
+from efface.engine.index.tags import filter_tags, label_tag
 from efface.engine.query import Query
 
 _ONLY_RECORDS = [RECORD_LABEL]
@@ -22,12 +18,6 @@ def plain_kinds(query: Query) -> int:
     if query.subject is not None or query.meta:
         return 0
     return ANY_KIND if query.kinds is None else RECORD if query.kinds == _ONLY_RECORDS else 0
-
-
-def passes(meta: Mapping[str, Any], conditions: Mapping[str, Any]) -> bool:
-    """Whether a search with these conditions may return a record with this `meta`."""
-    carried = set(unpack(meta_tags(meta)))
-    return not any(carried.isdisjoint(unpack(group)) for group in filter_tags(None, conditions))
 
 
 class Filter:

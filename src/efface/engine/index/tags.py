@@ -6,7 +6,7 @@ a bounded group of tags, whatever it holds, and the scan sees only rows that mat
 
 import hashlib
 import struct
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import msgspec
@@ -49,18 +49,50 @@ def filter_tags(subject: bytes | None, meta: Mapping[str, Any] | None) -> list[b
     groups = [subject] if subject else []
     for name, condition in (meta or {}).items():
         field = tag(b"field", name.encode())
-        if is_operation(condition) and "$in" not in condition:
+        if _is_range(condition):
             groups.append(b"".join(_range(field, condition)))
         else:
-            values = condition["$in"] if is_operation(condition) else [condition]
-            groups.append(b"".join([tag(b"equal", field + _path(value)) for value in values]))
+            groups.append(b"".join([tag(b"equal", field + _path(value)) for value in _choices(condition)]))
     return groups
 
 
-def _range(field: bytes, bounds: dict[str, Any]) -> Iterator[bytes]:
+def meta_test(conditions: Mapping[str, Any]) -> Callable[[Mapping[str, Any]], bool]:
+    """Tells whether a record's `meta` meets the conditions, as its tags would, and without making them."""
+    tests = [(name, _path_test(condition)) for name, condition in conditions.items()]
+
+    def passes(meta: Mapping[str, Any]) -> bool:
+        for name, test in tests:
+            stored = meta.get(name, [])
+            if not any(test(_path(value)) for value in (stored if isinstance(stored, list) else (stored,))):
+                return False
+        return True
+
+    return passes
+
+
+def _path_test(condition: Any) -> Callable[[bytes], bool]:
+    if not _is_range(condition):
+        return frozenset(map(_path, _choices(condition))).__contains__
+    kind, low, high = _limits(condition)
+    return lambda path: path[:1] == kind and (low is None or low <= path) and (high is None or path < high)
+
+
+def _is_range(condition: Any) -> bool:
+    return is_operation(condition) and "$in" not in condition
+
+
+def _choices(condition: Any) -> list[Any]:
+    return list(condition["$in"]) if is_operation(condition) else [condition]
+
+
+def _limits(bounds: dict[str, Any]) -> tuple[bytes, bytes | None, bytes | None]:
+    """The type of a range's values, its first path, and the first path after it."""
     paths = {operator: _path(bound) + b"\0" * (operator in ("$gt", "$lte")) for operator, bound in bounds.items()}
-    low, high = paths.get("$gt") or paths.get("$gte"), paths.get("$lt") or paths.get("$lte")
-    kind = next(iter(paths.values()))[:1]
+    return next(iter(paths.values()))[:1], paths.get("$gt") or paths.get("$gte"), paths.get("$lt") or paths.get("$lte")
+
+
+def _range(field: bytes, bounds: dict[str, Any]) -> Iterator[bytes]:
+    kind, low, high = _limits(bounds)
     return _between(field + kind, low[1:] if low else b"", high[1:] if high else None)
 
 

@@ -1,0 +1,73 @@
+"""`efface export` and `efface tenants`, on real nodes."""
+
+import json
+import uuid
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+
+from efface.cli.exits import Exit
+from efface.cli.main import main
+from efface.client import Chunk, Record
+
+ODD = [
+    Record(
+        "NULL", ["{17", "Doe, Jo"], [Chunk("<p>a\u2028b\x85</p>", [3.0, 4.0]), Chunk("")], ["say"], {"n": [1.5, None]}
+    ),
+    Record("bare", ["Ada@Example.com"]),
+]
+
+
+@pytest.fixture
+def export(cluster):
+    def run(*arguments):
+        result = CliRunner().invoke(
+            main, ["export", *arguments, "-c", str(cluster.client_toml)], catch_exceptions=False
+        )
+        assert result.exit_code == 0, result.output
+        return result.stdout
+
+    return run
+
+
+@pytest.fixture
+def tenant(client):
+    name = uuid.uuid4().hex
+    client.put_tenant(name, shards=2)
+    plain = [Record(f"r{n}", [f"p{n % 7}"], [Chunk(f"text {n}", [1.0, n])], meta={"n": n}) for n in range(2100)]
+    client.put_records(name, plain + ODD)
+    return name
+
+
+def contents(client, tenant):
+    return {
+        each.id: (each.subjects, each.chunks, each.suggest, each.meta) for each in client.scan(tenant, vectors=True)
+    }
+
+
+def test_an_export_is_imported_as_the_same_records(efface, export, client, tenant):
+    Path("all.jsonl").write_text(lines := export(tenant))
+    assert len(lines.splitlines()) == 2102
+    assert efface("import", copy := uuid.uuid4().hex, "all.jsonl", "--json")["stored"] == 2102
+    assert contents(client, copy) == contents(client, tenant)
+    assert {"name": copy, "records": 2102, "chunks": 2102} in efface("tenants", "--json")
+    client.erase(tenant, "p3")
+    assert "Left out 300" in efface("import", tenant, "all.jsonl")
+    assert sorted(export(tenant).splitlines()) == sorted(line for line in lines.splitlines() if '"p3"' not in line)
+
+
+def test_an_export_can_be_of_one_person_and_is_in_the_audit_trail(export, client, tenant):
+    def ids(*options):
+        return sorted(json.loads(line)["id"] for line in export(tenant, *options).splitlines())
+
+    assert (ids("--subject", "ADA@example.com"), ids("--subject", "nobody")) == (["bare"], [])
+    assert ids("--subject", "p1", "--filter", '{"meta": {"n": {"$lt": 9}}}') == ["r1", "r8"]
+    assert "vector" not in export(tenant, "--no-vectors")
+    assert any(entry.tenant == tenant and "scan" in entry.detail for entry in client.audit())
+
+
+def test_an_export_refuses_what_it_cannot_answer(efface):
+    assert "unknown or erased" in efface("export", uuid.uuid4().hex, code=Exit.FAILED)
+    for narrowing in "{}", '{"status": "open"}', "status=open", '{"meta": {"n": null}}', "null":
+        assert "--filter" in efface("export", "acme", "--filter", narrowing, code=Exit.BAD_INPUT)
