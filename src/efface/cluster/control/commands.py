@@ -59,6 +59,14 @@ class ChangeModel(Base):
     rebuild: bool  # artifacts with a recipe get their new vectors from a build
 
 
+class HasEmbedder(Base):
+    """A worker has leased an `embed` job of the tenant, under the model of this position."""
+
+    since: ClassVar[int] = 4
+    tenant: bytes
+    model_at: int
+
+
 class Reembedded(Base):
     """The shard has no job left that it had at the position `opened_at`."""
 
@@ -758,6 +766,7 @@ Command = (
     Found
     | PutTenant
     | ChangeModel
+    | HasEmbedder
     | Reembedded
     | Spread
     | BeginMove

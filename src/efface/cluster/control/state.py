@@ -155,6 +155,8 @@ class ClusterState(Keyring, Struct):
                 self.settings.change(command.values, self.position)
             case c.ChangeModel():
                 self._change_model(command)
+            case c.HasEmbedder() if (known := self.tenants.get(command.tenant)) and known.model_at == command.model_at:
+                known.has_embedder = True
             case c.Reembedded() if (left := self.reembedding.get(command.tenant)) and left.since == command.opened_at:
                 self.reembedding[command.tenant] = replace(
                     left, shards=tuple(n for n in left.shards if n != command.shard)
@@ -290,6 +292,7 @@ class ClusterState(Keyring, Struct):
         if tenant and tenant.shards and not tenant.gone and tenant.model_at == command.follows:
             tenant.model, tenant.model_at, tenant.dim = command.model, self.position, command.dim or tenant.dim
             tenant.rebuilt_at = self.position if command.rebuild else tenant.rebuilt_at
+            tenant.has_embedder = False
             self._await_vectors(command.tenant)
 
     def has_new_model(self, key: bytes) -> bool:
