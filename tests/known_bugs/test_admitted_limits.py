@@ -8,7 +8,6 @@ from tests.simulation import restoring
 from tests.simulation.bundling import Backup, bundle_away, running_on
 from tests.simulation.plain import record
 from tests.simulation.scripted import Tenant, simulated, within
-from tests.simulation.test_forgetting import named
 from tests.simulation.test_replaced_clusters import snapshots_away
 
 RECORDS = [record("a", "canary", who="ada"), record("b", "text")]
@@ -50,18 +49,6 @@ async def test_a_restore_does_not_part_a_new_record_from_its_person(shop):
     await shop.certificate(await shop.erase("ada"))
     await shop.settle()
     assert not await within(10, lambda: shop.is_stored(record("a", "canary", who="bob")))
-
-
-@known_bug("stub_in_restored_cluster")
-@simulated()
-async def test_no_stub_in_a_restored_cluster_names_a_person_whose_erasure_is_complete(shop):
-    await shop.store(*RECORDS)
-    older = await shop.snapshot()
-    await shop.snapshot()
-    await shop.restore(older)
-    await shop.settle()
-    await shop.certificate(await shop.erase("ada"))
-    assert named(shop, "a") == {b""}
 
 
 @known_bug("old_bundle_while_snapshots_away")

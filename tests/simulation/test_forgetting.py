@@ -7,9 +7,13 @@ import pytest
 from efface.api import schemas as s
 from efface.snapshots.custody import ArchiveCustodian
 from tests.simulation import inspection
+from tests.simulation.archive import words_in_snapshots
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated
 from tests.simulation.test_backups import files_of
+from tests.simulation.words import make_word
+
+CANARY = make_word("t", 1)
 
 
 def named(shop, name):
@@ -74,7 +78,7 @@ async def test_no_stub_names_an_erased_person_after_the_newest_snapshot_is_resto
 async def test_a_snapshot_loses_a_record_whose_id_was_lost_and_written_anew_about_the_person(shop, how, restores):
     await shop.store(record("b", "text"))
     taken = await shop.snapshot()
-    await shop.store(record("a", "text", who="bob"))
+    await shop.store(record("a", CANARY, who="bob"))
     await shop.snapshot()
     if how == "damaged":
         earlier = set(shop.archive.objects)
@@ -88,4 +92,18 @@ async def test_a_snapshot_loses_a_record_whose_id_was_lost_and_written_anew_abou
         assert await shop.ask("get_record", id="a") is None
         taken = await shop.snapshot()
     await shop.store(record("a", "text", who="ada"))
-    assert (await shop.certificate(await shop.erase("ada")))["removed"]["snapshot_items"] >= 1
+    assert CANARY in await words_in_snapshots(shop.world, unshown=True)
+    await shop.certificate(await shop.erase("ada"))
+    assert named(shop, "a") == {b""}
+    assert CANARY not in await words_in_snapshots(shop.world, unshown=True)
+
+
+@simulated()
+async def test_no_stub_in_a_restored_cluster_names_a_person_whose_erasure_is_complete(shop):
+    await shop.store(record("a", "canary", who="ada"), record("b", "text"))
+    older = await shop.snapshot()
+    await shop.snapshot()
+    await shop.restore(older)
+    await shop.settle()
+    await shop.certificate(await shop.erase("ada"))
+    assert named(shop, "a") == {b""}

@@ -14,7 +14,7 @@ from efface.engine.verify import Mark, find_leftovers, find_remains, mark
 from efface.erasure import calls
 from efface.erasure.census import Census
 from efface.erasure.driver import discharge, report
-from efface.erasure.forgetting import forget_erased_people, snapshots_need_stubs
+from efface.erasure.forgetting import forget_erased_people
 from efface.erasure.preparation import Preparation
 from efface.erasure.reached import ReachedRecords
 from efface.proof.custody import Clean, Debt, Leftovers, verdict
@@ -91,7 +91,7 @@ class ReplicaCustodian:
         await self._census.report(replica, debt)
         for tenant, erasures in debt.erasures.items():
             if slice_ := replica.find(tenant, departed=True):
-                forgotten = set(() if snapshots_need_stubs(slice_) else unpack(erasures))
+                forgotten = set(unpack(erasures))
                 await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_, forgotten))
             await replica.context.heap.wipe_closed(debt.shard, tenant)
 

@@ -1,7 +1,6 @@
-"""Takes the person out of the stubs of her records, which then only keep their ids from being used again.
+"""Takes an erased person out of the stubs that have come to a replica after it signed for her erasure, as by a move.
 
-A replica does so in the purge that it signs for, since the log can tell the snapshots which records she had gained.
-Where it cannot, they learn that from the stubs, which therefore name her until her erasure is complete.
+All other stubs lose her in the purge that their replica signs for.
 """
 
 from efface.base.digests import unpack
@@ -17,20 +16,8 @@ FORGET_S = 20.0
 ASK_S = 10.0
 
 
-def snapshots_need_stubs(slice_: Slice) -> bool:
-    """Whether a stored row may lack a subject of its record, and the log too.
-
-    The id of a saved record that was lost may have been written anew about other people. Any restore may lose
-    one of a spread tenant, since a remote record can be saved without its record.
-    """
-    state = slice_.context.state
-    is_spread = len(state.tenants[slice_.tenant].shards) > 1
-    may_be_anew = state.losses.latest_at if is_spread else state.losses.has_lost_saved
-    return bool(state.snapshots.marker and (may_be_anew or not slice_.context.door.logged.has_all_gains))
-
-
 async def forget_erased_people(store: Store) -> None:
-    """For the stubs that are left. The sweep, or the next purge, shreds those that this replaces."""
+    """The sweep, or the next purge, shreds those that this replaces."""
     env = store.env
 
     async def step() -> None:

@@ -1,6 +1,7 @@
 """Logs the records that erasures have reached, before any replica signs for them.
 
 An erased id stays erased. A replica knows that from the record's stub, which a snapshot from before the record lacks.
+The snapshots are purged of these records too, since a saved row may be older than the subject who was erased.
 """
 
 import asyncio
@@ -34,9 +35,11 @@ class ReachedRecords:
                 await primary.committed()  # a write that is then lost must not leave an id erased
                 commands, size = list[c.Command](), 0
                 for tenant, targets in call.erasures.items():
-                    async for records in paced(await _reached(primary, tenant, targets, done), RECORDS_AN_ENTRY):
-                        commands.append(c.LogReached(tenant, b"".join(records)))
-                        if (size := size + len(records) + 2) >= RECORDS_AN_ENTRY:
+                    async for some in paced((await _reached(primary, tenant, targets, done)).items(), RECORDS_AN_ENTRY):
+                        records = b"".join(key for key, kind in some if kind is Kind.RECORD)
+                        remote_records = b"".join(key for key, kind in some if kind is Kind.REMOTE_RECORD)
+                        commands.append(c.LogReached(tenant, records, remote_records=remote_records, after=done))
+                        if (size := size + len(some) + 2) >= RECORDS_AN_ENTRY:
                             await self._propose(primary, commands)
                             commands, size = [], 0
                 if commands:
@@ -49,15 +52,14 @@ class ReachedRecords:
             await primary.mirror.propose(*commands)
 
 
-async def _reached(primary: Primary, tenant: bytes, targets: bytes, done: int) -> list[bytes]:
+async def _reached(primary: Primary, tenant: bytes, targets: bytes, done: int) -> dict[bytes, Kind]:
     """By those of the targets that were erased after the position `done`. A record that is a target needs no more."""
-    found: dict[bytes, None] = {}
+    found: dict[bytes, Kind] = {}
     if slice_ := primary.replica.find(tenant):
         heads, logged, named = slice_.catalog.heads, slice_.context.door.logged, set(unpack(targets))
         async for some in paced(unpack(targets), TARGETS_A_STEP):
             earlier = logged.among(some, done)
             covered = heads.covered(b"".join(target for target in some if target not in earlier), True)
             async for keys in paced(covered, RECORDS_AN_ENTRY):
-                records = (k for k in keys if k not in named and (head := heads.get(k)) and head.kind is Kind.RECORD)
-                found |= dict.fromkeys(records)
-    return list(found)
+                found |= {key: head.kind for key in keys if key not in named and (head := heads.get(key))}
+    return found

@@ -71,6 +71,7 @@ class Targets(Struct, array_like=True, frozen=True):
 
     tombstones: bytes
     gone_artifacts: bytes  # the keys of dead artifacts that will not be rebuilt
+    reached: bytes  # the keys of the records and remote records that the log says were reached
     signed: dict[int, str]  # for each of the tenant's other shards, a replica that has signed for them, if any has
 
 

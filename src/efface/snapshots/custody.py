@@ -1,7 +1,7 @@
 """The archive as a custodian. Its verifier takes its targets from the ledger and the replicas, and none from the purge.
 
-It follows the nodes. Once a replica has signed for an erasure, that replica knows every record that the erasure
-reached, by any subject, and the nodes' batching is the archive's too.
+It follows the nodes. Once a replica has signed for an erasure, the log has every record that the erasure reached in
+that shard, by any subject, and the nodes' batching is the archive's too.
 """
 
 import contextlib
@@ -12,9 +12,10 @@ from msgspec.structs import replace
 
 from efface.base.digests import unpack
 from efface.base.errors import Unavailable
-from efface.base.tasks import now_s, together
+from efface.base.tasks import now_s, paced, together
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
+from efface.cluster.control import local_log
 from efface.cluster.control.debts import debt_of
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import CUSTODIAN
@@ -46,6 +47,7 @@ class ArchiveCustodian:
     def __init__(self, mirror: StateFollower, ledger: Ledger, signer: Signer, dispatcher: Dispatcher) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._ledger, self._signer, self._dispatcher, self._archive = ledger, signer, dispatcher, dispatcher.archive
+        self._logged = local_log.Tombstones(self._env.open_database(local_log.DATABASE))
         self._reckoned_s = float("-inf")
         self._unrepeated = dict.fromkeys(range(len(self._state.shards)), ledger.book.size)  # erasures, by shard
 
@@ -71,12 +73,15 @@ class ArchiveCustodian:
 
     async def settle(self, debt: Debt) -> None:
         """The caller holds the shard's turn. A restore must know of every erasure that has taken a row."""
-        try:
-            await self._mirror.bundled(debt.position)
-        except Unavailable as failure:
-            raise Waiting(str(failure)) from failure
+        await self._await_bundle(debt.position)
         receipt = sign(self._mirror, self._signer, CUSTODIAN, [await discharge(self._env, self, debt)])
         await self._mirror.propose(self._archive.committed(), c.Receipted(receipt, self._env.boot))
+
+    async def _await_bundle(self, position: int) -> None:
+        try:
+            await self._mirror.bundled(position)
+        except Unavailable as failure:
+            raise Waiting(str(failure)) from failure
 
     def has_relapsed(self, shard: int) -> bool:
         """Whether an old head may have brought back keys of erasures that the archive is no longer asked for."""
@@ -104,7 +109,7 @@ class ArchiveCustodian:
         await self._mirror.propose(c.CloseArchive(receipt, taken))
 
     async def mark(self, debt: Debt) -> Targets:
-        """An artifact that is gone only after this, by some later erasure, is none of this debt's."""
+        """An item that is gone only after this, by some later erasure, is none of this debt's."""
         return await self._targets(debt)
 
     async def purge(self, debt: Debt) -> None:
@@ -119,7 +124,7 @@ class ArchiveCustodian:
         if not self._may_hold(debt.shard):
             return removed
         await self._dispatcher.await_writers(debt.shard)
-        for part in self._parts(debt, await self._targets(debt)):
+        for part in _parts(await self._targets(debt)):
             replica = self._signed_replica(debt.shard, debt.position)
             purged = await self._dispatcher.send(debt.shard, replica, calls.PurgeSlices, part)
             await self._archive.apply(debt.shard, purged.change)
@@ -137,7 +142,7 @@ class ArchiveCustodian:
         if site.holds_plain:  # so that the worker shows that it looks at the files themselves, and at no recent copy
             await self._archive.beat(self._state.snapshots.marker)
         found = 0
-        for part in self._parts(debt, await self._still_gone(debt, mark)):
+        for part in _parts(await self._still_gone(debt, mark)):
             replica = self._signed_replica(shard, debt.position)
             found += (await self._dispatcher.send_with(manifest, shard, replica, calls.VerifySlices, part)).leftovers
         return verdict(debt, {"snapshot": found})
@@ -156,29 +161,35 @@ class ArchiveCustodian:
         return shard in self._archive.catalog.manifests or self._archive.site.holds_plain
 
     async def _targets(self, debt: Debt) -> Targets:
+        """The signers are noted before the log is read, so that it has all that their purges took."""
+        signed = {tenant: self._other_shards(debt, tenant) for tenant in debt.erasures}
+        reached = await self._reached(debt) if self._may_hold(debt.shard) else {}
+
         async def of(tenant: bytes) -> tuple[bytes, calls.Targets | None]:
             if self._state.tenants[tenant].gone:
                 return tenant, None
             gone = await self._gone_artifacts(debt, tenant) if self._may_hold(debt.shard) else b""
-            return tenant, calls.Targets(debt.tombstones(tenant), gone, {})
+            keys = b"".join(reached.get(tenant, ()))
+            return tenant, calls.Targets(debt.tombstones(tenant), gone, keys, signed[tenant])
 
         return dict(await for_each(debt.erasures, of))
 
-    def _parts(self, debt: Debt, targets: Targets) -> Iterator[Targets]:
-        """Each fits a call. A receipt bounds the tombstones, and nothing the artifacts that have ever gone."""
-        part, size = Targets(), 0
-        for tenant, whole in targets.items():
-            if whole is None:
-                part[tenant] = None
-                continue
-            for at in range(0, len(whole.gone_artifacts) or 1, PART_BYTES):
-                if size >= PART_BYTES:
-                    yield part
-                    part, size = {}, 0
-                gone = whole.gone_artifacts[at : at + PART_BYTES]
-                part[tenant] = calls.Targets(b"" if at else whole.tombstones, gone, self._other_shards(debt, tenant))
-                size += len(gone)
-        yield part
+    async def _reached(self, debt: Debt) -> dict[bytes, list[bytes]]:
+        """By tenant, packed keys that were logged as reached since its first erasure in the debt.
+
+        What only later erasures have reached is left to their own purge, which counts it for their certificates.
+        """
+        since = {t: min((asked.position for asked in debt.asked.get(t, ())), default=0) for t in debt.erasures}
+        positions, keys = self._logged.reaching(since, self._state.position), dict[bytes, list[bytes]]()
+        async for [position] in paced(positions, 1):
+            for command in self._logged.entry(position).commands:
+                if isinstance(command, c.LogReached) and position >= since.get(command.tenant, position + 1):
+                    is_first_shard = debt.shard == self._state.tenants[command.tenant].shards[0]
+                    if command.after < debt.position or command.is_rescued or not debt.asked:
+                        found = command.records + command.remote_records * is_first_shard
+                        keys.setdefault(command.tenant, []).append(found)
+        await self._await_bundle(max(positions, default=0))  # or a restore would lack both the row and its erasure
+        return keys
 
     async def _gone_artifacts(self, debt: Debt, tenant: bytes) -> bytes:
         replica = self._env.store_of(self._signed_replica(debt.shard, debt.position), debt.shard)
@@ -204,6 +215,23 @@ class ArchiveCustodian:
         owed = (batch.position for batch in self._ledger.tally.open.get(tenant, ()) if batch.position <= debt.position)
         through, others = max(owed, default=0), set(self._state.tenants[tenant].shards) - {debt.shard}
         return {shard: node for shard in others if (node := self._one_that_signed(shard, through))}
+
+
+def _parts(targets: Targets) -> Iterator[Targets]:
+    """Each fits a call. A receipt bounds the tombstones, and nothing the items that they have taken."""
+    part, size = Targets(), 0
+    for tenant, whole in targets.items():
+        if whole is None:
+            part[tenant] = None
+            continue
+        for at in range(0, max(len(whole.gone_artifacts), len(whole.reached), 1), PART_BYTES):
+            if size >= PART_BYTES:
+                yield part
+                part, size = {}, 0
+            gone, reached = whole.gone_artifacts[at : at + PART_BYTES], whole.reached[at : at + PART_BYTES]
+            part[tenant] = calls.Targets(b"" if at else whole.tombstones, gone + reached, b"", whole.signed)
+            size += len(gone) + len(reached)
+    yield part
 
 
 class EmptiedArchive:
