@@ -108,7 +108,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K2 | Other copies that pass as current | Partly fixed | `test_a_disk_too_young_for_its_node_to_notice_neither_answers_nor_overwrites`. With no peer up, see N35. A machine that is restored with its memory was not tried |
 | K3 | Damage in SQLite's write-ahead log is believed | Fixed | `test_a_flipped_bit_in_the_write_ahead_log_lets_no_erased_person_back`, `test_damage_to_the_index_of_the_write_ahead_log_lets_no_erased_person_back`, `test_damage_after_a_crash_is_not_believed_though_a_reader_held_the_checkpoint_back` |
 | K4 | A fork's rescue drops a retraction | Fixed | `test_a_fork_of_the_control_store_brings_back_no_subject_that_was_taken_back` |
-| K5 | Two wrong retractions | Fixed | `test_a_refusal_takes_back_no_subject_of_a_first_write_after_a_restore`, `test_a_try_that_only_a_lost_primary_has_does_not_land_after_its_subjects_were_taken_back` |
+| K5 | Two wrong retractions | Fixed | `test_a_refusal_takes_back_no_subject_of_a_first_write_after_a_restore`, `test_a_try_that_only_a_lost_primary_has_does_not_land_after_its_repeat_was_refused` |
 | K6 | Subjects and swapped disks of earlier releases | Partly fixed | `test_an_erasure_reaches_a_record_that_gained_the_person_before_the_upgrade`. With no later snapshot, nothing knows of the subject. The swapped disk's key stays |
 | K7 | Versioning turned on later, and a missing bucket | Partly fixed | `test_a_missing_bucket_does_not_read_as_empty`. A purge asks first (`test_a_bucket_whose_versioning_is_turned_on_later_keeps_no_old_version_of_an_erased_text`). No call makes a write depend on versioning, and no receipt is signed while old versions exist. On MinIO a swap can race a deletion |
 | K8 | `give-up` empties living copies | Fixed | `test_of_a_copy_and_the_snapshot_the_newer_version_is_kept` |

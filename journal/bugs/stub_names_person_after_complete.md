@@ -33,3 +33,5 @@ asserted that all stubs name her until `complete`. It now asserts that only the 
 
 **Cost.** If every replica restarts between its purge and its receipt, the count of records is 0 with `at_least`. A repeat
 during the purge may get `found: null`.
+
+**Since then** the snapshots [are purged by the log](../whole-writes.md#snapshots-are-purged-by-the-log), which ends what was left, except for a stub that a move brings.

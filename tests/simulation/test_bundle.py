@@ -105,7 +105,7 @@ async def test_a_change_of_subjects_waits_for_the_bundle_and_holds_up_no_other_w
         for _ in range(2):  # the second finds its subjects in the log
             drafts = [clients.draft(record, [added]), clients.draft(other, list(history.records[other].subjects))]
             assert [result.status for result in await clients.write(drafts)] == ["unavailable", "stored"]
-            assert added not in (await clients.get_record(record)).subjects
+            assert added in (await clients.get_record(record)).subjects  # only the reply waits
     assert (await clients.write([clients.draft(record, [added])]))[0].status == "stored"
     for subjects in [added], list(history.records[record].subjects):
         await clients.write([clients.draft(record, subjects)])

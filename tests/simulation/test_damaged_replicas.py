@@ -211,7 +211,9 @@ async def test_a_record_that_only_a_lagging_replica_has_comes_back_with_the_pers
     for machine in others:
         machine.kill()
         for path in [path for path in machine.disk.paths() if shop.world.digests.tenant(shop.name).hex() in path]:
-            machine.disk.write_file(path, zeroed(machine.disk.read_file(path)))
+            data = machine.disk.read_file(path)
+            swept = len(data) - len(data.rpartition(bytes(512))[2])  # the middle of the file is among the old versions
+            machine.disk.write_file(path, data[:swept] + zeroed(data[swept:]))
     for machine in others:
         machine.start()
     await reach("the shard to be lost", lambda: is_lost(shop))

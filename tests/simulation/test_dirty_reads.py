@@ -110,13 +110,13 @@ async def test_a_job_result_between_a_writes_subjects_and_its_content_does_not_f
 
 
 @pytest.mark.parametrize("meanwhile", ["nothing", "a job result", "an update", "a repeat"])
-def test_a_write_that_a_failover_cut_after_its_subjects_is_finished_or_in_doubt(meanwhile):
+def test_a_write_that_a_failover_cut_after_its_subjects_is_finished_and_not_made_twice(meanwhile):
     @scenario(builtin_workers=False)
     async def script(clients):
         world, plain = clients.world, Plain(clients)
         first = await plain.put(record("ticket", "ann asks", who="ann", embedded=False), seen="")
         version, shard = first.results[0].version, world.etcd.state.shards[0]
-        update = record("ticket", WORDS, who="bob", if_version=version)
+        update = record("ticket", WORDS, who="bob", embedded=False, if_version=version)
         slow = next(node for node in shard.members if node != shard.primary)
         delay(clients, NEVER_S, lambda _, to, call: to.node == slow and is_a(call, "Replicate"))
         request = s.WriteRecords([update], first.seen)
@@ -127,17 +127,19 @@ def test_a_write_that_a_failover_cut_after_its_subjects_is_finished_or_in_doubt(
         world.wires.taps.clear()
         await plain.fail_over(0)
         await world.until(lambda: unwhole(world), 60)
-        assert await plain.ask("get_record", id="ticket") == before  # one version, one content
-        assert await plain.text("ticket") == "ann asks"
+        await plain.store(record("other", "the new primary takes this only afterwards"))
+        made = await plain.ask("get_record", id="ticket")
+        assert (made.subjects, made.chunks[0].text) == (["ann", "bob"], WORDS)
+        assert made.version > version  # one version, one content
         if meanwhile == "a job result":
             assert await plain.complete(*await plain.lease()) == ["stored"]
-        if rival := {"an update": "closed", "a repeat": "ann asks"}.get(meanwhile):
-            await plain.store(record("ticket", rival, who="ann", embedded=False, if_version=version))
+        if rival := {"an update": "closed", "a repeat": WORDS}.get(meanwhile):
+            await plain.store(record("ticket", rival, who="ann", embedded=False, if_version=made.version))
         [result] = (await plain.put(update, seen=first.seen)).results
-        if rival:
+        if meanwhile == "an update":
             assert (result.status, result.doubt) == ("unavailable", "replaced")
-        else:
-            assert result.status == "stored" and result.version > version
+        else:  # as after any reply that was lost
+            assert (result.status, result.version) == ("conflict", made.version)
         assert await plain.text("ticket") == (rival or WORDS)
 
     script()

@@ -6,7 +6,6 @@ from efface.api import schemas as s
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
 from efface.cluster.control import commands as c
-from tests.simulation.bundling import bundle_away
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import NEVER_S, TENANT, add_subject, delay, is_a, links, scenario, summarise, write
 from tests.simulation.settling import unwhole
@@ -42,8 +41,6 @@ async def fail_before_the_record_changes(clients, record):
     subject = clients.history.word("u", TENANT)
     digests = [repr(world.digests.of(world.digests.tenant(TENANT), "record", record)).encode()]
     machine = world.machines[primary.node]
-    with bundle_away(world):  # the step before, which logs the subjects, is then behind it
-        assert (await clients.write([clients.draft(record, [subject])]))[0].status == "unavailable"
     world.wires.taps.append(lambda sender, _, call: world.later(0.004, machine.kill) if tells(sender, call) else None)
     delay(clients, NEVER_S, lambda sender, _, call: sender == primary and is_a(call, "Replicate") and call.changes)
     delay(clients, NEVER_S, lambda sender, _, call: sender == primary and is_a(call, "Follow"))

@@ -1,4 +1,4 @@
-"""A write logs its subjects before it is stored. If it is then refused, no restore may give them to the record."""
+"""No restore gives a record the subjects of a write that was refused, or that an earlier release took back."""
 
 import asyncio
 
@@ -42,13 +42,37 @@ async def begin(clients):
     return await take_snapshot(clients)
 
 
-async def held_up(clients, *subjects: str, for_s: float = 1.0, **terms) -> asyncio.Task:
-    """A write that has logged its subjects, and waits for the bundle."""
-    delay(clients, for_s, lambda sender, _, call: sender.role == "store" and is_a(call, "AwaitBundle"))
+async def held_up(clients, *subjects: str, **terms) -> asyncio.Task:
+    """A write that is on its way to the primary for a second."""
+    delay(clients, 1, lambda _, __, call: is_a(call, "WriteRecords"))
     writing = clients.world.spawn(send(clients, *subjects, **terms))
     await asyncio.sleep(0.2)
     clients.world.wires.taps.pop()
     return writing
+
+
+def pairs_in(world) -> list[c.LogSubjects]:
+    commands = (command for raw in world.etcd.entries.raw for command in c.decode(raw).commands)
+    return [command for command in commands if isinstance(command, c.LogSubjects)]
+
+
+async def propose(world, command: c.Command) -> int:
+    """As an earlier release would have."""
+    entries = world.etcd.entries
+    raw = append(list(entries.raw), command)
+    entries.swap(entries.tip, raw, c.link_of(raw))
+    await asyncio.sleep(3)
+    return c.decode(raw).position
+
+
+def pair(world, subject: str, record: str = "r", tenant: str = TENANT) -> tuple[bytes, dict[bytes, bytes]]:
+    key = world.digests.tenant(tenant)
+    return key, {world.digests.of(key, "record", record): world.digests.of(key, "subject", subject)}
+
+
+async def log_unstored(world, tenant: str, record: str, subject: str) -> None:
+    """What a write of an earlier release left if it failed."""
+    await propose(world, c.LogSubjects(*pair(world, subject, record, tenant)))
 
 
 @scenario()
@@ -56,6 +80,7 @@ async def test_a_write_that_an_erasure_overtakes_leaves_none_of_its_subjects(cli
     snapshot, writing = await begin(clients), await held_up(clients, "ann", "bob", "cat")
     await erase(clients, "bob")
     assert await writing == "has_erased_subject"
+    assert not pairs_in(clients.world)
     assert await lives_after_restore(clients, snapshot, "cat")
 
 
@@ -65,36 +90,16 @@ async def test_a_write_that_loses_a_race_leaves_none_of_its_subjects(clients):
     version = (await clients.read("get_record", TENANT, id="r")).version
     writing = await held_up(clients, "ann", "bob", if_version=version)
     assert [await send(clients, "ann", text="other"), await writing] == ["stored", "conflict"]
+    assert not pairs_in(clients.world)
     assert await lives_after_restore(clients, snapshot, "bob")
 
 
 @scenario()
-async def test_a_repeat_that_is_refused_takes_back_what_its_first_try_logged(clients):
-    snapshot = await begin(clients)
-    assert await (await held_up(clients, "ann", "bob", for_s=NEVER_S)) == "unavailable"
+async def test_a_refusal_takes_back_no_subject_that_another_write_stores(clients):
+    snapshot, refused = await begin(clients), await held_up(clients, "ann", "bob", "cat")
     await erase(clients, "bob")
-    assert await send(clients, "ann", "bob") == "has_erased_subject"
-    assert await lives_after_restore(clients, snapshot)
-
-
-@pytest.mark.parametrize("other", ["is under way", "overtakes it", "follows it"])
-def test_a_refusal_takes_back_no_subject_that_another_write_stores(other):
-    @scenario()
-    async def run(clients):
-        snapshot, refused = await begin(clients), await held_up(clients, "ann", "bob", "cat")
-        await erase(clients, "bob")
-        if other == "is under way":
-            assert await (await held_up(clients, "ann", "cat", for_s=2)) == "stored"
-        else:
-            if other == "overtakes it":
-                delay(clients, 2, lambda _, __, call: is_a(call, "Propose") and "Retract" in repr(call.commands))
-            await asyncio.sleep(1.5)
-            assert await send(clients, "ann", "cat") == "stored"
-        assert await refused in ("has_erased_subject", "unavailable")
-        assert await send(clients, "ann", "bob", "cat") == "has_erased_subject"
-        assert not await lives_after_restore(clients, snapshot, "cat")
-
-    run()
+    assert [await send(clients, "ann", "cat"), await refused] == ["stored", "has_erased_subject"]
+    assert not await lives_after_restore(clients, snapshot, "cat")
 
 
 @scenario()
@@ -103,10 +108,7 @@ async def test_a_refusal_takes_back_no_subject_of_a_first_write_after_a_restore(
     snapshot = await take_snapshot(clients)
     assert [await send(clients, "ann"), await send(clients, "bob")] == ["stored", "stored"]
     assert not await lives_after_restore(clients, snapshot)
-    assert await (await held_up(clients, "cat", for_s=NEVER_S)) == "unavailable"
-    delay(clients, 2, lambda _, __, call: is_a(call, "Propose") and "Retract" in repr(call.commands))
-    refused = clients.world.spawn(send(clients, "cat", if_version=5))
-    await asyncio.sleep(0.5)
+    refused = await held_up(clients, "cat", if_version=5)
     assert [await send(clients, "cat"), await refused] == ["stored", "conflict"]
     assert not await lives_after_restore(clients, snapshot)
     assert await send(clients, "ann") == "stored"
@@ -115,7 +117,7 @@ async def test_a_refusal_takes_back_no_subject_of_a_first_write_after_a_restore(
 
 
 @scenario()
-async def test_a_try_that_only_a_lost_primary_has_does_not_land_after_its_subjects_were_taken_back(clients):
+async def test_a_try_that_only_a_lost_primary_has_does_not_land_after_its_repeat_was_refused(clients):
     world = clients.world
     await begin(clients)
     old = world.etcd.state.shards[0].primary
@@ -141,10 +143,10 @@ def append(log: list[bytes], *commands: c.Command) -> bytes:
 
 @scenario()
 async def test_a_fork_of_the_control_store_brings_back_no_subject_that_was_taken_back(clients):
-    entries = clients.world.etcd.entries
-    snapshot, writing = await begin(clients), await held_up(clients, "ann", "bob", "cat")
+    world, entries, snapshot = clients.world, clients.world.etcd.entries, await begin(clients)
+    seen = await propose(world, c.LogSubjects(*pair(world, "cat")))
     await erase(clients, "bob")
-    assert await writing == "has_erased_subject"
+    await propose(world, c.RetractSubjects(*pair(world, "cat"), seen))
     await asyncio.sleep(5)
     backup = entries.tip
     await erase(clients, "dan")
@@ -163,18 +165,17 @@ def test_a_retraction_that_only_a_forked_bundle_holds_is_kept(logged):
     @scenario()
     async def run(clients):
         world, snapshot = clients.world, await begin(clients)
-        tenant = world.digests.tenant(TENANT)
-        pair = {world.digests.of(tenant, "record", "r"): world.digests.of(tenant, "subject", "bob")}
+        tenant, subjects = pair(world, "bob")
         if logged != "in the fork":
-            assert await (await held_up(clients, "ann", "bob", for_s=NEVER_S)) == "unavailable"
+            await propose(world, c.LogSubjects(tenant, subjects))
         log = list(world.etcd.entries.raw)
         await erase(clients, "dan")
         if logged == "in the fork":
-            append(log, c.LogSubjects(tenant, pair))
+            append(log, c.LogSubjects(tenant, subjects))
         seen = len(log)
         if logged == "again in the fork":
-            append(log, c.LogSubjects(tenant, pair))
-        for commands in [c.RetractSubjects(tenant, pair, seen)], *[[]] * 20:
+            append(log, c.LogSubjects(tenant, subjects))
+        for commands in [c.RetractSubjects(tenant, subjects, seen)], *[[]] * 20:
             append(log, *commands)
 
         async def pages():

@@ -14,6 +14,7 @@ from tests.simulation.bundling import bundle_away, bundle_store, copy_of_bundle
 from tests.simulation.restoring import destroy, restore, restore_and_wait, take_snapshot
 from tests.simulation.scenarios import TENANT, delay, is_a, scenario, summarise, write
 from tests.simulation.settling import unwhole
+from tests.simulation.test_refused_subjects import log_unstored
 
 
 async def send(clients, record: str, *subjects: str) -> str:
@@ -186,13 +187,14 @@ async def test_writes_that_are_sent_again_after_a_restore_are_refused_as_before(
 
 @scenario(shards=2)
 async def test_a_record_that_a_restore_left_dead_goes_from_the_snapshots_with_a_later_subject(clients):
-    """A write that failed had logged a person who was erased afterwards, and the restore cannot know that it failed."""
+    """An earlier release logged a person for a write that failed, and the restore cannot know that it failed."""
     world, (never, later) = clients.world, people(clients, 2)
     records = [await write(clients, shard) for shard in (0, 1)]
     await summarise(clients, records)
     snapshot = await take_snapshot(clients)
-    with bundle_away(world):
-        assert [await send(clients, record, never) for record in records] == ["unavailable"] * 2
+    for record in records:
+        await log_unstored(world, TENANT, record, never)
+        clients.history.records[record].perhaps_subjects[never] = None
     await clients.wait_complete(await clients.erase(never))
     assert [await send(clients, record, later) for record in records] == ["stored"] * 2
     destroy(world)
@@ -219,8 +221,7 @@ async def test_a_record_that_only_a_newer_snapshot_has_goes_with_a_later_subject
 @scenario()
 async def test_a_change_of_subjects_that_was_logged_and_not_stored_costs_no_bystander(clients):
     world, record, [other] = clients.world, await write(clients), people(clients, 1)
-    with bundle_away(world):
-        assert await send(clients, record, other) == "unavailable"
+    await log_unstored(world, TENANT, record, other)
     await clients.wait_complete(await clients.erase(other))
     assert await clients.get_record(record)
 

@@ -8,7 +8,6 @@ import pytest
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
-from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.etcd.calls import Standing
 from efface.shard import regaining
 from tests.set_up import need
@@ -18,6 +17,7 @@ from tests.simulation.plain import record, summary
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_bystanders import NOTHING, restart, trust_old_folders
 from tests.simulation.test_counts import no_purge, told
+from tests.simulation.test_refused_subjects import log_unstored
 
 HERS, OTHERS = [f"hers{n}" for n in range(8)], [f"other{n}" for n in range(8)]
 
@@ -102,10 +102,7 @@ async def test_a_replica_neither_answers_nor_signs_until_it_has_those_subjects(s
 async def test_a_complete_erasure_takes_no_record_that_a_failed_write_named_its_person_for(shop, is_current):
     await shop.store(record("r", "plain", who="ann"))
     await shop.snapshot()
-    with mock.patch.object(shop.bundle, "replace", side_effect=ArchiveError("it is away")):
-        need(not await shop.is_stored(record("r", "secret", who="bob")), "a write that fails")
-        await asyncio.sleep(20)
-    await shop.settle()
+    await log_unstored(shop.world, shop.name, "r", "bob")
     backup = None if is_current else Backup(shop.world)
     need(await told(shop, await shop.erase("bob")) == NOTHING, "an erasure that finds nothing")
     await shop.store(record("r", "plain again", who="ann"))

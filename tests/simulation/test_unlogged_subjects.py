@@ -5,7 +5,7 @@ Its data folders cannot be given them, so they are refused.
 
 import asyncio
 import contextlib
-from unittest.mock import AsyncMock, patch
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -16,7 +16,7 @@ from efface.cluster.bundling.site import UNLOGGED
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
 from efface.cluster.etcd.calls import Standing
-from efface.shard.writes import records
+from efface.shard.writes import subjects
 from tests.simulation.bundling import Backup, running_on
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated
@@ -31,7 +31,7 @@ def earlier_release():
         return c.encode(replace(c.decode(next_entry(*arguments)), format=1))
 
     next_entry = Log.next_entry
-    with patch.object(Log, "next_entry", in_first_format), patch.object(records, "bundle_subjects", AsyncMock()):
+    with patch.object(Log, "next_entry", in_first_format), patch.object(subjects, "in_commands", lambda _: ()):
         yield
 
 

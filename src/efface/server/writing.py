@@ -38,6 +38,7 @@ SEEN_S = (
 Outcome = calls.Outcome | tuple[Literal["replaced"], None]
 UNANSWERED: Outcome = "unavailable", None
 REPLACED: Outcome = "replaced", None  # fenced, and perhaps because an earlier try of this write was stored
+_MAY_BE_OWN_DOING = ("replaced", "conflict", "erased")  # a try in an earlier term may have been stored all the same
 
 _encode_meta = msgspec.json.Encoder(order="sorted").encode
 
@@ -122,7 +123,7 @@ class Writing(Erasing):
         async for next_records in paced_by(records, STEP_WEIGHT, _weight):
             for record in next_records:
                 drafts.append(await self._draft(key, record, vectors))
-                terms.append(calls.Terms(record.if_version, record.merge, mark(record)))
+                terms.append(calls.Terms(record.if_version, record.merge, mark(record), record.if_related))
                 sizes.append(encoded_size(drafts[-1]))
         if sum(sizes) > WRITTEN_BYTES:
             problem = f"the records take more than {WRITTEN_BYTES} bytes with their numbers written out"
@@ -215,7 +216,7 @@ class Writing(Erasing):
             replaced = set(reply.replaced)
             for at, answer in answers:
                 given = REPLACED if keys[at] in replaced and answer == calls.FENCED else answer
-                may_be_own_doing = retried and (given is None or given[0] in ("replaced", "conflict"))
+                may_be_own_doing = retried and (given is None or given[0] in _MAY_BE_OWN_DOING)
                 outcome = unsettled.get(keys[at], UNANSWERED if may_be_own_doing else given)
                 if outcome in (None, UNANSWERED, calls.FENCED, REPLACED):
                     unsettled[keys[at]] = outcome

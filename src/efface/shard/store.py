@@ -34,7 +34,7 @@ from efface.shard.replication.primary import WRITABLE_S, Primary
 from efface.shard.replication.steering import heirs
 from efface.shard.routing import moved
 from efface.shard.spread import describing, linking
-from efface.shard.writes import artifacts, records, subjects
+from efface.shard.writes import artifacts, pending, records, subjects
 from efface.shard.writes.refusals import once_bundled
 
 T = TypeVar("T")
@@ -57,7 +57,7 @@ class Store:
         self.replicas = {number: Replica(mirror, context(number), number) for number in numbers}
         self.primaries: dict[int, Primary] = {}
         self.duties: list[Callable[[Primary], Coroutine[Any, Any, object]]] = []  # run beside each primary
-        self.duties.append(linking.settle_leftovers)
+        self.duties += [linking.settle_leftovers, pending.finish_leftovers]
         self.index_due: dict[Slice, None] = {}
         self.index_stirred = Signal()
         self._hiding = Hiding(env, numbers)
@@ -182,7 +182,8 @@ class Store:
     async def _lead(self, replica: Replica) -> None:
         primary = Primary(replica, self._announcer, self._probations[replica.number])
         async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(work) for work in (primary.run(), *(duty(primary) for duty in self.duties))]
+            work = primary.run(pending.finish_all), *(duty(primary) for duty in self.duties)
+            tasks = list(map(group.create_task, work))
             self.primaries[replica.number] = primary
             self._roles_changed.notify()
             while primary.current:

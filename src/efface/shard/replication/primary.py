@@ -63,22 +63,20 @@ class Primary:
         self.on_job: Callable[[Slice, bytes], None] | None = None
         self.turns = Turns(lambda: self._uncommitted_bytes < WINDOW_BYTES or not self.current)
         self.publishing = Publishing()
-        self.adding: list[dict[bytes, bytes]] = []  # for each write under way, the subjects that it logs, by record
-        self.retracted_through = self.state.position  # no RetractSubjects for this shard has a later `seen`
+        self.finishing: dict[bytes, asyncio.Event] = {}  # by record, while a write's second half is being stored
         self._announcer, self._probations = announcer, probations
         self._links: dict[str, tuple[Follower, asyncio.Task[None]]] = {}
         self._link_count = 0
         self._epoch, self._configured_at = -1, 0
         self._read_index = carried(0)  # no call yet: built-in workers hand out nothing, and their results meet the door
         self._whole = False  # it has every write that was ever acknowledged
-        self._has_no_orphans = False
+        self._is_tidy = False  # of what earlier terms have left: orphans, and writes that are half made
         self._uncommitted: deque[tuple[calls.Change, int, int]] = deque()
         self._uncommitted_bytes = 0
         self._ticket = self._synced = self._committed = 0
         self._new: deque[tuple[int, int]] = deque()  # the first and last ticket of uncommitted puts with new records
         self._confirmable = self._shown = 0  # the first ticket of the last such put that is committed, and shown here
         self._newly_committed = Signal()
-        self._subjects_ticket = 0
         self._ticks_behind = 0  # of one sync of its own, since the others have ended theirs
         self._unsynced: dict[Slice, bool] = {}
         self._written = Signal()
@@ -96,14 +94,17 @@ class Primary:
     def is_followed(self) -> bool:
         return any(link.is_prompt for link, _ in self._links.values())
 
-    async def run(self) -> None:
-        """Until cancelled, which the caller does once it is no longer current."""
+    async def run(self, finish_writes: Callable[["Primary"], Awaitable[None]]) -> None:
+        """Until cancelled, which the caller does once it is no longer current.
+
+        `finish_writes` completes those that earlier terms have left half made, before any other is taken.
+        """
         try:
             if not self.replica.shard.trusted:
                 await self._declare_salvage()
             await together(
                 self._keep_links(),
-                self._become_whole(),
+                self._become_whole(finish_writes),
                 self._sync_own_disk(),
                 self._steer(),
                 self._confirm(self._show),
@@ -147,7 +148,7 @@ class Primary:
                 )
         self._advance()
 
-    async def _become_whole(self) -> None:
+    async def _become_whole(self, finish_writes: Callable[["Primary"], Awaitable[None]]) -> None:
         """A trusted replica is whole. If none is trusted, each may have lost something else, so all are merged."""
         if not self.replica.shard.trusted:
             while not all(node in self._links and self._links[node][0].merged for node in self._to_merge()):
@@ -166,7 +167,8 @@ class Primary:
             await self._progress.wait(1.0)
         await insist(partial(self._show, 0))
         await insist(self._kill_orphans)
-        self._has_no_orphans = True
+        await insist(partial(finish_writes, self))
+        self._is_tidy = True
         self._progress.notify()
 
     async def _until_trusted_have_all(self, but_silent: bool = False) -> None:
@@ -339,7 +341,7 @@ class Primary:
 
     @property
     def is_writable(self) -> bool:
-        return self._is_level and self._has_no_orphans and self.replica.number not in self.state.snapshots.refills
+        return self._is_level and self._is_tidy and self.replica.number not in self.state.snapshots.refills
 
     @property
     def _is_level(self) -> bool:
@@ -360,9 +362,7 @@ class Primary:
             problem = f"shard {number} is being refilled"
             await self.mirror.changed.until(lambda: number not in refills, WRITABLE_S, problem)
         problem = f"shard {number} has too few replicas in sync"
-        await self._progress.until(
-            lambda: not self.current or (self._is_level and self._has_no_orphans), WRITABLE_S, problem
-        )
+        await self._progress.until(lambda: not self.current or (self._is_level and self._is_tidy), WRITABLE_S, problem)
         self.check()
         if self._uncommitted_bytes > UNCOMMITTED_BYTES:
             raise Overloaded(f"too many writes wait for the replicas of shard {self.replica.number}")
@@ -480,25 +480,9 @@ class Primary:
         self.check()
         self._shown = max(self._shown, ticket)
 
-    def put_subjects(self, slice_: Slice, items: Sequence[Item]) -> None:
-        """Records that have gained subjects and are otherwise as they were."""
-        self.put(slice_, items)
-        self._subjects_ticket = self._ticket
-
     def is_uncommitted(self, keys: Container[bytes]) -> bool:
         """Whether any of these items is."""
         return any(item.head.key in keys for change, _, _ in self._uncommitted for item in change.items)
-
-    async def subjects_committed(self) -> None:
-        """Before a record's content changes, so that no reader sees words whose subject could still be lost."""
-        ticket = self._subjects_ticket
-        await self._await_commit(lambda: self._committed >= ticket)
-
-    async def _await_commit(self, is_done: Callable[[], bool]) -> None:
-        problem = f"the replicas of shard {self.replica.number} did not confirm in time"
-        await self._progress.until(lambda: is_done() or not self.current, COMMIT_S, problem)
-        if not is_done():
-            self.check()
 
     async def committed(self) -> None:
         """Returns once all that has been put is on every member's disk, and shown there."""
@@ -508,7 +492,10 @@ class Primary:
             shown = min([self._shown, *(link.confirmed for link, _ in self._links.values())])
             return self._committed >= ticket and shown >= new
 
-        await self._await_commit(is_done)
+        problem = f"the replicas of shard {self.replica.number} did not confirm in time"
+        await self._progress.until(lambda: is_done() or not self.current, COMMIT_S, problem)
+        if not is_done():
+            self.check()
         if ticket and self.replica.shard.trusted:
             await self._outdate_lost_disks()
         # A replica that was left out must stop answering, and its next freshness round tells it so.

@@ -7,8 +7,7 @@ A sender whose reply was lost must not take a newer `seen` if its try was stored
 item remembers the marks of its latest writes, and of its first, which is the only one that a try with no seqno can be.
 Of those between, it keeps the last seqno in each shard, with an empty mark.
 
-A write that has put only its subjects counts as stored, for it can no longer be refused. Until another write is stored,
-a try with its mark passes the fence and finishes it.
+A write counts as stored from its first half on (pending.py), since it can no longer be refused.
 """
 
 from collections import Counter

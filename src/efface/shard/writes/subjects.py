@@ -1,88 +1,79 @@
-"""Puts a record's subjects into the recovery bundle before a write that lists other ones is stored.
+"""Puts a record's subjects into the recovery bundle before a write that lists other ones is acknowledged.
 
 A restore goes back to a snapshot, and the writes since then may be sent again in any order, or only some of them. With
 fewer subjects or with more, none may free the record from a person who was once in it (models/subjects.py).
-A write that is then refused retracts them before it says so, or a restore would give the record to a stranger.
+The log gets only subjects that the replicas have committed, so nothing is ever taken back.
 """
 
-import contextlib
-from collections.abc import Iterator, Mapping
-
-from msgspec.structs import replace
+from collections.abc import Container, Iterable, Iterator, Mapping
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.errors import Unavailable
-from efface.base.items import Item
+from efface.base.items import Head
 from efface.cluster.control import commands as c
+from efface.engine.coverage import covers
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
-from efface.shard.writes.fence import Fence
 
 COMMAND_BYTES = 64 << 10
 
 
-@contextlib.contextmanager
-def adding(primary: Primary) -> Iterator[dict[bytes, bytes]]:
-    """For the subjects that a write logs. Nobody retracts them until it has been stored or refused."""
-    primary.adding.append(subjects := dict[bytes, bytes]())
-    try:
-        yield subjects
-    finally:
-        primary.adding = [other for other in primary.adding if other is not subjects]
+async def log_subjects(primary: Primary, tenant: bytes, subjects: Mapping[bytes, bytes]) -> list[bytes]:
+    """They are by record, and committed. Returns the records of which the log lacked any."""
+    lacking = {record: dict.fromkeys(unpack(packed)) for record, packed in subjects.items()}
+    for record, subject, _ in primary.replica.context.door.logged.subjects(list(subjects), primary.state.position):
+        lacking[record].pop(subject, None)
+    unlogged = {record: b"".join(left) for record, left in lacking.items() if left}
+    for some in in_commands(unlogged):
+        await primary.mirror.propose(c.LogSubjects(tenant, some))
+    return list(unlogged)
 
 
-async def bundle_subjects(
-    primary: Primary, tenant: bytes, subjects: Mapping[bytes, bytes], unstored: Mapping[bytes, bytes]
-) -> None:
-    """Both are by record. A pair is logged once, and again only if a retraction of it may be on its way."""
-    position, lacking = 0, {record: dict.fromkeys(unpack(packed)) for record, packed in subjects.items()}
-    logged, seen = primary.replica.context.door.logged, primary.retracted_through
-    at_risk = logged.retractable(list(unstored), 0, max(seen, primary.state.tenants[tenant].flipped_at))
-    for record, subject, logged_at in logged.subjects(list(subjects), primary.state.position):
-        if subject in lacking[record] and not ((record, subject) in at_risk and subject in unpack(unstored[record])):
-            del lacking[record][subject]
-            position = max(position, logged_at)
-    for some in in_commands({record: b"".join(left) for record, left in lacking.items() if left}):
-        position = await primary.mirror.propose(c.LogSubjects(tenant, some))
-    await primary.mirror.bundled(position)
+class Bundling:
+    """What the bundle must hold before one call may say that its records are stored."""
 
+    def __init__(self, primary: Primary, tenant: bytes) -> None:
+        self._primary, self._tenant = primary, tenant
+        self._relisted: dict[bytes, Head] = {}
+        self._needs: dict[bytes, int] = {}  # by record, a position of the log
 
-async def retract_subjects(primary: Primary, tenant: bytes, fence: Fence, refused: Mapping[bytes, bytes]) -> set[bytes]:
-    """`refused` has the subjects that writes listed, by record. Returns the records that it has failed for.
+    def note(self, relisted: Iterable[Head], shared: Iterable[bytes]) -> None:
+        """The subjects of the first are to be logged. Those of the second may be in the log, and not yet the bundle."""
+        self._relisted |= {head.key: head for head in relisted}
+        self._needs = dict.fromkeys([*self._relisted, *shared], 0) | self._needs
 
-    It must begin in the step of the event loop that refused them. What was logged before a loss may be of a lost write.
-    """
-    seen, heads = primary.state.position, primary.slice(tenant).catalog.heads
-    logged = primary.replica.context.door.logged.retractable(list(refused), primary.state.losses.latest_at, seen)
-    stray, failed = dict[bytes, bytes](), set[bytes]()
-    for record in refused.keys() & {record for record, _ in logged}:
-        unstored = set(unpack(refused[record])).difference(unpack(heads[record].subjects) if record in heads else ())
-        subjects = sorted(subject for subject in unstored if (record, subject) in logged)
-        if any(not set(subjects).isdisjoint(unpack(other.get(record, b""))) for other in primary.adding):
-            failed.add(record)
-        elif subjects:
-            stray[record] = b"".join(subjects)
-    if stray:
-        primary.retracted_through = seen
+    def require(self, record: bytes, position: int) -> None:
+        self._needs[record] = max(position, self._needs.get(record, 0))
+
+    async def lacking(self, but: Container[bytes]) -> set[bytes]:
+        """After the commit: waits for the bundle, and returns the records for which that has failed."""
+        primary, failed = self._primary, set[bytes]()
+        if not self._needs or primary.state.tenants[self._tenant].gone:
+            return failed
+        relisted = {key: head for key, head in self._relisted.items() if key not in but}
         try:
-            await _stamp_anew(primary, tenant, fence, sorted(filter(heads.__contains__, stray)))
-            for some in in_commands(dict(sorted(stray.items()))):
-                position = await primary.mirror.propose(c.RetractSubjects(tenant, some, seen))
-            await primary.mirror.bundled(position)
+            await self._log(relisted)
         except Unavailable:
-            failed.update(stray)
-    return failed
+            failed.update(relisted)
+        logged = primary.replica.context.door.logged.last_logged(list(self._needs), primary.state.position)
+        needs = {key: max(at, logged.get(key, 0)) for key, at in self._needs.items() if key not in but}
+        for position in sorted(set(needs.values()) - {0}):
+            try:
+                await primary.mirror.bundled(position)
+            except Unavailable:
+                return failed.union(key for key, at in needs.items() if at >= position)
+        return failed
 
-
-async def _stamp_anew(primary: Primary, tenant: bytes, fence: Fence, records: list[bytes]) -> None:
-    """An earlier try may lie on a former primary's disk. It must lose to what is here, if that disk is ever merged."""
-    slice_ = primary.slice(tenant)
-    stored = enumerate(map(slice_.stored, records), primary.last_seqno(slice_) + 1)
-    items = [Item(replace(item.head, seqno=seqno), item.body) for seqno, item in stored]
-    primary.put(slice_, items)
-    fence.passed(items)
-    await primary.committed()
+    async def _log(self, records: Mapping[bytes, Head]) -> None:
+        """A subject who was erased before she was logged binds nothing, so the record itself is logged as reached."""
+        primary = self._primary
+        late = await log_subjects(primary, self._tenant, {key: head.subjects for key, head in records.items()})
+        erased = primary.replica.context.door.tombstones(self._tenant, [records[key] for key in late])
+        if reached := [key for key in late if covers(erased, records[key])]:
+            position = await primary.mirror.propose(c.LogReached(self._tenant, b"".join(reached)))
+            for key in reached:
+                self.require(key, position)
 
 
 def in_commands(subjects: dict[bytes, bytes]) -> Iterator[dict[bytes, bytes]]:

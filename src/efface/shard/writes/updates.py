@@ -1,6 +1,7 @@
 """What an update keeps of the record that it replaces, and which of a record's chunks wait for a vector."""
 
 from collections.abc import Container, Sequence
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -21,6 +22,7 @@ from efface.base.items import (
     record_detail,
     source_detail,
 )
+from efface.engine.slice import Slice
 from efface.engine.waiting import LARGE_WRITE
 
 
@@ -28,6 +30,11 @@ def body_of(item: Item) -> Body:
     if item.body is None:
         raise ValueError("a purged item has no body")
     return item.body
+
+
+def with_detail(record: Item, **fields: Any) -> Item:
+    body = body_of(record)
+    return Item(record.head, replace(body, detail=encode_detail(replace(record_detail(body.detail), **fields))))
 
 
 def unembedded(chunks: Sequence[Chunk], detail: RecordDetail) -> list[int]:
@@ -45,7 +52,26 @@ def revised(record: Item, chunks: list[Chunk], detail: RecordDetail) -> Item:
     return Item(replace(record.head, chunks=len(chunks), job=job), body)
 
 
-def over(old: Item, draft: Item, next_version: int, may_have_descendants: bool) -> Item:
+class Reviser:
+    """Makes the next version of a slice's records. It serves for one step of the event loop."""
+
+    def __init__(self, slice_: Slice) -> None:
+        state = slice_.context.state
+        shards = state.tenants[slice_.tenant].shards
+        self._lost_at = max(map(state.losses.went_back_at, shards))  # a range may have moved since
+        self._may_have_descendants = bool(slice_.catalog.recipes) or shards[0] != slice_.shard
+
+    def updated(self, old: Item, draft: Item, next_version: int) -> Item:
+        record = _over(old, draft, next_version, self._may_have_descendants)
+        return _after_loss(old if self._may_have_descendants else None, record, self._lost_at)
+
+    def created(self, draft: Item, version: int, is_outlived: bool) -> Item:
+        """An outlived record was lost. Its text may have been other, and its artifacts are still there."""
+        record = with_detail(draft, rewritten=version, unreported=True) if is_outlived else draft
+        return _after_loss(None, record, self._lost_at)
+
+
+def _over(old: Item, draft: Item, next_version: int, may_have_descendants: bool) -> Item:
     """The draft with the old record's subjects, and its vectors for text that stays. A repeat keeps the version."""
     before, after = body_of(old), body_of(draft)
     was, now = record_detail(before.detail), record_detail(after.detail)
@@ -73,18 +99,22 @@ def over(old: Item, draft: Item, next_version: int, may_have_descendants: bool) 
     return revised(Item(head, after), chunks, detail)
 
 
-def over_lost(draft: Item, version: int) -> Item:
-    """In place of a record that was lost, whose text may have been other, and whose artifacts are still there."""
-    body = body_of(draft)
-    detail = replace(record_detail(body.detail), rewritten=version, unreported=True)
-    return Item(draft.head, replace(body, detail=encode_detail(detail)))
+def followed_by(first: Item, second: Item) -> Item:
+    """One draft that leaves a record as these two would."""
+    before, after = body_of(first), body_of(second)
+    names = list(dict.fromkeys(record_detail(before.detail).subjects + record_detail(after.detail).subjects))
+    body = replace(after, chunks=_with_kept_vectors(before.chunks, after.chunks)[0])
+    head = replace(second.head, subjects=united(first.head.subjects, second.head.subjects))
+    return with_detail(Item(head, body), subjects=names)
 
 
-def after_loss(old: Item | None, planned: Item, lost_at: int) -> Item:
+def _after_loss(old: Item | None, planned: Item, lost_at: int) -> Item:
     """The first change since a loss counts as an edit: artifacts may have been made from chunks that `old` has lost.
 
     The first repeat is reported too, since it drops such chunks. A build that has read them may outlast that report.
     """
+    if not lost_at:
+        return planned
     body = body_of(planned)
     detail, is_repeat = record_detail(body.detail), old and old.head.version == planned.head.version
     loss = -lost_at if is_repeat else lost_at
@@ -118,7 +148,7 @@ def _with_subjects(record: Item, subjects: bytes, detail: RecordDetail, names: l
 
 def repeats(old: Item, draft: Item) -> bool:
     """Whether the draft would leave the record exactly as it is."""
-    return over(old, draft, old.head.version + 1, False) == old
+    return _over(old, draft, old.head.version + 1, False) == old
 
 
 def writes_of(item: Item) -> Writes:
@@ -133,22 +163,8 @@ def with_write_size(record: Item, size: int) -> Item:
     """So that a replica which loads it can still tell a ticket from an import."""
     if record.head.job != EMBED:
         return record
-    detail = record_detail(body_of(record).detail)
-    if detail.write_size == (size := size if size < LARGE_WRITE else 0):
-        return record
-    return Item(record.head, replace(body_of(record), detail=encode_detail(replace(detail, write_size=size))))
-
-
-def begun_by(record: Item) -> bytes:
-    return record_detail(body_of(record).detail).begun
-
-
-def with_subjects_of(old: Item, planned: Item, seqno: int, mark: bytes) -> Item:
-    """The first half of a write: its subjects and its mark, with the old content and version."""
-    body = body_of(old)
-    detail = replace(record_detail(body.detail), writes=writes_of(planned), begun=mark)
-    head = replace(old.head, seqno=seqno, subjects=planned.head.subjects)
-    return Item(head, replace(body, detail=encode_detail(detail)))
+    size = size if size < LARGE_WRITE else 0
+    return record if record_detail(body_of(record).detail).write_size == size else with_detail(record, write_size=size)
 
 
 def _detail_of(item: Item) -> RecordDetail | ArtifactDetail:

@@ -1,0 +1,118 @@
+"""A write that adds a subject to a stored record is made whole or not at all (models/whole_writes.py).
+
+    commit the new subjects with the old content and the draft -> log the subjects -> store the draft
+
+If the new words were shown before their subject was committed, the write could be lost, and what a reader had made of
+them would descend from a record that her erasure does not reach. If the subjects were logged first, a write that then
+failed would give the record to a stranger after a restore.
+
+Nothing refuses the write once its first half is stored, and no reader sees the draft. Any primary that finds one
+finishes it: before it is writable, and before it writes the record, moves it or settles its link.
+"""
+
+import asyncio
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from efface.base.duties import keep_up
+from efface.base.errors import Unavailable
+from efface.base.items import Item, encode_detail, record_detail
+from efface.base.tasks import attempt, attempt_all, every, paced_by
+from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
+from efface.shard.replication.primary import Primary
+from efface.shard.writes.subjects import log_subjects
+from efface.shard.writes.updates import Reviser, body_of, with_detail, with_write_size
+
+LEFT_S = 1.0
+
+_decode_draft = msgspec.msgpack.Decoder(Item).decode
+
+
+class Finished(NamedTuple):
+    items: list[Item]  # as they were stored
+    stuck: list[bytes]  # the records that still hold a first half, as when the log is away
+
+
+def first_half(old: Item, planned: Item, draft: Item) -> Item:
+    """The old content and version, with the planned subjects and the marks by which the fence knows the write."""
+    detail = record_detail(body_of(planned).detail)
+    draft = Item(replace(draft.head, version=planned.head.version), draft.body)
+    draft = with_detail(draft, write_size=detail.write_size)
+    record = with_detail(old, writes=detail.writes, pending=encode_detail(draft))
+    return Item(replace(old.head, seqno=planned.head.seqno, subjects=planned.head.subjects), record.body)
+
+
+async def finish(primary: Primary, tenant: bytes, records: list[bytes]) -> Finished:
+    """Stores the second half of those of the records that have a first. One caller at a time does so for a record."""
+    while other := next(filter(None, map(primary.finishing.get, records)), None):
+        await other.wait()
+    catalog = primary.slice(tenant).catalog
+    if not (subjects := {key: catalog.heads[key].subjects for key in records if key in catalog.pending}):
+        return Finished([], [])
+    primary.finishing |= dict.fromkeys(subjects, done := asyncio.Event())
+    try:
+        await primary.committed()
+        is_logged = await attempt(log_subjects(primary, tenant, subjects)) is not None
+        items = await _store_drafts(primary, primary.slice(tenant), subjects) if is_logged else []
+        return Finished(items, list(filter(catalog.pending.__contains__, subjects)))
+    finally:
+        for key in subjects:
+            del primary.finishing[key]
+        done.set()
+
+
+async def _store_drafts(primary: Primary, slice_: Slice, logged: dict[bytes, bytes]) -> list[Item]:
+    """An erasure may have taken a record meanwhile, and a job may have given its old chunks a vector."""
+    catalog, stored = slice_.catalog, list[Item]()
+
+    def is_due(key: bytes) -> bool:
+        return key in catalog.pending and catalog.heads[key].subjects == logged[key]
+
+    def weight_of(key: bytes) -> int:
+        return max(STEP_BYTES // STEP_ITEMS, slice_.stored_bytes(key))
+
+    async for keys in paced_by(filter(is_due, logged), STEP_BYTES, weight_of):
+        async with slice_.context.parsing(_draft_in(slice_.stored(key)) for key in keys):
+            reviser, numbered = Reviser(slice_), enumerate(filter(is_due, keys), primary.last_seqno(slice_) + 1)
+            primary.put(slice_, items := [_second_half(reviser, slice_.stored(key), seqno) for seqno, key in numbered])
+        stored += items
+    return stored
+
+
+def _draft_in(record: Item) -> Item:
+    return _decode_draft(record_detail(body_of(record).detail).pending)
+
+
+def _second_half(reviser: Reviser, record: Item, seqno: int) -> Item:
+    draft = _draft_in(record)
+    whole = reviser.updated(record, draft, draft.head.version)
+    whole = with_write_size(whole, record_detail(body_of(draft).detail).write_size)
+    return Item(replace(whole.head, seqno=seqno, version=draft.head.version), whole.body)
+
+
+async def require_finished(primary: Primary, tenant: bytes, records: Iterable[bytes]) -> None:
+    """Returns with none of the records holding a first half."""
+    records = list(records)
+    while due := list(filter(primary.slice(tenant).catalog.pending.__contains__, records)):
+        if (await finish(primary, tenant, due)).stuck:
+            raise Unavailable("the control log does not take the subjects of a write")
+
+
+async def finish_all(primary: Primary) -> None:
+    """At the start of a term."""
+    for slice_ in primary.replica.slices():
+        if slice_.catalog.pending and not slice_.closed:
+            await require_finished(primary, slice_.tenant, slice_.catalog.pending)
+
+
+async def finish_leftovers(primary: Primary) -> None:
+    """Those of calls that have failed, and those that a merge or a refill has brought."""
+
+    async def step() -> None:
+        if primary.is_writable and (slices := [each for each in primary.replica.slices() if each.catalog.pending]):
+            await attempt_all(finish(primary, each.tenant, list(each.catalog.pending)) for each in slices)
+
+    await keep_up(primary.env, finishing=lambda: every(LEFT_S, step))
