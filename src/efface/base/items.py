@@ -32,9 +32,10 @@ class Head(Struct, array_like=True, frozen=True, gc=False):
     purged: bool = False  # an erasure took the content; the head stays so that the id cannot be reused unseen
 
 
-class Chunk(Struct, array_like=True, frozen=True, gc=False):
+class Chunk(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
     text: str
     vector: bytes | None = None  # little-endian float32 of length 1
+    model: int = 0  # the tenant's `model_at` when it was written (engine/renewal.py)
 
 
 class Body(Struct, array_like=True, frozen=True, gc=False):
@@ -66,8 +67,8 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     set_aside: tuple[int, ...] = ()  # the chunks that no worker could embed
     writes: Writes = ()
     begun: bytes = b""  # unused: earlier releases marked a write here that had put only its subjects
-    # Until it is reported: its seqno just before a chunk that was set aside was taken back. It is negated if `reembed`
-    # did that, and there is nothing else to report.
+    # Until it is reported: its seqno just before a chunk that was set aside was taken back. Earlier releases may have
+    # negated it.
     retried: int = 0
     write_size: int = 0  # while it waits to be embedded: how many records its write had, if they were few
     pending: bytes = b""  # the encoded draft of a write that has stored only its subjects (shard/writes/pending.py)

@@ -12,10 +12,10 @@ import numpy as np
 from efface.base.environment import Environment
 from efface.base.errors import Refused, Unavailable
 from efface.base.failures import failure_of
-from efface.base.items import Head, Item, Kind, record_detail
+from efface.base.items import Chunk, Head, Item, Kind, record_detail
 from efface.base.mentions import count_marks
 from efface.base.tasks import paced, paced_by
-from efface.cluster.control.model import Move
+from efface.cluster.control.model import Move, Tenant
 from efface.cluster.control.state import ClusterState
 from efface.cluster.keys.replica_keys import manifest_of
 from efface.engine.catalog import Catalog
@@ -24,6 +24,7 @@ from efface.engine.effort import STEP_US, parsing_us
 from efface.engine.index.writer import IndexHeap
 from efface.engine.lineage.encoding import decode
 from efface.engine.phrases import Phrases
+from efface.engine.renewal import renewed, renewed_chunk
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.manifest import Listing, Manifest
@@ -101,6 +102,7 @@ class Slice:
     - While it `is_hiding`, some of what a tombstone covers is still alive, and the gate must not open.
     - An artifact is shown only while every one of its sources is here and alive.
     - A record that is admitted as `new` is shown only after `confirm`.
+    - No vector of an earlier model comes out or is searched. While it `is_renewing`, not all their jobs are queued.
     - A dead item keeps its key, seqno and number, so it is never taken for one that is missing.
     """
 
@@ -123,6 +125,7 @@ class Slice:
         self.condensing = asyncio.Lock()
         self._confirming = asyncio.Lock()
         self._unhidden: list[bytes] = []
+        self._unrenewed: Iterator[bytes] | None = None
         self.lacked_subjects = False  # at its load, some that the log knows. shard/regaining.py gives them back
         self.closed = self._failed = False
 
@@ -153,6 +156,7 @@ class Slice:
         async for stored in paced_by(self.segment_store.load(), 4 * STEP_US, lambda entry: effort_us(entry[0])):
             if self.closed:
                 break
+            stored = self._renewed(stored)
             items = [item for item, _ in stored]
             screened = self.context.door.screen(self, items)
             changed = [kept.head for item, kept in zip(items, screened, strict=True) if kept is not item]
@@ -184,7 +188,7 @@ class Slice:
             for part in parts:
                 kept.update(zip(part, self.admit([items[at] for at in part], new), strict=True))
             return [kept[at] for at in range(len(items))]
-        screened = self.context.door.screen(self, items)
+        screened = self.context.door.screen(self, [renewed(item, self._known) for item in items])
         try:
             self._enter(list(zip(screened, self.segment_store.put(screened), strict=True)), {}, new)
         except Exception as error:
@@ -223,7 +227,7 @@ class Slice:
     def _show(self, due: list[Stored]) -> None:
         with self.closing_on_failure():
             self.unconfirmed.discard([item.head.key for item, _ in due])
-            self.index.add(due)
+            self.index.add(self._renewed(due))
             self.context.on_change(self)
 
     def require_open(self) -> None:
@@ -317,7 +321,8 @@ class Slice:
         catalog = self.catalog
         if catalog.withheld:
             numbers = (item.head.number for item, _ in stored if item.head.kind is not Kind.ARTIFACT)
-            searchable |= {key: (self.segment_store.get(key), at) for key, at in catalog.withheld.release(numbers)}
+            released = [(self.segment_store.get(key), at) for key, at in catalog.withheld.release(numbers)]
+            searchable |= {entry[0].head.key: entry for entry in self._renewed(released)}
         for key in list(filter(catalog.artifact_keys.__contains__, searchable)):
             item, locators = searchable[key]
             if (missing := self._missing_source(item)) is not None:
@@ -397,6 +402,41 @@ class Slice:
                 for key in chain(with_job, filter(catalog.artifact_keys.__contains__, keys), reached):
                     self.on_job(self, key)
 
+    @property
+    def _known(self) -> Tenant:
+        return self.context.state.tenants[self.tenant]
+
+    def _renewed(self, stored: Iterable[Stored]) -> list[Stored]:
+        known = self._known
+        return [(renewed(item, known), locators) for item, locators in stored]
+
+    def change_model(self) -> None:
+        """In the step in which the log has changed it."""
+        with self.closing_on_failure():
+            self.index.retire_vectors()
+        self._unrenewed = chain(self.catalog.numbered_after(0, summarised_too=True), list(self.catalog.artifact_keys))
+
+    @property
+    def is_renewing(self) -> bool:
+        return self._unrenewed is not None and not self.closed and not self._failed
+
+    async def renew_some(self) -> None:
+        """Enters a step's share of the items again, in their renewed form. Their files stay as they are."""
+        unrenewed, keys, size = self._unrenewed, list[bytes](), 0
+        for key in unrenewed or ():
+            keys.append(key)
+            size += max(STEP_BYTES // STEP_ITEMS, self.stored_bytes(key) if self.catalog.readable(key) else 0)
+            if size >= STEP_BYTES:
+                break
+        async with self.parsing(keys):
+            found = [self.read(self.segment_store.get_located, key) for key in filter(self.catalog.readable, keys)]
+            with self.closing_on_failure():
+                self._enter(
+                    [new for old, new in zip(found, self._renewed(found), strict=True) if new[0] is not old[0]], {}
+                )
+        if not keys and self._unrenewed is unrenewed:
+            self._unrenewed = None
+
     def read(self, read: Callable[[bytes], T], key: bytes) -> T:
         """One of the segment store's reads. A failure of the disk closes the replica."""
         self.require_open()
@@ -407,7 +447,12 @@ class Slice:
 
     def stored(self, key: bytes) -> Item:
         """For a writer that makes the next version from it. It may be dead, so readers get a View."""
-        return self.read(self.segment_store.get, key)
+        return renewed(self.read(self.segment_store.get, key), self._known)
+
+    def stored_chunks(self, key: bytes) -> list[Chunk]:
+        """Cheaper than `stored`."""
+        chunks, model = self.read(self.segment_store.get_chunks, key), self._known.model_at
+        return [renewed_chunk(chunk, model) for chunk in chunks]
 
     def stored_bytes(self, key: bytes) -> int:
         self.require_open()

@@ -69,8 +69,7 @@ class View(PeerView):
 
     def get_chunks(self, key: bytes) -> list[Chunk]:
         """Cheaper than `get`. There are none for what may not be shown."""
-        slice_ = self._slice
-        return slice_.read(slice_.segment_store.get_chunks, key) if self.catalog.readable(key) else []
+        return self._slice.stored_chunks(key) if self.catalog.readable(key) else []
 
     def get_id(self, key: bytes) -> str:
         """Of an item that is alive or will be rebuilt."""

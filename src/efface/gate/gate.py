@@ -30,7 +30,8 @@ class Gate:
     """It is open only if every erasure that was acknowledged before the read index was made is dead in the replica.
 
     - This process has applied the log through the read index, so it knows the tenant's latest tombstone.
-    - The replica's store process has applied that tombstone too, and hidden all that it covers.
+    - The replica's store process has applied that tombstone too, and hidden all that it covers. It has also applied
+      the tenant's last change of model.
     - The replica is loaded, and the log calls it trusted, so it knows every subject of every record.
     - It reads no clock, and where it cannot tell it is not open.
     """
@@ -46,7 +47,8 @@ class Gate:
             return Verdict.CLOSED
         if shard in self._state.snapshots.refills or tenant.handing_over:  # it may lack records that had moved to it
             return Verdict.CLOSED
-        if self._board.applied(shard % self._stores) < tenant.erased_at or self._state.position < at.position:
+        applied = self._board.applied(shard % self._stores)
+        if applied < tenant.erased_at or applied < tenant.model_at or self._state.position < at.position:
             return Verdict.LAGGING
         return Verdict.LAGGING if self._board.is_hiding(shard, tenant.sealed_name) else _OPEN
 

@@ -72,6 +72,7 @@ class Part:
         self._trained_rows = self._planned_rows = 0
         self._changes = self._calibrated_at = 0  # rows added or removed since the training, now and then
         self._drifted = False
+        self.is_retired = False  # its vectors are of an earlier model, so only its words are searched
 
     # What readers see
 
@@ -89,7 +90,8 @@ class Part:
             (self.lists.packed() if self.lists else _NO_LISTS) + self.rule.packed(self.code, self.vectors)
         )
         counts = len(runs) // RUN_FORMAT.size, sum([some.blocks for some in loose]), self.payloads.any_on_disk
-        head = PART_FORMAT.pack(rows.at, rows.live_at, rows.capacity, *self.code, *counts)
+        code = _NO_CODE if self.is_retired else self.code
+        head = PART_FORMAT.pack(rows.at, rows.live_at, rows.capacity, *code, *counts)
         return b"".join(
             [head, self._described, runs, *[some.lanes[: some.blocks] for some in loose[:-1]], loose[-1].lanes]
         )
@@ -128,7 +130,7 @@ class Part:
     @property
     def is_closed(self) -> bool:
         """A large part whose new rows are unlike its old ones would be trained again and again, at a great cost."""
-        return self._drifted and self.rows.taken > _MOST_STRAYS / _MOST_STRAY_SHARE
+        return self.is_retired or (self._drifted and self.rows.taken > _MOST_STRAYS / _MOST_STRAY_SHARE)
 
     def add_hidden(self, batch: Batch) -> Pointer:
         """Returns the first row of each item. A small batch usually fits, and costs no block and no new root."""

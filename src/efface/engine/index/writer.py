@@ -181,6 +181,16 @@ class SliceIndex:
                     part.rows.hide(firsts, self._writer.scratch.rows)
                     self._announce()
 
+    def retire_vectors(self) -> None:
+        """No search that starts afterwards scores a vector that is here now. Later ones may have another size."""
+        if self._published:
+            for part in self._parts:
+                if part.code.dim and not part.is_retired:
+                    part.is_retired = True
+                    part.publish()
+            self._dim = 0
+            self._announce()
+
     def tagged(self, tag: bytes) -> list[bytes]:
         """The keys of the items that carry the tag and are not hidden."""
         if not self._published:
@@ -372,12 +382,12 @@ class SliceIndex:
     async def _evict(self) -> None:
         """The compact index has grown into the budget, so text and fine vectors make way."""
         part = next(part for part in self._parts if part.payloads.pages)
-        part.payloads.evict_oldest(self._dim)
+        part.payloads.evict_oldest(part.code.dim)
         part.publish()
         await self._reclaim_all()
 
     async def _move_payloads(self, part: Part) -> None:
-        part.payloads.tidy_oldest(self._dim)
+        part.payloads.tidy_oldest(part.code.dim)
 
     async def _purge(self) -> None:
         if not self._published:

@@ -143,10 +143,13 @@ class SegmentStore:
 
     def get(self, key: bytes) -> Item:
         """Raises KeyError or Corrupt."""
+        return self.get_located(key)[0]
+
+    def get_located(self, key: bytes) -> tuple[Item, Locators]:
         segment, slot, slots, offset, length = self._place(key)
         path, read = self._segments[segment].path, self._disk.read
         table = read(path, slot_offset(slot), slots * SLOT_BYTES)
-        return unpack_frame(table, read(path, offset, length), self._cipher, segment)[0]
+        return unpack_frame(table, read(path, offset, length), self._cipher, segment)
 
     def stored_bytes(self, key: bytes) -> int:
         return self._place(key)[4]
