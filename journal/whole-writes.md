@@ -32,7 +32,7 @@ and stores the draft. Only the reply waits for the bundle. `models/whole_writes.
   folded into one, so the item is at most twice as large as a record.
 - **The second half runs outside the slice's lock.** Inside it, an outage of etcd would stop all of the tenant's writes. A
   write of the same record finishes the earlier one first.
-- **A new primary finishes what it finds before it is writable.** A move and the settling of a link do so too. A duty finishes
+- **A new primary finishes what it finds before it is writable.** The target of a move and the settling of a link do so too. A duty finishes
   what a failed call or a late merge has left.
 - **An erasure between the halves** comes before the subject in the log, so that subject would bind nothing after a restore. The
   write then logs the record as reached before it answers.

@@ -11,6 +11,7 @@ from efface.engine.catalog import SUMMARISED
 from efface.engine.slice import steps
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
+from efface.shard.writes.pending import require_finished
 
 
 class TakeMoved(calls.ToPrimary[None]):
@@ -94,4 +95,6 @@ async def _take(
                 fresh.append(Item(replace(item.head, seqno=seqno, number=numbers[summarised]), item.body))
         primary.put(slice_, fresh, slice_.copies(repeated))
         await asyncio.sleep(0)
+    if call.items:
+        await require_finished(primary, call.tenant, (item.head.key for item in call.items))
     await primary.committed()

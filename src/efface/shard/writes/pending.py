@@ -7,7 +7,7 @@ them would descend from a record that her erasure does not reach. If the subject
 failed would give the record to a stranger after a restore.
 
 Nothing refuses the write once its first half is stored, and no reader sees the draft. Any primary that finds one
-finishes it: before it is writable, and before it writes the record, moves it or settles its link.
+finishes it: before it is writable, and before it writes the record, takes it over or settles its link.
 """
 
 import asyncio
@@ -109,7 +109,7 @@ async def finish_all(primary: Primary) -> None:
 
 
 async def finish_leftovers(primary: Primary) -> None:
-    """Those of calls that have failed, and those that a merge or a refill has brought."""
+    """Those of calls that have failed, and those that a late merge has brought."""
 
     async def step() -> None:
         if primary.is_writable and (slices := [each for each in primary.replica.slices() if each.catalog.pending]):
