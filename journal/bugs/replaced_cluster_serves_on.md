@@ -33,10 +33,10 @@ erasures and the operator, who can abandon both places. All these times go by `C
 
 `/readyz` stays 200 while only the lease is lacking, or a balancer would also keep erasures and the operator away.
 
-**Left.** A restore from a copy of the snapshots claims only the copy: claiming the originals too was
+**Left at first.** A restore from a copy of the snapshots claims only the copy: claiming the originals too was
 [tried and undone](restore_claims_originals.md). So it shuts out no cluster that sees them and not the bundle
-(`test_a_cluster_that_is_replaced_from_a_copy_of_its_snapshots_serves_nobody_erased` in `tests/known_bugs`). Only the first option
-above closes that. Nothing on a machine shows a pause in which all its clocks stood still.
+(`test_a_cluster_that_is_replaced_from_a_copy_of_its_snapshots_serves_nobody_erased`). The second option
+above closes that, and [has since replaced this fix](../bundle-lease.md). Nothing on a machine shows a pause in which all its clocks stood still.
 
 **Tests.** `tests/simulation/test_replaced_clusters.py` and `tests/cluster/test_places_away.py`.
 

@@ -21,7 +21,7 @@ def test_the_command_hides_whom_it_was_told_to_though_it_gets_no_preview(tmp_pat
 
     people = tmp_path / "people.csv"
     people.write_text("\n".join(["subject", "ada", *(f"p{at}" for at in range(limits.TARGETS)), "zoe"]))
-    with own_cluster(tmp_path, 1, shards=1) as (nodes, client):
+    with own_cluster(tmp_path, 1, shards=1, bundle_lease_s=10) as (nodes, client):
         client.put_records("shop", [ticket("a", "ada"), ticket("z", "zoe"), ticket("e", "eve"), ticket("E", "Eve")])
         client.create_snapshot()
         places = [nodes.folder / "snapshots", nodes.folder / "recovery"]

@@ -38,6 +38,7 @@ from tests.fakes.disk import PowerCut
 from tests.simulation.archive import Mounted
 from tests.simulation.loop import Process
 from tests.simulation.network import Endpoint
+from tests.simulation.presence import SimulatedPresence
 from tests.simulation.storage import Databases, Drive
 from tests.simulation.words import WORD
 
@@ -69,6 +70,8 @@ class Machine:
         self.keys: list[bytes | None] = []  # each data key that it has used
         self.sealed: dict[bytes, list[bytes]] = {}  # how each word looks in each of its blocks
         self._boot, self._board = 0, bytearray()
+        self.host = config.me.machine.encode()  # a test may move the node to another
+        self._presence = SimulatedPresence(self.host, [])
 
     def new_drive(self) -> Drive:
         return Drive(self._random.getrandbits(32), max_delay_s=self.world.shape.disk_s)
@@ -89,6 +92,7 @@ class Machine:
         self.running = True
         self.world.wires.unpowered.discard(self.name)
         self._boot, self._board = self._random.getrandbits(62), bytearray(BOARD_BYTES // 8)
+        self._presence = SimulatedPresence(self.host, self.world.presences)
         self.arena = create_arena(settings.stores, settings.workers, self.world.shape.index_memory_mb)
         warden = self._endpoint(Address(self.name, "supervisor"))
         Notices(warden)
@@ -110,6 +114,7 @@ class Machine:
         for end in self.ends.values():
             end.close(reset=not power)
         self.running, self.ends, self.services = False, {}, {}
+        self._presence.close()
         if self.arena is not None:
             os.close(self.arena)
             self.arena = None
@@ -173,6 +178,7 @@ class Machine:
         end, board = self._endpoint(address), SharedCounters(self._board, self.config.settings.workers)
         env = Environment(self.config, address, self._boot, end, self.disk, board, self._wall_ms, self.databases.open)
         self.envs[address], env.era, end.era, env.speaks = env, self.era, self.era.number, self.speaks
+        env.presence = self._presence
         self.world.keep(self.world.loop.start(end.process, self._supervise(env, end.process)))
 
     def _open_store(self, place: str) -> Any:

@@ -65,6 +65,7 @@ def shape_of(seed: int) -> Shape:
         disk_s=choose((0.0005, 0.005, 0.04)),
         index_memory_mb=choose((1, 64)),
         shrunk=tuple(name for name in choose(((), TINY, TINY)) if choose((True, False))),
+        bundle_lease_s=choose((10.0, 10.0, 900.0)),
     )
 
 

@@ -223,9 +223,10 @@ def deleting_the_last_snapshot_while_unmounted(encrypt):
         world, records = clients.world, [await write(clients) for _ in range(3)]
         snapshot, (content, _) = await take(clients), stores_of(clients.world)
         with unmounted(world, content.place) as (mount_point,):
-            erasure = await clients.erase(records[0])
+            assert not await attempt(clients.erase(records[0]))
             await asyncio.sleep(20)
-            assert (await clients.follow(erasure)).state != "complete"
+            assert not await attempt(clients.erase(records[0]))
+            assert not (await clients.read("proof_head"))["size"]
             assert not (await status(clients)).healthy
             await clients.read("delete_snapshot", id=snapshot)
             assert await outcomes(clients, records[0]) == await outcomes(clients, records[1]) == ["abandoned"]

@@ -13,7 +13,6 @@ from efface.bundle.stores.objects import ArchiveError, Conflict
 from efface.bundle.tail import PARTS, Bundle
 from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Propose
-from efface.cluster.etcd.calls import Standing
 from tests.simulation.archive import SlowStore
 from tests.simulation.bundling import bundle_away, bundle_store, bundled, bundled_log, copy_of_bundle
 from tests.simulation.faults import Faults
@@ -259,11 +258,8 @@ async def test_a_node_that_starts_while_the_bundle_is_away_serves_on_the_word_of
         await restart_all(clients)
         await asyncio.sleep(20)
         assert not await serving(clients)
-        for machine in world.machines.values():
-            machine.standing = Standing(trusted=True)
-        await restart_all(clients)
-        await asyncio.sleep(5)
-        assert await serving(clients) == list(world.machines)
+    await asyncio.sleep(5)
+    assert await serving(clients) == list(world.machines)
 
 
 @scenario()

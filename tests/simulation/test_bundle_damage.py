@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from efface.base.config.settings import ConfigError
+from efface.base.errors import Unavailable
 from efface.base.tasks import insist
 from efface.bundle import succession
 from efface.bundle.copies import is_twice
@@ -95,12 +96,15 @@ async def test_a_copy_of_the_bundle_that_lacks_only_the_last_erasure_is_refused(
 
 
 @scenario()
-async def test_erasures_wait_only_once_for_a_snapshot_place_that_hangs(clients):
+async def test_erasures_fail_soon_while_the_snapshots_place_hangs_and_all_else_goes_on(clients):
     world, place = clients.world, clients.world.config.settings.snapshot_dir
     await write(clients)
     await take_snapshot(clients)
     n1, n2, n3 = world.machines.values()
     with impaired(n1, place, True), impaired(n2, place, True), impaired(n3, place, True):
-        assert await seconds(clients, erase_somebody(clients)) < 0.6
-        assert await seconds(clients, erase_somebody(clients)) < 0.1
+        for person in people(clients, 2):
+            with pytest.raises(Unavailable, match=r"in force.*the snapshots' place cannot be reached"):
+                await asyncio.wait_for(clients.erase(person), 5)
+        assert await seconds(clients, write(clients)) < 0.1
         assert await serving(clients) == list(world.machines)
+    await asyncio.wait_for(erase_somebody(clients), 30)

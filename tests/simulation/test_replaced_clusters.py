@@ -18,6 +18,7 @@ from tests.simulation.bundling import bundle_away
 from tests.simulation.plain import record
 from tests.simulation.scripted import Tenant, reach, simulated, within
 
+LEASE_S = 40.0
 RECORDS = [record("a", "canary", who="ada"), record("b", "text")]
 
 
@@ -34,45 +35,88 @@ def snapshots_away(shop, *nodes, how="failing"):
 
 
 @pytest.mark.parametrize("how", ["there", "failing", "unmounted"])
-@simulated()
+@simulated(bundle_lease_s=LEASE_S)
 async def test_a_replaced_cluster_that_cannot_see_the_bundle_serves_nobody_erased(shop, how):
     await shop.store(*RECORDS)
     taken = await shop.snapshot()
     with bundle_away(shop.world), snapshots_away(shop, how=how):
         old = Tenant(await restoring.restore(shop.clients, (taken, 0)))
-        assert not await attempt(old.once("get_record", id="a"))
-        await shop.certificate(await shop.erase("ada"))
+        await shop.erase("ada")
         assert not await within(20, lambda: old.once("get_record", id="a"))
         assert not await within(20, lambda: old.once("search", s.Search(text="canary")))
         assert not await within(20, lambda: old.is_stored(record("c", "text")))
+        await shop.certificate(await shop.erase("ada"))
 
 
-@simulated(nodes=5)
-async def test_no_search_fails_while_one_control_node_sees_either_place(shop):
+@simulated(bundle_lease_s=LEASE_S)
+async def test_a_cluster_that_is_replaced_from_a_copy_of_its_snapshots_serves_nobody_erased(shop):
+    await shop.store(*RECORDS)
+    taken, own = await shop.snapshot(), shop.archive
+    for machine in shop.world.machines.values():
+        machine.mounts[own.place] = own
+    shop.world.stores[own.place] = own.copy()
+    with bundle_away(shop.world):
+        old = await restoring.restore(shop.clients, (taken, 0))
+        await shop.erase("ada")
+        assert not await within(30, lambda: Tenant(old).once("get_record", id="a"))
+
+
+@pytest.mark.parametrize("how", ["failing", "unmounted"])
+@simulated()
+async def test_no_erasure_is_acknowledged_that_an_old_bundle_and_the_snapshots_would_not_show(shop, how):
+    await shop.store(*RECORDS)
+    taken = await shop.snapshot()
+    with snapshots_away(shop, how=how):
+        await asyncio.sleep(5)
+        older = shop.bundle.copy()
+        assert not await within(30, lambda: shop.try_to_erase("ada"))
+        assert not await shop.ask("get_record", id="a")
+        assert "snapshots" in " ".join((await shop.ask("cluster")).problems)
+    await shop.erase("ada")
+    restoring.destroy(shop.world)
+    shop.bundle.objects = older.objects
+    assert not await shop.try_to_restore(taken)
+
+
+@simulated()
+async def test_erasures_go_on_while_one_control_node_sees_the_snapshots(shop):
     await shop.store(*RECORDS)
     await shop.snapshot()
-    with bundle_away(shop.world), snapshots_away(shop, "n1", "n2", "n3", "n4"):
+    with snapshots_away(shop, "n1", "n2"):
+        for node in shop.world.machines:
+            await shop.through(node).try_to_erase(f"by {node}")
+
+
+@simulated(nodes=5, bundle_lease_s=10.0)
+async def test_no_search_fails_while_one_control_node_sees_the_bundle(shop):
+    await shop.store(*RECORDS)
+    await shop.snapshot()
+    with bundle_away(shop.world, "n1", "n2", "n3", "n4"), snapshots_away(shop):
         for _ in range(600):
             assert (await shop.once("search", s.Search(text="canary"))).hits
             await asyncio.sleep(0.1)
 
 
-@simulated()
-async def test_with_both_places_away_the_operator_is_served_and_tenants_are_once_either_is_back(shop):
+@simulated(bundle_lease_s=LEASE_S)
+async def test_with_the_bundle_away_tenants_are_served_for_the_lease_and_the_operator_for_good(shop):
     await shop.store(*RECORDS)
     await shop.snapshot()
     with bundle_away(shop.world):
         with snapshots_away(shop):
-            await asyncio.sleep(15)
-            with pytest.raises(Unavailable, match="no restore has replaced"):
-                await shop.once("get_record", id="b")
-            assert (await shop.once("list_snapshots")).snapshots
-            await attempt(shop.try_to_erase("ada"))
-        assert await within(3, lambda: shop.once("get_record", id="b"))
-        assert await shop.ask("get_record", id="a") is None
+            for _ in range(int(LEASE_S) - 4):
+                assert (await shop.once("search", s.Search(text="canary"))).hits
+                await asyncio.sleep(1)
+            assert "Tenants are served until 20" in " ".join((await shop.once("cluster")).problems)
+        await asyncio.sleep(5)
+        with pytest.raises(Unavailable, match="no restore has replaced"):
+            await shop.once("get_record", id="b")
+        assert (await shop.once("list_snapshots")).snapshots
+        await attempt(shop.try_to_erase("ada"))
+    assert await within(3, lambda: shop.once("get_record", id="b"))
+    assert await shop.ask("get_record", id="a") is None
 
 
-@simulated()
+@simulated(bundle_lease_s=LEASE_S)
 async def test_machines_that_resume_from_suspension_answer_nothing_before_they_have_looked(shop):
     await shop.store(*RECORDS)
     await shop.snapshot()
@@ -83,12 +127,12 @@ async def test_machines_that_resume_from_suspension_answer_nothing_before_they_h
     assert await within(3, lambda: shop.once("get_record", id="a"))
 
 
-@simulated()
+@simulated(bundle_lease_s=LEASE_S)
 async def test_tenants_are_served_again_once_both_lost_places_are_abandoned(shop):
     await shop.store(*RECORDS)
     await shop.snapshot()
     with bundle_away(shop.world), snapshots_away(shop):
-        await asyncio.sleep(15)
+        await asyncio.sleep(LEASE_S + 5)
         places = {place: SlowStore(place, shop.world.random) for place in ("/elsewhere/snapshots", "/elsewhere/bundle")}
         shop.world.stores |= places
         await shop.ask("move_snapshots", s.Places(*places, abandon=True))
@@ -101,7 +145,7 @@ async def abandon_bundle(tenant):
     await attempt(tenant.once("move_snapshots", s.Places(None, "/elsewhere/bundle", abandon=True)))
 
 
-@simulated()
+@simulated(bundle_lease_s=LEASE_S)
 async def test_a_replaced_cluster_cannot_go_on_with_a_new_bundle(shop):
     await shop.store(*RECORDS)
     taken = await shop.snapshot()
@@ -114,7 +158,7 @@ async def test_a_replaced_cluster_cannot_go_on_with_a_new_bundle(shop):
     await shop.certificate(await shop.erase("bob"))
 
 
-@simulated()
+@simulated(bundle_lease_s=LEASE_S)
 async def test_a_replaced_cluster_that_gave_its_snapshots_up_leaves_its_successors_alone(shop):
     await shop.store(*RECORDS)
     taken = await shop.snapshot()
@@ -131,7 +175,7 @@ async def test_a_replaced_cluster_that_gave_its_snapshots_up_leaves_its_successo
     assert await shop.ask("get_record", id="b")
 
 
-@simulated()
+@simulated(bundle_lease_s=LEASE_S)
 async def test_a_restore_that_cannot_write_to_the_bundle_leaves_no_claim(shop):
     async def read_only(*_):
         raise ArchiveError("it is read-only")
@@ -150,25 +194,7 @@ async def test_a_restore_that_cannot_write_to_the_bundle_leaves_no_claim(shop):
         assert await attempt(shop.once("get_record", id="a"))
 
 
-@simulated()
-async def test_a_slow_snapshots_place_gives_a_lease(shop):
-    def slowly(read):
-        async def late(name):
-            await asyncio.sleep(1.1)
-            return await read(name)
-
-        return late
-
-    await shop.store(*RECORDS)
-    await shop.snapshot()
-    shop.archive.get, shop.archive.names = slowly(shop.archive.get), slowly(shop.archive.names)
-    with bundle_away(shop.world):
-        for _ in range(100):
-            assert await attempt(shop.once("get_record", id="a"))
-            await asyncio.sleep(0.3)
-
-
-@simulated()
+@simulated(bundle_lease_s=LEASE_S)
 async def test_a_node_that_has_just_thawed_does_not_call_its_cluster_healthy(shop):
     await shop.store(record("a", "text"))
     await shop.snapshot()
@@ -187,7 +213,7 @@ async def test_a_node_that_has_just_thawed_does_not_call_its_cluster_healthy(sho
 
 
 @pytest.mark.parametrize("bundle", [None, "/elsewhere/bundle"])
-@simulated()
+@simulated(bundle_lease_s=LEASE_S)
 async def test_a_cluster_whose_lease_still_lasts_cannot_abandon_the_places_that_a_restore_has_claimed(shop, bundle):
     await shop.store(*RECORDS)
     await shop.snapshot()
@@ -201,7 +227,7 @@ async def test_a_cluster_whose_lease_still_lasts_cannot_abandon_the_places_that_
         del shop.archive.objects[f"{succession.CLAIMS}/{shop.world.etcd.state.snapshots.marker}"]
 
 
-@simulated()
+@simulated(bundle_lease_s=LEASE_S)
 async def test_a_bundle_that_the_cluster_has_just_lost_does_not_pass_for_a_copy(shop):
     async def fail_slowly(*_):
         await asyncio.sleep(0.2)

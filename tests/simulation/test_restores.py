@@ -100,14 +100,14 @@ async def test_the_lost_nodes_are_listed_also_for_a_tenant_that_the_bundle_never
     assert [(one["name"], one["outcome"]) for one in listed] == [(name, "abandoned") for name in lost]
 
 
-@scenario()
+@scenario(bundle_lease_s=10.0)
 async def test_an_old_cluster_that_thaws_after_a_restore_answers_nothing(clients):
     world, erased = clients.world, await write(clients)
     snapshot = await take_snapshot(clients)
     for machine in world.machines.values():
         machine.freeze()
     old = await restore_and_wait(clients, snapshot)
-    await clients.wait_complete(await clients.erase(erased))
+    await clients.wait_complete(await insist(lambda: clients.erase(erased)))
     for machine in old.world.machines.values():
         machine.thaw()
     for _ in range(100):

@@ -12,7 +12,7 @@ from efface.cluster.etcd.calls import Standing
 from efface.shard import regaining
 from tests.set_up import need
 from tests.simulation import inspection
-from tests.simulation.bundling import Backup, bundle_away
+from tests.simulation.bundling import Backup
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_bystanders import NOTHING, restart, trust_old_folders
@@ -189,20 +189,6 @@ async def test_trusted_folders_bring_back_no_record_that_a_bare_majority_lacked_
     await reach("the trusted start", lambda: shop.world.etcd.state.losses.trusted_at)
     await shop.certificate(await shop.erase("nobody"))
     assert await shop.found("secret plain") == ["other"]
-
-
-@pytest.mark.parametrize("is_erased", [True, False])
-@simulated()
-async def test_folders_that_are_trusted_while_the_bundle_is_away_get_its_subjects_once_it_is_back(shop, is_erased):
-    backup = await gain_after_a_backup(shop)
-    if is_erased:
-        await shop.certificate(await shop.erase("bob"))
-    with bundle_away(shop.world):
-        trust_old_folders(shop, backup)
-        await reach("the old folders to be served", lambda: shop.has_text(HERS[0], "secret"))
-    await shop.certificate(await shop.erase("nobody"))
-    await check_only_hers_are_gone(shop, await shop.erase("bob"))
-    assert not await shop.is_stored(record(HERS[0], "again", who="ann"))
 
 
 @simulated(nodes=6, shards=2)

@@ -27,6 +27,7 @@ from tests.simulation.gateway import Gateway
 from tests.simulation.loop import Violation, VirtualLoop
 from tests.simulation.machine import Machine
 from tests.simulation.network import Wires
+from tests.simulation.presence import SimulatedPresence
 
 TOKEN = b"admin"
 CLIENT_S = 20.0
@@ -43,6 +44,7 @@ class Shape:
     shares_bundle: bool = True  # otherwise its path is another folder on each machine
     apart: bool = False  # each node has a host of its own
     require_bundle: bool = True
+    bundle_lease_s: float = 900.0
     etcd_endpoints: list[str] = field(default_factory=list)  # any makes etcd an outside one
     builtin_workers: bool = True
     evict_after_s: float = 3600.0
@@ -64,6 +66,7 @@ class World:
         self.loop, self.shape, self.random = loop, shape, random.Random(seed)
         self.wires = Wires(loop, random.Random(self.random.random()), shape.latency_s, shape.workers)
         self.notes: list[str] = []
+        self.presences: list[SimulatedPresence] = []  # shared with the clusters that it replaces
         self.expects_bugs = False  # otherwise one that a request or a call meets ends the simulation
         self._gateways: dict[NodeService, Gateway] = {}
         self._kept: list[object] = []

@@ -17,6 +17,7 @@ from efface.base.net.detours import Detours
 from efface.base.net.rpc import Address, Network
 from efface.base.notices import Notices
 from efface.base.pace import Pace
+from efface.base.presence import Presence
 from efface.base.sealing import Sealer
 from efface.base.tasks import now_s
 from efface.base.versions import SPOKEN, Versions
@@ -40,6 +41,7 @@ class Environment:
     introduced: tuple[str, ...] = ()  # the voters as the warden knows them, for a log that may be of any age
     keeps_ending: str = ""  # the process that has ended this node's last few boots early, if any
     is_short_of_memory: Callable[[], bool] = lambda: False
+    presence: Presence = field(default_factory=Presence)
     settings: Settings = field(init=False)  # replaced whenever the cluster's change, so read it where it is used
     fits: bool = field(default=True, init=False)  # whether the node's file agrees on the fixed ones
 

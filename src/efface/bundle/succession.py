@@ -17,7 +17,7 @@ from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, Ta
 from efface.bundle.tail import PARTS, Bundle, Tail, new_origin
 
 BEAT_S = 2.0  # a living cluster rewrites the tail this often, and each of its nodes looks at it
-LOOK_LASTS_S = 10.0  # a node serves for this long after it began a look. Only this rests on a clock
+LOOK_LASTS_S = 10.0  # a node serves for this long after it began a look
 WATCH_S = 4 * BEAT_S  # long enough for another node to take over from an appender that has died
 POSITION = "bundle-position"  # among the snapshots: how far the bundle had come
 CLAIMS = "claims"  # among the snapshots: the markers of the clusters that restores have replaced
@@ -39,12 +39,14 @@ async def advances(bundle: Bundle) -> bool:
 async def claim(
     bundle: Bundle, recovers: int | None = None, above: int = 0, snapshots: tuple[ObjectStore, str] | None = None
 ) -> Tail:
-    """Shuts out the cluster that has the bundle, and returns once its nodes have stopped serving.
+    """Shuts out the cluster that has the bundle, and returns once their last looks at it have run out.
+
+    Nodes that cannot read the bundle may serve on until their lease ends, which the new cluster waits for.
 
     The tail that is returned holds all that they ever acknowledged. The new cluster's log must go on from it, with a
     `ClaimBundle` that names its origin and generation. An old copy may be behind the generation to get `above`.
 
-    `snapshots` are their place and its marker. A claim there shuts out a cluster that does not see the bundle. It comes
+    `snapshots` are their place and its marker. A claim there stops such nodes sooner, if they see it. It comes
     second, so that a restore which fails harms none that could go on.
     """
 

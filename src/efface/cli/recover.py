@@ -16,6 +16,7 @@ from efface.cli.options import confirm, connected, yes_option
 from efface.cli.output import remark, say
 from efface.client import Client
 from efface.client.access import read_config
+from efface.cluster.bundling.leasing import UNACKNOWLEDGED
 from efface.cluster.recovery import FAILED, MAKING, WAITING
 
 POLL_S = 0.5
@@ -85,6 +86,8 @@ def _await_voters(client: Client, count: int) -> list[str]:
         elif len(voters) < count or "etcd" in problems:
             line = "The nodes serve again. Waiting until more of them vote."
         else:
+            if awaited := [problem for problem in now.problems if UNACKNOWLEDGED in problem]:
+                remark(f"Erasures hide their people at once, but {awaited[0].partition(': ')[2]}.")
             return voters
         if line != told:
             remark(told := line)

@@ -218,6 +218,8 @@ class Ledger:
                 pass  # the archive may have stopped being a custodian
             case c.AbandonSwappedDisks():
                 pass
+            case c.LeasesLapsed():
+                pass  # a replaced cluster may have stopped serving
             case c.Restored():
                 if entry.format > 1:
                     lost = [name for name, node in self.state.nodes.items() if node.revoked_at == entry.position]
@@ -388,7 +390,7 @@ class Ledger:
         for tenant in () if awaited_keys(self.state) else tenants:
             through = min((self.signed_through(*each) for each in self.custodians_of(tenant)), default=entry.position)
             batches = tally.open[tenant]
-            while batches and batches[0].position <= through:
+            while batches and batches[0].position <= through and not self.state.leases.holds_up(batches[0].position):
                 self._close(batches[0])
                 departed = sum(departure.through >= batches[0].position for departure in tally.departures)
                 groups.setdefault((self.state.tenants[tenant].shards, departed), []).append(batches.pop(0))

@@ -36,6 +36,7 @@ ROWS_A_STEP = 64
 _EVENT_SHIFT = 14  # a batch has at most 10,000 erasures
 _LAST = 1 << 62
 _HEADS_A_PAGE = 200
+_SHOWING_STATES = calls.GetErasure | calls.ListErasures | calls.GetEvents
 
 
 class Row(NamedTuple):
@@ -101,8 +102,10 @@ class StatusQueries:
             answer = await found if isawaitable(found := read(call)) else found
             position = self._state.position
             newest = self._newest_shown(call)
+            newest_erasure = self._newest_blocked(call, newest)
             await self._announcer.announce(position)
             await self._mirror.bundled(newest if self._state.needs_bundle else position)
+            await self._mirror.unrivalled(newest_erasure)
             return answer
 
         self._env.net.handle(kind, handle)
@@ -113,6 +116,12 @@ class StatusQueries:
             return self._find(call.erasure, call.tenant).position
         of_complete = isinstance(call, calls.GetCertificate | calls.GetProofHead | calls.GetConsistency)
         return 0 if of_complete else self._state.bundle.irrevocable_at or self._state.position
+
+    def _newest_blocked(self, call: calls.ToLedger[Any], newest: int) -> int:
+        """The position of the latest erasure that the answer may show as acknowledged, while any is held up."""
+        if not self._state.leases.predecessor or not isinstance(call, _SHOWING_STATES):
+            return 0
+        return min(newest, self._db.execute("SELECT position FROM batches ORDER BY id DESC LIMIT 1").get or 0)
 
     def gauges(self) -> dict[str, float]:
         batches = [batch for batches in self._ledger.tally.open.values() for batch in batches]

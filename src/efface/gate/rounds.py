@@ -206,8 +206,7 @@ class Rounds:
             self.succeeded_s = self._loop.time()
             if not self._cleared:
                 self._loop.call_soon(self._release)
-            is_restorable = self._state.bundle.shared and bool(self._state.snapshots.marker)
-            may_be_replaced = is_restorable and self._env.uptime_s() >= self._env.board.lease_ends_s()
+            may_be_replaced = self._state.bundle.shared and self._env.uptime_s() >= self._env.board.lease_ends_s()
             self._cleared += zip(callbacks, repeat(ReadIndex(this.head, may_be_replaced)))
         else:
             self._env.metrics["efface_freshness_failures_total"] += 1

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from efface.base.config.settings import NodeConfig
 from efface.base.net.rpc import Address
+from efface.base.presence import Presence
 from efface.server.http.balancing import Inbox
 
 BOARD_BYTES = 1 << 20
@@ -22,3 +23,4 @@ class Context:
     inboxes: list[Inbox]  # one for each serving process
     folder: os.stat_result  # the data folder that the node has claimed
     keeps_ending: str  # the process that has ended several boots in a row soon after they began, if any
+    presence: Presence  # like the board, it lasts until the last process of this boot has ended

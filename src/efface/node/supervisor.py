@@ -26,6 +26,7 @@ from efface.base.config import ownership, pki
 from efface.base.config.settings import ConfigError, NodeConfig
 from efface.base.disk import RealDisk, require_same_folder
 from efface.base.net.rpc import Address
+from efface.base.presence import open_presence
 from efface.base.signals import stop_signals
 from efface.engine.index.arena import create_arena
 from efface.node import child, logs, ports, wal_indexes, warden
@@ -159,11 +160,13 @@ class _Supervisor:
         os.ftruncate(board, BOARD_BYTES)
         indexes = wal_indexes.create()
         inboxes = [Inbox.create() for _ in self._serving]
+        presence = open_presence(self._config.cluster_id)
 
         def start(address: Address) -> None:
             context = Context(
-                self._config, address, board, arena, indexes, disk_is_current, boot, inboxes, self._folder, keeps_ending
-            )
+                self._config, address, board, arena, indexes, disk_is_current, boot, inboxes, self._folder,
+                keeps_ending, presence,
+            )  # fmt: skip
             self._start(address, lambda: self._run(context))
 
         for address in (*self._writing, *self._serving):
@@ -187,6 +190,7 @@ class _Supervisor:
             os.close(shared)
         for inbox in inboxes:
             inbox.close()
+        presence.close()
         self._ended = _label(dead[0])
         self._early_ends = self._early_ends + 1 if time.monotonic() < began_s + SETTLED_S else 0
         # A store may end before the first heartbeat, so in a crash loop the others run while it pauses, and say so.

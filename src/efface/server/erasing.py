@@ -47,6 +47,7 @@ class Erasing(Previewing, Noting):
         matching = asyncio.ensure_future(self.matched(key, digests))
         try:
             position = await self.decide(c.Erase(*fields, subject_match=self.names.match(key)))
+            await self._outlast_predecessor(position)
             earlier = await self._earlier(digests, position)
             await asyncio.wait([matching], timeout=MATCHED_WAIT_S + MATCHED_WAIT_A_TARGET_S * len(digests))
             matches = matching.result() if matching.done() else [None] * len(digests)
@@ -58,6 +59,14 @@ class Erasing(Previewing, Noting):
             state, removed = earlier.get(digest, ("blocked", None))
             erasures.append(s.Accepted(digest.hex(), state, matched if removed is None else removed))
         return s.Blocked(erasures, unknown_tenant=not self.state.tenants[key].shards)
+
+    async def _outlast_predecessor(self, position: int) -> None:
+        try:
+            await self.mirror.unrivalled(position)
+        except Unavailable as failure:
+            raise Unavailable(
+                f"this is in force, but cannot be acknowledged yet, so send it again: {failure}"
+            ) from None
 
     async def _digests_of(self, key: bytes, request: s.Erase) -> list[bytes]:
         digests: list[bytes] = []

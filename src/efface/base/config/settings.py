@@ -30,6 +30,7 @@ MAX_SHARDS = 1024
 # Narrower than what a file or the log may hold, since earlier releases took more. In force, a stored value is the
 # nearest one within them. A shorter eviction ends a sound node's processes, and longer waits make erasures overdue.
 BOUNDS: dict[str, tuple[float, float]] = {
+    "bundle_lease_s": (10.0, 6 * 3600.0),
     "evict_after_s": (2.0, 12 * 3600.0),
     "purge_interval_s": (0.0, 2 * 3600.0),
     "index_memory_mb": (0, 1 << 24),
@@ -59,6 +60,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     snapshot_interval_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 86400.0  # 0: only on request
     snapshot_keep: Annotated[int, Meta(ge=1)] = 7
     bundle_path: str = "../recovery/bundle"
+    bundle_lease_s: Annotated[float, Meta(gt=0, le=_CENTURY_S)] = 900.0
     require_bundle: bool = True  # nodes on several machines neither found nor join a cluster unless they share it
     # Simulated workers need no model, which suits demos, benchmarks and tests. They are off because their vectors mean
     # nothing beside a real model's (journal/jobs.md).

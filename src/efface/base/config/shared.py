@@ -14,6 +14,7 @@ FIXED = ("encrypt", "stores", "tls")  # a node whose file differs on one of thes
 CHANGEABLE = (
     "audit_pause_s",
     "builtin_workers",
+    "bundle_lease_s",
     "evict_after_s",
     "nightly_at",
     "purge_interval_s",

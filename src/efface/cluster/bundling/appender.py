@@ -63,7 +63,7 @@ class Appender:
         """Has the next write look for missing parts."""
         self._counted = [], 0.0
 
-    async def append(self, position: int, link: bytes) -> int:
+    async def append(self, position: int, link: bytes, is_noted: bool = False) -> int:
         await self._log.reach(position)
         if self._log.archive.link(position) != link or not self._state.bundle.shared or not self._site.booted:
             raise Unavailable(f"{self._env.node} cannot write to the recovery bundle yet")
@@ -75,7 +75,8 @@ class Appender:
             if self.held < position:
                 raise Unavailable(str(self._failure))
         held = self.held
-        await self._noting.note(held)
+        if is_noted:
+            await self._noting.note(held)
         return held
 
     async def _append_when_asked(self) -> NoReturn:

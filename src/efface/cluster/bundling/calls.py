@@ -10,6 +10,7 @@ class AppendToBundle(Call[int]):
 
     position: int
     link: bytes
+    is_noted: bool = False  # it must also be noted in the snapshots' place, and the reply says how far that is
 
 
 class SeesBundle(Call[bool]):
@@ -23,6 +24,7 @@ class Word(Struct, array_like=True):
     stayed_up: bool  # it has been entitled to serve, and has not stopped or paused for long since
     generation: int  # the highest that it has seen in the bundle
     lease_left_s: float = 0.0
+    lease_host: bytes = b""  # to which that is confined, if any
 
 
 class Vouch(Call[Word]):

@@ -4,8 +4,8 @@ If it cannot look, a control node's look does as well. If nobody can, so does th
 have stayed up: a cluster that was stopped or frozen may have been replaced meanwhile, and one that ran on was not.
 With no bundle, a cluster that could be recovered without its voters goes by that word alone.
 
-But a restore may replace a cluster that runs on, cut off. So while there are snapshots, that word serves only the
-operator. Tenants' data needs a *lease*: a look, by some control node, at one of the two places that a restore claims.
+But a restore may replace a cluster that runs on, cut off. So that word serves only the operator, and tenants' data
+needs a lease (leasing.py). A claim in the snapshots' place gives none, and only tells such a cluster to stop sooner.
 All times here go by a clock that runs on while the machine is suspended.
 """
 
@@ -21,6 +21,7 @@ from efface.bundle.succession import BEAT_S, LOOK_LASTS_S, Claimed, require_uncl
 from efface.bundle.tail import Bundle, Tail
 from efface.cluster.bundling import calls
 from efface.cluster.bundling.appender import UNWRITABLE, Appender
+from efface.cluster.bundling.leasing import Lease
 from efface.cluster.bundling.site import Behind, Contradicted, Site
 from efface.cluster.control.bundle import leans_on_majority
 from efface.cluster.control.log import Log
@@ -30,7 +31,6 @@ from efface.cluster.etcd.calls import ShowBundle
 LOOK_S = 3.0
 COMPARE_S = 60.0
 ASK_S = 1.0
-RENEW_S = LOOK_LASTS_S - 1.5 * BEAT_S  # left of a lease that the bundle has failed to renew
 AGAIN_S = 0.25  # between tries, while the node may not serve
 UNSEEN, CONTRADICTED = "bundle_unseen", "bundle_contradicts"
 
@@ -46,7 +46,9 @@ class Lookout:
         self._shown = 0  # how far the log went in the last tail that it has read
         self._contradicted, self._sound_s = False, self._now_s()
         self._admitted = asyncio.Event()
-        self._looked_until_s = self._until_s = self._leased_until_s = -math.inf
+        self._looked_until_s = self._until_s = -math.inf
+        self._heard_until_s = -math.inf  # the end of the last look that this node knows of, its own or another's
+        self._lease = Lease(env, own)
         self._stayed_up, self._awake_s = False, self._now_s()
         self._unchanged: tuple[str | None, float] = None, 0.0
         self._wake = Signal()
@@ -68,8 +70,14 @@ class Lookout:
     def look_lasts(self) -> bool:
         return self._now_s() < self._looked_until_s
 
+    @property
+    def _lacks_terms(self) -> bool:
+        """Whether the bundle has yet to get the terms of a whole lease."""
+        terms = self._state.leases
+        return bool(self.seen and (not terms.hosts or self.seen[1].position < terms.changed_at))
+
     async def run(self) -> None:
-        await together(self._keep_looking(), self._keep_asking(), self._keep_leased())
+        await together(self._keep_looking(), self._keep_asking(), self._heed_snapshots())
 
     async def admit(self, trusted: bool) -> None:
         """Returns once this start of the node may append to the log. `trusted` is the operator's word for its disk."""
@@ -89,7 +97,8 @@ class Lookout:
             except Unavailable as failure:
                 self.seen, self.trouble = None, self._claim or str(failure)
                 self._failed(failure)
-            pause_s = AGAIN_S if self._until_s < self._now_s() or (self.trouble and not earlier) else BEAT_S
+            is_urgent = self._until_s < self._now_s() or (self.trouble and not earlier) or self._lacks_terms
+            pause_s = AGAIN_S if is_urgent else BEAT_S
             await self._wake.wait(max(began_s + pause_s - self._now_s(), AGAIN_S / 5))
 
     def _failed(self, failure: Unavailable) -> None:
@@ -115,7 +124,9 @@ class Lookout:
             if self._claim or isinstance(failure, Contradicted):
                 env.notices.problem(CONTRADICTED, self.trouble)
             else:
-                env.notices.problem(UNSEEN, f"cannot read the recovery bundle: {self.trouble}")
+                env.notices.problem(
+                    UNSEEN, f"cannot read the recovery bundle: {self.trouble}. {self._lease.describe()}"
+                )
 
     async def _look(self) -> None:
         began_s, site, state = self._now_s(), self._site, self._state
@@ -135,7 +146,8 @@ class Lookout:
         if contained:  # else it may hold tombstones that we lack, until an appender has united the two
             self._appender.held = max(self._appender.held, tail.position)
             self.last_seen, self._looked_until_s = self.seen, began_s + LOOK_LASTS_S
-            self._lease_until(self._looked_until_s)
+            self._heard_until_s = max(self._heard_until_s, self._looked_until_s)
+            self._lease.grant(began_s, tail.position)
             self._serve_until(self._looked_until_s)
         else:
             self._until_s = -math.inf
@@ -143,7 +155,7 @@ class Lookout:
         self._keep_beating(tail, contained)
 
     def _go_on_without(self, began_s: float) -> None:
-        self._lease_until(began_s + LOOK_LASTS_S)
+        self._lease.extend(began_s + LOOK_LASTS_S)
         self._admitted.set()
         if self._site.booted and leans_on_majority(self._state):
             self._notice_pause()
@@ -166,7 +178,7 @@ class Lookout:
         if me in control and self._site.booted:
             others = [node for node in control if node != tail.writer]
             patience_s = BEAT_S * (1.5 * (tail.writer in control) + others.index(me) / 4) if me in others else 0.0
-            if self._now_s() >= self._unchanged[1] + patience_s or not contained:
+            if self._now_s() >= self._unchanged[1] + patience_s or not contained or self._lacks_terms:
                 self._appender.beat()
 
     def _serve_until(self, until_s: float) -> None:
@@ -176,26 +188,20 @@ class Lookout:
             self._env.board.serve_until(until_s)
             self._admitted.set()
 
-    def _lease_until(self, until_s: float) -> None:
-        self._leased_until_s = max(self._leased_until_s, until_s)
-        self._env.board.lease_until(self._leased_until_s)
-
-    async def _keep_leased(self) -> NoReturn:
-        """By the snapshots' place, while the bundle gives no lease. A claim there counts like one of the bundle."""
+    async def _heed_snapshots(self) -> NoReturn:
+        """While nobody sees that the bundle is still ours, a claim in their place counts like one of the bundle."""
         while True:
-            began_s, snapshots, generation = self._now_s(), self._state.snapshots, self._state.bundle.generation
-            if (snapshots.marker or snapshots.abandoned) and self._leased_until_s < began_s + RENEW_S:
+            await asyncio.sleep(ASK_S)
+            snapshots, generation = self._state.snapshots, self._state.bundle.generation
+            if (snapshots.marker or snapshots.abandoned) and self._heard_until_s < self._now_s() + LOOK_LASTS_S / 2:
                 try:
                     if await self._sees_snapshots():
-                        self._lease_until(began_s + LOOK_LASTS_S)
                         self._claims = {}
                 except Claimed as claim:
-                    if self._leased_until_s < self._now_s():  # else some node sees that the bundle is still ours
+                    if self._heard_until_s < self._now_s():
                         self._claims[generation] = str(claim)
                 except Unavailable:
                     pass
-            pause_s = AGAIN_S if self._leased_until_s < self._now_s() else ASK_S
-            await asyncio.sleep(max(began_s + pause_s - self._now_s(), AGAIN_S / 5))
 
     async def _sees_snapshots(self) -> bool:
         """The marker, before and after, shows that this is the place and not an empty mount point."""
@@ -217,17 +223,19 @@ class Lookout:
         if self._log.has_seceded:
             return calls.Word(0.0, False, self._site.generation)
         left_s = max(self._looked_until_s - self._now_s(), 0.0)
-        leased_s = max(self._leased_until_s - self._now_s(), 0.0)
-        return calls.Word(left_s, self._stayed_up and not self._must_stop, self._site.generation, leased_s)
+        leased = max(self._lease.ends_s - self._now_s(), 0.0), self._lease.host
+        return calls.Word(left_s, self._stayed_up and not self._must_stop, self._site.generation, *leased)
 
     async def _keep_asking(self) -> NoReturn:
         while True:
             await asyncio.sleep(AGAIN_S if self._until_s < self._now_s() else ASK_S)
             self._notice_pause()
-            ends_s = min(self._until_s, self._leased_until_s if self._state.snapshots.marker else math.inf)
+            ends_s = min(self._until_s, self._lease.ends_s if self._state.bundle.shared else math.inf)
             ends_soon = ends_s < self._now_s() + LOOK_LASTS_S / 2
             cannot_look = leans_on_majority(self._state) or (self._state.bundle.shared and not self.seen)
-            if ends_soon and cannot_look and not self._must_stop and not self._awaits_look:
+            if self._must_stop:
+                self._lease.give_up()
+            elif ends_soon and cannot_look and not self._awaits_look:
                 await attempt(self._ask_others())
 
     @property
@@ -237,9 +245,13 @@ class Lookout:
 
     async def _ask_others(self) -> None:
         began_s, state = self._now_s(), self._state
+        self._lease.announce()
         words = await self._words([node for node in state.control if node != self._env.node])
-        self._lease_until(began_s + max((word.lease_left_s for word in words), default=0))
-        if (left_s := max((word.look_left_s for word in words), default=0)) > LOOK_LASTS_S / 2:
+        for word in words:
+            self._lease.borrow(began_s, word)
+        left_s = max((word.look_left_s for word in words), default=0)
+        self._heard_until_s = max(self._heard_until_s, began_s + left_s)
+        if left_s > LOOK_LASTS_S / 2:
             self._serve_until(began_s + left_s)
             return
         nodes = [name for name, node in state.nodes.items() if node.started and not node.leaving]

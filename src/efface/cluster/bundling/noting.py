@@ -1,20 +1,18 @@
 """Tells the snapshots' place how far the bundle is, so that a restore can tell an old copy of the bundle."""
 
-import asyncio
-import contextlib
 from typing import NoReturn
 
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
-from efface.base.tasks import Signal, attempt
+from efface.base.tasks import Signal
 from efface.bundle.copies import Damaged
-from efface.bundle.stores.objects import Conflict
+from efface.bundle.stores.objects import ArchiveError, Conflict
 from efface.bundle.succession import BEAT_S, POSITION
 from efface.bundle.tail import Bundle, Tail
 from efface.cluster.bundling.site import Site
 from efface.cluster.control.state import ClusterState
 
-WAIT_S = 0.4
+WAIT_S = 3.0
 
 
 class Noting:
@@ -22,7 +20,7 @@ class Noting:
         self._env, self._state, self._site = env, state, site
         self._wanted = self._noted = 0
         self._last: tuple[str, Tail] | None = None  # its own last write, and where
-        self._is_away = False
+        self._failure: Unavailable | None = None
         self._asked, self._ended = Signal(), Signal()
 
     def ask(self, position: int) -> None:
@@ -31,13 +29,16 @@ class Noting:
         self._asked.notify()
 
     async def note(self, position: int) -> None:
-        """Comes before a reply. Erasures go on while that place is away, so it then waits once, and no more."""
+        """Comes before a reply. Without the note, an older bundle and this place would look like the present ones."""
         self.ask(position)
-        if self._is_wanted:
-            try:
-                await self._ended.until(lambda: self._noted >= position or self._is_away, WAIT_S, "it is slow")
-            except Unavailable:
-                self._is_away = True
+        before, place = self._failure, self._env.settings.snapshot_dir
+
+        def is_done() -> bool:
+            return self._noted >= position or not self._is_wanted or not self._state.snapshots.marker
+
+        await self._ended.until(lambda: is_done() or self._failure is not before, WAIT_S, f"{place} does not answer")
+        if not is_done():
+            raise Unavailable(str(self._failure))
 
     @property
     def _is_wanted(self) -> bool:
@@ -50,24 +51,29 @@ class Noting:
             if not self._is_wanted:
                 await self._asked.wait(60)
                 continue
-            self._is_away = not await attempt(self._write())
-            self._ended.notify()
-            if self._is_away:
-                await asyncio.sleep(BEAT_S)
+            try:
+                await self._write()
+            except Conflict:
+                continue
+            except Unavailable as failure:
+                self._failure = failure
+                self._ended.notify()
+                await self._asked.wait(BEAT_S)
+            else:
+                self._ended.notify()
 
-    async def _write(self) -> bool:
+    async def _write(self) -> None:
         known, marker, position = self._state.bundle, self._state.snapshots.marker, self._wanted
         last, self._last, place = self._last, None, self._env.settings.snapshot_dir
         beside = Bundle.of(self._env.config, self._site.open_store(place))
-        with contextlib.suppress(Conflict):
-            async with self._site.within(10 * BEAT_S):
-                old = last[1] if last and last[0] == place else await self._read(beside)
-                is_ours = (old and old.origin == known.origin) or (marker and await beside.store.get(marker))
-                if is_ours and (not old or (old.generation, old.position) < (known.generation, position)):
-                    new = Tail(known.origin, known.generation, position, tag=old.tag if old else None)
-                    self._last = place, await beside.swap(new, POSITION)
-            self._noted = position
-        return True
+        async with self._site.within(10 * BEAT_S, place):
+            old = last[1] if last and last[0] == place else await self._read(beside)
+            if not (old and old.origin == known.origin) and not (marker and await beside.store.get(marker)):
+                raise ArchiveError(f"the snapshots are missing from {place}")
+            if not old or (old.generation, old.position) < (known.generation, position):
+                new = Tail(known.origin, known.generation, position, tag=old.tag if old else None)
+                self._last = place, await beside.swap(new, POSITION)
+        self._noted = position
 
     async def _read(self, beside: Bundle) -> Tail | None:
         stored = await beside.store.get(POSITION)

@@ -10,6 +10,7 @@ from efface.base.tasks import attempt, now_s, together
 from efface.bundle.stores.objects import ObjectStore
 from efface.cluster.bundling import calls
 from efface.cluster.bundling.appender import Appender
+from efface.cluster.bundling.leasing import Outwaiting
 from efface.cluster.bundling.lookout import Lookout
 from efface.cluster.bundling.mending import Mending
 from efface.cluster.bundling.sharing import Sharing
@@ -33,41 +34,57 @@ class OutsideWitness:
         self._mending = Mending(env, log, site, self._lookout, self._appender)
         self.admit, self.join = self._lookout.admit, self._sharing.join
         self._passed_by: dict[str, float] = {}  # appenders that have failed, and until when they are asked last
-        self._failing = False
-        self._published = 0
-        env.net.handle(control_calls.AwaitBundle, lambda call: self.hold(call.position))
+        self._failing: set[bool] = set()  # the kinds of wait, with a note or without, that have just failed
+        self._published = self._noted = 0
+        self._outwaiting = Outwaiting(env, log, lambda: self._appender.held)
+        env.net.handle(control_calls.AwaitBundle, lambda call: self.hold(call.position, is_noted=True))
+        env.net.handle(control_calls.AwaitPredecessor, lambda _: self._outwaiting.require_ended())
         env.net.handle(control_calls.Publish, lambda call: self._publish(call.position))
-        env.net.handle(calls.AppendToBundle, lambda call: self._appender.append(call.position, call.link))
+        env.net.handle(
+            calls.AppendToBundle, lambda call: self._appender.append(call.position, call.link, call.is_noted)
+        )
         env.net.handle(calls.Keep, lambda call: log.keep(call.position))
         env.net.handle(control_calls.CopyToVoters, lambda call: self._copy_to_voters(call.position))
         env.net.handle(calls.Take, lambda call: log.reach(call.position))
 
     async def run(self) -> None:
-        await together(self._appender.run(), self._lookout.run(), self._sharing.run(), self._mending.run())
+        parts = self._appender, self._lookout, self._sharing, self._mending, self._outwaiting
+        await together(*(part.run() for part in parts))
 
     def gauges(self) -> dict[str, float]:
         return {"efface_bundle_position": self._appender.held}
 
-    async def hold(self, position: int) -> int:
-        """Returns once the bundle holds the log through this position, or the nodes share none. Says how far."""
-        appender, deadline_s = self._appender, now_s() + PATIENCE_S
-        await self._log.reach(position)
-        while appender.held < position and self._state.needs_bundle:
-            self._site.require_owner()
-            problem = await self._ask_in_turn(position, deadline_s) if self._state.bundle.shared else None
-            if appender.held < position:
-                if self._failing or now_s() >= deadline_s:  # once it is known to be away, one try is enough
-                    self._failing = self._state.bundle.shared
-                    cause = problem or self._sharing.trouble or "it has yet to be begun"
-                    raise Unavailable(f"the recovery bundle cannot be reached: {cause}")
-                await self._log.grown.wait(RETRY_S)
-        self._failing = False
-        return appender.held
+    async def hold(self, position: int, is_noted: bool = False) -> int:
+        """Returns once the bundle holds the log through this position, or the nodes share none. Says how far.
 
-    async def _ask_in_turn(self, position: int, deadline_s: float) -> str:
+        With `is_noted`, the snapshots' place must know that too, as before any reply.
+        """
+        deadline_s = now_s() + PATIENCE_S
+        await self._log.reach(position)
+        while self._reached(is_noted) < position and self._state.needs_bundle:
+            self._site.require_owner()
+            problem = await self._ask_in_turn(position, is_noted, deadline_s) if self._state.bundle.shared else None
+            if self._reached(is_noted) < position:
+                if is_noted in self._failing or now_s() >= deadline_s:  # once it is known to be away, one try is enough
+                    self._failing |= {is_noted} if self._state.bundle.shared else set()
+                    cause = problem or self._sharing.trouble or "it has yet to be begun"
+                    lacks_only_note = self._appender.held >= position and self._lookout.seen
+                    what = "the snapshots' place" if lacks_only_note else "the recovery bundle"
+                    raise Unavailable(f"{what} cannot be reached: {cause}")
+                await self._log.grown.wait(RETRY_S)
+        self._failing.discard(is_noted)
+        return self._reached(is_noted)
+
+    def _needs_note(self, is_noted: bool) -> bool:
+        return is_noted and bool(self._state.snapshots.marker)
+
+    def _reached(self, is_noted: bool) -> int:
+        return self._noted if self._needs_note(is_noted) else self._appender.held
+
+    async def _ask_in_turn(self, position: int, is_noted: bool, deadline_s: float) -> str:
         """Asks the log's hub, which has each entry first, so that swaps seldom race. Returns why no node wrote."""
         env, problem = self._env, ""
-        call = calls.AppendToBundle(position, self._log.archive.link(position))
+        call = calls.AppendToBundle(position, self._log.archive.link(position), is_noted := self._needs_note(is_noted))
         for node in sorted(self._log.hubs.in_order(), key=lambda node: now_s() < self._passed_by.get(node, 0)):
             try:
                 held = await env.net.call(Address(node, "log"), call, TURN_S)
@@ -78,7 +95,8 @@ class OutsideWitness:
                     break
             else:
                 # Only as far as our log goes: beyond that, it could go another way than the appender's.
-                self._appender.held = max(self._appender.held, min(held, position))
+                self._appender.held = max(self._appender.held, held := min(held, position))
+                self._noted = max(self._noted, held * is_noted)
                 self._passed_by.pop(node, None)
                 break
         return problem

@@ -110,6 +110,12 @@ class AwaitBundle(Call[int]):
     position: int
 
 
+class AwaitPredecessor(Call[None]):
+    """Returns once no cluster that this one has replaced can serve a tenant."""
+
+    own_node_only = True
+
+
 class Publish(Call[None]):
     """Returns once the recovery bundle or a majority of all nodes holds the log through this position."""
 

@@ -526,6 +526,23 @@ class Bundled(Base):
     position: int
 
 
+class RunsOn(Base):
+    """The host on which the node runs now, as base/presence.py names it."""
+
+    since = 4
+
+    node: str
+    host: bytes
+
+
+class LeasesLapsed(Base):
+    """Every lease of the bundle that was taken before the bundle held this position has ended."""
+
+    since = 4
+
+    position: int
+
+
 class LogSubjects(Base):
     """All the committed subjects of records that are written with another list. See losses.py."""
 
@@ -817,6 +834,8 @@ Command = (
     | ShareBundle
     | ClaimBundle
     | Bundled
+    | RunsOn
+    | LeasesLapsed
     | LogSubjects
     | RetractSubjects
     | LogReached

@@ -102,6 +102,11 @@ class StateFollower:
             await self.env.net.call(self._log, calls.CopyToVoters(position), BUNDLE_S)
             self._copied = max(self._copied, position)
 
+    async def unrivalled(self, position: int) -> None:
+        """Waits until no cluster that this one has replaced can serve what was erased at this position."""
+        if self.state.leases.holds_up(position):
+            await self.env.net.call(self._log, calls.AwaitPredecessor(), BUNDLE_S)
+
     async def published(self, position: int) -> None:
         """Waits until a control store that is rebuilt without the voters has the log through this position."""
         state = self.state

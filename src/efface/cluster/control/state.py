@@ -17,6 +17,7 @@ from efface.cluster.control.absences import Absences
 from efface.cluster.control.admissions import CHANGES, Admissions
 from efface.cluster.control.bundle import BundleState
 from efface.cluster.control.keyring import Keyring
+from efface.cluster.control.leases import Leases
 from efface.cluster.control.links import Links
 from efface.cluster.control.losses import Losses
 from efface.cluster.control.model import Node, Reembedding, Shard, Tenant, Token, is_last_admin, without
@@ -45,6 +46,7 @@ class ClusterState(Keyring, Struct):
     admissions: Admissions = msgspec.field(default_factory=Admissions)
     settings: SharedSettings = msgspec.field(default_factory=SharedSettings)
     bundle: BundleState = msgspec.field(default_factory=BundleState)
+    leases: Leases = msgspec.field(default_factory=Leases)
     losses: Losses = msgspec.field(default_factory=Losses)
     nights: dict[int, tuple[str, int]] = {}  # by shard, as in its last `NightsDone`
     absences: Absences = msgspec.field(default_factory=Absences)
@@ -175,7 +177,14 @@ class ClusterState(Keyring, Struct):
                 self.avoided_shards = command.shards
             case c.Stopping() if command.node in self.nodes and self.nodes[command.node].boot == command.boot:
                 self._stopping(command.node)
+            case c.RunsOn() if command.node in self.nodes:
+                self.leases.runs_on(command, self.nodes, self.position)
+            case c.LeasesLapsed():
+                self.leases.lapse(command)
             case c.ShareBundle() | c.ClaimBundle() | c.Bundled():
+                if isinstance(command, c.ClaimBundle):
+                    is_drill = self.snapshots.is_drill and self.snapshots.restored_at == self.position
+                    self.leases.claim(self.bundle.generation, self.position, is_drill)
                 self.bundle.apply(command, self.position)
                 if isinstance(command, c.ClaimBundle) and self.snapshots.restored_at == self.position:
                     restored = self.snapshots.by_id.get(self.snapshots.restoring)
@@ -212,6 +221,8 @@ class ClusterState(Keyring, Struct):
         if self.losses.latest_at != lost_at:  # items may have gone back to before a change of their model
             for key in self.tenants:
                 self._await_vectors(key)
+        if isinstance(command, c.SeedSettings | c.ChangeSettings):
+            self.leases.settings_change(self.settings.values, self.position)
         if isinstance(command, CHANGES):
             self.admissions.apply(command, self.nodes)
         if isinstance(command, c.Erase | c.RemoveToken) and self.bundle.decided_at:

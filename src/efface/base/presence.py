@@ -1,0 +1,71 @@
+"""Lets a process prove that no node of a cluster on its host holds a lease (cluster/bundling/leasing.py).
+
+Before a node takes a lease, it puts a read lock on one byte of the folder /dev/shm. All processes of that boot share
+the lock, so the kernel lifts it just when the last one that could use the lease has ended. Nothing is stored, so there
+is nothing that could be deleted, and one query covers all nodes at one instant.
+"""
+
+import contextlib
+import fcntl
+import hashlib
+import os
+import struct
+from pathlib import Path
+
+FOLDER = Path("/dev/shm")
+BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+_FLOCK = struct.Struct("hhqqi4x")  # kind, whence, start, length, pid
+_GENERATION_BITS = 20
+
+
+class Presence:
+    """Where no lock can be seen, nothing is ever proved."""
+
+    host = b""  # equal for two processes only if each sees the other's locks. Empty if that is unknown
+
+    def hold(self, generation: int) -> None:
+        """Marks this boot of the node as one that may have a lease in this generation of the bundle."""
+
+    def release(self) -> None:
+        """Takes the marks of this boot back."""
+
+    def is_vacant(self, generation: int) -> bool:
+        """Whether no process on this host has the mark of this generation, or of an earlier one."""
+        return False
+
+    def close(self) -> None:
+        """The mark lasts until every process that has inherited it has closed it or ended."""
+
+
+class LockedPresence(Presence):
+    def __init__(self, cluster: str, folder: int) -> None:
+        self._folder, found = folder, os.fstat(folder)
+        self._first = int.from_bytes(hashlib.sha256(cluster.encode()).digest()[:5]) << _GENERATION_BITS
+        # While any process has the folder open, the kernel gives its numbers to no other.
+        self.host = hashlib.sha256(f"{BOOT_ID.read_text()} {found.st_dev} {found.st_ino}".encode()).digest()[:16]
+
+    def hold(self, generation: int) -> None:
+        self._ask(fcntl.F_OFD_SETLK, fcntl.F_RDLCK, generation, 1)
+
+    def release(self) -> None:
+        self._ask(fcntl.F_OFD_SETLK, fcntl.F_UNLCK, 0, 1 << _GENERATION_BITS)
+
+    def is_vacant(self, generation: int) -> bool:
+        return self._ask(fcntl.F_OFD_GETLK, fcntl.F_WRLCK, 0, generation + 1) == fcntl.F_UNLCK
+
+    def close(self) -> None:
+        os.close(self._folder)
+
+    def _ask(self, command: int, kind: int, start: int, length: int) -> int:
+        reply = fcntl.fcntl(self._folder, command, _FLOCK.pack(kind, os.SEEK_SET, self._first + start, length, 0))
+        return int(_FLOCK.unpack(reply)[0])
+
+
+def open_presence(cluster: str) -> Presence:
+    with contextlib.suppress(OSError), contextlib.ExitStack() as on_failure:
+        on_failure.callback(os.close, folder := os.open(FOLDER, os.O_RDONLY | os.O_DIRECTORY))
+        presence = LockedPresence(cluster, folder)
+        presence.is_vacant(0)  # which fails where the kernel has no such locks
+        on_failure.pop_all()
+        return presence
+    return Presence()
