@@ -26,4 +26,4 @@ job result, an update or a repeat.
 **Cost.** A fenced record is read once more.
 
 **Left.** A write that ends in doubt may leave a subject that lineage lists and a get does not.
-[That is open](open/subject_of_a_cut_write.md).
+[That was ended later](subject_of_a_cut_write.md).

@@ -13,4 +13,4 @@ So the replicas regain those subjects before they answer or sign again, and no c
 **Test.** `test_folders_that_are_trusted_while_the_bundle_is_away_get_its_subjects_once_it_is_back`
 
 **Cost.** In such a cluster, any later fork makes the replicas pause as at a trusted start, and a change of subjects that got 503
-before it [counts as made](open/failed_write_counts_after_a_loss.md).
+before it [counts as made](failed_write_counts_after_a_loss.md).

@@ -21,4 +21,4 @@ showed. So a subject is spared only if no loss of any kind came between its entr
 
 **Left.** It is one position for all tenants, as far as that node has the log. An erasure that completed after an older one that is still open
 counts as open, and takes such a record. A restore and a `give-up` give every logged subject back, as before.
-The simulation shows [that](open/failed_write_counts_after_a_loss.md).
+The simulation shows [that](failed_write_counts_after_a_loss.md).

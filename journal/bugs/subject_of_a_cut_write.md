@@ -1,6 +1,8 @@
 # A get does not list the subject of a write that was cut after its first step
 
-Open. A write that adds a subject [commits it first](../conflict_keeps_subject.md), under the record's old version. If the write
+Ended by [a change of design](../whole-writes.md). What follows was written while it was open.
+
+A write that adds a subject [commits it first](conflict_keeps_subject.md), under the record's old version. If the write
 ends there and is not sent again, erasing that person takes the record. Lineage and a preview show that, and a get does not.
 
 **The attempt.** The first step also stored the new ids, and a get listed them once they were committed. A tester (a model) then

@@ -1,6 +1,8 @@
 # After a loss, a record has the person of a write that failed
 
-Open. It is what [a fix for trusted starts](../trusted_start_takes_bystander.md) left. The simulation shows it for a restore, a `give-up` and `--trust-disk`.
+Ended by [a change of design](../whole-writes.md). What follows was written while it was open.
+
+It is what [a fix for trusted starts](trusted_start_takes_bystander.md) left. The simulation shows it for a restore, a `give-up` and `--trust-disk`.
 
 **How it shows.** A write that adds a person gets 503 while the bundle is away, and has no effect. After the loss, that person's
 erasure takes the record. Without the write, the same script keeps it.
