@@ -88,6 +88,20 @@ def test_a_dry_run_shows_what_an_erasure_covers_and_changes_nothing(efface, clie
     assert client.get_tenant(unknown) is None
 
 
+def test_a_second_source_with_the_same_ids_replaces_no_strangers_ticket(efface, client):
+    tenant = uuid.uuid4().hex
+    Path("one.csv").write_text("id,subjects,text\n1,ada,the kettle leaks\n2,ben,late\n3,cy,lost\n")
+    Path("two.csv").write_text("id,subjects,text\n1,di,my voucher\n2,ben,very late\n3,eve,lost\n")
+    efface("import", tenant, "one.csv")
+    for options in ["--dry-run"], []:
+        [bad] = efface("import", tenant, "two.csv", "--json", *options, code=Exit.BAD_ROWS)["bad_rows"]
+        assert bad["line"] == 2 and "--reassign" in bad["problem"]
+        assert client.get_record(tenant, "2").chunks[0].text == ("late" if options else "very late")
+    assert [client.get_record(tenant, name).subjects for name in "13"] == [["ada"], ["cy", "eve"]]
+    efface("import", tenant, "two.csv", "--reassign")
+    assert client.get_record(tenant, "1").subjects == ["ada", "di"]
+
+
 def test_another_encoding_must_be_named(efface, client, tenant):
     Path("in.csv").write_text("id,subjects,text\na,zoë,café\n", encoding="cp1252")
     assert "--encoding" in efface("import", tenant, "in.csv", code=Exit.BAD_INPUT)
