@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from efface import Client
+from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Refused
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
@@ -59,6 +60,18 @@ def await_own_rotation(group, client, release) -> list[dict]:
     [line] = [entry for entry in client.audit() if entry.action == "rotate_data_key"]
     assert line.token == "n1"
     return [sample.plain(line)]
+
+
+def check_pass(folder, release):
+    """It has begun and ended by itself, and has found what the sample's history holds."""
+    stored = local_log.LocalLog(Databases(folder / "n1/data").open(local_log.DATABASE))
+    commands = [command for entry in stored.entries(0) for command in entry.commands]
+    begun = next(command for command in commands if isinstance(command, c.Upgraded))
+    assert begun.swapped == ({"n1": 1} if release == "0.1.0" else {})
+    assert c.UpgradeEnded() in commands and c.AbandonSwappedDisks() not in commands
+    backdated = (command for command in commands if isinstance(command, c.LogSubjects) and command.is_backdated)
+    gained = {key: len(packed) // DIGEST_BYTES for each in backdated for key, packed in each.subjects.items()}
+    assert list(gained.values()) == ([4, 4] if release in EARLY_RELEASES else [])  # r1 of `plain` and of `spread`
 
 
 def unsealed_slots(folder) -> int:
@@ -139,6 +152,7 @@ def test_the_cluster_opens_whole_and_goes_on(tmp_path, release, answers):
         assert client.create_snapshot().state == "ready"
         group.stop()
         assert not unsealed_slots(tmp_path)
+        check_pass(tmp_path, release)
         for node in range(3):
             group.start(node)
         group.wait_healthy()

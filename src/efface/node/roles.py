@@ -26,7 +26,6 @@ from efface.cluster.keys import lease
 from efface.cluster.keys.data_key import DataKeyHolder, GetDataKey
 from efface.cluster.keys.keeper import Keeper
 from efface.cluster.keys.replica_keys import DataKey
-from efface.cluster.keys.swapped import rotate_key_of_a_swapped_disk
 from efface.cluster.keys.vault import Vault
 from efface.cluster.recovery import Recovery
 from efface.engine.index.reader import Chunks, IndexReader
@@ -55,6 +54,7 @@ from efface.shard.spread.moving import Mover
 from efface.shard.store import Store
 from efface.snapshots.leader import SnapshotLeader
 from efface.snapshots.replicas import SnapshotService
+from efface.upgrade import coordinator, replicas
 
 CHECKPOINT_S = 10.0
 
@@ -128,6 +128,14 @@ async def run_steward(
         await overseer.left_etcd()
         on_removed()
 
+    async def once_upgrading() -> None:
+        await coordinator.begin(mirror, erasures)
+        await together(
+            NodeCustodian(mirror, ledger, signer).run(),
+            SnapshotLeader(mirror, ledger, vault, signer, open_store).run(),
+            keep_up(env, upgrading=partial(coordinator.finish, mirror)),
+        )
+
     async def once_booted() -> None:
         await mirror.wait_until(lambda: mirror.booted)
         await insist(lambda: env.net.call(supervisor, DiskRecovered(), 2.0))
@@ -137,13 +145,11 @@ async def run_steward(
             keep_up(
                 env,
                 dealing=vault.run,
-                rotating=partial(rotate_key_of_a_swapped_disk, mirror),
                 regrouping=lost.run,
                 doorkeeping=Doorkeeper(mirror).run,
                 showing=partial(note_bundled, mirror, ledger),
             ),
-            NodeCustodian(mirror, ledger, signer).run(),
-            SnapshotLeader(mirror, ledger, vault, signer, open_store).run(),
+            once_upgrading(),
         )
 
     env.net.handle(Stats, stats)
@@ -168,6 +174,7 @@ async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[by
     jobs = JobService(store, env.pace.would_slow_a_purge)
     SnapshotService(store)
     Mover(store)
+    replicas.take_part(store)
     _report(env, lambda: upkeep.gauges(store), jobs.gauges)
     chores = keep_up(
         env,

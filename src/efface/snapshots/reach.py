@@ -77,7 +77,7 @@ class Reach:
         state, evict_after_s = self._state, self._env.settings.evict_after_s
         absences = state.absences
         gone = [node for node, mark in absences.marks.items() if mark.away_s >= absences.limit_s(node, evict_after_s)]
-        return {shard for shard in shards if is_lost(state, shard, gone) and self._logged.has_all_gains}
+        return {shard for shard in shards if is_lost(state, shard, gone) and shard not in state.upgrade.unlogged_shards}
 
     async def _ask(
         self, node: str, shard: int, position: int, tenant: bytes, tombstones: bytes, causes: _Causes

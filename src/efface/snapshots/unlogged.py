@@ -1,4 +1,7 @@
-"""Finds the subjects that records gained under a release that logged none. Only the later snapshots know of them."""
+"""Finds the subjects that records gained under a release that logged none. Only the later snapshots know of them.
+
+It is for a cluster that was lost before the pass at its upgrade had logged them (upgrade/replicas.py).
+"""
 
 from collections import defaultdict
 from functools import partial
@@ -17,7 +20,8 @@ from efface.snapshots.section import Section
 
 async def gained_subjects(remains: Remains, snapshot: str) -> list[c.LogSubjects]:
     """What the log must be told before this snapshot is loaded. A record may have changed its shard meanwhile."""
-    if remains.state.snapshots.by_id[snapshot].number > remains.unlogged_through:
+    state = remains.state
+    if state.upgrade.has_logged_subjects or state.snapshots.by_id[snapshot].number > remains.unlogged_through:
         return []
     seen, gained = defaultdict[bytes, dict[bytes, bytes]](dict), defaultdict[bytes, dict[bytes, bytes]](dict)
 

@@ -50,7 +50,7 @@ class Mover:
 
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
         is_trusted_start = isinstance(command, c.Restarted) and command.trusted
-        if is_trusted_start or isinstance(command, c.Spread | c.BeginMove | c.EndMove | c.HandedOver):
+        if is_trusted_start or isinstance(command, c.Spread | c.BeginMove | c.EndMove | c.HandedOver | c.Upgraded):
             self._stirred.notify()
 
     async def _move_ranges(self, primary: Primary) -> None:
@@ -147,11 +147,11 @@ async def _hand_over(primary: Primary, key: bytes) -> None:
 
 async def _let_go(primary: Primary, slice_: Slice, keys: list[bytes]) -> None:
     """Of records that their owner has committed."""
-    await _log_erased(primary, slice_, keys)
+    await log_erased(primary, slice_, keys)
     await _leave_remote_records(primary, slice_, keys)
 
 
-async def _log_erased(primary: Primary, slice_: Slice, records: list[bytes]) -> None:
+async def log_erased(primary: Primary, slice_: Slice, records: list[bytes]) -> None:
     """As erasure/reached.py would. The target may have done so before these came, and here they are about to go."""
     await slice_.hide_rest()
     catalog = slice_.catalog

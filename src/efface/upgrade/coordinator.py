@@ -1,0 +1,58 @@
+"""Begins and ends the pass. Every node does so, since each step's command is harmless to repeat."""
+
+import asyncio
+import logging
+from functools import partial
+
+from efface.base.ages import Age
+from efface.base.tasks import attempt, insist, together
+from efface.cluster.control import commands as c
+from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.local_log import DATABASE, LocalLog
+from efface.cluster.control.placement import REPLICAS
+from efface.cluster.control.upgrade import awaited_keys, exposed_nodes
+from efface.erasure.ledger_store import LedgerStore
+from efface.upgrade.survey import needs_pass, survey
+
+log = logging.getLogger(__name__)
+
+LOOK_S = 0.5
+ROTATION_RETRY_S = 2.0
+
+
+async def begin(mirror: StateFollower, erasures: LedgerStore) -> None:
+    """Returns once the log says what is to be mended. The node must sign no receipt before that."""
+    env, state = mirror.env, mirror.state
+    own_log = LocalLog(env.open_database(DATABASE))
+    if not state.upgrade.began_at and needs_pass(own_log):
+        found = await survey(own_log, state, erasures.complete_through, env.wall_ms())
+        if not state.upgrade.began_at:
+            await insist(partial(mirror.propose, found))
+
+
+async def finish(mirror: StateFollower) -> None:
+    await together(_see_to_the_end(mirror), _rotate_own_key(mirror))
+
+
+async def _see_to_the_end(mirror: StateFollower) -> None:
+    env, state, upgrade, age = mirror.env, mirror.state, mirror.state.upgrade, Age()
+    if not upgrade.is_running:
+        return
+    while upgrade.is_running:
+        if awaited_keys(state):
+            if state.size < REPLICAS or age.seconds(upgrade.began_ms, env.wall_ms()) > env.settings.evict_after_s:
+                await attempt(mirror.propose(c.AbandonSwappedDisks()))
+        elif not upgrade.unlogged_shards and not any(state.tenants[key].handing_over for key in state.spreading):
+            await attempt(mirror.propose(c.UpgradeEnded()))
+        await asyncio.sleep(LOOK_S)
+    log.info("the pass over the data of earlier releases has ended")
+
+
+async def _rotate_own_key(mirror: StateFollower) -> None:
+    """Also after the pass has ended, if the cluster was too small or too ill for it before."""
+    state, me = mirror.state, mirror.env.node
+    node = state.nodes[me]
+    while me in exposed_nodes(state) and not (node.is_rotating or node.leaving):
+        if state.size >= REPLICAS and not any(state.nodes[name].is_rotating for name in state.members):
+            await attempt(mirror.propose(c.RotateKey(me, node.incarnation, me)))
+        await asyncio.sleep(ROTATION_RETRY_S)

@@ -1,0 +1,60 @@
+"""Reads from the control log what earlier releases have left to be mended. Every node finds the same."""
+
+from collections.abc import AsyncIterator, Callable
+from itertools import takewhile
+
+from efface.base.tasks import paced
+from efface.cluster.control import commands as c
+from efface.cluster.control.local_log import LocalLog
+from efface.cluster.control.state import ClusterState
+
+LOGS_SUBJECTS = 2  # the first format in whose time a record's new subjects were logged
+LOGS_TRUST = 3  # the same of starts on the operator's word. From then on, too, no rebuild put moved records back
+NEEDS_NO_PASS = 4
+ENTRIES_A_STEP = 64
+
+
+def needs_pass(log: LocalLog) -> bool:
+    return next(log.entries(0)).format < NEEDS_NO_PASS
+
+
+async def survey(log: LocalLog, state: ClusterState, proven_by: Callable[[int, int], int], now_ms: int) -> c.Upgraded:
+    """`proven_by` gives the position through which all erasures were complete at an entry's position and time."""
+    then, swapped, starts = ClusterState(), dict[str, int](), list[tuple[int, int, int]]()
+    async for entry in _entries_while(log, lambda entry: entry.format < LOGS_TRUST):
+        then.position = entry.position
+        for command in entry.commands:
+            if isinstance(command, c.Restarted) and (node := then.nodes.get(command.node)) and node.boot:
+                if command.unvouched:
+                    starts.append((then.losses.latest_at, entry.position, proven_by(entry.position, entry.at_ms)))
+                # The first release did not log that the node went on with its key on another disk.
+                if entry.format < LOGS_SUBJECTS and command.old_disk and not command.stray_key:
+                    swapped[command.node] = node.incarnation
+            then.apply(command)
+    return c.Upgraded(
+        at_ms=now_ms,
+        lacks_subjects=next(log.entries(0)).format < LOGS_SUBJECTS,
+        swapped={name: number for name, number in swapped.items() if f"node/{name}/{number}" in state.dealings},
+        unvouched_starts=starts,
+        strays_through=then.position,
+        was_always_sealed=state.snapshots.inherits_plain and await _was_always_sealed(log, state),
+    )
+
+
+async def _was_always_sealed(log: LocalLog, state: ClusterState) -> bool:
+    """Whether every cluster that a restore has replaced encrypted. Only such a cluster deals keys."""
+    has_dealt = False
+    async for entry in _entries_while(log, lambda entry: entry.position <= state.snapshots.restored_at):
+        for command in entry.commands:
+            if isinstance(command, c.Restored):
+                if not has_dealt:
+                    return False
+                has_dealt = False
+            has_dealt |= isinstance(command, c.Deal | c.OpenDealing) and bool(command.keepers)
+    return True
+
+
+async def _entries_while(log: LocalLog, holds: Callable[[c.Entry], bool]) -> AsyncIterator[c.Entry]:
+    async for entries in paced(takewhile(holds, log.entries(0)), ENTRIES_A_STEP):
+        for entry in entries:
+            yield entry
