@@ -59,6 +59,17 @@ async def test_a_real_cluster_keeps_every_promise():
     assert report["snapshot_s"] > 0 and {"serve", "store", "etcd"} <= report["burst_cpu_s_by_kind"].keys()
 
 
+async def test_a_real_cluster_gives_a_help_desk_the_exact_answers():
+    desk = "--profile", "helpdesk", "--chunks", 4000, "--tenants", 12, "--dim", 32, "--write-rate", 100, "--burst-s", 4
+    report = await run(
+        *SMALL, *desk, "--shards", 2, "--workers", 1, "--set", "stores=1", "--set", "purge_interval_s=0.5"
+    )
+    assert report["broken"] == []
+    recalls = {name: value for name, value in report.items() if "recall" in name}
+    assert len(recalls) == 8 and min(recalls.values()) >= 0.95, recalls
+    assert report["erasures_blocked"] == report["certificates_verified"] == 24
+
+
 async def test_each_flaw_of_a_server_is_named(tmp_path):
     async with served(Model("gate lags", "loses writes", "skips chunks", "forges"), tmp_path) as options:
         report = await run(*options, "--stage", "load", "--stage", "run")
@@ -124,6 +135,8 @@ async def test_a_stopped_run_gives_its_figures_and_is_not_valid(tmp_path):
         ("--stage run", "need --cluster"),
         ("--chunks 1000 --tenants 1000", "too few for 1000 tenants"),
         ("--scale 0.001 --erasures 5000", "more than half"),
+        ("--profile helpdesk --mode hybrid", "leave out --mode"),
+        ("--profile helpdesk --summaries-per-record 2", "has no summaries"),
         ("--merge", "go together"),
         (f"--merge {__file__}", "cannot merge"),
         (f"--cluster {__file__}", "not a client.toml"),

@@ -23,12 +23,17 @@ def reading(at_s):
 
 
 def sound(part=0, parts=1):
-    counts = {"large found": 96, "large wanted": 100, "small found": 100, "small wanted": 100}
+    counts = {
+        "vector large found": 96,
+        "vector large wanted": 100,
+        "vector small found": 100,
+        "vector small wanted": 100,
+    }
     evidence = Evidence({}, {VICTIM + part: 29.999}, counts | {"aimed": 10, "aimed true": 10}, {"blocked": [0.01] * 99})
     marks = Marks(*map(reading, (0, 10, 20, 23, 43, 133, 113, 115)))
     run = Run({at_s: second() for at_s in range(20, 135)}, {VICTIM + part: 30.0}, marks, 2, 1.0, evidence)
     settings = {"parts": parts, "burst_s": 60, "erasures": 7000, "chunk_writes_per_s": 2000, "records_per_call": 10}
-    return Result(2, settings | {"tenant_sizes": ["large", "small"]}, part, run=run)
+    return Result(2, settings | {"judged": ["vector"], "tenant_sizes": ["large", "small"]}, part, run=run)
 
 
 def test_a_sound_run_is_valid_and_counts_every_nodes_cpu_for_90_s():
@@ -62,8 +67,8 @@ def test_putting_the_bursts_work_off_gains_nothing():
         (lambda run: run.seconds.update({50: second(800, 200)}), "worst_window_p99_ms"),
         (lambda run: run.seconds.update({52: second(940, 60), 53: second(940, 60)}), "worst_window_p99_ms"),
         (lambda run: run.seconds.update({132: second(partial=50, busy=50)}), "failed_share"),
-        (lambda run: run.evidence.count("small wanted", 6), "recall_small"),
-        (lambda run: run.evidence.counts.pop("large wanted"), "recall_large"),
+        (lambda run: run.evidence.count("vector small wanted", 6), "recall_small"),
+        (lambda run: run.evidence.counts.pop("vector large wanted"), "recall_large"),
         (lambda run: run.evidence.time("blocked", 0.2, 0.2), "blocked_p99_ms"),
         (lambda run: run.evidence.count("aimed", 5), "aimed_true_share"),
         (lambda run: setattr(run.marks, "certified", None), "last_certificate_s"),

@@ -8,13 +8,12 @@ import pytest
 
 from efface.api.schemas import Hit, StoredArtifact
 from efface.bench.audit import summary_fault
-from efface.bench.people import Roster
+from efface.bench.people import Roster, owners_of
 from efface.bench.plan import Plan
 from efface.bench.recall import compare
 from efface.bench.results import WHOLE_TENANT, Evidence, Fault
 from efface.bench.victims import Victims, Watch, find_records
 from efface.bench.workload import Workload, record_id
-from efface.bench.writes import owners_of_new, tenants_of_new
 
 WORKLOAD = Workload(20_000, 4, 8)
 PLAN = Plan(WORKLOAD, Path(), 100, "vector", 100, 40, 1, 1, False, 0, None, 1)
@@ -46,9 +45,9 @@ def test_a_victim_is_dated_by_the_last_request_that_showed_them():
 
 def test_a_victims_new_record_is_noticed():
     numbers = WORKLOAD.records + np.arange(1000)
-    late = numbers[np.isin(owners_of_new(WORKLOAD, numbers), VICTIMS.people)][:1]
-    evidence = watch((late, tenants_of_new(WORKLOAD, late)[0], 4.0))
-    assert (evidence.sightings_s, evidence.faults) == ({owners_of_new(WORKLOAD, late)[0]: 4.0}, {})
+    late = numbers[np.isin(owners_of(WORKLOAD, numbers), VICTIMS.people)][:1]
+    evidence = watch((late, WORKLOAD.tenant_of(late)[0], 4.0))
+    assert (evidence.sightings_s, evidence.faults) == ({owners_of(WORKLOAD, late)[0]: 4.0}, {})
 
 
 def test_another_tenants_record_is_a_fault():

@@ -16,7 +16,6 @@ from efface.bench.plan import Plan
 from efface.bench.results import Evidence, Fault
 from efface.bench.victims import Victims, find_records
 from efface.bench.workload import CHUNKS_PER_RECORD, Ints, Records, record_id, tenant_name
-from efface.bench.writes import new_records
 from efface.proof import check
 from efface.proof.documents import Certificate
 
@@ -24,8 +23,13 @@ CALLS_AT_ONCE = 16
 REBUILT_WITHIN_S = 60
 
 
-async def records(plan: Plan, victims: Victims, blocks: list[tuple[int, int]], calls: list[int]) -> Evidence:
-    """Reads loaded blocks and new records back: the erased must be gone, and all others as they were written."""
+async def records(
+    plan: Plan, victims: Victims, blocks: list[tuple[int, int]], calls: list[int], updated: set[int]
+) -> Evidence:
+    """Reads back loaded blocks, but for their `updated` records, and what these calls wrote.
+
+    The erased must be gone, and all others as they were written.
+    """
     workload, evidence = plan.workload, Evidence()
 
     def rows(batches: Iterable[Records]) -> Iterable[tuple[Records, int, bool]]:
@@ -44,8 +48,9 @@ async def records(plan: Plan, victims: Victims, blocks: list[tuple[int, int]], c
             evidence.fault(Fault.LOST, found is None or [chunk.text for chunk in found.chunks] != texts)
 
     async with plan.client() as client:
-        await each(rows(workload.block(*block) for block in blocks), read, CALLS_AT_ONCE)
-        await each(rows(new_records(workload, call) for call in calls), read, CALLS_AT_ONCE)
+        loaded = rows(workload.block(*block) for block in blocks)
+        await each((row for row in loaded if row[0].numbers[row[1]] not in updated), read, CALLS_AT_ONCE)
+        await each(rows(map(workload.written, calls)), read, CALLS_AT_ONCE)
     return evidence
 
 

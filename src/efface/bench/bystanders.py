@@ -1,4 +1,4 @@
-"""What everyone else does during a run: new records keep arriving, and some summaries are read once a second."""
+"""What everyone else does during a run: records keep arriving, and some summaries are read once a second."""
 
 import asyncio
 import itertools
@@ -8,19 +8,13 @@ import numpy as np
 
 from efface.base.errors import Unavailable
 from efface.bench.crew import Stop
-from efface.bench.people import Roster, summary_id
+from efface.bench.history import Write
+from efface.bench.people import Roster, owners_of, summary_id
 from efface.bench.plan import Clock, Plan
 from efface.bench.results import Evidence, Fault
 from efface.bench.victims import Victims, Watch
 from efface.bench.workload import CHUNKS_PER_RECORD, Stream, tenant_name
-from efface.bench.writes import (
-    CALLS_PER_ROUND,
-    RECORDS_PER_CALL,
-    as_requests,
-    new_records,
-    owners_of_new,
-    time_until_searchable,
-)
+from efface.bench.writes import CALLS_PER_ROUND, as_requests, time_until_searchable
 from efface.client import AsyncClient
 
 CALLS_PER_SAMPLE = 5
@@ -30,7 +24,7 @@ READ_EVERY_S = 1.0
 
 @dataclass
 class Written:
-    calls: list[int] = field(default_factory=list)  # Acknowledged.
+    writes: list[Write] = field(default_factory=list)
     evidence: Evidence = field(default_factory=Evidence)
 
 
@@ -54,8 +48,9 @@ class _Bystanders:
 
     async def keep_writing(self, tasks: asyncio.TaskGroup) -> None:
         plan = self._plan
+        gap_s = plan.workload.records_per_call * CHUNKS_PER_RECORD / plan.chunk_writes_per_s
         for turn in itertools.count(plan.part, plan.parts):
-            due_s = plan.writes_at_s + turn * RECORDS_PER_CALL * CHUNKS_PER_RECORD / plan.chunk_writes_per_s
+            due_s = plan.writes_at_s + turn * gap_s
             await asyncio.sleep(self._clock.until(due_s))
             if self._stop.is_set():
                 return
@@ -63,21 +58,22 @@ class _Bystanders:
 
     async def _write(self, call: int, due_s: float) -> None:
         workload, evidence = self._plan.workload, self.result.evidence
-        new = new_records(workload, call)
-        records, sent_s = as_requests(new, owners_of_new(workload, new.numbers)), self._clock.now()
+        new = workload.written(call)
+        records, sent_s = as_requests(new, owners_of(workload, new.numbers)), self._clock.now()
         try:
             results = await self._client.put_records(tenant_name(new.tenant), records)
         except Unavailable:
             evidence.fault(Fault.UNACKNOWLEDGED)
             return
         evidence.time("written" if due_s >= self._plan.burst_at_s else "written calmly", self._clock.now() - due_s)
-        self.result.calls.append(call)
+        self.result.writes.append(Write(call, new.tenant, results[0].version or 0, sent_s, self._clock.now()))
         stored, doomed = np.array([result.status == "stored" for result in results]), self._victims.doomed(new.numbers)
         evidence.fault(Fault.BYSTANDER, int(np.sum(~stored & ~doomed)))
         evidence.count("late writes refused", int(np.sum(~stored & doomed)))
         # Storing a write that was sent after its owner's erasure is as much a leak as returning one.
         self.watch.see(" ".join(r.id for r in results if r.status == "stored").encode(), new.tenant, sent_s)
-        if call % CALLS_PER_SAMPLE == 0 and (safe := np.flatnonzero(stored & ~doomed)).size:
+        are_new = new.numbers >= workload.records  # An update may be replaced before it is found.
+        if call % CALLS_PER_SAMPLE == 0 and (safe := np.flatnonzero(stored & ~doomed & are_new)).size:
             try:
                 await time_until_searchable(self._client, new.tenant, records[safe[0]], evidence)
             except Unavailable:

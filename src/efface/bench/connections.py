@@ -28,7 +28,7 @@ class Call(Struct, gc=False):
     request: bytes
     tenant: int
     due: float
-    sample: int = -1  # Which recall sample it is, if any.
+    asked: object = None  # What its sender needs to judge the reply.
     sent: float = 0.0
 
 

@@ -13,6 +13,7 @@ from efface.bench.crew import Crew, each, stop_at_exit
 from efface.bench.loading import built
 from efface.bench.people import WIDE_PERSON, Roster, subject_id, summary_id
 from efface.bench.plan import Clock, Plan
+from efface.bench.profiles import profile_of
 from efface.bench.results import Evidence, Fault, Finale, Tally
 from efface.bench.running import LEAD_S, find_routes, search_processes
 from efface.bench.victims import Victims
@@ -33,11 +34,11 @@ async def finale(plan: Plan, victims: Victims, crew: Crew) -> Finale:
 
 
 async def _repeat_queries(plan: Plan, victims: Victims, crew: Crew) -> Finale:
-    routes, count = await find_routes(plan), search_processes(plan)
+    routes, count, search = await find_routes(plan), search_processes(plan), profile_of(plan).search
     clock = Clock.starting_at(time.time() + LEAD_S)
     with stop_at_exit() as stop:
         shares = [searching.Share(index, count, routes, repeats=True) for index in range(count)]
-        searches = asyncio.gather(*(crew.do(searching.search, plan, share, victims, clock, stop) for share in shares))
+        searches = asyncio.gather(*(crew.do(search, plan, share, victims, clock, stop) for share in shares))
         await asyncio.sleep(clock.until(FILL_S))
         before = await meters.read(plan.client_toml)
         await asyncio.sleep(clock.until(FILL_S + CACHED_S))

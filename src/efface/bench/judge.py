@@ -1,5 +1,6 @@
 """Turns the parts' observations into figures and a verdict. Pure: the same results always give the same report."""
 
+import itertools
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -115,9 +116,9 @@ def _judge_run(report: Report, runs: Sequence[Run]) -> None:
     failed = sum((judged := Tally.total(seconds)).failed.values())
     report.require("failed_share", ratio(failed, failed + judged.answered), most=FAILED_SHARE)
     figures["failed"], figures["cached_share"] = judged.failed, ratio(burst.cached, burst.answered)
-    for size in settings["tenant_sizes"]:
-        recall = ratio(counts.get(f"{size} found", 0), counts.get(f"{size} wanted", 0))
-        report.require(f"recall_{size}", recall, least=RECALL)
+    for kind, size in itertools.product(settings["judged"], settings["tenant_sizes"]):
+        recall = ratio(counts.get(f"{kind} {size} found", 0), counts.get(f"{kind} {size} wanted", 0))
+        report.require(f"recall_{size}" if kind == "vector" else f"{kind}_recall_{size}", recall, least=RECALL)
 
     figures["erasures_blocked"] = sum(len(run.acknowledged_s) for run in runs)
     figures["blocked_p50_ms"] = _quantile(evidence, "blocked", 0.5, 1000)

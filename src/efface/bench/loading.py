@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import math
 import time
 from collections.abc import Iterable, Iterator
 from typing import TypeVar
@@ -92,8 +91,10 @@ async def _spread_large_tenants(plan: Plan) -> None:
         shards = (await client.cluster()).shards
         fits = plan.shard_chunks or max(LEAST_SHARD_CHUNKS, plan.workload.chunks / shards)
         chunks = plan.workload.sizes * CHUNKS_PER_RECORD
-        for tenant in np.flatnonzero(chunks > fits).tolist():
-            spread = min(shards, math.ceil(chunks[tenant] / fits))
+        spreads = np.ceil(chunks / fits).astype(int)
+        spreads[0] = max(spreads[0], plan.workload.largest_tenants_shards)
+        for tenant in np.flatnonzero(spreads > 1).tolist():
+            spread = min(shards, int(spreads[tenant]))
             await client.put_tenant(tenant_name(tenant), shards=spread, dim=plan.workload.dim)
 
 

@@ -5,7 +5,7 @@ from functools import cache, cached_property
 
 import numpy as np
 
-from efface.bench.workload import RECORDS_PER_PERSON, Ints, Stream, Workload
+from efface.bench.workload import Ints, Stream, Workload, scatter
 
 RECORDS_PER_SUMMARY = 200
 SUMMARIES_PER_OVERVIEW = 20  # An overview is a summary of summaries.
@@ -82,8 +82,22 @@ class Roster:
 @cache
 def people_starts(workload: Workload) -> Ints:
     """The number of each tenant's first person, and last the count of all."""
-    counts = np.maximum(1, np.rint(workload.sizes / RECORDS_PER_PERSON)).astype(np.int64)
+    counts = np.maximum(1, np.rint(workload.sizes / workload.records_per_person)).astype(np.int64)
     return np.concatenate([[0], np.cumsum(counts)])
+
+
+def owners_of(workload: Workload, numbers: Ints) -> Ints:
+    """A new record belongs to any of its tenant's people, the erased too. Its number alone says to whom."""
+    tenants, starts = workload.tenant_of(numbers), people_starts(workload)
+    owners: Ints = starts[tenants] + scatter(numbers) % (starts[tenants + 1] - starts[tenants])
+    loaded = numbers < workload.records
+    for tenant in set(tenants[loaded].tolist()):
+        theirs = loaded & (tenants == tenant)
+        owners[theirs] = _kept_roster(workload, tenant).owners_of(numbers[theirs])
+    return owners
+
+
+_kept_roster = cache(Roster)
 
 
 def subject_id(person: int) -> str:

@@ -14,6 +14,7 @@ import numpy as np
 from efface.api.schemas import Hit, Hits
 from efface.bench import exact
 from efface.bench.crew import Crew
+from efface.bench.history import History
 from efface.bench.plan import K
 from efface.bench.results import Evidence
 from efface.bench.victims import Victims
@@ -27,7 +28,7 @@ class Sampled:
     reply: bytes
 
 
-async def measure(crew: Crew, victims: Victims, samples: list[Sampled]) -> Evidence:
+async def measure(crew: Crew, victims: Victims, samples: list[Sampled], _: History) -> Evidence:
     workload, evidence = victims.workload, Evidence()
     by_tenant: defaultdict[int, list[Sampled]] = defaultdict(list)
     for sample in samples:
@@ -39,8 +40,8 @@ async def measure(crew: Crew, victims: Victims, samples: list[Sampled]) -> Evide
         truth = exact.combine(await asyncio.gather(*jobs))
         for sample, chunks, scores in zip(asked, truth.chunks, truth.scores, strict=True):
             found, wanted = compare(victims, msgspec.json.decode(sample.reply, type=Hits).hits, chunks, scores)
-            evidence.count(f"{size} found", found)
-            evidence.count(f"{size} wanted", wanted)
+            evidence.count(f"vector {size} found", found)
+            evidence.count(f"vector {size} wanted", wanted)
 
     await asyncio.gather(*(judge(tenant, asked) for tenant, asked in by_tenant.items()))
     return evidence

@@ -17,6 +17,7 @@ class Fault(StrEnum):
 
     LEAK = "erased data was returned"
     FOREIGN = "another tenant's data was returned"
+    WRONG_HIT = "a hit failed its filter, came twice, or was not as it was written"
     LOST = "an acknowledged write was lost or changed"
     BYSTANDER = "a bystander's write was refused as erased"
     UNSEARCHABLE = "a write did not become searchable"

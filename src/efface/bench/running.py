@@ -13,17 +13,19 @@ from collections.abc import Awaitable, Iterator
 import numpy as np
 
 from efface.base.errors import Unavailable
-from efface.bench import audit, backlog, bystanders, erasing, fit, meters, recall, searching
+from efface.bench import audit, backlog, bystanders, erasing, fit, meters, searching
 from efface.bench.crew import Crew, each, stop_at_exit
+from efface.bench.history import History
 from efface.bench.people import RECORDS_PER_SUMMARY
 from efface.bench.plan import Clock, Plan
+from efface.bench.profiles import profile_of
 from efface.bench.results import Evidence, Marks, Reading, Run, Tally
 from efface.bench.victims import Victims
 from efface.bench.workload import RECORDS_PER_BLOCK, Stream, tenant_name
 from efface.client import AsyncClient
 from efface.client.access import find_nodes
 
-SEARCHES_PER_PROCESS_S, SEARCHES_PER_PROCESS_WITH_TLS_S = 10_000, 4_000
+SEARCHES_PER_PROCESS_WITH_TLS_S = 4000
 OTHER_PROCESSES = 2  # One erases, and one writes.
 LEAD_S = 2.0
 OVERRUN_S = 2  # The other parts may see the end a poll later, and their last second must have the full load.
@@ -33,7 +35,8 @@ SUMMARIES_AUDITED = 25_000
 
 def search_processes(plan: Plan) -> int:
     has_tls = any(node.tls for node in find_nodes(plan.client_toml, None, None, None))
-    return math.ceil(plan.rate / plan.parts / (SEARCHES_PER_PROCESS_WITH_TLS_S if has_tls else SEARCHES_PER_PROCESS_S))
+    each_s = min(profile_of(plan).searches_per_process_s, SEARCHES_PER_PROCESS_WITH_TLS_S if has_tls else math.inf)
+    return math.ceil(plan.rate / plan.parts / each_s)
 
 
 async def find_routes(plan: Plan) -> list[list[int]]:
@@ -53,6 +56,7 @@ async def find_routes(plan: Plan) -> list[list[int]]:
 
 
 async def run(plan: Plan, victims: Victims, crew: Crew, start_at: float | None) -> Run:
+    profile = profile_of(plan)
     await fit.check(plan)
     routes, aims = await asyncio.gather(find_routes(plan), erasing.take_aim(plan, victims, crew))
     if plan.backlog:
@@ -64,7 +68,7 @@ async def run(plan: Plan, victims: Victims, crew: Crew, start_at: float | None) 
         cluster_nodes = len((await client.cluster()).nodes)
         with stop_at_exit() as stop, _first_signal() as signalled:
             shares = [searching.Share(index, count, routes, plan.searches_at_s) for index in range(count)]
-            searches = asyncio.gather(*(crew.do(searching.search, plan, s, victims, clock, stop) for s in shares))
+            searches = asyncio.gather(*(crew.do(profile.search, plan, s, victims, clock, stop) for s in shares))
             writes = crew.do(bystanders.carry_on, plan, victims, clock, stop)
             erasures = crew.do(erasing.erase, plan, aims, victims, clock, stop)
             tickets = asyncio.gather(*([crew.do(backlog.keep_writing, plan, clock, stop)] if plan.backlog else []))
@@ -74,7 +78,10 @@ async def run(plan: Plan, victims: Victims, crew: Crew, start_at: float | None) 
     evidence.absorb(*await tickets)
     samples = [sample for share in searched for sample in share.samples]
     if not signalled.is_set():
-        audits = [recall.measure(crew, victims, samples), *_audits(plan, victims, crew, written.calls, erased.ids)]
+        times = {aim.victim: (aim.due_s, erased.acknowledged_s.get(aim.victim, math.inf)) for aim in aims}
+        history = History(written.writes, times)
+        audits = [profile.judge_samples(crew, victims, samples, history)]
+        audits += _audits(plan, victims, crew, history.last_calls(plan.workload), erased.ids)
         evidence.absorb(*await asyncio.gather(*audits, *([backlog.audit(plan)] if plan.backlog else [])))
     seconds = {
         at_s: Tally.total([share.seconds[at_s] for share in searched if at_s in share.seconds])
@@ -158,6 +165,7 @@ def _audits(plan: Plan, victims: Victims, crew: Crew, calls: list[int], ids: lis
     tenants = workload.tenant_of(picks)
     indexes = (picks - workload.starts[tenants]) // RECORDS_PER_BLOCK
     blocks = np.unique(np.column_stack([tenants, indexes]), axis=0).tolist()
+    updated = {number for call in calls if (number := int(workload.numbers_written(call)[0])) < workload.records}
     own_tenants = list(filter(plan.owns, range(workload.tenants)))
     summaries = workload.records * workload.summaries_per_record / RECORDS_PER_SUMMARY
     stride = max(1, math.ceil(summaries / plan.parts / SUMMARIES_AUDITED))
@@ -166,7 +174,7 @@ def _audits(plan: Plan, victims: Victims, crew: Crew, calls: list[int], ids: lis
         for first in range(shares)
         for job in (
             crew.do(audit.summaries, plan, victims, own_tenants[first::shares], stride),
-            crew.do(audit.records, plan, victims, blocks[first::shares], calls[first::shares]),
+            crew.do(audit.records, plan, victims, blocks[first::shares], calls[first::shares], updated),
             crew.do(audit.certificates, plan, ids[first::shares]),
         )
     ]

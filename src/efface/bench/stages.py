@@ -8,9 +8,9 @@ from typing import Any
 from efface.bench import finale, loading, running
 from efface.bench.crew import Crew
 from efface.bench.plan import LEAVING_TENANT, Plan
+from efface.bench.profiles import profile_of
 from efface.bench.results import Result
 from efface.bench.victims import Victims
-from efface.bench.writes import RECORDS_PER_CALL
 
 STAGES = ("load", "run", "finale")
 
@@ -48,4 +48,5 @@ def _settings(plan: Plan) -> dict[str, Any]:
     # Which sizes of tenant have anything left for recall to be judged on.
     large = set(range(workload.large_tenants)) - ({LEAVING_TENANT} if plan.tenant_leaves else set())
     sizes = ["large"] * bool(large) + ["small"] * (workload.tenants > workload.large_tenants)
-    return {**settings.pop("workload"), **settings, "records_per_call": RECORDS_PER_CALL, "tenant_sizes": sizes}
+    settings |= {"records_per_call": workload.records_per_call, "judged": list(profile_of(plan).judged)}
+    return {"profile": workload.profile, **settings.pop("workload"), **settings, "tenant_sizes": sizes}

@@ -9,11 +9,10 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from efface.bench.people import WIDE_PERSON, Roster, people_starts
+from efface.bench.people import WIDE_PERSON, Roster, owners_of, people_starts
 from efface.bench.plan import LEAVING_TENANT, Plan
 from efface.bench.results import WHOLE_TENANT, Evidence, Fault
 from efface.bench.workload import ID_DIGITS, MARK, Ints, Stream, Workload
-from efface.bench.writes import owners_of_new, tenants_of_new
 
 NOBODY = -2
 REPLIES_PER_SCAN = 100
@@ -39,7 +38,7 @@ class Victims:
         starts = people_starts(workload)
         if count > starts[-1] // 2:
             raise ValueError(f"{count} erasures, over all rounds, would take more than half of {starts[-1]} people")
-        shuffled = workload.random(Stream.VICTIMS).permutation(starts[-1])
+        shuffled = _in_order_of_erasure(workload, starts)
         people = shuffled[shuffled != WIDE_PERSON][:count]
         records, owners = [], []
         for tenant in np.unique(np.searchsorted(starts, people, side="right") - 1):
@@ -52,26 +51,29 @@ class Victims:
             workload, people, earlier, plan.tenant_leaves, np.hstack(records), np.hstack(owners), np.sort(people)
         )
 
-    def tenants_of(self, numbers: Ints) -> Ints:
-        tenants, new = self.workload.tenant_of(numbers), numbers >= self.workload.records
-        tenants[new] = tenants_of_new(self.workload, numbers[new])
-        return tenants
-
     def owners_of(self, numbers: Ints) -> Ints:
         """For each record, its owner if that is a victim, or else NOBODY."""
         places = np.searchsorted(self.records, numbers).clip(max=len(self.records) - 1)
         owners = np.where(self.records[places] == numbers, self.record_owners[places], NOBODY)
         new = numbers >= self.workload.records
-        people = owners_of_new(self.workload, numbers[new])
+        people = owners_of(self.workload, numbers[new])
         found = self.sorted_people.take(np.searchsorted(self.sorted_people, people), mode="clip")
         owners[new] = np.where(found == people, people, NOBODY)
         return owners
 
     def doomed(self, numbers: Ints) -> NDArray[np.bool_]:
         """Which of these records the burst erases."""
-        leaving = self.tenant_leaves & (self.tenants_of(numbers) == LEAVING_TENANT)
+        leaving = self.tenant_leaves & (self.workload.tenant_of(numbers) == LEAVING_TENANT)
         doomed: NDArray[np.bool_] = leaving | (self.owners_of(numbers) != NOBODY)
         return doomed
+
+
+def _in_order_of_erasure(workload: Workload, starts: Ints) -> Ints:
+    """If erasures are spread thinly, a tenant's share of them goes by the square root of its size."""
+    rng, counts = workload.random(Stream.VICTIMS), np.diff(starts)
+    if workload.erases_thinly:
+        return np.argsort(rng.exponential(np.repeat(np.sqrt(counts), counts)))
+    return rng.permutation(int(starts[-1]))
 
 
 class Watch:
@@ -103,7 +105,7 @@ class Watch:
         self._replies.clear()
         offsets, numbers = find_records(b" ".join(replies))
         source = np.searchsorted(np.cumsum([len(reply) + 1 for reply in replies]), offsets, side="right")
-        sent_s, tenants = np.array(sent)[source], self._victims.tenants_of(numbers)
+        sent_s, tenants = np.array(sent)[source], self._victims.workload.tenant_of(numbers)
         self._evidence.count("replies scanned", len(replies))
         self._evidence.fault(Fault.FOREIGN, int(np.count_nonzero(tenants != np.array(asked)[source])))
         owners = self._victims.owners_of(numbers)

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import astuple, dataclass
 from enum import IntEnum
 from functools import cache, cached_property
+from typing import Any, ClassVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,12 +19,12 @@ Vectors = NDArray[np.float32]
 Letters = NDArray[np.uint8]
 
 CHUNKS_PER_RECORD = 4
-RECORDS_PER_PERSON = 12.5
 RECORDS_PER_BLOCK = 250
 
 MARK = b"z"
 ID_DIGITS = 8
 VOCABULARY = 30_000
+WORD_BYTES = 7  # A space and three syllables.
 WORDS_PER_QUERY = 3
 STOP_WORDS = 100  # The commonest words fill texts, but nobody searches for them.
 
@@ -58,9 +59,10 @@ class Records:
     numbers: Ints
     vectors: Vectors
     texts: Letters
+    metas: list[dict[str, Any]] | None = None  # For each record.
 
     def text(self, row: int) -> str:
-        return bytes(self.texts[row]).decode()
+        return bytes(self.texts[row]).decode().rstrip()
 
 
 @dataclass(frozen=True)
@@ -74,12 +76,19 @@ class Workload:
     words: int = 16  # In each chunk, after the record's id: 121 bytes in all.
     summaries_per_record: int = 4
 
+    profile: ClassVar[str] = "reference"
+    records_per_person: ClassVar[float] = 12.5
+    records_per_call: ClassVar[int] = 10  # Of the writes during a run.
+    largest_tenants_shards: ClassVar[int] = 1  # At least.
+    erases_thinly: ClassVar[bool] = False  # Else every person is as likely to be erased.
+
     def __post_init__(self) -> None:
         if not 1 <= self.tenants <= self.records:
             raise ValueError(f"{self.chunks} chunks are too few for {self.tenants} tenants")
 
-    def __reduce__(self) -> tuple[Callable[..., "Workload"], tuple[int, ...]]:
-        return _shared, astuple(self)  # The cached tables are megabytes: each process makes its own, once.
+    def __reduce__(self) -> tuple[Callable[..., "Workload"], tuple[Any, ...]]:
+        """The cached tables are megabytes: each process makes its own, once."""
+        return _shared, (type(self), *astuple(self))
 
     @property
     def records(self) -> int:
@@ -102,6 +111,10 @@ class Workload:
         return int(np.searchsorted(self.starts, self.records / 2))
 
     def tenant_of(self, numbers: Ints) -> Ints:
+        """A new record goes to the tenant of a loaded one, so tenants are written to in proportion to their size."""
+        if (are_new := numbers >= self.records).any():
+            loaded = scatter((numbers - self.records) // self.records_per_call) % self.records
+            numbers = np.where(are_new, loaded, numbers)
         return np.searchsorted(self.starts, numbers, side="right") - 1
 
     def random(self, stream: Stream, *place: int) -> np.random.Generator:
@@ -121,12 +134,20 @@ class Workload:
         return (self.block(tenant, index) for index in range(self.block_count(tenant)))
 
     def draw_records(self, tenant: int, numbers: Ints, rng: np.random.Generator) -> Records:
-        centres = self._topics(rng, len(numbers)) + self._noise(rng, len(numbers), RECORD_SPREAD)
+        centres = self._topics(rng, len(numbers))[1] + self._noise(rng, len(numbers), RECORD_SPREAD)
         points = np.repeat(centres, CHUNKS_PER_RECORD, axis=0)
         points += self._noise(rng, len(points), CHUNK_SPREAD)
         marks = np.repeat(record_ids(numbers), CHUNKS_PER_RECORD, axis=0)
         texts = np.hstack([marks, self._words(rng, len(points), self.words, skip=0)])
         return Records(tenant, numbers, self._embed(points), texts)
+
+    def numbers_written(self, call: int) -> Ints:
+        """The records that this call of a run writes: new ones, numbered after all that were loaded."""
+        return self.records + call * self.records_per_call + np.arange(self.records_per_call)
+
+    def written(self, call: int) -> Records:
+        numbers = self.numbers_written(call)
+        return self.draw_records(int(self.tenant_of(numbers)[0]), numbers, self.random(Stream.WRITES, call))
 
     def query_tenants(self, rng: np.random.Generator, count: int) -> Ints:
         """Tenants are queried in proportion to their size."""
@@ -135,16 +156,16 @@ class Workload:
     def query_vectors(self, rng: np.random.Generator, count: int) -> Vectors:
         """New vectors, distributed as the chunks are and near none of them in particular."""
         spread = float(np.hypot(RECORD_SPREAD, CHUNK_SPREAD))
-        return self._embed(self._topics(rng, count) + self._noise(rng, count, spread))
+        return self._embed(self._topics(rng, count)[1] + self._noise(rng, count, spread))
 
     def query_texts(self, rng: np.random.Generator, count: int) -> Letters:
         return self._words(rng, count, WORDS_PER_QUERY, skip=STOP_WORDS)[:, 1:]
 
-    def _topics(self, rng: np.random.Generator, count: int) -> Vectors:
-        """Blends of a main and a side topic. The blending is what makes clusters overlap in many dimensions."""
+    def _topics(self, rng: np.random.Generator, count: int) -> tuple[Ints, Vectors]:
+        """Main topics, and their blends with a side topic, which make clusters overlap in many dimensions."""
         main, side = (rng.random((2, count)) ** 2 * TOPICS).astype(np.int64)  # Squared: some are far more popular.
         blends: Vectors = self._centres[main] + self._centres[side] * rng.random((count, 1), np.float32)
-        return blends
+        return main, blends
 
     def _noise(self, rng: np.random.Generator, count: int, spread: float) -> Vectors:
         noise = rng.standard_normal((count, self.dim), np.float32)
@@ -158,8 +179,11 @@ class Workload:
 
     def _words(self, rng: np.random.Generator, count: int, words: int, skip: int) -> Letters:
         """Rows of Zipf words, each after a space."""
-        ranks = np.exp(rng.uniform(np.log(skip + 1), np.log(VOCABULARY + 1), (count, words))).astype(np.int64) - 1
-        return self._vocabulary.take(ranks, axis=0, mode="clip").reshape(count, words * self._vocabulary.shape[1])
+        ranks = self._ranks(rng, count, words, skip)
+        return self._vocabulary.take(ranks, axis=0, mode="clip").reshape(count, words * WORD_BYTES)
+
+    def _ranks(self, rng: np.random.Generator, count: int, words: int, skip: int) -> Ints:
+        return np.exp(rng.uniform(np.log(skip + 1), np.log(VOCABULARY + 1), (count, words))).astype(np.int64) - 1
 
     @cached_property
     def _centres(self) -> Vectors:
@@ -185,8 +209,13 @@ class Workload:
 
 
 @cache
-def _shared(*fields: int) -> Workload:
-    return Workload(*fields)
+def _shared(kind: type[Workload], *fields: int) -> Workload:
+    return kind(*fields)
+
+
+def scatter(numbers: Ints) -> Ints:
+    """Fibonacci hashing, to 40 bits."""
+    return ((numbers.astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)) >> np.uint64(24)).astype(np.int64)
 
 
 def hex_digits(numbers: Ints) -> Letters:

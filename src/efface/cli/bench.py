@@ -1,4 +1,4 @@
-"""`efface bench`: the reference workload against a cluster, judged from outside."""
+"""`efface bench`: a workload against a cluster, judged from outside."""
 
 import contextlib
 import math
@@ -17,9 +17,9 @@ from efface.bench import stages
 from efface.bench.fit import Misfit
 from efface.bench.judge import Report, judge
 from efface.bench.plan import Plan
+from efface.bench.profiles import PROFILES
 from efface.bench.results import Result
 from efface.bench.victims import Victims
-from efface.bench.workload import Workload
 from efface.cli.cluster import split_settings
 from efface.client.access import find_nodes
 from efface.node.local import LocalCluster
@@ -32,16 +32,21 @@ _rate = click.FloatRange(1, 1e8)
 
 
 @click.command(context_settings={"show_default": True})
+@click.option("--profile", type=click.Choice(list(PROFILES)), default="reference", help="The workload.")
 @click.option("--scale", type=click.FloatRange(1e-4, 1e3), default=1.0, help="Multiplies the workload's size.")
-@click.option("--dim", type=click.IntRange(2, 4096), default=64, help="Above 64, there are half as many chunks.")
+@click.option(
+    "--dim", type=click.IntRange(2, 4096), show_default="64, or 768", help="Above 64, the reference is half as large."
+)
 @click.option("--seed", type=click.IntRange(0), default=1)
-@click.option("--chunks", type=click.IntRange(1000, 10**10), show_default="4 million, scaled")
-@click.option("--tenants", type=click.IntRange(1, 999_999), show_default="1,000, scaled down")
-@click.option("--words", type=click.IntRange(0, 1000), default=16, help="In a chunk, after its record's id.")
-@click.option("--summaries-per-record", type=click.IntRange(0, 100), default=4)
-@click.option("--rate", type=_rate, show_default=f"{SEARCHES_PER_CORE_S} a core", help="Searches a second.")
+@click.option("--chunks", type=click.IntRange(1000, 10**10), show_default="4 million, or 1 million; scaled")
+@click.option("--tenants", type=click.IntRange(1, 999_999), show_default="1,000, or 5,000; scaled down")
+@click.option(
+    "--words", type=click.IntRange(0, 1000), show_default="16, or 144", help="In a chunk, after its record's id."
+)
+@click.option("--summaries-per-record", type=click.IntRange(0, 100), show_default="4, or 0")
+@click.option("--rate", type=_rate, show_default=f"{SEARCHES_PER_CORE_S} a core, or 3,000", help="Searches a second.")
 @click.option("--mode", type=click.Choice(["vector", "keyword", "hybrid"]), default="vector")
-@click.option("--write-rate", type=_rate, show_default="2,000, scaled down", help="Chunks a second.")
+@click.option("--write-rate", type=_rate, show_default="2,000, or 1,200; scaled down", help="Chunks a second.")
 @click.option("--erasures", type=_count, show_default="8,000, fewer for fewer chunks")
 @click.option("--calm-s", type=_count, show_default="20, scaled down", help="Length of the phase with no erasures.")
 @click.option("--burst-s", type=click.IntRange(1, 600), show_default="60, scaled down", help="Erasures span this.")
@@ -68,7 +73,10 @@ _rate = click.FloatRange(1, 1e8)
 @click.option("--merge", is_flag=True, help="Run nothing; judge the RESULTS of all parts together.")
 @click.argument("results", nargs=-1, type=click.Path(exists=True, dir_okay=False, path_type=Path))
 def bench(merge: bool, results: tuple[Path, ...], **given: Any) -> None:
-    """Measure searches a server CPU-second during a burst of erasures. Exit 0 only if the run is valid."""
+    """Measure searches a server CPU-second during a burst of erasures. Exit 0 only if the run is valid.
+
+    Where an option has two defaults, the second is that of `--profile helpdesk`.
+    """
     if merge != bool(results):
         raise click.UsageError("--merge and RESULTS go together")
     report = _merge(results) if merge else _measure(given)
@@ -113,20 +121,27 @@ def _plan(given: dict[str, Any]) -> Plan:
         raise ValueError("--trickle and --burst-s decide the number of erasures, so leave out --erasures")
     if given["backlog"] and int(parts) > 1:
         raise ValueError("--backlog needs a run of one part")
-    scale = given["scale"]
+    profile, scale = PROFILES[given["profile"]], given["scale"]
+    usual = profile.workload()
+    if usual.profile == "helpdesk" and (int(parts) > 1 or given["round_"] or given["mode"] != "vector"):
+        raise ValueError(
+            "--profile helpdesk has its own mix of searches, and is judged by the writes of one process; "
+            "leave out --mode, --part and --round"
+        )
     shrink = min(1.0, scale)
     gently = max(0.1, math.sqrt(shrink))  # Rates and durations shrink less than sizes, or nothing could be timed.
-    reference_chunks = 4_000_000 if given["dim"] <= 64 else 2_000_000
+    shape = {name: given[name] for name in ("dim", "seed", "words", "summaries_per_record") if given[name] is not None}
+    reference_chunks = usual.chunks // (2 if shape.get("dim", 0) > usual.dim and usual.profile == "reference" else 1)
     chunks = given["chunks"] or max(1000, round(reference_chunks * scale))
-    tenants = given["tenants"] or max(4, round(1000 * shrink))
+    tenants = given["tenants"] or max(4, round(usual.tenants * shrink))
     burst_s = given["burst_s"] or round(60 * gently)
     trickled = given["trickle"] and max(1, round(burst_s / given["trickle"]))
     return Plan(
-        workload=Workload(chunks, tenants, given["dim"], given["seed"], given["words"], given["summaries_per_record"]),
+        workload=profile.workload(chunks, tenants, **shape),
         client_toml=Path(),
-        rate=given["rate"] or max(100, round(SEARCHES_PER_CORE_S * CORES * gently)),
+        rate=given["rate"] or max(100, round((profile.searches_per_s or SEARCHES_PER_CORE_S * CORES) * gently)),
         mode=given["mode"],
-        chunk_writes_per_s=given["write_rate"] or round(2000 * gently),
+        chunk_writes_per_s=given["write_rate"] or round(profile.chunk_writes_per_s * gently),
         erasures=given["erasures"] or trickled or round(8000 * min(1.0, chunks / reference_chunks)),
         calm_s=given["calm_s"] or round(20 * gently),
         burst_s=burst_s,
