@@ -29,6 +29,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Keys that a majority can destroy](keys.md)
 - [Making the control store anew](recovery.md)
 - [Where settings live](settings.md)
+- [One pass at the upgrade](upgrade-pass.md)
 
 ## Writes and replicas
 

@@ -8,7 +8,7 @@
   swapped at some time, and all their shares would then count as stray at once. Holding back receipts until a rotation would stop
   erasures for good in a cluster of three with one node dead.
 - **Fix.** At each start a node reads the first release's part of its log. If it went on with its present key on another disk,
-  it asks for its own rotation (`cluster/keys/swapped.py`). The audit trail names the node as the asker.
-- **Test.** `tests/simulation/test_early_swaps.py`.
+  it asks for its own rotation. The audit trail names the node as the asker.
+- **Test.** `tests/simulation/test_upgrade_pass.py`.
 - **Cost.** That reading, in steps. Each such node copies its replicas once more, one node at a time.
-- **Left.** An erasure may complete before the rotation has ended, and a cluster of one or two nodes cannot rotate.
+- **Since.** This is now part of [the pass at the upgrade](../upgrade-pass.md), and erasures wait for the rotation.

@@ -13,7 +13,7 @@ give-up. It has every subject that a record has gained, since that is logged bef
 answer would have left such a row in a `verified` snapshot. A receipt that leaves a tenant out would have changed a signed
 format.
 
-A cluster that was founded by a release which logged no subjects still waits.
+A cluster that was founded by a release which logged no subjects waits until [the pass at the upgrade](../upgrade-pass.md) has read that shard.
 
 **Test.** `tests/simulation/test_lost_shard_neighbours.py`.
 

@@ -17,5 +17,5 @@ the note stays for good.
 
 **Test.** `tests/simulation/test_inherited_plain_files.py`.
 
-**Cost.** Such a cluster, and one restored from a release whose log did not hold `encrypt`, can never use versioning for its
-snapshots.
+**Cost.** Such a cluster can never use versioning for its snapshots. For one that was restored from a release whose log did not
+hold `encrypt`, [the pass at the upgrade](../upgrade-pass.md) finds out.

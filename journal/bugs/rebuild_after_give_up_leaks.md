@@ -11,4 +11,4 @@ the spread. A person who was added to the moved records and erased was still fou
 
 **Test.** `test_the_remote_records_that_a_refill_leaves_do_not_become_records_again[rebuild]`.
 
-**Cost.** None. A shard that an earlier release rebuilt in this way keeps those records until it is loaded from a snapshot.
+**Cost.** None. A shard that an earlier release rebuilt in this way gives those records up in [the pass at the upgrade](../upgrade-pass.md).

@@ -15,7 +15,7 @@ A node with no log at all is not refused, since that says nothing of its replica
 **Not done.** Refusing every folder of those releases would also refuse the backup that is made for the upgrade, which is whole.
 
 **Left.** The check does not fire if the earlier release logged nothing after the backup, or if a peer or an outside etcd
-supplies the entries. That is [open](open/left_by_earlier_releases.md). Only the first of these has a test.
+supplies the entries. Since then, [the pass at the upgrade](../upgrade-pass.md) logs those subjects.
 
 **Tests.** The two of folders in `tests/simulation/test_unlogged_subjects.py`.
 

@@ -17,5 +17,5 @@ neither answers, signs nor counts exactly. It keeps the seqnos: new ones would b
 after a restore, and a load does so twice. At each such start all replicas pause for that, also if the folder was current. A change of
 subjects that got 503 before it counts as made, [unless its person's erasure was over](trusted_start_takes_bystander.md).
 
-**Left.** Release 1d888f0 did not log that a start was trusted, so its records stay as they are. The script's `--spread` showed
+**Left.** Release 1d888f0 did not log that a start was trusted, so [the pass at the upgrade](../upgrade-pass.md) counts each of its unvouched starts as one. The script's `--spread` showed
 [another bug](trusted_folders_before_a_spread.md).

@@ -16,7 +16,7 @@ They count as older than every tombstone, so an erasure that is still open reach
 upgrade and none of them can be read, the restore is refused before it claims anything.
 
 **Left.** If no later snapshot was taken or kept, nothing knows of the change. A `give-up` that falls back on such a snapshot
-does not compare. Both are in docs/known-issues.md. Step 2 of the upgrade ends both.
+does not compare. Both were ended later by [the pass at the upgrade](../upgrade-pass.md).
 
 **Tests.** `tests/simulation/test_unlogged_subjects.py`.
 

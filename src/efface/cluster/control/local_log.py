@@ -5,7 +5,6 @@ Only the log process writes here. A power loss may take the newest entries, whic
 
 import contextlib
 from collections.abc import Iterator, Mapping, Sequence
-from functools import cached_property
 from typing import Any
 
 import apsw
@@ -142,11 +141,6 @@ class Tombstones:
 
     def __init__(self, db: apsw.Connection) -> None:
         self._db = db
-
-    @cached_property
-    def has_all_gains(self) -> bool:
-        """Whether every subject that a record has gained is here: not if a release that logged none began the log."""
-        return c.decode(self._db.execute("SELECT raw FROM entries WHERE position = 1").get).format > 1
 
     def among(self, digests: Sequence[bytes], through: int) -> set[bytes]:
         """Those of the digests that were erased at or before a position."""
