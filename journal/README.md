@@ -71,6 +71,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [A compare-and-swap in a folder, and buckets as they are](object-stores.md)
 - [Moving the bundle without a gap](succession.md)
 - [The recovery bundle as the outside witness](outside-witness.md)
+- [The lease of the bundle, and the wait after a restore](bundle-lease.md)
 
 ## Machines that fail
 
