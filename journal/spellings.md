@@ -65,3 +65,50 @@ On three nodes, with 200,000 records in one shard, each mentioning two addresses
 | one person, in 10 other records | 12 ms | 13 ms |
 | an address that is in all 200,000 | 541 ms | 56 ms |
 | 10,000 people with 100,000 records | 2.1 s | 67 ms |
+
+## More forms of one id
+
+Erasing `+12025550142` said nothing of `+1 202-555-0142`, and `00123`, `ada+shop@` and Salesforce's two ids were missed in the same way.
+The first idea was one more rule in the single canonical form. It fails where a form leaves something out. With the country code
+dropped, `+1 202…` and `+44 202…` become near. With the tag dropped, ten thousand `reply+N@` are each near all the others, and a preview of
+them lists ten million ids. So an id has *whole* and *shorter* forms (`base/near.py`), and two shorter forms never match. For the
+same reason `--include-near` no longer follows near ids of near ids.
+
+Salesforce's long id is not cut to 15 letters. Neighbouring customers differ only in the case of those, and would all have been near.
+The short id gets its three check letters instead.
+
+## The guard in the client
+
+| Way | Against it |
+| --- | --- |
+| Preview first, as the command does | The given person stays visible meanwhile, and for as long as a shard is away |
+| Put near ids into the acknowledgement | Every erasure pays for it, and in a long list each call delays the hiding of the next |
+| Only log a warning | Nobody reads it, and the program reports success |
+| Erase, then ask `POST …/near`, and raise | Chosen. It costs one more read for each call, which a slice with no near tags answers from its catalog |
+
+## Mentions of numbers, and in artifacts
+
+The report said "None holds it" while a posted summary served the address. Artifacts' text and records' own ids are now tagged too.
+
+A report has only digests, and a phone number has too many spellings to tag them all. Tagging the national number under every
+country code would take 200 tags for each. So text is tagged with each number's digits without the country code, and the erasure's log entry notes
+the digest of the same digits. That also lets the report say when an id could not be searched for at all.
+
+`phonenumbers` parses ids. Its matcher for text took 131 µs for a kilobyte with one number, and finds no national number without being
+told the country, so text is read by a pattern, behind a count of digits by `bytes.translate`. One run each on a shared machine, the best of five:
+
+| Tags for one record | Before | After |
+| --- | --- | --- |
+| Four chunks of 120 bytes, subject `u123` | 3.4 µs | 4.9 µs |
+| The same, subject `ann.lee@x.org` | 3.5 µs | 11 µs, and one tag |
+| The same, subject `+12025550142` | 4.0 µs | 52 µs, and three tags |
+| 1 KB, with a time in `meta` | 4.2 µs | 12 µs. It was 52 until the count passed over times |
+| 1 KB with an address | 43 µs | 39 µs |
+| 1 KB with a phone number | 5.7 µs | 37 µs, and six tags |
+| 64 KB of nothing but long numbers | 0.6 ms | 29 ms |
+
+## References
+
+A reference that holds a target is refused, not cleaned, since a cleaned one would no longer find its case. Matching every substring
+would refuse `BATCH-3` for any list with the customer `3`, so short ids count only at the edges of words (`base/references.py`).
+An id that was erased by another call is not looked for: in a tenant with numbered customers, most case numbers would be refused.

@@ -56,6 +56,36 @@ def test_an_address_is_found_in_prose(text: str) -> None:
 
 
 @pytest.mark.parametrize(
+    "text",
+    [
+        r"ada\_o'hara\+x@mail\-1\.example.com",
+        r"ada\_o\'hara+x\@mail-1.example.com",
+        r"ada\\_o'hara+x@mail-1.example.com",
+        r"ada\u005fo\u0027hara\u002Bx\\u0040mail-1.example.com",
+        r"ada\x5fo\x27hara+x\x40mail-1\x2eexample.com",
+        "ada&lowbar;o&#39;hara&#x2B;x@mail-1&period;example.com",
+        "ada_o&amp;#39;hara+x&amp;#64;mail-1.example.com",
+        "ada_o'hara+x&#64mail-1.example.com",
+        "ada%5Fo%27hara%2Bx@mail-1%2Eexample.com",
+        "ada=5Fo=27hara=2Bx=40mail-1=2Eexample.com",
+        "ada_o'hara+x_x0040_mail-1_x002E_example.com",
+        "('ada_o''hara+x@mail-1.example.com')",
+        "<b>ada</b>_o'hara+x@<wbr>mail-1.<!-- -->example.com",
+        "ATTENDEE:mailto:ada_o'hara+x@mail-1.exa\r\n mple.com",
+        "ada_o'hara+x[@]mail-1[.]example[.]com",
+    ],
+)
+def test_an_address_is_found_though_a_format_has_escaped_a_part(text: str) -> None:
+    assert "ada_o'hara+x@mail-1.example.com" in addresses_in(f"write to {text} today")
+    assert count_marks(text)
+
+
+@pytest.mark.parametrize("text", [r"ren\xc3\xa9e", r"ren\u00e9e", "ren&eacute;e", "ren%C3%A9e", "ren=C3=A9e"])
+def test_an_escaped_letter_is_read(text: str) -> None:
+    assert "ren\u00e9e@example.com" in addresses_in(f"{text}@example.com")
+
+
+@pytest.mark.parametrize(
     "text", [f"nev{ADA}", f"john.{ADA}", f"x+{ADA}", f"x_{ADA}", f"{ADA}.au", f"{ADA}munity", "ada at example.com"]
 )
 def test_a_longer_address_is_somebody_elses(text: str) -> None:

@@ -2,7 +2,9 @@ import sys
 
 import pytest
 
-from efface.base.spellings import address_of, fold, holds_address, names_several, near_forms
+from efface.base.mentions import holds_contact
+from efface.base.near import near_forms
+from efface.base.spellings import address_of, fold, names_several
 
 RENEE = "ren\u00e9e@example.com"
 
@@ -147,7 +149,7 @@ def test_an_international_domain_is_near_its_ascii_form() -> None:
 
 
 def test_ids_that_differ_otherwise_are_not_near() -> None:
-    forms = [near_forms(name) for name in ("8052", "80520", "8052.5", "a.b@x.org", "ab@x.org", "ab+c@x.org")]
+    forms = [near_forms(name) for name in ("8052", "80520", "8052.5", "a-b@x.org", "ab@x.org", "ab@x.org.uk")]
     assert len(set().union(*forms)) == len(forms)
 
 
@@ -157,5 +159,5 @@ def test_a_long_run_with_no_address_is_read_once() -> None:
 
 
 def test_an_address_is_found_in_other_text() -> None:
-    assert holds_address("mail from Ada\uff20example.com, 3 May")
-    assert not holds_address("CASE-7 @ 10.30")
+    assert holds_contact("mail from Ada\uff20example.com, 3 May")
+    assert not holds_contact("CASE-7 @ 10.30")

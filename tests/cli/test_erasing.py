@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from efface.cli.exits import Exit
-from efface.client import Artifact, Chunk, Client, Parent, Record, Refused
+from efface.client import Artifact, AsyncClient, Chunk, Client, HasNearIds, Parent, Record, Refused, Unavailable
 
 INPUTS = Path(__file__).parent / "inputs"
 RENEE = "ren\u00e9e@example.com"
@@ -138,3 +138,38 @@ def test_a_typo_that_was_blocked_is_not_later_called_erased(efface, client, tena
     assert "erased already" in efface("erase", tenant, "ada", "--dry-run")
     shown = efface("erase", tenant, "adda", "--dry-run")
     assert "blocked already, and matched nothing" in shown and "erased already" not in shown
+
+
+def test_including_near_ids_does_not_take_those_that_are_only_near_them(efface, client, tenant):
+    people = ["+12025550142", "202 555 0142", "+442025550142"]
+    client.put_records(tenant, [Record(f"T-{n}", [who], [Chunk("receipt")]) for n, who in enumerate(people)])
+    efface("erase", tenant, people[0], "--yes", "--include-near")
+    assert left(client, tenant) == ["T-2"]
+
+
+def test_the_client_hides_its_targets_and_then_stops_at_near_ids(client, tenant):
+    people = ["cust-77", "CUST-77", "cust-0077", "cust-78", "CUST-78"]
+    client.put_records(tenant, [Record(f"T-{n}", [who], [Chunk("receipt")]) for n, who in enumerate(people)])
+    with pytest.raises(HasNearIds) as raised:
+        client.erase(tenant, "cust-77")
+    assert raised.value.near == {"cust-77": ["CUST-77", "cust-0077"]} and "77" not in str(raised.value)
+    assert left(client, tenant) == ["T-1", "T-2", "T-3", "T-4"]
+    erasing = client.erase(tenant, "cust-77", near="include")
+    assert erasing.ids == raised.value.ids and list(erasing.included) == ["CUST-77", "cust-0077"]
+    erasing.wait(60)
+    assert {client.erasure(each.id).state for each in erasing.included.values()} == {"complete"}
+    client.erase(tenant, "cust-78", near="ignore")
+    assert left(client, tenant) == ["T-4"]
+
+
+def test_near_ids_that_no_shard_could_name_at_first_stop_the_wait(client, tenant, monkeypatch):
+    async def unavailable(*_):
+        raise Unavailable("a shard of this tenant cannot answer now")
+
+    client.put_records(tenant, [Record(who, [who], [Chunk("receipt")]) for who in ("u1", "U1")])
+    with monkeypatch.context() as outage:
+        outage.setattr(AsyncClient, "near", unavailable)
+        erasing = client.erase(tenant, "u1")
+    assert left(client, tenant) == ["U1"]
+    with pytest.raises(HasNearIds):
+        erasing.wait(60)

@@ -60,7 +60,7 @@ def test_the_audit_role_is_told_how_many_artifacts_are_named(efface, cluster, cl
     client.put_artifacts(tenant, [Artifact(name, "note", [Parent(record="other")], text="x") for name in names])
     token = client.create_token("audit", tenant).token
     Path("audit.toml").write_text(f'urls = {json.dumps(cluster.urls)}\ntoken = "{token}"\n')
-    assert "in the id of 31 artifacts" in efface("erase", tenant, *people, "--dry-run", "-c", "audit.toml")
+    assert "in the id or text of 31 artifacts" in efface("erase", tenant, *people, "--dry-run", "-c", "audit.toml")
 
 
 def test_a_list_of_several_calls_names_no_record_as_left_that_it_erased(efface, client, tenant, monkeypatch):

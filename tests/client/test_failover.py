@@ -131,7 +131,7 @@ def test_a_slow_call_is_not_sent_again_while_its_node_answers_probes(node, conne
         return 200, {"erasures": [{"id": "e", "state": "blocked"}]}
 
     nodes = [node(answer), node(answer)]
-    connect(urls=[each.url for each in nodes], token="t").erase("t", "u")
+    connect(urls=[each.url for each in nodes], token="t").erase("t", "u", near="ignore")
     assert sum(len(each.requests) for each in nodes) == 1
 
 

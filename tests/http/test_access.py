@@ -28,7 +28,7 @@ LOOKUPS = {"look_up_record", "look_up_artifact", "look_up_phrases"}
 ALLOWED = {
     "read": ANYONE | {"get_tenant", "get_record", "get_artifact", "search", "suggest", "scan"} | LOOKUPS,
     "write": ANYONE | {"get_tenant", "put_tenant", "write_records", "write_artifacts", "condense", "reembed"},
-    "erase": ANYONE | FOLLOWING | {"erase"},
+    "erase": ANYONE | FOLLOWING | {"near", "erase"},
     "worker": ANYONE | {"lease_jobs", "complete_jobs", "extend_leases", "fail_jobs", "backlogs"},
     "audit": ANYONE | FOLLOWING | {"events", "audit", "proof_head", "proof_consistency", "backlogs"},
     "metrics": OPEN | {"metrics"},
@@ -47,6 +47,7 @@ BODIES = {
     "look_up_artifact": {"id": "x"},
     "look_up_lineage": {"subject": "u"},
     "preview": {"targets": [{"subject": "u"}]},
+    "near": {"targets": [{"subject": "u"}]},
     "erase": {"targets": [{"subject": "u"}]},
     "create_token": {"role": "read", "tenant": "own"},
     "rotate_keys": {"authority": {"public_key": "", "sealed_key": ""}, "admissions": {}},

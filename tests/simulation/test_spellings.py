@@ -71,7 +71,7 @@ async def test_an_address_names_one_person_in_every_call(clients):
         assert sorted(hit.record for hit in hits.hits) == ["r0", "r1", "r2", "r3"]
         assert (await plain.ask("lineage", s.LineageQuery(subject=who))).totals.records == 5
     reaches = await preview(plain, *spellings)
-    assert (reaches.total.targets, reaches.total.records, reaches.results[1].near) == (1, 5, [])
+    assert (reaches.total.targets, reaches.total.records, reaches.results[1].near) == (1, 5, ["ann+x@x.org"])
     assert len({each.id for each in (await plain.ask("erase", s.Erase(subjects(*spellings[1:])))).erasures}) == 1
     assert [hit.record for hit in (await plain.ask("search", s.Search(text="ticket"))).hits] == ["tagged"]
     assert (await plain.put(record("late", "ticket", who="aNN@x.org"))).results[0].status == "erased"
@@ -195,7 +195,7 @@ async def test_what_holds_the_address_is_named_before_the_erasure_and_after_it(c
     reaches = await preview(plain, "ANN@x.org", "ann's other id")
     reach, left = reaches.results[0], ["cc", "crowd", "quote"]
     assert (reach.mentions, reach.mentions_count, reaches.total.mentions) == (left, 3, 3)
-    assert (reach.named_artifacts, reach.named_artifacts_count) == ([f"only-{ANN}", f"profile/{ANN}"], 2)
+    assert (reach.named_artifacts, reach.named_artifacts_count) == ([f"profile/{ANN}"], 1)
 
     erasure, _ = (await plain.ask("erase", s.Erase(subjects(ANN, "ann's other id")))).erasures
     while (await plain.ask("get_erasure", id=erasure.id)).state != "complete":
@@ -248,3 +248,63 @@ async def test_an_i_in_a_display_name_needs_no_shards_answer(clients):
     await Plain(clients).store(record("hers", "text", who="ines@x.org"))
     delay(clients, 10, lambda _, __, call: is_a(call, "ListNear"))
     assert (await clients.world.ask("erase", TENANT, s.Erase(subjects("Ines Meyer <ines@x.org>")))).erasures
+
+
+@scenario(shards=2)
+async def test_the_spellings_of_a_phone_number_are_near_and_what_quotes_it_is_named(clients):
+    plain, hers = Plain(clients), "+1 (202) 555-0142"
+    others = ["+12025550142", "202-555-0142"]
+    people = [hers, *others, "+12025550143", "+442025550142"]
+    await plain.store(*(record(f"r{n}", "call me", who=who) for n, who in enumerate(people)))
+    await plain.store(record("quote", "She is on 202.555.0142."), record("field", "Hi", meta={"to": 12025550142}))
+    [reach] = (await preview(plain, hers)).results
+    assert (reach.near, reach.mentions) == (others, ["field", "quote"])
+    (erasure,) = (await plain.ask("erase", s.Erase(subjects(hers)))).erasures
+    assert (await plain.ask("near", s.Preview(subjects(hers, "u1")))).near == [others, []]
+    await plain.ask("erase", s.Erase([s.Target(record="r4")]))
+    assert (await plain.ask("remains", id=erasure.id)).mentions == ["field", "quote", "r1", "r2"]
+
+
+@scenario(shards=2, builtin_workers=False)
+async def test_every_place_that_serves_the_address_is_searched(clients):
+    plain, crowd = Plain(clients), "@" * (traces.MOST_MARKS - 10)
+    await plain.store(record("own", "hello", who=ANN), record("ben's", f"write to {ANN}"), record("other", "hello"))
+    await plain.store(record(f"reply-to-{ANN}", "hello"), record("phrase", "hello", suggest=[f"mail {ANN}"]))
+    await plain.store(record("wrapped", "hello", who=f"Ann Lee ({ANN})"), record("marked down", r"ann\@x\.org"))
+    await plain.store(summary("week", ["ben's"], f"Ben wrote to {ANN}"), summary("hers", ["own"], f"about {ANN}"))
+    await plain.store(summary("crowded", ["other"], f"{crowd} {ANN}"))
+    [reach] = (await preview(plain, ANN)).results
+    left = ["ben's", "marked down", "phrase", f"reply-to-{ANN}"]
+    assert (reach.mentions, reach.named_artifacts) == (left, ["crowded", "week"])
+    (erasure,) = (await plain.ask("erase", s.Erase(subjects(ANN)))).erasures
+    assert (await plain.ask("remains", id=erasure.id)).mentions == [*left, "wrapped"]
+    await plain.ask("erase", s.Erase([s.Target(record=name) for name in (*left[1:], "wrapped", "other")]))
+    await plain.store(record("ben's", "write to [removed]"))
+    while (await plain.ask("get_erasure", id=erasure.id)).state != "complete":
+        await asyncio.sleep(0.2)
+    assert await plain.ask("remains", id=erasure.id) == s.Remains(0, 1, [], ["week"])
+    assert "None holds it" not in await plain.ask("report", id=erasure.id)
+    await plain.store(summary("week", ["ben's"], "Ben wrote"))
+    assert "None holds it" in await plain.ask("report", id=erasure.id)
+
+
+@scenario()
+async def test_a_report_does_not_say_that_nothing_holds_an_id_that_cannot_be_searched_for(clients):
+    plain = Plain(clients)
+    await plain.store(record("own", "hello", who="cust-77"), record("quote", "as cust-77 said"))
+    (erasure,) = (await plain.ask("erase", s.Erase(subjects("cust-77")))).erasures
+    while (await plain.ask("get_erasure", id=erasure.id)).state != "complete":
+        await asyncio.sleep(0.2)
+    page = await plain.ask("report", id=erasure.id)
+    assert "were not searched" in page and "None holds it" not in page
+
+
+@scenario()
+async def test_a_reference_that_holds_a_target_is_refused_with_nothing_logged(clients):
+    plain, ticket = Plain(clients), s.Target(record="T-1006")
+    await plain.store(record("own", "hello", who="+12025550142"))
+    for reference in "DSR (202) 555-0142", "about t1006":
+        for check in False, True:
+            request = s.Erase([*subjects("u1", "+12025550142"), ticket], reference, check=check)
+            assert await refusal(plain.ask("erase", request)) == (400, "bad_reference")
+    assert await plain.text("own") and not (await plain.ask("list_erasures", s.ErasureQuery())).erasures

@@ -14,7 +14,8 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 from efface.api import limits
 from efface.api.conditions import check_conditions
 from efface.base.config.settings import Admission, Authority
-from efface.base.spellings import SubjectMatch, holds_address
+from efface.base.mentions import holds_contact
+from efface.base.spellings import SubjectMatch
 
 Role = Literal["read", "write", "erase", "worker", "audit", "metrics", "admin"]
 State = Literal["blocked", "purging", "verifying", "complete"]
@@ -640,8 +641,9 @@ class Reach(Reply, omit_defaults=True, kw_only=True):
     were also made from records that stay.
 
     `other_subjects` are on its records and are not targets. `near` are stored subjects that look like the target and
-    would stay. `mentions` are records that would stay and hold its e-mail address, and `named_artifacts` have the
-    address in their ids. Each list stops at 1,000, and the audit role gets only the counts."""
+    would stay. `mentions` are records that would stay and hold its e-mail address or long number, and
+    `named_artifacts` have that in their ids or text. Each list stops at 1,000, and the audit role gets only the
+    counts."""
 
     records: int
     chunks: int
@@ -686,6 +688,12 @@ class Reaches(Reply):
     lost_shared_artifacts: list[str] | None = None
 
 
+class NearIds(Reply):
+    """For each target, up to 1,000 stored subjects that look like it, as in a preview."""
+
+    near: list[list[str]]
+
+
 class Erase(Request):
     """With `require_tenant`, a tenant that has never held data gets 404 and nothing is blocked."""
 
@@ -697,8 +705,9 @@ class Erase(Request):
     def __post_init__(self) -> None:
         check_size("`reference`", self.reference, limits.REFERENCE_BYTES)
         self.reference = (self.reference or "").strip() or None
-        if self.reference and holds_address(self.reference):
-            raise ValueError("`reference` holds an e-mail address, and is kept for ever; give a case number")
+        if self.reference and holds_contact(self.reference):
+            problem = "`reference` holds an e-mail address or a phone number"
+            raise ValueError(f"{problem}, and is kept for ever; give a case number")
 
 
 class Accepted(Reply):
@@ -753,7 +762,7 @@ class Erasure(Reply):
 
 
 class Remains(Reply, omit_defaults=True):
-    """What holds an erased person's e-mail address now, as in a preview."""
+    """What holds an erased person's e-mail address or long number now, as in a preview."""
 
     mentions_count: int
     named_artifacts_count: int

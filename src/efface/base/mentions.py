@@ -10,15 +10,28 @@ from itertools import pairwise
 from urllib.parse import unquote, unquote_plus
 
 from efface.base.mail import is_quoted_mail, unquoted_mail
+from efface.base.spellings import address_of
 from efface.base.text import UNSPACED, legible, parted
 
 _LOCAL_CHARS, _DOMAIN_CHARS = 128, 255
 _MOST_CUTS = 8  # on each side, the nearest to the `@`
-_ENCODED_MARK = re.compile(r"%(?:25)?40|&(?:#0{0,5}64|#[xX]0{0,5}40|commat);|\\(?:u00|x)40")
-_ESCAPED_LETTER = re.compile(r"\\(?:u(?![dD][89a-fA-F])([0-9a-fA-F]{4})|x(40))")
+_ENCODED_MARK = re.compile(
+    r"%(?:25){0,2}40|&(?:amp;){0,2}(?:#0{0,5}64(?![0-9]);?|#[xX]0{0,5}40;|commat;)|\\(?:u00|x)40|_x0040_"
+)
+_ESCAPED_LETTER = re.compile(r"\\{1,4}(?:u(?![dD][89a-fA-F])([0-9a-fA-F]{4})|x([2-7][0-9a-fA-F]))|_x(00[2-7][0-9A-F])_")
+_ESCAPED_BYTES = re.compile(r"(?:\\{1,2}x[89a-fA-F][0-9a-fA-F]){2,}")
+_ESCAPED_PUNCTUATION = re.compile(r"\\{1,4}(?=[!-/:-@\[\]-`{-~])")  # as in Markdown, SQL, LaTeX and patterns
+# What may stand inside an address and is no part of it, each with a sign that is cheap to look for.
+_INTERRUPTIONS = (
+    ("<", re.compile(r"(?i)</?(?:wbr|b|i|u|em|strong|span|mark|font)\b[^<>]{0,200}+>|<!--[^<>]{0,200}+>")),
+    ("\n ", re.compile(r"\r?\n ")),  # a folded line of a vCard or a calendar
+    ("[", re.compile(r"\[(?=[.@]\])|(?<=\[[.@])\]")),  # as security tools disarm an address
+    ("''", re.compile(r"(?<=\w)'(?='\w)")),  # SQL's apostrophe
+)
 _ESCAPED_SIGN = re.compile(r"\\(?:[abfnrtv]|u[0-9a-fA-F]{4}|U[0-9a-fA-F]{8}|x[0-9a-fA-F]{2}|[0-7]{1,3})")
 _COLOUR_CODE = re.compile(r"(?:\x1b|\\e|\\0?33|\\x1[bB]|\^\[)\[[0-9;]{0,40}[A-Za-z]")
 _LONG_NUMBER = re.compile(r"&#\d{10,}")  # is no character, and Python refuses to read one of thousands of digits
+_INTERNATIONAL = re.compile(r"(?<!\w)\+[ (]?\d(?:[ ./()-]{0,3}\d){7}")
 _LOCAL_BACKWARDS = re.compile(r"""[^\s@<>()\[\]\\,;:"]+""")
 _DOMAIN = re.compile(r"[^\s!-,/:-@\[-`{-~]+")
 # In prose a dot, a hyphen, an underscore or a plus inside an address is part of it. In an id it may join two parts.
@@ -37,7 +50,8 @@ def count_marks(text: str) -> int:
 
 
 def _marks(text: str) -> int:
-    marks = text.count("@") + (len(_ENCODED_MARK.findall(text)) if "%" in text or "&" in text or "\\" in text else 0)
+    may_be_encoded = "%" in text or "&" in text or "\\" in text or ("_" in text and "_x0040_" in text)
+    marks = text.count("@") + (len(_ENCODED_MARK.findall(text)) if may_be_encoded else 0)
     return marks if text.isascii() else marks + text.count("\uff20") + text.count("\ufe6b")
 
 
@@ -45,8 +59,8 @@ def addresses_in(text: str, *, is_id: bool = False) -> set[str]:
     """In the text as it stands, and as a link, markup, a quoted string or raw mail that holds it would be read."""
     found: set[str] = set()
     cut = _CUT_IN_ID if is_id else _CUT_IN_TEXT
-    decoded = set(map(_decoded, {text, unquoted_mail(text) if is_quoted_mail(text) else text}))
-    for reading in set(map(plain, {text, *decoded, *map(parted, decoded)})):
+    read = readings_of(text)
+    for reading in set(map(plain, {*read, *map(parted, read), *map(_uninterrupted, read)})):
         for before, after in pairwise(reading.split("@")):
             local = _LOCAL_BACKWARDS.match(before[: -_LOCAL_CHARS - 1 : -1])
             domain = _DOMAIN.match(after, 0, _DOMAIN_CHARS)
@@ -56,12 +70,36 @@ def addresses_in(text: str, *, is_id: bool = False) -> set[str]:
     return found
 
 
-def _decoded(text: str) -> str:
-    """Twice, since a link often holds another. Where the `@` is encoded, a plus stands for a space."""
-    text = _ESCAPED_LETTER.sub(lambda escape: chr(int(escape[1] or escape[2], 16)), text)
-    text = _ESCAPED_SIGN.sub(" ", _COLOUR_CODE.sub(" ", html.unescape(_LONG_NUMBER.sub(" ", text))))
+def holds_contact(text: str) -> bool:
+    """Whether it has an e-mail address or an international phone number."""
+    return any(map(address_of, addresses_in(text))) or bool(_INTERNATIONAL.search(legible(decoded(text))))
+
+
+def readings_of(text: str) -> set[str]:
+    """As it stands, and without its escapes."""
+    return {text, decoded(text), decoded(unquoted_mail(text))} if is_quoted_mail(text) else {text, decoded(text)}
+
+
+def decoded(text: str) -> str:
+    """Twice, since an export or a link often holds another. Where the `@` is encoded, a plus stands for a space."""
+    if "\\" in text or "_x00" in text:
+        text = _ESCAPED_LETTER.sub(lambda escape: chr(int(escape[escape.lastindex or 0], 16)), text)
+        text = _ESCAPED_BYTES.sub(lambda run: unquote(run[0].replace("\\", "").replace("x", "%")), text)
+    for _ in range(2) if "&" in text else ():
+        text = html.unescape(_LONG_NUMBER.sub(" ", text))
+    if "[" in text:
+        text = _COLOUR_CODE.sub(" ", text)
+    if "\\" in text:
+        text = _ESCAPED_PUNCTUATION.sub("", _ESCAPED_SIGN.sub(" ", text))
     for _ in range(2) if "%" in text else ():
         text = " ".join(unquote_plus(word) if "%40" in word else unquote(word) for word in text.split())
+    return text
+
+
+def _uninterrupted(text: str) -> str:
+    for sign, interruption in _INTERRUPTIONS:
+        if sign in text:
+            text = interruption.sub("", text)
     return text
 
 

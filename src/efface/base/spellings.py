@@ -1,4 +1,4 @@
-"""When two subject ids name one person, when they may, and when one id names several (journal/spellings.md).
+"""When two subject ids name one person, and when one id names several (journal/spellings.md).
 
 What `fold` returns goes into tombstones, which never expire, so its result for a given id must never change.
 """
@@ -8,7 +8,7 @@ import unicodedata
 from collections.abc import Iterator
 from typing import Literal
 
-from efface.base.text import caseless, visible
+from efface.base.text import visible
 
 SubjectMatch = Literal["email", "exact"]
 
@@ -20,18 +20,9 @@ _ADDRESS = rf"{_LOCAL}+@(?:{_LABEL}\.)+(?![0-9]){_LABEL}"
 _ANY_ADDRESS = re.compile(rf"({_ADDRESS})|{_LOCAL}+")  # what begins none is passed over whole, or it would be quadratic
 _NAME = r"""(?:"(?:[^"\\]|\\.)*"|[^<>;"\r\n])*"""
 _MAILBOX = re.compile(rf"({_ADDRESS})(?:\s*\([^()]*\))?|{_NAME}<\s*({_ADDRESS})\s*>")
-_PLAIN = re.compile(r"[\w+-]+|[\w.+-]+@(?!.*--)[\w.-]+[A-Za-z]", re.ASCII)
 _LIST_MARK = re.compile(r"[,;\r\n]")
 _OTHER_COMMA = re.compile("[\N{IDEOGRAPHIC COMMA}\N{ARABIC COMMA}\N{ARABIC SEMICOLON}]")
 _BETWEEN_ADDRESSES = re.compile(r"(@[\w.-]+\.[A-Za-z]+)[^\x00-\x7f]+(?=[\w.+-]+@)", re.ASCII)
-# The full stop and the brackets. The middle dot counts only beside ASCII, since names and domains may hold it.
-_CJK_MARK = re.compile(r"[\u3002\u3008-\u3011\u3014-\u301b\u301d-\u301f]|(?<=[!-~])\u30fb|\u30fb(?=[!-~])")
-_HONORIFIC = re.compile(r"(?<=[a-z])[\u3040-\ud7af]+\Z")  # no top-level domain mixes these letters with ASCII
-_WRAPPED = re.compile(
-    r"""(?:b(?=['"])|=(?="))?['"`*(<\[{\u00ab\u2018-\u201e]*(.*[^\s'"`*)>\]}\u00bb\u2018-\u201e]).*""", re.S
-)
-_ASCII_LABEL = re.compile(r"(?<=[@.])xn--[a-z0-9-]{1,59}(?=\.|\Z)")
-_ZERO_DECIMALS = re.compile(r"(?<=.)(?:\.0+)+\Z")
 
 
 def fold(subject: str, match: SubjectMatch = "email") -> str:
@@ -47,7 +38,7 @@ def address_of(subject: str) -> str | None:
     if not (mailbox := _MAILBOX.fullmatch(text)):
         return None
     address = lower_case(mailbox[1] or mailbox[2])
-    return address if text.count("@") == 1 or set(_addresses(text)) == {address} else None
+    return address if text.count("@") == 1 or set(addresses_of(text)) == {address} else None
 
 
 def parts_between_capital_is(subject: str) -> list[str]:
@@ -80,39 +71,8 @@ def is_ascii_list(subject: str) -> bool:
     if (subject.isascii() and "@" not in subject) or address_of(subject):
         return False
     text = visible(subject).strip()
-    found = set(_addresses(text))
+    found = set(addresses_of(text))
     return len(found) > 1 or bool(found and _LIST_MARK.search(text))
-
-
-def holds_address(text: str) -> bool:
-    return any(_ANY_ADDRESS.findall(visible(text)))
-
-
-def near_forms(subject: str) -> set[str]:
-    """Two ids are near if they share one of these. An id is near each address that it holds, as a list of people is."""
-    if _PLAIN.fullmatch(subject):  # nearly every id, on every write
-        return {subject.lower()}
-    text = with_commas(caseless(subject).strip())
-    forms = _address_forms(text) or {_ZERO_DECIMALS.sub("", _unwrapped(text))}
-    spaced = _HONORIFIC.sub("", _CJK_MARK.sub(" ", text))
-    return forms if spaced == text else forms | _address_forms(spaced)
-
-
-def _address_forms(text: str) -> set[str]:
-    held = [address] if (address := address_of(text)) else list(_addresses(text))
-    return {_ASCII_LABEL.sub(_in_unicode, _unwrapped(address)) for address in held}
-
-
-def _unwrapped(text: str) -> str:
-    """Without the quotes or brackets that exports and programs put round a value."""
-    return found[1] if (found := _WRAPPED.match(text)) else text
-
-
-def _in_unicode(label: re.Match[str]) -> str:
-    try:
-        return caseless(label[0].removeprefix("xn--").encode().decode("punycode"))
-    except UnicodeError:
-        return label[0]
 
 
 def lower_case(address: str) -> str:
@@ -123,5 +83,5 @@ def lower_case(address: str) -> str:
     return unicodedata.normalize("NFKC", "".join(letters).replace("i\N{COMBINING DOT ABOVE}", "i"))
 
 
-def _addresses(text: str) -> Iterator[str]:
+def addresses_of(text: str) -> Iterator[str]:
     return (lower_case(address.strip("'")) for address in _ANY_ADDRESS.findall(text) if address)

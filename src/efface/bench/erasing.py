@@ -71,7 +71,7 @@ async def erase(plan: Plan, aims: list[Aim], victims: Victims, clock: Clock, sto
         if await stop.comes_within(clock.until(due_s)):
             return
         try:
-            erasing = await client.erase(tenant_name(tenant), target, reference=plan.reference)
+            erasing = await client.erase(tenant_name(tenant), target, reference=plan.reference, near="ignore")
         except Unavailable:
             evidence.fault(Fault.UNACKNOWLEDGED)
             return

@@ -29,7 +29,7 @@ from efface.importing.erasure_list import Entry, ErasureList, read_list
 @encoding_option
 @click.option("--records", is_flag=True, help="The ids are those of records, not of people.")
 @click.option("--everything", is_flag=True, help="Erase the whole tenant. Its name can never be used again.")
-@click.option("--reference", help="Your case number, kept with the erasures. No personal data.")
+@click.option("--reference", help="Your case number, kept for ever. No personal data, and no id to erase.")
 @click.option("--dry-run", is_flag=True, help="Show the preview and stop.")
 @yes_option
 @click.option("--allow-unmatched", is_flag=True, help="With --yes: also block ids that match nothing yet.")
@@ -98,7 +98,7 @@ def erase(
                 " To hide the targets without one, pass --yes --allow-unmatched --ignore-near"
             ) from failure
         # These were confirmed whatever a preview says, and a cluster that shows no data still hides people.
-        client.erase(tenant, *targets, reference=reference, allow_unknown_tenant=allow_unknown_tenant)
+        client.erase(tenant, *targets, reference=reference, allow_unknown_tenant=allow_unknown_tenant, near="ignore")
         raise Unavailable(
             f"the targets are blocked, but there was no preview. Run this again to find other spellings: {failure}"
         ) from failure
@@ -117,7 +117,11 @@ def erase(
     _get_consent(preview, yes, typed_name)
     items = preview.items
     erasing = client.erase(
-        tenant, *(item.target for item in items), reference=reference, allow_unknown_tenant=preview.unknown_tenant
+        tenant,
+        *(item.target for item in items),
+        reference=reference,
+        allow_unknown_tenant=preview.unknown_tenant,
+        near="ignore",  # the preview has settled them
     )
     for item, accepted in zip(items, erasing.accepted, strict=True):
         item.erasure, item.state = accepted.id, accepted.state
@@ -225,5 +229,7 @@ def _show_result(preview: Preview, repeats: Sequence[Entry], as_json: bool) -> N
 def _show_caveats(preview: Preview) -> None:
     if missed := {item.erasure for item in preview.items if item.found is False}:
         remark(f"Nothing was found for {counted(len(missed), 'target')}. What arrives later is refused.")
-    if mentions := preview.mentions_left():
-        remark(f"Still to deal with: {counted(mentions, 'other record')} with an erased address, listed above.")
+    left = preview.left()
+    for count, kind in (left.mentions_count, "other record"), (left.named_artifacts_count, "artifact"):
+        if count:
+            remark(f"Still to deal with: {counted(count, kind)} with an erased address or number, listed above.")

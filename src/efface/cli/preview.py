@@ -52,8 +52,13 @@ class Preview:
         return list({name: None for item in self.items for name in item.reach.near or () if name not in self._names})
 
     def include_near(self) -> None:
-        while near := self.near:  # a list of them may have been cut short
+        """Not what is near those in turn: a national phone number is near that of every country."""
+        given, near = self.items, self.near
+        wanted = len(given) + sum(item.reach.near_count for item in given)
+        is_cut = any(item.reach.near_count > len(item.reach.near or ()) for item in given)
+        while near:
             self._ask([(item.target, item.line) for item in self.items] + [(Target(name), None) for name in near])
+            near = self.near if is_cut and len(self.items) < wanted else []
 
     @property
     def unmatched(self) -> list[Item]:
@@ -66,13 +71,15 @@ class Preview:
     def remains(self) -> Remains:
         return _remains([item.reach for item in self.items], self.total)
 
-    def mentions_left(self) -> int:
+    def left(self) -> Remains:
         """Once the targets are erased. A list that took several calls was told of records that its other calls took."""
-        mentioned = [item.target for item in self.items if item.reach.mentions_count]
+        mentioned = [
+            item.target for item in self.items if item.reach.mentions_count or item.reach.named_artifacts_count
+        ]
         if self.total or not mentioned:
-            return self.remains.mentions_count
+            return self.remains
         reaches = self._client.survey(self.tenant, *mentioned)
-        return _remains(reaches.results, reaches.total).mentions_count
+        return _remains(reaches.results, reaches.total)
 
     def show(self, err: bool) -> None:
         tell, of_records = remark if err else say, self.items[0].target.record is not None
@@ -161,10 +168,10 @@ def _remains(reaches: list[Reach], total: ReachTotals | None) -> Remains:
 
 def describe_remains(remains: Remains, bound: str = "") -> Iterator[str]:
     if count := remains.mentions_count:
-        yield f"The address is also in {bound}{counted(count, 'other record')}, which this does not erase:"
+        yield f"The address or number is also in {bound}{counted(count, 'other record')}, which this does not erase:"
         yield from _listed(remains.mentions, count)
     if count := remains.named_artifacts_count:
-        yield f"The address is in the id of {bound}{counted(count, 'artifact')}:"
+        yield f"The address or number is in the id or text of {bound}{counted(count, 'artifact')}:"
         yield from _listed(remains.named_artifacts, count)
 
 

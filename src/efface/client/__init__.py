@@ -5,7 +5,7 @@ from efface.base.errors import Refused, Unavailable
 from efface.client.blocking import Client, Erasing
 from efface.client.calls import AsyncClient
 from efface.client.encoding import pack_vector
-from efface.client.erasing import AsyncErasing
+from efface.client.erasing import AsyncErasing, HasNearIds
 from efface.client.halving import PartlyRefused
 from efface.client.merging import HasErasedSubject
 
@@ -17,6 +17,7 @@ __all__ = [
     "Client",
     "Erasing",
     "HasErasedSubject",
+    "HasNearIds",
     "Parent",
     "PartlyRefused",
     "Record",

@@ -7,7 +7,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 from efface.api.schemas import Erasure, Target
 from efface.client.access import StrPath
 from efface.client.calls import RETRY_S, AsyncClient
-from efface.client.erasing import AsyncErasing, Progress
+from efface.client.erasing import AsyncErasing, Near, Progress
 from efface.client.transport import BlockingTransport
 
 P = ParamSpec("P")
@@ -54,7 +54,7 @@ class Erasing:
     """Erasures that are blocked already. `ids` and `accepted` have an entry for each target, in order."""
 
     def __init__(self, erasing: AsyncErasing) -> None:
-        self.ids, self.accepted = erasing.ids, erasing.accepted
+        self.ids, self.accepted, self.included = erasing.ids, erasing.accepted, erasing.included
         self._erasing = erasing
 
     def wait(self, timeout_s: float | None = None, progress: Progress | None = None) -> list[Erasure]:
@@ -87,12 +87,21 @@ class Client:
         self.close()
 
     def erase(
-        self, tenant: str, *targets: str | Target, reference: str | None = None, allow_unknown_tenant: bool = False
+        self,
+        tenant: str,
+        *targets: str | Target,
+        reference: str | None = None,
+        allow_unknown_tenant: bool = False,
+        near: Near = "raise",
     ) -> Erasing:
-        """Erases for ever. A string is a subject's id. On return, no search finds the targets; `wait` for the purge."""
-        return Erasing(
-            _finish(self._calls.erase(tenant, *targets, reference=reference, allow_unknown_tenant=allow_unknown_tenant))
+        """Erases for ever. A string is a subject's id. On return, no search finds the targets; `wait` for the purge.
+
+        If stored ids are spelled almost like a target, HasNearIds is raised afterwards. See `AsyncClient.erase`.
+        """
+        erasing = self._calls.erase(
+            tenant, *targets, reference=reference, allow_unknown_tenant=allow_unknown_tenant, near=near
         )
+        return Erasing(_finish(erasing))
 
     close = _call(AsyncClient.close)
     put_tenant = _call(AsyncClient.put_tenant)
@@ -109,6 +118,7 @@ class Client:
     suggest = _call(AsyncClient.suggest)
     lineage = _call(AsyncClient.lineage)
     preview = _call(AsyncClient.preview)
+    near = _call(AsyncClient.near)
     survey = _call(AsyncClient.survey)
     erasure = _call(AsyncClient.erasure)
     erasures = _iterate(AsyncClient.erasures)

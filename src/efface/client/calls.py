@@ -4,7 +4,7 @@ from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 from contextlib import aclosing, suppress
 from datetime import UTC, datetime, timedelta
 from operator import attrgetter
-from typing import TYPE_CHECKING, Any, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Self, TypeVar, get_args
 
 import msgspec
 
@@ -16,7 +16,7 @@ from efface.base.errors import Refused, Unavailable
 from efface.base.spellings import SubjectMatch
 from efface.client.access import StrPath, find_nodes
 from efface.client.encoding import batches, encode, erasure_path, segment, tenant_path, with_query
-from efface.client.erasing import AsyncErasing
+from efface.client.erasing import AsyncErasing, Near
 from efface.client.halving import change_in_parts, send_in_parts
 from efface.client.merging import HasErasedSubject
 from efface.client.session import READ_PATIENCE_S, Session
@@ -250,13 +250,34 @@ class AsyncClient:
         )
         return schemas.Reaches(results, None, any(reply.unknown_tenant for reply in replies), *lists)
 
+    async def near(self, tenant: str, *targets: str | Target) -> list[list[str]]:
+        """For each target, the stored ids that are spelled almost like it. It is the cheap part of `preview`."""
+        path = tenant_path(tenant, "/near")
+
+        async def ask(batch: list[bytes]) -> schemas.NearIds:
+            body = b'{"targets":[%b]}' % b",".join(batch)
+            return await self._session.call(b"POST", path, schemas.NearIds, body, is_read=True)
+
+        replies = await send_in_parts(batches(_as_targets(targets), limits.TARGETS), ask)
+        return [near for reply in replies for near in reply.near]
+
     async def erase(
-        self, tenant: str, *targets: str | Target, reference: str | None = None, allow_unknown_tenant: bool = False
+        self,
+        tenant: str,
+        *targets: str | Target,
+        reference: str | None = None,
+        allow_unknown_tenant: bool = False,
+        near: Near = "raise",
     ) -> AsyncErasing:
         """Erases for ever. A string is a subject's id. On return, no search finds the targets; `wait` for the purge.
 
         A tenant that has never held data is taken for a typo: Refused is raised, and nothing is blocked.
+
+        Once the targets are hidden, it looks for stored ids that are spelled almost like them. With `near="raise"` any
+        such id raises HasNearIds, "include" erases them too, and "ignore" does not look.
         """
+        if near not in get_args(Near):
+            raise ValueError(f"`near` must be one of {get_args(Near)}")
         path = tenant_path(tenant, "/erasures")
         options = encode({"reference": reference, "require_tenant": not allow_unknown_tenant})
 
@@ -285,7 +306,11 @@ class AsyncClient:
         if failures:
             raise failures[0]
         accepted = [erasure for part in parts for erasure in part]
-        return AsyncErasing(self, tenant, accepted, self._session.transport.sleep)
+        erasing = AsyncErasing(self, tenant, accepted, self._session.transport.sleep)
+        subjects = [each if isinstance(each, str) else each.subject for each in targets]
+        if near != "ignore" and any(subjects):
+            await erasing.settle_near(list(dict.fromkeys(filter(None, subjects))), near, reference)
+        return erasing
 
     async def erasure(self, erasure_id: str) -> schemas.Erasure:
         """One erasure's state, timeline and what it waits for."""
@@ -323,7 +348,7 @@ class AsyncClient:
         return await self._get(erasure_path(erasure_id, "/certificate"), dict)
 
     async def remains(self, erasure_id: str) -> schemas.Remains:
-        """The other records, and the artifacts' ids, that hold the erased person's e-mail address now."""
+        """The other records and the artifacts that hold the erased person's e-mail address or number now."""
         return await self._get(erasure_path(erasure_id, "/remains"), schemas.Remains)
 
     async def events(self, cursor: str | None = None, *, follow: bool = False) -> AsyncGenerator[schemas.Events, None]:

@@ -1,29 +1,52 @@
 """Follows erasures until they are complete. One counts as complete only when a node has said so of that very id."""
 
+import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Literal
 
 from efface.api.schemas import Accepted, Erasure
-from efface.base.errors import Unavailable
+from efface.base.errors import Refused, Unavailable
 from efface.client.session import callers_deadline
 
 if TYPE_CHECKING:
     from efface.client.calls import AsyncClient
 
+log = logging.getLogger(__name__)
+
 Progress = Callable[[int, int], object]
+Near = Literal["raise", "include", "ignore"]
 
 FIRST_PAUSE_S = 0.1
 LONGEST_PAUSE_S = 1.0
 # From this many open erasures up, a page of the list is cheaper than asking for each.
 LIST_FROM = 20
+NEAR_S, NEAR_A_TARGET_S = 1.0, 1e-3  # for which `erase` looks for near ids, before it leaves that to `wait`
+
+
+class HasNearIds(Refused):
+    """The targets are erased, and `ids` has their erasures. The stored ids in `near` look like them, and are not.
+
+    The message names none of them, since it may end up in a log.
+    """
+
+    def __init__(self, ids: list[str], near: dict[str, list[str]]) -> None:
+        self.ids, self.near = ids, near
+        count = len({name for names in near.values() for name in names})
+        super().__init__(
+            409,
+            "has_near_ids",
+            f"the targets are erased, but {count} stored ids are spelled almost like them and are still served. See"
+            ' `.near`, and repeat the call with near="include" to erase them too, or "ignore" if they are other people',
+        )
 
 
 class AsyncErasing:
     """Erasures that are blocked already. `ids` has one id for each target, in order.
 
-    `accepted` has each one's state at the time, and whether its target was `found`.
+    `accepted` has each one's state at the time, and whether its target was `found`. `included` has the erasure of
+    each near id that went too, which `wait` also waits for.
     """
 
     def __init__(
@@ -37,6 +60,37 @@ class AsyncErasing:
         self._client, self._tenant, self._sleep = client, tenant, sleep
         self._open = dict.fromkeys(self.ids)
         self._complete: dict[str, Erasure] = {}
+        self.included: dict[str, Accepted] = {}
+        self._unsettled: Callable[[], Awaitable[None]] | None = None
+
+    async def settle_near(self, subjects: Sequence[str], near: Near, reference: str | None) -> None:
+        """The targets are hidden already, so a shard that cannot answer now holds up only `wait`."""
+
+        async def look() -> dict[str, list[str]]:
+            found = await self._client.near(self._tenant, *subjects)
+            return {subject: names for subject, names in zip(subjects, found, strict=True) if names}
+
+        async def settle(found: dict[str, list[str]] | None = None) -> None:
+            while found := await look() if found is None else found:
+                if near != "include":
+                    raise HasNearIds(self.ids, found)
+                names = list({name: None for names in found.values() for name in names})
+                more = await self._client.erase(self._tenant, *names, reference=reference, near="ignore")
+                self.included |= zip(names, more.accepted, strict=True)
+                self._open |= dict.fromkeys(more.ids)
+                found = None  # a list may have been cut short
+            self._unsettled = None
+
+        self._unsettled = settle
+        limited = callers_deadline.set(time.monotonic() + NEAR_S + NEAR_A_TARGET_S * len(subjects))
+        try:
+            found = await look()
+        except (Refused, Unavailable) as failure:  # a refusal would say that nothing was erased
+            log.warning("the targets are erased, but near spellings are only looked for by `wait`: %s", failure)
+            return
+        finally:
+            callers_deadline.reset(limited)
+        await settle(found)
 
     async def wait(self, timeout_s: float | None = None, progress: Progress | None = None) -> list[Erasure]:
         """Returns the erasures once all are complete. `progress(complete, total)` is called after each look.
@@ -44,11 +98,14 @@ class AsyncErasing:
         Raises TimeoutError after `timeout_s`. The erasures go on, and `wait` can be called again.
         """
         deadline = float("inf") if timeout_s is None else time.monotonic() + timeout_s
-        total = len(self._open) + len(self._complete)
         pause_s = FIRST_PAUSE_S
         while True:
             limited = callers_deadline.set(deadline)
+            total = len(self._open) + len(self._complete)
             try:
+                if self._unsettled:
+                    await self._unsettled()
+                    total = len(self._open) + len(self._complete)
                 await self._look()
             except Unavailable as error:
                 if time.monotonic() < deadline:

@@ -6,10 +6,12 @@ from efface.base.escapes import may_have_escapes
 from efface.base.items import Item, Kind
 from efface.base.mail import base64_bodies, is_quoted_mail
 from efface.base.mentions import count_marks
+from efface.base.phones import count_numbers
 
 STEP_US = 19_200
 HEAVY_US = 500_000  # a write ends after this much, so that no other's commit waits behind more
 _AN_ADDRESS_US, _A_LINK_US = 10, 400  # an address in a link has up to 81 readings
+_A_NUMBER_US = 20
 _FEW_ADDRESSES = 16  # in a chunk; more may be a list of links
 _FOREIGN_BYTES_A_US = 3
 _MAIL_CHARS_A_US = _ESCAPED_CHARS_A_US = 8
@@ -27,10 +29,10 @@ def parsing_us(item: Item) -> int:
     if (body := item.body) is None:
         return 0
     words = sum([words_us(chunk.text) for chunk in body.chunks])
-    if item.head.kind is not Kind.RECORD:
-        return words
     texts = [chunk.text for chunk in body.chunks]
+    words += _A_NUMBER_US * count_numbers(" | ".join(texts))
     marks = list(map(count_marks, [*texts, *base64_bodies(texts)]))
     if len(marks) > len(texts) or any(map(is_quoted_mail, texts)):
         words += sum(map(len, texts)) // _MAIL_CHARS_A_US
-    return words + len(body.detail) + sum([n * (_AN_ADDRESS_US if n <= _FEW_ADDRESSES else _A_LINK_US) for n in marks])
+    words += len(body.detail) if item.head.kind is Kind.RECORD else 0
+    return words + sum([n * (_AN_ADDRESS_US if n <= _FEW_ADDRESSES else _A_LINK_US) for n in marks])

@@ -13,7 +13,6 @@ from efface.base.environment import Environment
 from efface.base.errors import Refused, Unavailable
 from efface.base.failures import failure_of
 from efface.base.items import Chunk, Head, Item, Kind, record_detail
-from efface.base.mentions import count_marks
 from efface.base.tasks import paced, paced_by
 from efface.cluster.control.model import Move, Tenant
 from efface.cluster.control.state import ClusterState
@@ -501,7 +500,7 @@ class Slice:
         )
 
     def holds_erased_address(self, id_: str) -> bool:
-        addresses = list(self.traces.addresses(id_, is_id=True)) if count_marks(id_) else []
+        addresses = self.traces.contacts(id_)
         return bool(addresses and self.context.door.logged.among(addresses, self.context.state.position))
 
     def hosted(self) -> Move | None:

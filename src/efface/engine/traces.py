@@ -1,7 +1,7 @@
-"""Tags by which the index finds what an erasure would leave: other spellings of an id, and mentions of an address.
+"""Tags by which the index finds what an erasure would leave: other spellings of an id, and mentions of it.
 
-A mention's tag is made from the address's digest, so a report can ask for it by the erasure's id alone, when the
-cluster no longer knows the address (journal/spellings.md).
+A mention's tag is made from the digest of an address or a number, so a report can ask for it when the cluster no
+longer knows either (journal/spellings.md).
 """
 
 from collections.abc import Iterator
@@ -11,12 +11,15 @@ import msgspec
 from efface.base.digests import Digests
 from efface.base.items import Body, Head, Kind, RecordDetail, record_detail
 from efface.base.mail import base64_bodies, says_base64
-from efface.base.mentions import addresses_in, count_marks
-from efface.base.spellings import lower_case, near_forms
+from efface.base.mentions import addresses_in, count_marks, readings_of
+from efface.base.near import forms_of, is_plain, sought_in_text
+from efface.base.phones import count_numbers, numbers_in
+from efface.base.spellings import lower_case
 from efface.engine.index.tags import tag
 
-# A record with more `@`, or more readings of its addresses, would hold up the loop. It is parsed later (untagged.py).
+# An item with more `@` and numbers, or more readings of them, would hold up the loop. It is parsed later (untagged.py).
 MOST_MARKS, MOST_READINGS = 1 << 16, 1 << 17
+_MARKS_A_NUMBER = 4
 UNPARSED = tag(b"unparsed", b"")
 
 
@@ -33,54 +36,92 @@ def name_tag(address: bytes) -> bytes:
     return tag(b"named", address)
 
 
-def texts_of(body: Body, detail: RecordDetail) -> list[str]:
-    """All of a record that may mention somebody."""
+def subject_tag(sought: bytes) -> bytes:
+    """Of a record with a subject that holds the address or the number in another spelling."""
+    return tag(b"subject", sought)
+
+
+def texts_of(body: Body, detail: RecordDetail | None) -> list[str]:
+    """All that is served and may mention somebody, but for the id and the subjects. An artifact has no `detail`."""
     texts = [chunk.text for chunk in body.chunks]
-    texts += [*base64_bodies(texts), *detail.suggest]
-    if detail.meta != b"{}" and (count_marks(meta := detail.meta.decode()) or says_base64(meta)):
+    texts += [*base64_bodies(texts), *(detail.suggest if detail else [body.label])]
+    if detail and detail.meta != b"{}" and (_count(meta := detail.meta.decode()) or says_base64(meta)):
         for value in _strings_in(msgspec.json.decode(detail.meta)):
             texts += value, *base64_bodies([value])
     return texts
 
 
 def _strings_in(value: object) -> Iterator[str]:
-    if isinstance(value, str):
-        yield value
+    if isinstance(value, str | int):
+        yield str(value)
     elif isinstance(value, dict | list):
         for inner in [*value, *value.values()] if isinstance(value, dict) else value:
             yield from _strings_in(inner)
 
 
+def _count(text: str) -> int:
+    return count_marks(text) + _MARKS_A_NUMBER * count_numbers(text)
+
+
 class Traces:
     def __init__(self, digests: Digests, tenant: bytes) -> None:
         self._digests, self._tenant = digests, tenant
-        self.has_unparsed = False  # or had
+        self.has_unparsed = self.has_near = False  # or had
 
     def tags(self, head: Head, body: Body) -> list[bytes]:
         if head.kind is Kind.ARTIFACT:
-            return list(map(name_tag, self.addresses(body.id, is_id=True))) if count_marks(body.id) else []
+            named = self.mentions(body.id, is_id=True)
+            return [*map(name_tag, named), *self._mention_tags(texts_of(body, None))]
         if head.kind is not Kind.RECORD:
             return []
-        detail = record_detail(body.detail)
-        tags = [near_tag(form) for subject in detail.subjects for form in near_forms(subject) if form != subject]
-        mentions = self._mention_tags(texts_of(body, detail))
-        self.has_unparsed |= mentions == [UNPARSED]
-        return tags + mentions
+        detail, tags = record_detail(body.detail), list[bytes]()
+        for subject in detail.subjects:
+            if not is_plain(subject):
+                tags += self._subject_tags(subject)
+        return tags + self._mention_tags(texts_of(body, detail), body.id)
 
-    def _mention_tags(self, texts: list[str]) -> list[bytes]:
-        if (marks := count_marks("\n".join(texts))) > MOST_MARKS:
-            return [UNPARSED]
-        addresses: list[bytes] = []
-        for text in filter(count_marks, texts) if marks else ():
-            addresses += self.addresses(text)
-            if len(addresses) > MOST_READINGS:
-                return [UNPARSED]
-        return list(map(mention_tag, dict.fromkeys(addresses)))
+    def _subject_tags(self, subject: str) -> list[bytes]:
+        forms = forms_of(subject)
+        near = [near_tag(form) for form in forms.filed if form != subject]
+        self.has_near |= bool(near)
+        if (sought := sought_in_text(subject, forms)) == subject:  # the index has it under its own digest
+            return near
+        return [*near, *map(subject_tag, [self._digest(sought)] if sought else self.addresses(subject))]
 
-    def addresses(self, text: str, *, is_id: bool = False) -> dict[bytes, str]:
-        """How the text spells each address, by the digest that it has as a subject: folded, or in an `exact` tenant."""
-        return {
-            self._digests.of(self._tenant, "subject", spelling): written
-            for written in sorted(addresses_in(text, is_id=is_id))
-            for spelling in (written, lower_case(written))
-        }
+    def _mention_tags(self, texts: list[str], id_: str = "") -> list[bytes]:
+        if not (marks := _count(" | ".join([id_, *texts]))):
+            return []
+        found = self.mentions(id_, is_id=True)
+        if marks <= MOST_MARKS:
+            in_texts: list[bytes] = []
+            for text in texts:
+                in_texts += self.mentions(text)
+                if len(in_texts) > MOST_READINGS:
+                    break
+            else:
+                return list(map(mention_tag, dict.fromkeys(found + in_texts)))
+        self.has_unparsed = True
+        return [UNPARSED, *map(mention_tag, found)]
+
+    def mentions(self, text: str, *, is_id: bool = False) -> list[bytes]:
+        """The digests of its addresses, and of its numbers' keys."""
+        return [*self.addresses(text, is_id=is_id), *map(self._digest, sorted(_numbers(text)))]
+
+    def contacts(self, id_: str) -> list[bytes]:
+        """The digests of the addresses and international phone numbers in an id, which can mean nothing else."""
+        phones = sorted(number for number in _numbers(id_) if number.startswith("+"))
+        return [*self.addresses(id_, is_id=True), *map(self._digest, phones)]
+
+    def addresses(self, text: str, *, is_id: bool = False) -> list[bytes]:
+        """The digest that each address has as a subject: folded, or as it is written in an `exact` tenant."""
+        found = sorted(addresses_in(text, is_id=is_id)) if count_marks(text) else ()
+        return list(
+            map(self._digest, dict.fromkeys(each for written in found for each in (written, lower_case(written))))
+        )
+
+    def _digest(self, subject: str) -> bytes:
+        return self._digests.of(self._tenant, "subject", subject)
+
+
+def _numbers(text: str) -> set[str]:
+    return set().union(*map(numbers_in, readings_of(text))) if count_numbers(text) else set()

@@ -6,6 +6,7 @@ from efface.base.errors import Unavailable
 from efface.base.items import Body, Chunk, Item
 from efface.engine.phrases import Phrases
 from efface.engine.slice import STEP_ITEMS, Slice
+from efface.engine.traces import near_tag
 
 BATCH_BYTES = 1 << 20
 CONFIRM_LOOKS, LOOK_S = 500, 0.01
@@ -96,6 +97,10 @@ class View(PeerView):
     def tagged(self, tag: bytes) -> list[bytes]:
         """The keys of the living items that carry one of the tags of traces.py."""
         return self._slice.index.tagged(tag)
+
+    def tagged_near(self, form: str) -> list[bytes]:
+        """Most tenants have no id that needs such a tag, and each look passes over all their rows."""
+        return self.tagged(near_tag(form)) if self._slice.traces.has_near else []
 
     async def mentioned_in(self, record: bytes, addresses: list[bytes]) -> list[bytes]:
         """Those of the addresses that a record holds which is tagged UNPARSED."""

@@ -10,7 +10,7 @@ import jinja2
 import msgspec
 
 from efface.api.schemas import Remains
-from efface.base.mentions import plain
+from efface.base.mentions import count_marks, decoded, plain
 from efface.proof.documents import Certificate
 
 _TARGETS = {"subject": "one person", "record": "one record", "everything": "a whole customer account"}
@@ -24,10 +24,19 @@ _COPIES = {
 }
 _REBUILT = "summaries_rebuilt"
 _ADDRESS = re.compile(r"[^\s/:=<>()]*@[^\s/:<>()]*")
+_NUMBER = re.compile(r"\+?\d(?:[ ./()%-]{0,3}\d){6,}")
 
 
-def render(certificate: dict[str, Any], remains: Remains | None = None, references: Sequence[str] = ()) -> str:
-    """A whole HTML document, which loads nothing and runs no script. `remains` is None if it is not known."""
+def render(
+    certificate: dict[str, Any],
+    remains: Remains | None = None,
+    references: Sequence[str] = (),
+    is_searchable: bool | None = None,
+) -> str:
+    """A whole HTML document, which loads nothing and runs no script. `remains` is None if it is not known.
+
+    `is_searchable` says whether the erased id is an address or a number. Earlier releases did not note that.
+    """
     shown = msgspec.convert(certificate, Certificate)
     counts = dict.fromkeys(_COPIES, 0) | shown.removed
     rebuilt = counts.pop(_REBUILT, 0)
@@ -40,6 +49,7 @@ def render(certificate: dict[str, Any], remains: Remains | None = None, referenc
         rebuilt=rebuilt,
         found=shown.found,
         remains=remains,
+        is_searchable=is_searchable,
         later=[reference for reference in references if reference != (shown.reference or "").strip()],
         servers=[one for one in shown.custodians if one.outcome == "verified" and one.kind == "node"],
         abandoned=[one for one in shown.custodians if one.outcome == "abandoned"],
@@ -53,8 +63,13 @@ def _template() -> jinja2.Template:
         loader=jinja2.PackageLoader("efface.proof", "."), autoescape=True, undefined=jinja2.StrictUndefined
     )
     pages.filters["moment"] = _moment
-    pages.filters["nameless"] = lambda name: _ADDRESS.sub("[address]", plain(name))
+    pages.filters["nameless"] = _nameless
     return pages.get_template("report.html")
+
+
+def _nameless(name: str) -> str:
+    """An id that is listed may hold the very address or number."""
+    return _NUMBER.sub("[number]", _ADDRESS.sub("[address]", plain(decoded(name) if count_marks(name) else name)))
 
 
 def _moment(time: str) -> str:

@@ -7,12 +7,16 @@ from typing import Any
 import msgspec
 
 from efface.api import schemas as s
-from efface.base.digests import DIGEST_BYTES
+from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.errors import Refused, Unavailable
+from efface.base.near import sought_forms
+from efface.base.net.rpc import Address
 from efface.base.read_index import ReadIndex
-from efface.base.spellings import may_be_capitals_of, names_several, near_forms, parts_between_capital_is
+from efface.base.references import ReferenceText
+from efface.base.spellings import may_be_capitals_of, names_several, parts_between_capital_is
 from efface.base.tasks import attempt, attempt_all, paced
 from efface.cluster.control import commands as c
+from efface.cluster.control.calls import Follow
 from efface.erasure import calls
 from efface.gate.gate import carried
 from efface.proof.report import render
@@ -25,6 +29,7 @@ from efface.shard.routing import across_moves
 
 # How long an acknowledgement waits to hear what its targets matched, after it could have been sent.
 MATCHED_WAIT_S, MATCHED_WAIT_A_TARGET_S = 0.05, 2e-5
+LOG_S = 10.0
 
 
 class Erasing(Previewing, Noting):
@@ -32,6 +37,7 @@ class Erasing(Previewing, Noting):
         """The reply is the acknowledgement: the log, a majority of witnesses and the bundle have the tombstones."""
         key, sealed_name = self.tenant_key(tenant), self.sealer.seal_name(tenant)
         await self._check_targets(key, request)
+        await _check_reference(request)
         await self._check_capitals(key, request)
         if request.check:
             await self._digests_of(key, request)
@@ -44,9 +50,10 @@ class Erasing(Previewing, Noting):
             await self.refuse_if_erased(grant)
         kinds = bytes(c.TARGET_KINDS.index(target.kind) for target in request.targets)
         fields = key, sealed_name, b"".join(digests), kinds, request.reference, grant.id
+        command = c.Erase(*fields, self.names.match(key), await self._sought_for(key, request, digests))
         matching = asyncio.ensure_future(self.matched(key, digests))
         try:
-            position = await self.decide(c.Erase(*fields, subject_match=self.names.match(key)))
+            position = await self.decide(command)
             await self._outlast_predecessor(position)
             earlier = await self._earlier(digests, position)
             await asyncio.wait([matching], timeout=MATCHED_WAIT_S + MATCHED_WAIT_A_TARGET_S * len(digests))
@@ -73,6 +80,25 @@ class Erasing(Previewing, Noting):
         async for targets in paced(request.targets, TARGETS_A_STEP):
             digests += [self.names.digest(key, target.kind, target.name) for target in targets]
         return digests
+
+    async def _sought_for(self, key: bytes, request: s.Erase, digests: list[bytes]) -> dict[int, bytes]:
+        found: dict[int, bytes] = {}
+        async for some in paced(enumerate(request.targets), TARGETS_A_STEP):
+            for at, target in some:
+                if target.subject and (sought := self.sought(key, target.subject)):
+                    found[at] = b"" if sought == digests[at] else sought
+        return found
+
+    async def _sought_by(self, digest: bytes) -> bytes | None:
+        """What the log says of an erased target: nothing if it cannot be searched for, and None if it does not say."""
+        position = self.tombstones.newest([digest])
+        entries = await self.env.net.call(Address(self.env.node, "log"), Follow(position - 1, 0), LOG_S)
+        for command in c.decode(entries[0]).commands if entries else ():
+            if isinstance(command, c.Erase) and command.sought is not None:
+                for at, erased in enumerate(unpack(command.digests)):
+                    if erased == digest:
+                        return (command.sought[at] or digest) if at in command.sought else b""
+        return None
 
     async def _check_targets(self, key: bytes, request: s.Erase) -> None:
         known = self.state.tenants.get(key)
@@ -104,7 +130,7 @@ class Erasing(Previewing, Noting):
             doubtful = {at: target.name for at, target in some if parts_between_capital_is(target.subject or "")}
             erased = self.tombstones.among([asked[at] for at in doubtful], self.state.position)
             questions |= {
-                at: Question(asked[at], sorted(near_forms(subject)))
+                at: Question(asked[at], sorted(sought_forms(subject)))
                 for at, subject in doubtful.items()
                 if asked[at] not in erased
             }
@@ -148,12 +174,14 @@ class Erasing(Previewing, Noting):
 
     async def report(self, grant: s.Grant, erasure: str, at: ReadIndex) -> str:
         certificate, status = await self.certificate(grant, erasure), await self.get_erasure(grant, erasure)
-        return render(certificate, await attempt(self.remains(grant, erasure, at)), status.references)
+        remains = await attempt(self.remains(grant, erasure, at))
+        sought = await attempt(self._sought_by(_digest_in(erasure)))
+        return render(certificate, remains, status.references, None if sought is None else bool(sought))
 
     async def remains(self, grant: s.Grant, erasure: str, at: ReadIndex) -> s.Remains:
-        """An erasure's id is the digest of its target, which is all that the index needs to find an address."""
+        """Earlier releases logged only the digest of the target, which finds what spells it in the same way."""
         found, digest = await self.get_erasure(grant, erasure), _digest_in(erasure)
-        question = Question(digest, address=digest)
+        question = Question(digest, address=await self._sought_by(digest) or digest)
         [reach] = (
             await self.survey(at, self.tenant_key(found.tenant), [question], lists=grant.role != "audit")
         ).results
@@ -173,6 +201,17 @@ class Erasing(Previewing, Noting):
     async def proof_consistency(self, request: s.ConsistencyQuery) -> s.Consistency:
         proof = await self.ask_steward(calls.GetConsistency(self.state.position, None, request.first, request.second))
         return msgspec.convert(proof, s.Consistency)
+
+
+async def _check_reference(request: s.Erase) -> None:
+    if not request.reference:
+        return
+    reference = ReferenceText(request.reference)
+    async for some in paced(enumerate(request.targets), TARGETS_A_STEP):
+        for at, target in some:
+            if target.name and reference.holds(target.name):
+                problem = f"`reference` holds the id of `targets[{at}]`, and is kept for ever"
+                raise Refused(400, "bad_reference", f"{problem}; give a case number that does not")
 
 
 def _digest_in(erasure: str) -> bytes:

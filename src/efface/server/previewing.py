@@ -8,9 +8,9 @@ from efface.api import schemas as s
 from efface.api.limits import LEFT_LISTED
 from efface.base.digests import DIGEST_BYTES, Named
 from efface.base.errors import Refused, Unavailable
+from efface.base.near import sought_forms, sought_in_text
 from efface.base.net.rpc import Address, Call
 from efface.base.read_index import ReadIndex
-from efface.base.spellings import address_of, near_forms
 from efface.base.tasks import attempt, attempt_all_for_client, paced
 from efface.cluster.control.model import Tenant
 from efface.erasure.calls import MayHaveLost, TookRecords
@@ -51,10 +51,25 @@ class Previewing(Front):
     def _question(self, tenant: bytes, target: s.Target) -> calls.Question:
         question = calls.Question(self.names.digest(tenant, target.kind, target.name))
         if target.subject:
-            question.forms = sorted(near_forms(target.subject))
-            if address := address_of(target.subject):
-                question.address = self.names.digest(tenant, "subject", address)
+            question.forms = sorted(sought_forms(target.subject))
+            question.address = self.sought(tenant, target.subject)
         return question
+
+    def sought(self, tenant: bytes, subject: str) -> bytes:
+        """The digest by which mentions of a subject are found. It is empty unless that is an address or a number."""
+        return self.names.digest(tenant, "subject", sought) if (sought := sought_in_text(subject)) else b""
+
+    async def near(self, tenant: str, request: s.Preview, at: ReadIndex) -> s.NearIds:
+        key, questions = self.tenant_key(tenant), list[calls.Question]()
+        async for targets in paced(request.targets, TARGETS_A_STEP):
+            for target in targets:
+                forms = sorted(sought_forms(target.subject)) if target.subject else []
+                questions.append(calls.Question(self.names.digest(key, target.kind, target.name), forms))
+        known, found = self.living(key), list[list[str]]()
+        by_shard = await self._ask_all(at, known, calls.ListNear, key, questions) if known else []
+        async for places in paced(range(len(questions)), TARGETS_A_STEP):
+            found += [sorted({name for near in by_shard for name in near[place]})[:LEFT_LISTED] for place in places]
+        return s.NearIds(found)
 
     async def survey(self, at: ReadIndex, key: bytes, questions: list[calls.Question], lists: bool) -> s.Reaches:
         known, tenant = self.living(key), self.state.tenants.get(key)

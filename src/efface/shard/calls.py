@@ -254,7 +254,7 @@ class GetMetas(ReadRanges[list[RecordMeta | None]]):
 class Question(Struct, array_like=True):
     target: bytes
     forms: list[str] = []  # its near forms
-    address: bytes = b""  # the digest of the address to look for in other records
+    address: bytes = b""  # the digest of the address or number to look for in other items
 
 
 class Reached(Struct, array_like=True):

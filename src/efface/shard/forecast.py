@@ -49,8 +49,7 @@ class _Afterwards:
         return artifact not in self.gone and self._view.catalog.has_future(artifact)
 
     def holds_erased_address(self, id_: str) -> bool:
-        addresses = self._traces.addresses(id_, is_id=True)
-        return not self._targets.isdisjoint(addresses) or self._view.holds_erased_address(id_)
+        return not self._targets.isdisjoint(self._traces.contacts(id_)) or self._view.holds_erased_address(id_)
 
 
 async def lost_with(view: View, targets: set[bytes]) -> Lost:

@@ -5,9 +5,9 @@ from collections.abc import AsyncIterator, Iterable
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Head, Kind, record_detail
-from efface.base.spellings import near_forms
+from efface.base.near import near_forms
 from efface.base.tasks import paced, paced_by
-from efface.engine.traces import UNPARSED, Traces, mention_tag, name_tag, near_tag
+from efface.engine.traces import UNPARSED, Traces, mention_tag, name_tag, subject_tag
 from efface.engine.view import View
 from efface.shard import calls
 from efface.shard.forecast import Lost, lost_with
@@ -80,9 +80,11 @@ async def matched(view: View, call: calls.Matched) -> list[bool | None]:
 
 
 async def list_near(view: View, call: calls.ListNear) -> list[list[str]]:
-    near, crowds = list[list[str]](), dict[bytes, dict[str, list[str]]]()
+    near, crowds, size = list[list[str]](), dict[bytes, dict[str, list[str]]](), ListedSize()
     async for some in paced(call.questions, 8 * TARGETS_A_STEP):
-        near += [await _near(view, question, crowds) for question in some]
+        for question in some:
+            near.append(await _near(view, question, crowds))
+            size.add_ids(near[-1])
     return near
 
 
@@ -170,7 +172,7 @@ def _whole(view: View) -> calls.Reached:
 
 
 async def _add_what_stays(view: View, call: calls.Preview, each: list[calls.Reached], tally: _Tally) -> tuple[int, int]:
-    """Returns how many distinct records mention any of the targets, and how many artifacts are named after any."""
+    """Returns how many distinct records mention any of the targets, and how many artifacts do."""
     unparsed = await _parse_the_rest(view, {question.address for question in call.questions if question.address})
     returning = await _named_until_rebuilt(view) if any(question.address for question in call.questions) else {}
     mentioning: set[bytes] = set()
@@ -181,14 +183,17 @@ async def _add_what_stays(view: View, call: calls.Preview, each: list[calls.Reac
         for question, reached in some:
             reached.near = await _near(view, question, crowds)
             tally.listed.add_ids(reached.near)
-            if not question.address:
+            if not (address := question.address):
                 continue
-            staying = []
-            candidates = view.tagged(mention_tag(question.address)) + unparsed.get(question.address, [])
+            staying, named = set[bytes](), {*view.tagged(name_tag(address)), *returning.get(address, ())}
+            named -= tally.lost.artifacts
+            candidates = view.tagged(mention_tag(address)) + unparsed.get(address, [])
+            if not question.forms:  # after an erasure, nobody can ask for its near ids
+                candidates += view.tagged(subject_tag(address)) + view.tagged(address)
             async for keys in paced(candidates, HEADS_A_STEP):
-                staying += [key for key in keys if key not in tally.records and _own_record(view, key)]
-            named = {*view.tagged(name_tag(question.address)), *returning.get(question.address, ())}
-            mentioning.update(staying)
+                staying.update(key for key in keys if key not in tally.records and _own_record(view, key))
+                named.update(key for key in keys if key in view.catalog.artifact_keys and key not in tally.artifacts)
+            mentioning |= staying
             naming |= named
             reached.mentions_count, reached.named_count = len(staying), len(named)
             for ids, found in (reached.mentions, staying), (reached.named, named):
@@ -207,17 +212,18 @@ async def _named_until_rebuilt(view: View) -> dict[bytes, list[bytes]]:
     traces = Traces(view.context.env.digests, view.tenant)
     async for keys in paced(list(filter(catalog.hidden.__contains__, catalog.waiting.by_key)), READS_A_STEP):
         for key in filter(catalog.recipes.__contains__, keys):
-            for address in traces.addresses(view.get_id(key), is_id=True):
+            for address in traces.mentions(view.get_id(key), is_id=True):
                 found.setdefault(address, []).append(key)
     return found
 
 
 async def _parse_the_rest(view: View, addresses: set[bytes]) -> dict[bytes, list[bytes]]:
-    """By address, the records that mention it among too many others to have been tagged."""
+    """By address, the items that mention it among too many others to have been tagged."""
     found: dict[bytes, list[bytes]] = {}
     asked = list(addresses)
     async for [key] in paced(view.tagged(UNPARSED) if asked else (), 1):
-        for address in await view.mentioned_in(key, asked) if _own_record(view, key) else ():
+        is_own = key in view.catalog.artifact_keys or _own_record(view, key)
+        for address in await view.mentioned_in(key, asked) if is_own else ():
             found.setdefault(address, []).append(key)
     return found
 
@@ -234,7 +240,7 @@ async def _near(view: View, question: calls.Question, crowds: dict[bytes, dict[s
             _own_record(view, key) for key in view.catalog.heads.covered(digest(form), False)
         ):
             near.append(form)
-        heads = filter(None, (_own_record(view, key) for key in view.tagged(near_tag(form))))
+        heads = filter(None, (_own_record(view, key) for key in view.tagged_near(form)))
         async for some in paced_by(heads, 4 * READS_A_STEP, lambda head: 1 + len(head.subjects) // CROWD_BYTES):
             for head in some:
                 if len(head.subjects) > CROWD_BYTES:

@@ -1,0 +1,144 @@
+"""The well-known forms of one id, in other ids, in text and in references."""
+
+import random
+from itertools import permutations
+
+import pytest
+
+from efface.base import near
+from efface.base.mentions import holds_contact, readings_of
+from efface.base.near import forms_of, near_forms, sought_forms, sought_in_text
+from efface.base.phones import count_numbers, numbers_in
+from efface.base.references import ReferenceText
+
+UUID = "550e8400-e29b-41d4-a716-446655440000"
+CALLER = "+12025550142"
+
+SPELLINGS = [
+    [CALLER, "+1 202-555-0142", "+1 (202) 555 0142", "tel:+1-202-555-0142", "1-202-555-0142", "001 202 555 0142"],
+    [CALLER, "whatsapp:+12025550142", "12025550142@s.whatsapp.net", "'+12025550142", "+\uff11202\u2011555\u20110142"],
+    [CALLER, "(202) 555-0142", "202.555.0142", "2025550142"],
+    [CALLER, "12025550142", "12025550142.0"],
+    [CALLER, "+1 202 555 0142 ext. 5"],
+    ["+442079460958", "+44 (0)20 7946 0958", "020 7946 0958", "0044 20 7946 0958", "011 44 20 7946 0958"],
+    ["+79123456789", "8 (912) 345-67-89"],
+    ["+390612345678", "06 1234 5678"],
+    ["+525512345678", "+52 1 55 1234 5678"],
+    ["00123", "123", "0123"],
+    ["CUST-0077", "cust-77"],
+    ["1,234,567", "1234567"],
+    ["ada.l@gmail.com", "adal@gmail.com", "a.dal+shop@googlemail.com", "adal+news@gmail.com"],
+    ["ada@x.org", "ada+17@x.org"],
+    ["ada@x.org", "i:0#.f|membership|ada@x.org", "ada_x.org#EXT#@host.onmicrosoft.com"],
+    ["0035000000XyZab", "0035000000XyZabAAF", "0035000000xyzabaaf"],
+    ["001A0000006Vm9r", "001A0000006Vm9rIAC"],
+    [UUID, UUID.replace("-", ""), f"{{{UUID.upper()}}}", f"urn:uuid:{UUID}"],
+    [UUID, f"557058:{UUID}"],
+    ["5f7c8ec7c33c6c004bbafe82", "auth0|5f7c8ec7c33c6c004bbafe82"],
+    ["5f7c8ec7c33c6c004bbafe82", "ObjectId('5f7c8ec7c33c6c004bbafe82')"],
+    ["207119551", "gid://shopify/Customer/207119551"],
+    ["4417", "https://desk.example/api/v2/users/4417.json"],
+    ["U024BE7LH", "<@U024BE7LH>"],
+    ["ada", "CORP\\Ada"],
+]
+
+
+def is_near(target: str, stored: str) -> bool:
+    return not sought_forms(target).isdisjoint(near_forms(stored))
+
+
+@pytest.mark.parametrize("spellings", SPELLINGS, ids=lambda spellings: ascii(spellings[1]))
+def test_the_forms_of_one_id_are_near_and_no_reference_may_hold_another(spellings: list[str]) -> None:
+    for one, other in permutations(spellings, 2):
+        assert is_near(one, other), (one, other)
+        reference = f"DSR {other}, by phone"
+        assert holds_contact(reference) or ReferenceText(reference).holds(one), (one, other)
+
+
+@pytest.mark.parametrize(
+    "pair",
+    [
+        (CALLER, "+12025550143"),
+        (CALLER, "+442025550142"),
+        ("+1 202 555 0142 x5", "+1 202 555 0142 x6"),
+        ("10.1.11.123", "10.11.1.123"),
+        ("1-23", "12-3"),
+        ("a01b", "a1b"),
+        ("100", "1"),
+        ("reply+17@x.org", "reply+18@x.org"),
+        ("0035000000XyZabAAF", "0035000000XyZaBAAV"),
+        ("0035000000XyZab", "0035000000XyZaBAAV"),
+        ("github|4417", "twitter|4417"),
+    ],
+)
+def test_two_peoples_ids_are_not_near(pair: tuple[str, str]) -> None:
+    assert not is_near(*pair) and not is_near(*pair[::-1])
+
+
+def test_the_fast_path_gives_what_the_rules_give(monkeypatch) -> None:
+    rng, pieces = random.Random(0), ["a", "u", "cafe", "0", "1", "20255", "-", "_", "@", ".", "x.org", "me.com", "+"]
+    ids = {"".join(rng.choices(pieces, k=rng.randint(1, 7))) for _ in range(100_000)}
+    plain = {id_: sought_in_text(id_) for id_ in ids if near.is_plain(id_)}
+    monkeypatch.setattr(near, "is_plain", lambda _: False)
+    assert len(plain) > 500
+    assert [id_ for id_ in plain if near_forms(id_) != {id_} or sought_in_text(id_) != plain[id_]] == []
+    assert all(sought in (id_, None) for id_, sought in plain.items())
+    assert all(forms_of(id_).whole for id_ in ids)
+
+
+def numbers(text: str) -> set[str]:
+    return set().union(*map(numbers_in, readings_of(text))) if count_numbers(text) else set()
+
+
+@pytest.mark.parametrize("erased", [CALLER, "+1 (202) 555-0142", "202-555-0142", "1-202-555-0142"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"call {CALLER}.",
+        "call (202) 555-0142 5pm",
+        "on 2026-01-05 202.555.0142 rang 3 times",
+        "room 12 202 555 0142",
+        "202 555 0142 202 555 0143",
+        "2025550141/2025550142/2025550143",
+        "1-202-555-0142x7",
+        "<a href='tel:%2B1%20202%20555%200142'>",
+        "&#43;1&nbsp;202&nbsp;555&nbsp;0142",
+        "\\+1 \\(202\\) 555\\-0142",
+        "+1\u00a0202\u2013555\u20130142",
+        "\u7535\u8bdd\uff12\uff10\uff12\uff15\uff15\uff15\uff10\uff11\uff14\uff12\u3002",
+    ],
+)
+def test_a_number_is_found_in_text(erased: str, text: str) -> None:
+    assert sought_in_text(erased) in numbers(text)
+
+
+@pytest.mark.parametrize("text", ["2026-01-05T10:30:00Z", "05.01.2026", "52.5200066", "192.168.10.123", "ab1234567cd"])
+def test_what_is_no_number_gets_no_tag(text: str) -> None:
+    assert not numbers(text)
+
+
+def test_a_longer_number_is_somebody_elses() -> None:
+    assert sought_in_text(CALLER) not in numbers("order 20255501421 and 92025550142")
+
+
+@pytest.mark.parametrize(
+    ("reference", "id_"),
+    [
+        ("DSR/CUST_77/2026", "cust-77"),
+        ("cust%2D77", "cust-77"),
+        ("DSR12025550142", CALLER),
+        ("DSR8052", "8052"),
+        ("user 77", "77"),
+        ("user U1.", "u1"),
+        ("ada at example dot com", "ada@example.com"),
+        ("for \uff21\u200bda", "ada"),
+    ],
+)
+def test_a_reference_holds_an_id_in_any_spelling(reference: str, id_: str) -> None:
+    assert ReferenceText(reference).holds(id_)
+
+
+@pytest.mark.parametrize(("reference", "id_"), [("BATCH-3", "3"), ("Canada", "ada"), ("DSR-18052", "8052"), ("7", "-")])
+def test_a_case_number_may_look_a_little_like_an_id(reference: str, id_: str) -> None:
+    assert not ReferenceText(reference).holds(id_)
+    assert not holds_contact(reference)
