@@ -310,6 +310,7 @@ DAMAGED += ["NA", "(blank)", "[deleted]", "<no value>", "character(0)", "Infinit
 DAMAGED += ["00000000-0000-0000-0000-000000000000", "ada.lovelace@exam...", "a***@example.com"]
 DAMAGED += ["{4417", "4423}", "{4417}", "{}", "4423]", "(4417)", "'4417'", "\u201cada\u201d", "{ada@example.com"]
 DAMAGED += ["b'ada'", "np.int64(17)", "ObjectId(5f43a1)", "Some(ada)", "@{id=17}", "CORP\\\\ada", "ada@example.com\\r"]
+DAMAGED += ["System.__ComObject", "[Circular]", "4294967295", "0000-00-00", "j?rg@example.com"]
 DAMAGED += ["17\\n23", "ren\\u00e9e", "4417_x000D_"]
 DAMAGED += [
     name.encode().decode("cp1252") for name in ("gro\u00df", "\u00d6mer", "micha\u0142", "\u0418\u0432", "\u738b")

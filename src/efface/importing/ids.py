@@ -20,14 +20,16 @@ _MISREAD = rf"[\xc2-\xc8\xce-\xd1\xd7-\xdb]{_LATER_BYTE}|[\xe0-\xf4]{_LATER_BYTE
 _MISSING = (
     r"null|none|nil|undefined|unknown|nan|n/a|n\.a\.|(?-i:NA|NaT|Nothing)|na_(character|integer|real)_|dbnull"
     r"|missing value|no (value|data|e-?mail)|not (set|available|found|provided)|deleted user|anonymous"
-    r"|(?<=[(<\[])(blank|empty|missing|deleted|removed|redacted|hidden)"
+    r"|(?<=[(<\[])(blank|empty|missing|deleted|removed|redacted|filtered|hidden|circular|blob)"
 )
 # What programs write when they are asked for the text of a list or an object.
 _LOST = (
-    r"\[object \w+\]|(?-i:Array|Object|(System|Microsoft)(\.[A-Z]\w*)+([`+\[].*)?)|\[(record|list|table|binary|error)\]"
+    r"\[object \w+\]|(?-i:Array|Object|(System|Microsoft)(\.[A-Z_]\w*)+([`+\[].*)?)"
     r"|(\[+[a-z]|\[*(\w+\.)+(?-i:[A-Z])[\w$]*;?)@[0-9a-f]{1,8}|([\w:]+=)?[a-z]+\(0x[0-9a-f]+\)|#<.*>|%!\w\(.*\)"
-    r"|[a-z]+\(0\)|resource id #\d+|invalid date"
+    r"|[a-z]+\(0\)|resource id #\d+|invalid date|\[(record|list|table|binary|error)\]"
 )
+_OVERFLOW = r"2147483647|-2147483648|4294967295|900719925474099[12]|-?922337203685477580[78]"
+_NO_DATE = r"(0000-00-00|1899-12-3[01]|1970-01-01)([ T][0:.]+z?)?|(1/0|00[./]01)[./]1900"
 _TEMPLATE = r"\{\{.*\}\}|\$\{.*\}|\*\|.*\|\*|%\w+%|%[sd]"
 _SPREADSHEET_ERROR = (
     r"#[\u00a1\u00bf]?[^\W\d]+(/0)?[!?]|#(n/a( .*)?|nv|n/[bd]|\u043d/\u0434|i/t|yok)"  # in any language
@@ -44,7 +46,7 @@ _DAMAGE = [
         "stands for a missing value, not for an id; fill it in or leave it empty",
     ),
     (
-        rf"{_LOST}|{_TEMPLATE}|[-+]?(inf(inity)?|1\.#(qnan|ind|inf))|2147483647|-2147483648|-?922337203685477580[78]",
+        rf"{_LOST}|{_TEMPLATE}|[-+]?(inf(inity)?|1\.#(qnan|ind|inf))|{_OVERFLOW}|{_NO_DATE}",
         "is what a program wrote in place of a value that it had lost; export the ids again",
     ),
     (r".*(\.\.\.|\u2026)|.*\*\*.*", "has been cut short or masked; export the whole ids"),
@@ -54,7 +56,7 @@ _DAMAGE = [
     ),
     (r"mailto:.+@.+|'.+@.+'", "still has a link's or a mail program's marks on its address; take those off"),
     (
-        rf".*(\ufffd|(?-i:{_MISREAD})).*",
+        rf".*(\ufffd|(?-i:{_MISREAD})).*|[\w.+-]*\?[\w.+?-]*@[\w.?-]+",
         "has a letter that was lost in a change of encoding; export it again as UTF-8",
     ),
 ]
