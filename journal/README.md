@@ -91,6 +91,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 
 ## Clients and files
 
+- [What a privacy officer is told, and how she proves it](officers-evidence.md)
 - [The Python client](client.md)
 - [Reading users' files](file-input.md)
 - [Listing every record exactly once](scans.md)

@@ -339,6 +339,22 @@ def repeated_erasure_gets_a_new_id(story, bad):
     story.call(requests.erase(T, [ADA]), {"erasures": [{"id": erasure_id(BEN if bad else ADA), "state": "blocked"}]})
 
 
+def found(target):
+    return {"id": erasure_id(target), "state": "blocked", "target": "subject"}
+
+
+@breaks("status_is_monotonic")
+def find_misses_an_erasure(story, bad):
+    story.erase(ADA)
+    story.call(requests.find(T, [ADA, BEN]), {"erasures": [None if bad else found(ADA), None]})
+
+
+@breaks("status_is_monotonic")
+def find_gives_a_bystander_an_erasure(story, bad):
+    story.erase(ADA)
+    story.call(requests.find(T, [BEN]), {"erasures": [found(ADA) if bad else None]})
+
+
 @breaks("stale_parents_are_refused")
 def parent_replaced_earlier(story, bad):
     story.post(A1, [R1])

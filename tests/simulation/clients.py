@@ -261,6 +261,26 @@ class Clients:
             raise Violation(f"status: an erasure is {found.state}, and waits on nothing")
         return found
 
+    async def find(self, name: str, node: str = "") -> None:
+        """As for `erase`. The answer is its own erasure or its tenant's, once either is acknowledged."""
+        history, tenant, began = self.history, self.history.tenants.get(name, name), self.history.tick()
+        named = {"record": name} if name in history.records else {"subject": self.spelt(name)}
+        target = s.Target(everything=True) if name == tenant else s.Target(**named)
+        [found] = (await self._ask("find_erasures", tenant, s.Find([target]), node=node)).erasures
+        if found is None:
+            if any(history.erasures[each].blocked < began for each in (name, tenant) if each in history.erasures):
+                raise Violation(f"status: {name} is blocked, and no erasure is found for it")
+            return
+        erasure = history.erasures.get(tenant if found.target == "everything" else name)
+        if erasure is None:
+            # A merge whose reply was lost may have erased the record unknown to the history.
+            if not (target.record and found.target == "record" and history.perhaps_erased([name])):
+                raise Violation(f"status: an erasure is found for {name}, which nobody asked for")
+        elif erasure.id not in ("", found.id):
+            raise Violation(f"status: the erasure that is found for {name} is another's")
+        elif erasure.id:
+            await self._saw_state(erasure, found.state, began)
+
     def _check_count(self, erasure: Erasure, found: s.Erasure) -> None:
         """Only for a subject that the history knows all about: scripts write other records past it."""
         if (who := erasure.target.subject) in self.addressed:

@@ -15,7 +15,7 @@ from tests.simulation.scripted import simulated
 @simulated(nodes=1)
 async def test_a_look_up_is_in_the_trail_though_its_process_is_killed(shop):
     async def look_ups():
-        return sum(entry.action == "look_up" for entry in (await shop.ask("audit", s.Page())).entries)
+        return sum(entry.action == "look_up" for entry in (await shop.ask("audit", s.Period())).entries)
 
     await shop.store(record("r", "text", who="ada"))
     await shop.ask("preview", s.Preview([s.Target("ada")]))
@@ -34,6 +34,6 @@ async def test_a_count_of_look_ups_is_exact_or_says_that_it_is_a_lower_bound(sho
     for _ in range(calls):
         await shop.ask("preview", s.Preview([s.Target("ada")]))
     shop.world.machines["n1"].kill_process(Address("n1", "serve", 0))
-    lines = [one.detail for one in (await shop.ask("audit", s.Page(limit=1000))).entries if one.action == "look_up"]
+    lines = [one.detail for one in (await shop.ask("audit", s.Period(limit=1000))).entries if one.action == "look_up"]
     assert sum(int(line.split()[-4]) for line in lines) >= min(calls, FLOOD)
     assert ("at least" in lines[0]) == (calls >= FLOOD) and "at least" not in "".join(lines[1 - FLOOD :])

@@ -157,7 +157,7 @@ async def test_a_shard_that_is_given_up_is_refilled_through_the_door_and_its_era
         "stored",
         "erased",
     ]
-    assert "give_up_shard" in [entry.action for entry in (await world.ask("audit", request=s.Page())).entries]
+    assert "give_up_shard" in [entry.action for entry in (await world.ask("audit", request=s.Period())).entries]
 
 
 @bare(nodes=3, shards=1)

@@ -20,7 +20,7 @@ async def test_of_two_removals_at_once_that_would_leave_too_few_nodes_one_is_ref
     asked = (world.ask("remove_node", id=name, node=via) for name, via in (("n3", "n1"), ("n4", "n2")))
     [refusal] = [each for each in await asyncio.gather(*asked, return_exceptions=True) if isinstance(each, Refused)]
     assert (refusal.code, world.etcd.state.size) == ("too_few_nodes", 3)
-    assert [entry.action for entry in (await world.ask("audit", request=s.Page())).entries].count("remove_node") == 1
+    assert [entry.action for entry in (await world.ask("audit", request=s.Period())).entries].count("remove_node") == 1
 
 
 @bare(nodes=5, shards=2, encrypt=False)

@@ -108,7 +108,7 @@ def test_a_cursor_from_another_history_is_refused(tmp_path):
             plain = Plain(clients)
             for person in people:
                 await completed(plain, (await plain.ask("erase", s.Erase(subjects(person)))).erasures[0])
-            for name, page in {"events": s.Page, "list_erasures": s.ErasureQuery, "audit": s.Page}.items():
+            for name, page in {"events": s.Page, "list_erasures": s.ErasureQuery, "audit": s.Period}.items():
                 own = (await plain.ask(name, page(limit=2))).next
                 assert await plain.ask(name, page(own))
                 earlier = [path.read_text() for path in tmp_path.glob(name)]

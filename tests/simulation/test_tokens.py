@@ -36,7 +36,7 @@ async def new_token(clients, role, tenant=None):
 
 async def trail(clients, token=None):
     await asyncio.sleep(5)
-    page = s.Page(limit=1000)
+    page = s.Period(limit=1000)
     found = await (ask_as(clients, token, "audit", request=page) if token else clients.read("audit", request=page))
     return [(entry.token, entry.action, entry.tenant, entry.detail) for entry in reversed(found.entries)]
 

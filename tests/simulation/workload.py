@@ -178,6 +178,7 @@ class Workload:
         self._add_ids(tenant)
         self._beside(self._clients.search(tenant.name))
         erasure = await self._clients.erase(name)
+        self._beside(self._clients.find(name))
         await attempt_all(self._read(tenant, node) for node in self._world.machines)
         state = None
         for _ in range(6):
@@ -188,7 +189,8 @@ class Workload:
                 break
             await asyncio.sleep(self._random.uniform(0, 0.6))
 
-    async def _follow(self, _: Tenant) -> None:
+    async def _follow(self, tenant: Tenant) -> None:
+        await self._clients.find(self._random.choice(tenant.records[-4:] + tenant.subjects[-4:]))
         if known := [erasure for erasure in self._history.erasures.values() if erasure.id]:
             erasure = self._random.choice(known[-4:])
             await self._clients.follow(erasure)

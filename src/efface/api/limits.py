@@ -54,6 +54,7 @@ CURSOR_BYTES = 2 * KIB
 
 # Erasures and jobs
 TARGETS = 10_000
+CERTIFICATES = 100  # on a page
 LEASE_S = 3600
 JOB_INPUT_BYTES = 48 * MIB  # of text in one job, and again of vectors
 JOB_TOKEN_BYTES = 64 * KIB

@@ -13,6 +13,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from efface.api import limits
 from efface.api.conditions import check_conditions
+from efface.api.periods import Span, span_of
 from efface.base.config.settings import Admission, Authority
 from efface.base.mentions import holds_contact
 from efface.base.spellings import SubjectMatch
@@ -42,6 +43,7 @@ Check = Annotated[
     bool, Meta(description="Only refuse the request if it is wrong. Nothing changes, and no item has a result.")
 ]
 Time = Annotated[str, Meta(extra_json_schema={"format": "date-time"})]
+Moment = Annotated[str, Meta(max_length=64, description="An RFC 3339 time, or a date for its first moment in UTC.")]
 Vector = (
     Annotated[list[float], Meta(min_length=1, max_length=limits.DIMENSIONS)]
     | Annotated[bytes, Meta(min_length=4, max_length=4 * limits.DIMENSIONS, description="Little-endian float32.")]
@@ -775,12 +777,27 @@ class Page(Request):
     limit: PageSize = 100
 
 
-class ErasureQuery(Page):
+class Period(Page, kw_only=True):
+    """From `since`, and before `until`. An erasure counts by its `blocked_at`."""
+
+    since: Moment | None = None
+    until: Moment | None = None
+
+    def __post_init__(self) -> None:
+        span_of(self.since, self.until)
+
+    @property
+    def span(self) -> Span:
+        return span_of(self.since, self.until)
+
+
+class ErasureQuery(Period):
     tenant: Id | None = None
     state: State | None = None
     reference: Reference | None = None
 
     def __post_init__(self) -> None:
+        super().__post_init__()
         if self.reference is not None:
             self.reference = self.reference.strip()
             if not self.reference:
@@ -790,6 +807,37 @@ class ErasureQuery(Page):
 class Erasures(Reply):
     erasures: list[Erasure]
     total: int
+    next: str | None
+
+
+class Find(Request):
+    targets: Targets
+
+
+class Found(Reply):
+    """For each target, the erasure that first blocked it: its own or its whole tenant's. Null if there is none."""
+
+    erasures: list[Erasure | None]
+    unknown_tenant: bool = False
+
+
+class CaseQuery(Request):
+    reference: Reference
+    tenant: Id | None = None
+    cursor: Cursor | None = None
+    limit: Annotated[int, Meta(ge=1, le=limits.CERTIFICATES)] = limits.CERTIFICATES
+
+    def __post_init__(self) -> None:
+        if not self.reference.strip():
+            raise ValueError("`reference` is empty")
+
+
+class Case(Reply):
+    """With the `certificates` of all pages and a null `next`, it is a file that `efface verify` checks."""
+
+    format: Literal["efface-case-1"]
+    reference: str
+    certificates: list[dict[str, Any]]
     next: str | None
 
 

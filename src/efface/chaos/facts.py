@@ -95,6 +95,12 @@ class Facts:
     def answered(self, op: str) -> list[Call]:
         return [call for call in self.by_op[op] if call.status == 200]
 
+    def finds(self) -> Iterator[tuple[Call, str, dict[str, Any] | None]]:
+        """Each target of each answered `find`, with the erasure that it was given."""
+        for call in self.answered("find"):
+            for target, found in _with_results(call, "targets", "erasures"):
+                yield call, _name_of(target, call), found
+
     def erased_in(self, content: bytes, at: float) -> list[str]:
         """The canaries in `content` whose erasure had been acknowledged before `at`."""
         hidden = self._hidden_bytes.get
@@ -195,12 +201,15 @@ class Facts:
     def _read_erasures(self) -> None:
         for call in self.by_op["erase"]:
             for target, result in _with_results(call, "targets", "erasures"):
-                name = canaries.named_by(target.get("subject") or target.get("record") or call.tenant)
+                name = _name_of(target, call)
                 _lower(self.asked, name, call.start)
                 if result:
                     _lower(self.blocked, name, call.end)
                     self.erasure_ids[name].add(result["id"])
                     self.sightings[result["id"]].append(Sighting(call, result["state"]))
+        for call, _, found in self.finds():
+            if found:
+                self.sightings[found["id"]].append(Sighting(call, found["state"]))
         for call in self.answered("erasures"):
             for listed in call.json()["erasures"]:
                 self.sightings[listed["id"]].append(Sighting(call, listed["state"]))
@@ -264,6 +273,10 @@ class Facts:
 
 def chunk_texts(record: dict[str, Any]) -> list[str]:
     return [chunk["text"] for chunk in record["chunks"]]
+
+
+def _name_of(target: dict[str, Any], call: Call) -> str:
+    return canaries.named_by(target.get("subject") or target.get("record") or call.tenant)
 
 
 def _with_results(call: Call, sent_field: str, reply_field: str) -> Iterator[tuple[Any, dict[str, Any]]]:

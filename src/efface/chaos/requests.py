@@ -60,9 +60,16 @@ def with_seen(write: Request, seen: str) -> Request:
 
 
 def erase(tenant: str, names: list[str]) -> Request:
+    return _post("erase", tenant, "erasures", _targets(tenant, names))
+
+
+def find(tenant: str, names: list[str]) -> Request:
+    return _post("find", tenant, "erasures/find", _targets(tenant, names))
+
+
+def _targets(tenant: str, names: list[str]) -> Json:
     """Each name is a subject, a record or the tenant itself."""
-    targets = [{"everything": True} if name == tenant else {_kind(name): name} for name in names]
-    return _post("erase", tenant, "erasures", {"targets": targets})
+    return {"targets": [{"everything": True} if name == tenant else {_kind(name): name} for name in names]}
 
 
 def _kind(name: str) -> str:

@@ -312,6 +312,10 @@ class Writer:
             return False
         self._reader.ask_everywhere(sample)
         self._reader.watch_erased(probes)
+        self._reader.ask_everywhere(
+            [find := requests.find(plot.tenant.name, self._spelt(targets[:4] + plot.people[-2:]))]
+        )
+        self._reader.watch_erased([find])
         self._reader.follow([erasure["id"] for erasure in erasures])
         self._erased.update(roots)
         gone = {*reached, *(raced for root in roots for raced in self._below[root])}

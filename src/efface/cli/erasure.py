@@ -9,10 +9,10 @@ from typing import Any, get_args
 import click
 
 from efface.api import limits
-from efface.api.schemas import Erasure, Remains, State
+from efface.api.schemas import Erasure, Remains, State, Target
 from efface.base.errors import Refused, Unavailable
 from efface.cli.exits import Exit, Stop
-from efface.cli.options import ID, json_option, with_client
+from efface.cli.options import ID, json_option, tenant_argument, with_client, with_period
 from efface.cli.output import counted, print_json, remark, say, table
 from efface.cli.preview import describe_remains
 from efface.client import Client
@@ -23,7 +23,7 @@ OUTPUT = click.Path(dir_okay=False, path_type=Path)
 
 @click.group()
 def erasure() -> None:
-    """List erasures, and fetch their certificates and reports."""
+    """List and find erasures, and fetch their certificates and reports."""
 
 
 @erasure.command("list")
@@ -31,15 +31,14 @@ def erasure() -> None:
 @click.option("--state", type=click.Choice(get_args(State)))
 @click.option("--reference")
 @click.option("--limit", type=click.IntRange(0), help="0 lists all.  [default: 50, or all with --json]")
+@with_period
 @json_option
 @with_client
-def list_erasures(
-    client: Client, tenant: str | None, state: State | None, reference: str | None, limit: int | None, as_json: bool
-) -> None:
-    """List erasures, newest first."""
+def list_erasures(client: Client, limit: int | None, as_json: bool, **wanted: Any) -> None:
+    """List erasures, newest first. The period is about when they were blocked."""
     limit = (None if as_json else 50) if limit is None else limit or None
     page_size = min(limit or limits.PAGE, limits.PAGE)
-    every = client.erasures(tenant=tenant, state=state, reference=reference, page_size=page_size)
+    every = client.erasures(**wanted, page_size=page_size)
     found = list(itertools.islice(every, limit))
     if as_json:
         print_json(found)
@@ -49,8 +48,32 @@ def list_erasures(
     ]
     click.echo(table(["ERASURE", "TENANT", "TARGET", "STATE", "REMOVED", "BLOCKED AT", "TIME LEFT", "REFERENCE"], rows))
     if len(found) == limit:
-        total = client.count_erasures(tenant=tenant, state=state, reference=reference)
+        total = client.count_erasures(**wanted)
         remark(f"{len(found):,} of {total:,}. --limit 0 lists all.")
+
+
+@erasure.command()
+@tenant_argument
+@click.argument("ids", nargs=-1, required=True, type=ID, metavar="ID...")
+@click.option("--records", is_flag=True, help="The ids are those of records, not of people.")
+@json_option
+@with_client
+def find(client: Client, tenant: str, ids: tuple[str, ...], records: bool, as_json: bool) -> None:
+    """Find the erasure of each person, without erasing anyone.
+
+    A person who went with the whole tenant has the tenant's erasure.
+    """
+    found = client.find_erasures(tenant, *(Target(record=name) if records else name for name in ids))
+    if as_json:
+        print_json([{"id": name, "erasure": each} for name, each in zip(ids, found, strict=True)])
+        return
+    rows = [
+        (name, e.id, e.target, e.state, _removed(e), e.blocked_at, _references(e)) if e else (name, "none", *[None] * 5)
+        for name, e in zip(ids, found, strict=True)
+    ]
+    click.echo(table(["ID", "ERASURE", "TARGET", "STATE", "REMOVED", "BLOCKED AT", "REFERENCE"], rows))
+    if missing := sum(each is None for each in found):
+        remark(f"No erasure in the tenant {tenant} names {counted(missing, 'id')}.")
 
 
 @erasure.command()
@@ -85,12 +108,21 @@ def show(client: Client, erasure_id: str, as_json: bool) -> None:
 
 
 @erasure.command()
-@erasure_argument
+@click.argument("erasure_id", type=ID, metavar="[ID]", required=False)
+@click.option("--reference", help="In place of an ID: fetch the certificates of this whole case, as one file.")
+@click.option("--tenant", type=ID, help="With --reference: only those in this tenant.")
 @click.option("--output", "-o", type=OUTPUT, help="Write to this file, not to stdout.")
 @with_client
-def certificate(client: Client, erasure_id: str, output: Path | None) -> None:
+def certificate(
+    client: Client, erasure_id: str | None, reference: str | None, tenant: str | None, output: Path | None
+) -> None:
     """Fetch the signed proof, which `efface verify` checks offline."""
-    text = json.dumps(_fetch_certificate(client, erasure_id), indent=2) + "\n"
+    if erasure_id and reference is None and tenant is None:
+        text = json.dumps(_fetch_certificate(client, erasure_id), indent=2) + "\n"
+    elif reference and not erasure_id:
+        text = _fetch_case(client, reference, tenant)
+    else:
+        raise click.UsageError("give either an erasure's ID, or --reference with an optional --tenant")
     if output:
         _write(text, output)
     else:
@@ -125,6 +157,26 @@ def _fetch_certificate(client: Client, erasure_id: str) -> dict[str, Any]:
         if refusal.status != 409:
             raise
         raise Stop(Exit.NOT_YET, refusal.message, f"`efface erasure show {erasure_id}` says why.") from refusal
+
+
+def _fetch_case(client: Client, reference: str, tenant: str | None) -> str:
+    """All of its certificates or none, since a file with some would pass for the whole case."""
+    from efface.proof.check import CASE_BYTES_MAX  # loads the cryptography library
+
+    try:
+        case = client.certificates(reference, tenant=tenant)
+    except Refused as refusal:
+        if refusal.code != "not_complete":
+            raise
+        advice = "`efface erasure list --reference` shows which, and `efface erasure show` says why."
+        raise Stop(Exit.NOT_YET, "some erasures of this case are not complete yet.", advice) from refusal
+    if not case["certificates"]:
+        raise Stop(Exit.FAILED, f"no erasure has exactly the reference {reference}")
+    if len(text := json.dumps(case, separators=(",", ":")) + "\n") > CASE_BYTES_MAX:
+        problem = f"these certificates take over {CASE_BYTES_MAX >> 20} MiB, the most that `efface verify` reads."
+        raise Stop(Exit.FAILED, problem, "Fetch them by --tenant, or one at a time.")
+    remark(f"The case has {counted(len(case['certificates']), 'certificate')}.")
+    return text
 
 
 def _write(text: str, output: Path) -> None:

@@ -9,19 +9,20 @@ import click
 
 from efface.base.errors import Refused
 from efface.cli.exits import Exit, Stop
-from efface.cli.options import json_option, with_client
+from efface.cli.options import json_option, with_client, with_period
 from efface.cli.output import print_json, remark, say, table
 from efface.client import Client
 
 
 @click.command()
 @click.option("--limit", type=click.IntRange(0), help="0 lists all.  [default: 50, or all with --json]")
+@with_period
 @json_option
 @with_client
-def audit(client: Client, limit: int | None, as_json: bool) -> None:
+def audit(client: Client, since: str | None, until: str | None, limit: int | None, as_json: bool) -> None:
     """Show what each token did, was refused and looked up."""
     limit = (None if as_json else 50) if limit is None else limit or None
-    entries = list(itertools.islice(client.audit(), limit))
+    entries = list(itertools.islice(client.audit(since=since, until=until), limit))
     if as_json:
         print_json(entries)
         return

@@ -10,6 +10,7 @@ from typing import Any
 import click
 
 from efface.api import limits
+from efface.api.periods import span_of
 from efface.base.errors import Refused, Unavailable
 from efface.cli.exits import Exit, Stop
 from efface.client import Client
@@ -48,6 +49,22 @@ def _known_encoding(_ctx: click.Context, _param: click.Parameter, name: str) -> 
 encoding_option = click.option(
     "--encoding", default="utf-8-sig", callback=_known_encoding, help="The file's encoding.  [default: UTF-8]"
 )
+
+
+def with_period(command: Callable[..., None]) -> Callable[..., None]:
+    """Adds --since and --until."""
+
+    @click.option("--since", metavar="TIME", help="From this date in UTC, or this time, as in 2027-01-31T09:00:00Z.")
+    @click.option("--until", metavar="TIME", help="Before this date or time.")
+    @functools.wraps(command)
+    def run(since: str | None, until: str | None, **arguments: Any) -> None:
+        try:
+            span_of(since, until)
+        except ValueError as error:
+            raise click.UsageError(str(error)) from error
+        command(since=since, until=until, **arguments)
+
+    return run
 
 
 @contextmanager

@@ -1,5 +1,7 @@
-"""`efface verify`: checks a certificate with no cluster and no network."""
+"""`efface verify`: checks a certificate, or those of a case, with no cluster and no network."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
@@ -7,9 +9,9 @@ import click
 
 from efface.base.config import trust
 from efface.base.digests import Digests, Named
-from efface.cli.output import counted
+from efface.cli.output import counted, printable
 from efface.proof import check
-from efface.proof.documents import Certificate, Consistency, SignedHead
+from efface.proof.documents import Case, Certificate, Consistency, SignedHead
 
 _KEY_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
@@ -33,7 +35,10 @@ def verify(
     head: BinaryIO | None,
     consistency: BinaryIO | None,
 ) -> None:
-    """Check a certificate offline. Exit 0 only if it is valid and complete."""
+    """Check a certificate offline. Exit 0 only if it is valid and complete.
+
+    The file may also hold all the certificates of a case. Each must then be valid.
+    """
     if subject is not None and record is not None:
         raise click.UsageError("give --subject or --record, not both")
     if (tenant, subject, record, audit_key) != (None,) * 4 and (tenant is None or audit_key is None):
@@ -42,16 +47,26 @@ def verify(
         raise click.UsageError("--head and --consistency go together")
     cluster_key = _cluster_key(key)
     try:
-        certificate = _read(certificate_file, Certificate)
-        check.check(certificate, cluster_key)
-        lines = _summary(certificate)
+        with _naming(certificate_file):
+            proof = check.parse_proof(certificate_file.read(check.CASE_BYTES_MAX + 1))
+        if isinstance(proof, Case):
+            check.check_case(proof, cluster_key)
+            certificates, lines = proof.certificates, _case_summary(proof)
+        else:
+            check.check(proof, cluster_key)
+            certificates, lines = [proof], _summary(proof)
         if tenant is not None and audit_key is not None:
             kind: Named = "subject" if subject is not None else "record" if record is not None else "everything"
-            check.check_target(certificate, _digests(audit_key), tenant, kind, subject or record or "")
-            lines.append(f"it is about the given {'tenant' if kind == 'everything' else kind}")
+            target = _digests(audit_key), tenant, kind, subject or record or ""
+            chosen = next((each for each in certificates if check.is_about(each, *target)), certificates[0])
+            check.check_target(chosen, *target)
+            which = "it" if chosen is proof else f"the certificate of erasure {chosen.erasure}"
+            lines.append(f"{which} is about the given {'tenant' if kind == 'everything' else kind}")
         if head is not None and consistency is not None:
+            if len({(each.log.head.size, each.log.head.root) for each in certificates}) > 1:
+                raise click.UsageError("these certificates have different heads, and --consistency is about one head")
             later = _read(head, SignedHead)
-            check.check_extension(certificate, later, _read(consistency, Consistency), cluster_key)
+            check.check_extension(certificates[0], later, _read(consistency, Consistency), cluster_key)
             lines.append(f"the later log of {later.size} entries still holds it")
     except check.Invalid as error:
         raise click.ClickException(f"NOT VALID: {error}") from error
@@ -77,14 +92,44 @@ def _summary(certificate: Certificate) -> list[str]:
         lines.append(f"it removed {'at least ' * bool(certificate.at_least)}{counted(certificate.records, 'record')}")
     if signers := [head.node for head in (certificate.log.head, *(certificate.log.cosigned or ())) if head.node]:
         lines.append(f"signed by {' and '.join(signers)}")
-    if abandoned := [custodian.name for custodian in certificate.custodians if custodian.outcome == "abandoned"]:
-        lines.append(f"not checked, and gone only on the operator's word: {', '.join(abandoned)}")
-    return lines
+    return [*lines, *_unchecked([certificate])]
+
+
+def _case_summary(case: Case) -> list[str]:
+    """Anyone could have changed the file's own reference, so it counts only where a certificate has it too."""
+    certificates, found = case.certificates, [each.found for each in case.certificates]
+    signed = sum((each.reference or "").strip() == case.reference for each in certificates)
+    first, last = min(each.blocked_at for each in certificates), max(each.completed_at for each in certificates)
+    counts = {
+        f"first requested under the reference {printable(case.reference)}": signed,
+        "first requested under another reference, or none": len(certificates) - signed,
+        "removed data": found.count(True),
+        "found nothing to remove": found.count(False),
+        "removed an unknown amount": found.count(None),
+    }
+    return [
+        f"valid: {counted(len(certificates), 'erasure is', 'erasures are')} complete",
+        f"the first was blocked at {first}, and the last completed at {last}",
+        *(f"{count:,} {what}" for what, count in counts.items() if count),
+        *_unchecked(certificates),
+    ]
+
+
+def _unchecked(certificates: list[Certificate]) -> Iterator[str]:
+    custodians = (custodian for certificate in certificates for custodian in certificate.custodians)
+    if abandoned := {custodian.name: None for custodian in custodians if custodian.outcome == "abandoned"}:
+        yield f"not checked, and gone only on the operator's word: {', '.join(abandoned)}"
 
 
 def _read(file: BinaryIO, kind: type[check.D]) -> check.D:
-    try:
+    with _naming(file):
         return check.parse(file.read(check.DOCUMENT_BYTES_MAX + 1), kind)
+
+
+@contextmanager
+def _naming(file: BinaryIO) -> Iterator[None]:
+    try:
+        yield
     except check.Invalid as error:
         raise check.Invalid(f"{file.name}: {error}") from error
 

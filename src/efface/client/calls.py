@@ -2,7 +2,7 @@
 
 from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 from contextlib import aclosing, suppress
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from operator import attrgetter
 from typing import TYPE_CHECKING, Any, Self, TypeVar, get_args
 
@@ -28,6 +28,7 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 Json = dict[str, Any]
+Moment = date | str | None  # a datetime needs its time zone, and a date stands for its first moment in UTC
 
 RETRY_S = 60.0
 POLL_S = 0.5
@@ -316,28 +317,48 @@ class AsyncClient:
         """One erasure's state, timeline and what it waits for."""
         return await self._get(erasure_path(erasure_id), schemas.Erasure)
 
+    async def find_erasures(self, tenant: str, *targets: str | Target) -> list[schemas.Erasure | None]:
+        """For each target, the erasure that first blocked it: its own or its whole tenant's. Changes nothing."""
+        path = tenant_path(tenant, "/erasures/find")
+
+        async def ask(batch: list[bytes]) -> schemas.Found:
+            body = b'{"targets":[%b]}' % b",".join(batch)
+            return await self._session.call(b"POST", path, schemas.Found, body, is_read=True)
+
+        replies = await send_in_parts(batches(_as_targets(targets), limits.TARGETS), ask)
+        return [erasure for reply in replies for erasure in reply.erasures]
+
     async def erasures(
         self,
         *,
         tenant: str | None = None,
         state: State | None = None,
         reference: str | None = None,
+        since: Moment = None,
+        until: Moment = None,
         page_size: int = PAGE_SIZE,
     ) -> AsyncGenerator[schemas.Erasure, None]:
-        """Every erasure that matches, newest first."""
-        cursor = None
+        """Every erasure that matches, newest first. It was blocked at `since` or later, and before `until`."""
+        query, cursor = {"tenant": tenant, "state": state, "reference": reference, **_period(since, until)}, None
         while True:
-            page = await self._erasures(tenant=tenant, state=state, reference=reference, cursor=cursor, limit=page_size)
+            page = await self._erasures(**query, cursor=cursor, limit=page_size)
             for erasure in page.erasures:
                 yield erasure
             if (cursor := page.next) is None:
                 return
 
     async def count_erasures(
-        self, *, tenant: str | None = None, state: State | None = None, reference: str | None = None
+        self,
+        *,
+        tenant: str | None = None,
+        state: State | None = None,
+        reference: str | None = None,
+        since: Moment = None,
+        until: Moment = None,
     ) -> int:
         """How many erasures match."""
-        return (await self._erasures(tenant=tenant, state=state, reference=reference, limit=1)).total
+        period = _period(since, until)
+        return (await self._erasures(tenant=tenant, state=state, reference=reference, **period, limit=1)).total
 
     async def _erasures(self, **query: object) -> schemas.Erasures:
         """The filter goes in the body, since proxies log URLs and someone may type a person's id as the reference."""
@@ -346,6 +367,20 @@ class AsyncClient:
     async def certificate(self, erasure_id: str) -> Json:
         """The signed proof. Refused, with status 409, until the erasure is complete."""
         return await self._get(erasure_path(erasure_id, "/certificate"), dict)
+
+    async def certificates(self, reference: str, *, tenant: str | None = None) -> Json:
+        """Those of a whole case, as `efface verify` takes them. Refused, with status 409, until all are complete."""
+
+        async def page(cursor: str | None) -> schemas.Case:
+            body = encode({"reference": reference, "tenant": tenant, "cursor": cursor})
+            return await self._session.call(b"POST", "/v1/lookup/certificates", schemas.Case, body, is_read=True)
+
+        case = await page(None)
+        while case.next is not None:
+            more = await page(case.next)
+            case.certificates += more.certificates
+            case.next = more.next
+        return msgspec.structs.asdict(case)
 
     async def remains(self, erasure_id: str) -> schemas.Remains:
         """The other records and the artifacts that hold the erased person's e-mail address or number now."""
@@ -367,11 +402,14 @@ class AsyncClient:
             elif caught_up:
                 return
 
-    async def audit(self, *, page_size: int = PAGE_SIZE) -> AsyncGenerator[schemas.AuditEntry, None]:
-        """Which token asked for what, and when."""
+    async def audit(
+        self, *, since: Moment = None, until: Moment = None, page_size: int = PAGE_SIZE
+    ) -> AsyncGenerator[schemas.AuditEntry, None]:
+        """Which token asked for what, newest first: at `since` or later, and before `until`."""
         cursor = None
         while True:
-            page = await self._get(with_query("/v1/audit", cursor=cursor, limit=page_size), schemas.AuditTrail)
+            path = with_query("/v1/audit", **_period(since, until), cursor=cursor, limit=page_size)
+            page = await self._get(path, schemas.AuditTrail)
             for entry in page.entries:
                 yield entry
             if (cursor := page.next) is None:
@@ -607,6 +645,11 @@ class AsyncClient:
 def _filter(subject: str | None, meta: Mapping[str, Any] | None) -> Json:
     given = {name: value for name, value in (("subject", subject), ("meta", meta)) if value is not None}
     return {"filter": given} if given else {}
+
+
+def _period(since: Moment, until: Moment) -> dict[str, str | None]:
+    bounds = {"since": since, "until": until}
+    return {name: bound.isoformat() if isinstance(bound, date) else bound for name, bound in bounds.items()}
 
 
 def _as_targets(targets: Iterable[str | Target]) -> Iterable[Target]:

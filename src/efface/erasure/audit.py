@@ -8,10 +8,12 @@ from typing import Any, NamedTuple
 import apsw
 
 from efface.api import schemas as s
+from efface.api.periods import Span
 from efface.base.sealing import Sealer
 from efface.cluster.control import commands as c
 from efface.cluster.control.state import ClusterState
 from efface.erasure.cursors import Cursors
+from efface.erasure.periods import within
 from efface.proof.documents import rfc3339
 
 BY_RECOVERY_KEY = "recovery.key"  # in place of a token
@@ -21,6 +23,7 @@ CREATE TABLE IF NOT EXISTS audit (
     id INTEGER PRIMARY KEY, at_ms INTEGER NOT NULL, token TEXT NOT NULL, action TEXT NOT NULL, sealed_tenant BLOB, detail TEXT NOT NULL
 );
 CREATE INDEX IF NOT EXISTS audit_by_tenant ON audit (sealed_tenant, id) WHERE sealed_tenant IS NOT NULL;
+CREATE INDEX IF NOT EXISTS audit_by_time ON audit (at_ms);
 CREATE TABLE IF NOT EXISTS notes (id BLOB PRIMARY KEY) WITHOUT ROWID;  -- since one may be appended twice
 """  # noqa: E501
 _LAST = 1 << 62
@@ -56,11 +59,13 @@ class AuditTrail:
                 [(entry.at_ms, *line) for line in lines],
             )
 
-    def page(self, sealer: Sealer, sealed_tenant: bytes | None, cursor: str | None, limit: int) -> s.AuditTrail:
+    def page(
+        self, sealer: Sealer, sealed_tenant: bytes | None, cursor: str | None, limit: int, span: Span
+    ) -> s.AuditTrail:
         """Newest first."""
         rows: list[Any] = self._db.execute(
             f"SELECT * FROM audit WHERE id < ?1 AND {'sealed_tenant = ?2' if sealed_tenant else '?2 IS NULL'}"
-            " ORDER BY id DESC LIMIT ?3",
+            f" AND {within(self._db, 'audit', 'at_ms', span)} ORDER BY id DESC LIMIT ?3",
             (self._cursors.number_in(cursor) or _LAST, sealed_tenant, limit + 1),
         ).fetchall()
         entries = [

@@ -3,6 +3,7 @@
 from typing import Any, Generic
 
 from efface.api import schemas as s
+from efface.api.periods import Span
 from efface.base.net.rpc import Call, Reply
 from efface.proof.custody import Clean, Debt
 
@@ -60,6 +61,11 @@ class GetErasure(ToLedger[s.Erasure]):
     erasure: bytes
 
 
+class FindErasures(ToLedger[list[s.Erasure | None]]):
+    targets: list[bytes]
+    whole: bytes  # the id that the erasure of their tenant would have
+
+
 class GetCertificate(ToLedger[dict[str, Any]]):
     erasure: bytes
 
@@ -69,6 +75,7 @@ class ListErasures(ToLedger[s.Erasures]):
     reference: str | None
     cursor: str | None
     limit: int
+    span: Span = (None, None)
 
 
 class GetEvents(ToLedger[s.Events]):
@@ -80,6 +87,7 @@ class GetAuditTrail(ToLedger[s.AuditTrail]):
     sealed_tenant: bytes | None  # the same, which may have no data yet
     cursor: str | None
     limit: int
+    span: Span = (None, None)
 
 
 class GetProofHead(ToLedger[dict[str, Any]]):

@@ -37,6 +37,7 @@ CREATE TABLE IF NOT EXISTS batches (  -- the new targets of one request; they mo
     proof INTEGER, first_leaf INTEGER
 );
 CREATE INDEX IF NOT EXISTS batches_by_tenant ON batches (tenant, id, state, count);
+CREATE INDEX IF NOT EXISTS batches_by_time ON batches (blocked_ms);
 DROP INDEX IF EXISTS batches_by_reference;
 CREATE INDEX IF NOT EXISTS batches_by_case ON batches ({CASE}) WHERE reference IS NOT NULL;
 CREATE INDEX IF NOT EXISTS open_batches ON batches (state, id, count) WHERE state < 3;

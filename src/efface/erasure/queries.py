@@ -22,6 +22,7 @@ from efface.erasure.cursors import Cursors
 from efface.erasure.ledger import Ledger
 from efface.erasure.ledger_store import CASE, COMPLETE, ITS_BATCH, STATES, counts_by_kind, decode_proof, folding
 from efface.erasure.notary import Notary
+from efface.erasure.periods import within
 from efface.gate.witness import Announcer
 from efface.proof import certificate
 from efface.proof.completion import Completion
@@ -88,6 +89,7 @@ class StatusQueries:
         self._answer(calls.GetStates, self._states)
         self._answer(calls.TookRecords, lambda call: {each: self._took_records(each) for each in call.erasures})
         self._answer(calls.GetErasure, self._get)
+        self._answer(calls.FindErasures, self._find_each)
         self._answer(calls.GetCertificate, self._certificate)
         self._answer(calls.ListErasures, self._list)
         self._answer(calls.GetEvents, self._events)
@@ -135,14 +137,14 @@ class StatusQueries:
             "efface_oldest_open_erasure_seconds": max(ages_ms, default=(0,))[0] / 1000,
         }
 
+    def _row(self, erasure: bytes) -> Row | None:
+        query = f"SELECT {_COLUMNS} FROM erasures JOIN {ITS_BATCH} WHERE digest = ?"
+        return Row(*found) if (found := self._db.execute(query, (erasure,)).fetchone()) else None
+
     def _find(self, erasure: bytes, tenant: bytes | None) -> Row:
-        found = self._db.execute(
-            f"SELECT {_COLUMNS} FROM erasures JOIN {ITS_BATCH} WHERE digest = ?",
-            (erasure,),
-        ).fetchone()
-        if found is None or tenant not in (None, Row(*found).tenant):
+        if (row := self._row(erasure)) is None or tenant not in (None, row.tenant):
             raise Refused(404, "unknown_erasure", "there is no erasure with this id")
-        return Row(*found)
+        return row
 
     def _took_records(self, erasure: bytes) -> bool | None:
         with suppress(Refused):  # a canary's has no status
@@ -174,6 +176,18 @@ class StatusQueries:
     def _get(self, call: calls.GetErasure) -> s.Erasure:
         row = self._find(call.erasure, call.tenant)
         return self._describe(row, self._waiting_on(row))
+
+    async def _find_each(self, call: calls.FindErasures) -> list[s.Erasure | None]:
+        """The earlier of a target's own erasure and its tenant's, so that no later request changes the answer."""
+        rows: list[Row | None] = []
+        async for targets in paced(call.targets, 4 * ROWS_A_STEP):
+            whole = self._row(call.whole)
+            rows += [min(filter(None, (self._row(target), whole)), default=None) for target in targets]
+        found = list(filter(None, rows))
+        if len(page := await self._page(found)) < len(found):
+            raise Refused(413, "too_large", f"these erasures take over {LIST_BYTES >> 20} MiB; send fewer targets")
+        described = iter(page)
+        return [None if row is None else next(described) for row in rows]
 
     def _describe(self, row: Row, waiting_on: list[s.Waiting]) -> s.Erasure:
         times = (row.blocked_ms, row.purging_ms, row.verifying_ms, row.complete_ms)
@@ -224,7 +238,7 @@ class StatusQueries:
             reason = "is revoked, and a majority of the keepers has yet to destroy its key"
         elif self._is_away(name):
             end = "revoked" if self._env.settings.encrypt else "removed, and is then abandoned"
-            reason = f"is away; it must come back, or be {end} after evict_after_s, in {self._lease_left(name)}"
+            reason = f"is away; it must come back, or be {end} in {self._lease_left(name)}"
         elif node.stray_key:
             reason = "has a replaced disk, whose key is destroyed once the other replicas and the keepers are up"
         elif any(name not in self._state.shards[shard].trusted for shard in shards):
@@ -260,6 +274,7 @@ class StatusQueries:
         before = self._erasure_cursors.number_in(call.cursor) or _LAST
         given = {"tenant": call.tenant, "state": state}
         conditions = [f"{column} = :{column}" for column, value in given.items() if value is not None]
+        conditions.append(within(self._db, "batches", "blocked_ms", call.span))
         where = " AND ".join(conditions + (["state < 3"] if state is not None and state < COMPLETE else ["true"]))
         values = given | {"reference": call.reference, "before": before, "limit": call.limit + 1}
         first = where if call.reference is None else f"{where} AND {CASE} = :reference AND reference IS NOT NULL"
@@ -269,7 +284,7 @@ class StatusQueries:
             values,
         )
         rows = [Row(*row) for row in found]
-        if call.tenant is None and call.reference is None and state in (None, COMPLETE):
+        if call.tenant is None and call.reference is None and call.span == (None, None) and state in (None, COMPLETE):
             still_open = self._db.execute("SELECT total(count) FROM batches WHERE state < 3").get
             total = self._ledger.book.size - (still_open if state else 0)
         else:
@@ -332,7 +347,7 @@ class StatusQueries:
         return s.Events(events, self._event_cursors.after(rows[-1][0] << _EVENT_SHIFT | rows[-1][1] if rows else last))
 
     def _audit_trail(self, call: calls.GetAuditTrail) -> s.AuditTrail:
-        return self._ledger.book.audit.page(self._env.sealer, call.sealed_tenant, call.cursor, call.limit)
+        return self._ledger.book.audit.page(self._env.sealer, call.sealed_tenant, call.cursor, call.limit, call.span)
 
     def _heads(self, call: calls.GetHeads) -> s.Heads:
         heads, cursor = self._ledger.book.heads(call.cursor, min(call.limit, _HEADS_A_PAGE))

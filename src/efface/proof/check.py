@@ -1,6 +1,7 @@
 """Checks a certificate with nothing but the cluster's public key. Whatever is wrong with the input raises Invalid."""
 
 import json
+import re
 from typing import Any, TypeVar
 
 import msgspec
@@ -14,6 +15,7 @@ from efface.base.spellings import fold
 from efface.proof import merkle
 from efface.proof.completion import claimed_leaf
 from efface.proof.documents import (
+    Case,
     Certificate,
     Consistency,
     Document,
@@ -26,6 +28,7 @@ from efface.proof.documents import (
 )
 
 DOCUMENT_BYTES_MAX = 8 << 20
+CASE_BYTES_MAX = 256 << 20
 
 D = TypeVar("D", bound=Document)
 
@@ -35,14 +38,36 @@ class Invalid(Exception):
 
 
 def parse(text: bytes, kind: type[D]) -> D:
-    if len(text) > DOCUMENT_BYTES_MAX:
-        raise Invalid(f"it is larger than {DOCUMENT_BYTES_MAX >> 20} MiB")
+    if len(text) > (most := CASE_BYTES_MAX if kind is Case else DOCUMENT_BYTES_MAX):
+        raise Invalid(f"it is larger than {most >> 20} MiB")
     try:
         document = msgspec.convert(json.loads(text.decode(), object_pairs_hook=_without_duplicates), kind)
         canonical(document)  # refuses half of a surrogate pair, which JSON can spell and no signature can cover
     except (ValueError, msgspec.ValidationError, RecursionError) as error:
         raise Invalid(f"it is malformed: {error}") from error
     return document
+
+
+def parse_proof(text: bytes) -> Certificate | Case:
+    """Only a case has the key `certificates`: inside a string, such as a reference, its last quote would be escaped."""
+    return parse(text, Case) if re.search(rb'"certificates"\s*:', text) else parse(text, Certificate)
+
+
+def check_case(case: Case, trust: Trust) -> None:
+    """Returns only if each of its certificates is valid, and of another erasure."""
+    if case.next is not None:
+        raise Invalid("it is one page of a case, and others follow")
+    if not case.certificates:
+        raise Invalid("it holds no certificate")
+    seen = set[str]()
+    for place, certificate in enumerate(case.certificates, 1):
+        try:
+            check(certificate, trust)
+            if certificate.erasure in seen:
+                raise Invalid("that erasure is listed twice")
+        except Invalid as error:
+            raise Invalid(f"certificate {place}, of erasure {certificate.erasure}: {error}") from error
+        seen.add(certificate.erasure)
 
 
 def check(certificate: Certificate, trust: Trust) -> None:
@@ -59,11 +84,15 @@ def check(certificate: Certificate, trust: Trust) -> None:
         raise Invalid(f"no verified node covers shard {min(uncovered)}")
 
 
-def check_target(certificate: Certificate, digests: Digests, tenant: str, kind: Named, name: str = "") -> None:
-    """Returns only if the certificate is about this subject, record or whole tenant."""
+def is_about(certificate: Certificate, digests: Digests, tenant: str, kind: Named, name: str = "") -> bool:
     if kind == "subject":
         name = fold(name, certificate.subject_match or "exact")
-    if certificate.target != kind or certificate.erasure != digests.of(digests.tenant(tenant), kind, name).hex():
+    return certificate.target == kind and certificate.erasure == digests.of(digests.tenant(tenant), kind, name).hex()
+
+
+def check_target(certificate: Certificate, digests: Digests, tenant: str, kind: Named, name: str = "") -> None:
+    """Returns only if the certificate is about this subject, record or whole tenant."""
+    if not is_about(certificate, digests, tenant, kind, name):
         raise Invalid("it is about another target, or the audit key is another cluster's")
 
 

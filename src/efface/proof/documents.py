@@ -101,6 +101,15 @@ class Certificate(Signed, frozen=True, kw_only=True):
         return was_found(self.target, [*self.removed.values(), self.records or 0], self.shards, bool(self.at_least))
 
 
+class Case(Document, frozen=True, kw_only=True):
+    """The certificates of the erasures under one reference. Each is signed, and the list is not."""
+
+    format: Literal["efface-case-1"]
+    reference: str
+    certificates: list[Certificate]
+    next: str | None = None  # the cursor of the pages that are missing
+
+
 class Consistency(Document, frozen=True, kw_only=True):
     first: Count
     second: Count

@@ -166,7 +166,7 @@ class Erasing(Previewing, Noting):
     async def list_erasures(self, grant: s.Grant, request: s.ErasureQuery) -> s.Erasures:
         asker, cursor = self._asker(grant, request.tenant), request.cursor
         return await self.ask_steward(
-            calls.ListErasures(*asker, request.state, request.reference, cursor, request.limit)
+            calls.ListErasures(*asker, request.state, request.reference, cursor, request.limit, request.span)
         )
 
     async def certificate(self, grant: s.Grant, erasure: str) -> dict[str, Any]:
@@ -190,10 +190,11 @@ class Erasing(Previewing, Noting):
     async def events(self, grant: s.Grant, request: s.Page) -> s.Events:
         return await self.ask_steward(calls.GetEvents(*self._asker(grant), request.cursor, request.limit))
 
-    async def audit(self, grant: s.Grant, request: s.Page) -> s.AuditTrail:
+    async def audit(self, grant: s.Grant, request: s.Period) -> s.AuditTrail:
         await attempt(self.send_note())
         sealed = self.sealer.seal_name(grant.tenant) if grant.tenant else None
-        return await self.ask_steward(calls.GetAuditTrail(*self._asker(grant), sealed, request.cursor, request.limit))
+        call = calls.GetAuditTrail(*self._asker(grant), sealed, request.cursor, request.limit, request.span)
+        return await self.ask_steward(call)
 
     async def proof_head(self) -> dict[str, Any]:
         return await self.ask_steward(calls.GetProofHead(self.state.position, None))

@@ -14,7 +14,7 @@ from efface.gate.rounds import Rounds
 from efface.server import metrics
 from efface.server.access import Access
 from efface.server.backlog import Backlog
-from efface.server.erasing import Erasing
+from efface.server.evidence import Evidence
 from efface.server.listing import Listing
 from efface.server.operating import Operating
 from efface.server.reading import Reading
@@ -28,7 +28,7 @@ READY_ROUND_S = 1.0
 HAND_OVER_S = 2.0
 
 
-class NodeService(Access, Writing, Reading, Listing, Working, Backlog, Erasing, Operating, Configuring, Snapshotting):
+class NodeService(Access, Writing, Reading, Listing, Working, Backlog, Evidence, Operating, Configuring, Snapshotting):
     def __init__(self, mirror: StateFollower, index: LocalIndex) -> None:
         super().__init__(mirror)
         self.rounds, self.searcher = Rounds(mirror), Searcher(self, index)

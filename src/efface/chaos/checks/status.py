@@ -10,6 +10,7 @@ def _rank(sighting: Sighting) -> int:
 
 
 def status_is_monotonic(facts: Facts) -> Iterator[str]:
+    yield from _wrongly_found(facts)
     for erasure, sightings in facts.sightings.items():
         earliest: dict[int, Sighting] = {}
         for sighting in sorted(sightings, key=lambda sighting: sighting.call.end):
@@ -24,6 +25,18 @@ def status_is_monotonic(facts: Facts) -> Iterator[str]:
         for field in ("blocked_at", "completed_at"):
             if len(times := {status[field] for status in shown} - {None}) > 1:
                 yield f"{field} of {erasure} changed: {sorted(times)}"
+
+
+def _wrongly_found(facts: Facts) -> Iterator[str]:
+    """A target that a `find` gives no erasure, or another's, has gone back too."""
+    for call, target, found in facts.finds():
+        if found is None:
+            if min(facts.blocked.get(name, NEVER) for name in (target, call.tenant)) < call.start:
+                yield f"{target} was blocked, and then had no erasure: {call}"
+            continue
+        owner = call.tenant if found["target"] == "everything" else target
+        if facts.asked.get(owner, NEVER) > call.end or found["id"] not in facts.erasure_ids.get(owner, [found["id"]]):
+            yield f"{target} was given an erasure that is not its own: {call}"
 
 
 def waiting_is_explained(facts: Facts) -> Iterator[str]:

@@ -1,0 +1,25 @@
+"""Evidence for a privacy officer: a person's erasure, and all the certificates of a case."""
+
+from efface.api import schemas as s
+from efface.base.tasks import paced
+from efface.erasure import calls
+from efface.server.erasing import Erasing
+from efface.server.previewing import TARGETS_A_STEP
+
+
+class Evidence(Erasing):
+    async def find_erasures(self, tenant: str, request: s.Find) -> s.Found:
+        key, digests = self.tenant_key(tenant), list[bytes]()
+        async for targets in paced(request.targets, TARGETS_A_STEP):
+            for target in targets:
+                self.names.check_asked(key, target.subject, f"`targets[{len(digests)}].subject`")
+                digests.append(self.names.digest(key, target.kind, target.name))
+        known, whole = self.state.tenants.get(key), self.names.digest(key, "everything")
+        found = await self.ask_steward(calls.FindErasures(self.state.position, key, digests, whole))
+        return s.Found(found, unknown_tenant=not (known and known.shards))
+
+    async def certificates(self, grant: s.Grant, request: s.CaseQuery) -> s.Case:
+        query = s.ErasureQuery(request.cursor, request.limit, tenant=request.tenant, reference=request.reference)
+        page = await self.list_erasures(grant, query)
+        certificates = [await self.certificate(grant, erasure.id) for erasure in page.erasures]
+        return s.Case("efface-case-1", query.reference or "", certificates, page.next)

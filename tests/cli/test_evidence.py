@@ -1,0 +1,66 @@
+"""Finding erasures, listing a period, and one file for a case."""
+
+import json
+import uuid
+from datetime import datetime
+from pathlib import Path
+
+import pytest
+
+from efface.cli.exits import Exit
+from efface.client import Record
+
+
+@pytest.fixture
+def tenant():
+    return f"evidence-{uuid.uuid4().hex}"
+
+
+def test_find_and_a_period(efface, client, tenant):
+    client.put_records(tenant, [Record("T-1001", ["ada@example.com"]), Record("T-1002", ["ben@example.com"])])
+    [ada] = client.erase(tenant, "ada@example.com", reference="CASE-1").wait()
+    [ticket] = efface("erase", tenant, "T-1002", "--records", "--yes", "--json")["targets"]
+    found = efface("erasure", "find", tenant, "Ada@example.com", "T-1002", "--json")
+    assert [each["erasure"] and each["erasure"]["id"] for each in found] == [ada.id, None]
+    assert ticket["erasure"] in efface("erasure", "find", tenant, "T-1002", "--records")
+
+    def listed(*period):
+        return [each["id"] for each in efface("erasure", "list", "--tenant", tenant, *period, "--json")]
+
+    later = client.erasure(ticket["erasure"]).blocked_at
+    assert (listed("--until", later), listed("--since", later)) == ([ada.id], [ticket["erasure"]])
+    assert client.count_erasures(tenant=tenant, since=datetime.fromisoformat(later)) == 1
+    trail = efface("audit", "--since", ada.blocked_at, "--until", later, "--json")
+    assert [each["detail"] for each in trail if (each["action"], each["tenant"]) == ("erase", tenant)] == [
+        f"{ada.id}, reference CASE-1"
+    ]
+    assert "must be a date" in efface("audit", "--since", "last week", code=Exit.BAD_INPUT)
+
+
+def test_one_file_proves_a_case_of_500_people(efface, client, cluster, tenant):
+    people, reference = [f"p{n}@example.com" for n in range(500)], f"CASE {tenant[-8:]}"
+    client.put_records(tenant, [Record(person, [person]) for person in people])
+    client.erase(tenant, people[0], reference="EARLIER")
+    ids = [each.id for each in client.erase(tenant, *people, reference=reference).wait()]
+    efface("erasure", "certificate", "--reference", reference, "-o", "case.json")
+    case, key = json.loads(Path("case.json").read_text()), ("--key", cluster.folder / "cluster.pub")
+    certificates = case["certificates"]
+    assert sorted(each["erasure"] for each in certificates) == sorted(ids)
+    shown = efface("verify", "case.json", *key)
+    assert "valid: 500 erasures are complete" in shown and "1 first requested under another reference" in shown
+    about = *key, "--audit-key", cluster.folder / "audit.key", "--tenant", tenant, "--subject"
+    assert ids[7] in efface("verify", "case.json", *about, people[7])
+    assert "another target" in efface("verify", "case.json", *about, "stranger", code=Exit.FAILED)
+
+    for change, complaint in [
+        ({"certificates": [certificates[0], certificates[1] | {"records": 2}]}, "certificate 2, of erasure"),
+        ({"certificates": certificates[:1] * 2}, "listed twice"),
+        ({"certificates": []}, "no certificate"),
+        ({"next": "more"}, "others follow"),
+    ]:
+        Path("bad.json").write_text(json.dumps(case | change))
+        assert complaint in efface("verify", "bad.json", *key, code=Exit.FAILED)
+    Path("renamed.json").write_text(json.dumps(case | {"reference": "MINE", "certificates": certificates[:2]}))
+    assert "MINE" not in efface("verify", "renamed.json", *key)
+    efface("erasure", "certificate", "--reference", "no such case", "-o", "none.json", code=Exit.FAILED)
+    assert not Path("none.json").exists()
