@@ -86,6 +86,9 @@ The short id gets its three check letters instead.
 | Only log a warning | Nobody reads it, and the program reports success |
 | Erase, then ask `POST …/near`, and raise | Chosen. It costs one more read for each call, which a slice with no near tags answers from its catalog |
 
+Raising for every near id broke a program that erased `ada@` and then `ada+shop@` as two people, which the manual has always called
+them. A `+tag` is the one form that a mailbox's owner hands out on purpose, so for it alone the client warns. The command still stops.
+
 ## Mentions of numbers, and in artifacts
 
 The report said "None holds it" while a posted summary served the address. Artifacts' text and records' own ids are now tagged too.

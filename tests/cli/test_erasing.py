@@ -162,6 +162,12 @@ def test_the_client_hides_its_targets_and_then_stops_at_near_ids(client, tenant)
     assert left(client, tenant) == ["T-4"]
 
 
+def test_the_client_only_warns_of_an_address_with_another_tag(client, tenant, caplog):
+    client.put_records(tenant, [Record(who, [who], [Chunk("receipt")]) for who in ("ada@x.org", "ada+shop@x.org")])
+    client.erase(tenant, "ada@x.org").wait(60)
+    assert caplog.text.count("differ by a +tag") == 1 and "ada" not in caplog.text
+
+
 def test_near_ids_that_no_shard_could_name_at_first_stop_the_wait(client, tenant, monkeypatch):
     async def unavailable(*_):
         raise Unavailable("a shard of this tenant cannot answer now")

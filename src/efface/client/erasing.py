@@ -1,6 +1,7 @@
 """Follows erasures until they are complete. One counts as complete only when a node has said so of that very id."""
 
 import logging
+import re
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing
@@ -22,6 +23,7 @@ FIRST_PAUSE_S = 0.1
 LONGEST_PAUSE_S = 1.0
 # From this many open erasures up, a page of the list is cheaper than asking for each.
 LIST_FROM = 20
+_TAG = re.compile(r"(?<=\S)\+[^\s@]*+(?=@)")
 NEAR_S, NEAR_A_TARGET_S = 1.0, 1e-3  # for which `erase` looks for near ids, before it leaves that to `wait`
 
 
@@ -40,6 +42,16 @@ class HasNearIds(Refused):
             f"the targets are erased, but {count} stored ids are spelled almost like them and are still served. See"
             ' `.near`, and repeat the call with near="include" to erase them too, or "ignore" if they are other people',
         )
+
+
+def _stop_at(near: dict[str, list[str]], ids: list[str]) -> None:
+    """A mailbox's owner may give each `+tag` to another person, so an address with another tag only gets a warning."""
+    if any(_TAG.findall(name) == _TAG.findall(target) for target, names in near.items() for name in names):
+        raise HasNearIds(ids, near)
+    log.warning(
+        "the targets are erased, but near ids that differ by a +tag are still served. `near` lists them, and"
+        ' near="include" erases them too'
+    )
 
 
 class AsyncErasing:
@@ -73,7 +85,8 @@ class AsyncErasing:
         async def settle(found: dict[str, list[str]] | None = None) -> None:
             while found := await look() if found is None else found:
                 if near != "include":
-                    raise HasNearIds(self.ids, found)
+                    _stop_at(found, self.ids)
+                    break
                 names = list({name: None for names in found.values() for name in names})
                 more = await self._client.erase(self._tenant, *names, reference=reference, near="ignore")
                 self.included |= zip(names, more.accepted, strict=True)
