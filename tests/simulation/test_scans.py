@@ -52,6 +52,9 @@ async def test_pages_are_full_and_records_are_whole(tenant):
     await tenant.store(*many(700), s.Record("bare", ["ada"]), record("x", "text", embedded=False, suggest=["te"]))
     assert list(map(len, await pages(tenant, limit=300))) == [300, 300, 102]
     assert await ids(tenant, limit=7) == names(range(700)) + Counter(["bare", "x"])
+    for parts in 2, 7:
+        each = [await ids(tenant, limit=40, part=part, parts=parts) for part in range(parts)]
+        assert all(each) and sum(each, Counter()) == await ids(tenant)
     whole = {each.id: each for each in (await tenant.ask("scan", s.Scan(limit=1000))).records}
     assert [whole[name] for name in ("r5", "bare", "x")] == [
         await tenant.ask("get_record", id=n) for n in ("r5", "bare", "x")

@@ -481,13 +481,21 @@ class Filter(Request):
 
 
 class Scan(Request):
-    """`packed`: vectors come as base64 float32, which is a quarter as long as numbers are."""
+    """`packed`: vectors come as base64 float32, which is a quarter as long as numbers are.
+
+    `part`, counted from 0, is the one of so many `parts` of the tenant to scan, so that several can be read at once."""
 
     filter: Filter | UnsetType = UNSET
     cursor: Cursor | None = None
     limit: Annotated[int, Meta(ge=1, le=limits.BATCH)] = 100
     vectors: bool = False
     packed: bool = False
+    part: Annotated[int, Meta(ge=0, le=255)] = 0
+    parts: Annotated[int, Meta(ge=1, le=256)] = 1
+
+    def __post_init__(self) -> None:
+        if self.part >= self.parts:
+            raise ValueError("`part` must be less than `parts`")
 
 
 class Scanned(Reply):

@@ -1,6 +1,7 @@
 """`efface export` and `efface tenants`."""
 
 import sys
+from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -16,6 +17,7 @@ from efface.cli.options import ID, json_option, tenant_argument, with_client
 from efface.cli.output import counted, print_json, remark, table
 from efface.client import Client
 
+PARTS = 4
 # JSON allows these as they are, and some readers take them for the end of a line.
 _LINE_ENDS = [(sign.encode(), b"\\u%04x" % ord(sign)) for sign in "\x85\u2028\u2029"]
 
@@ -30,19 +32,20 @@ def parse_filter(_ctx: click.Context, _param: click.Parameter, text: str | None)
 
 
 def pages(client: Client, tenant: str, narrowing: Filter | None, vectors: bool = False) -> Iterator[list[StoredRecord]]:
-    """The next page is fetched while the caller works on this one. A tenant that is not there is an error."""
-    options: dict[str, Any] = {"limit": limits.BATCH, "vectors": vectors, "packed": True}
+    """Of several parts in turn, which are fetched while the caller works. A tenant that is not there is an error."""
+    parts = 1 if narrowing and narrowing.subject else PARTS
+    options: dict[str, Any] = {"limit": limits.BATCH, "vectors": vectors, "packed": True, "parts": parts}
     if narrowing:
         options |= {"subject": narrowing.subject or None, "meta": narrowing.meta or None}
-    with ThreadPoolExecutor(1) as pool:
-        page = client.scan_page(tenant, **options)
-        while page.next is not None:
-            following = pool.submit(client.scan_page, tenant, page.next, **options)
+    with ThreadPoolExecutor(parts) as pool:
+        asked = deque((part, pool.submit(client.scan_page, tenant, part=part, **options)) for part in range(parts))
+        while asked:
+            part, reply = asked.popleft()
+            if (page := reply.result()).next is not None:
+                asked.append((part, pool.submit(client.scan_page, tenant, page.next, part=part, **options)))
             yield page.records
-            page = following.result()
-    if not page.records and client.get_tenant(tenant) is None:  # it may also have been erased meanwhile
+    if client.get_tenant(tenant) is None:  # it may also have been erased meanwhile
         raise Stop(Exit.FAILED, f"the tenant {tenant} is unknown or erased")
-    yield page.records
 
 
 @contextmanager

@@ -125,9 +125,12 @@ class AsyncClient:
         limit: int = PAGE_SIZE,
         vectors: bool = False,
         packed: bool = False,
+        part: int = 0,
+        parts: int = 1,
     ) -> schemas.Scanned:
         """For a scan that must outlast its program: a page's `next` is the cursor of the following one, on any node."""
-        body = encode({"cursor": cursor, "limit": limit, "vectors": vectors, "packed": packed} | _filter(subject, meta))
+        query = {"cursor": cursor, "limit": limit, "vectors": vectors, "packed": packed, "part": part, "parts": parts}
+        body = encode(query | _filter(subject, meta))
         path = tenant_path(tenant, "/scan")
         return await self._session.call(b"POST", path, schemas.Scanned, body, tenant=tenant, is_read=True)
 

@@ -17,7 +17,7 @@ from efface.cluster.control.model import SLOTS, Tenant
 from efface.erasure.cursors import bad_cursor
 from efface.server.front import Front
 from efface.shard.routing import across_moves
-from efface.shard.scanning import PLACES, PLACES_A_SLOT, CountRecords, ScanRange, Vectors
+from efface.shard.scanning import PLACES_A_SLOT, CountRecords, ScanRange, Vectors
 
 T = TypeVar("T")
 
@@ -35,29 +35,32 @@ class Listing(Front):
             self.names.check_asked(key, narrowing.subject or None, "`filter.subject`")
             subject = self.names.digest(key, "subject", narrowing.subject) if narrowing.subject else b""
             conditions = msgspec.json.encode(narrowing.meta) if narrowing.meta else b""
-        listed = key + subject.ljust(DIGEST_BYTES)  # a scan for another person is another look-up
-        place = int.from_bytes(self._position_in(request.cursor, listed))
+        first_slot, last_end = (SLOTS * part // request.parts for part in (request.part, request.part + 1))
+        # A scan for another person is another look-up, and needs a first page of its own.
+        listed = key + subject.ljust(DIGEST_BYTES) + bytes([request.part, request.parts - 1])
+        place = int.from_bytes(self._position_in(request.cursor, listed)) or first_slot * PLACES_A_SLOT
+        end = last_end * PLACES_A_SLOT
         vectors: Vectors = ("packed" if request.packed else "numbers") if request.vectors else "none"
 
         async def step(known: Tenant, first: int, limit: int) -> tuple[list[bytes], int]:
             at_range = bisect_right(known.starts, first // PLACES_A_SLOT) - 1
-            owner, end_slot = known.owners[at_range], (*known.starts, SLOTS)[at_range + 1]
+            owner, end_slot = known.owners[at_range], min((*known.starts, SLOTS)[at_range + 1], last_end)
             found = await self.readers.read(
                 at, owner, ScanRange, key, first, end_slot, limit, subject, conditions, vectors
             )
             return found.records, end_slot * PLACES_A_SLOT if found.next is None else found.next
 
         records, size, end_s = list[bytes](), 0, now_s() + PAGE_S
-        while place < PLACES and len(records) < request.limit and size < PAGE_BYTES and now_s() < end_s:
+        while place < end and len(records) < request.limit and size < PAGE_BYTES and now_s() < end_s:
             if (known := self.living(key)) is None:
-                records, place = [], PLACES
+                records, place = [], end
                 break
             some, place = await across_moves(
                 self.mirror, known, partial(step, known, place, request.limit - len(records))
             )
             records += some
             size += sum(map(len, some))
-        cursor = self._cursor(listed, place.to_bytes(8)) if place < PLACES else None
+        cursor = self._cursor(listed, place.to_bytes(8)) if place < end else None
         return b'{"records":[%b],"next":%b}' % (b",".join(records), msgspec.json.encode(cursor))
 
     async def list_tenants(self, grant: s.Grant, request: s.Page, at: ReadIndex) -> s.Tenants:
