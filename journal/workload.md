@@ -48,3 +48,41 @@ excusing every other hit would reward a reply padded with summaries, so those hi
 Three processes sent 30,000 searches a second to the HTTP layer with a fixed ten-hit reply, on a machine that was busy with
 other work. A search cost the generator 57 to 61 us at 64 dimensions and 73 us at 384, system calls included. Its lag was
 1.2 to 1.7 ms at p50, mostly the event loop's 1 ms timer. That lag is inside every latency that the benchmark reports.
+
+## A fixed window, and each cost apart
+
+The main figure used to end at the last certificate. Calm seconds are cheaper than the burst's, so a purge that was spread over
+more time raised the figure. It now counts the 90 s from the first erasure, and adds what later work costs above the calm rate.
+
+A new cluster's first snapshot began 60 s after its founding, in whichever phase was running, and costs about 77 CPU-seconds at
+full size. Waiting for it was the first idea, but a snapshot that falls into the load holds only part of the data and slows the
+ingest that is being timed. The benchmark now turns the schedule off and takes one snapshot after the load.
+
+The load begins in steps (nothing, writes, searches, erasures), and each cost is what its step adds. Telling them apart by process
+would not work, since a write and an erasure both run in the servers and the stores.
+
+## The help-desk workload
+
+The hard part is a truth for keyword ranks. BM25 depends on the tenant's statistics, which 300 writes and 133 erasures a second
+change, and most of the 5,000 tenants have under 100 chunks.
+
+| Option | Verdict |
+| --- | --- |
+| Judge only chunks that never change, as the reference workload does | It is enough for cosines. In a tenant of two people, one erasure changes every word's weight |
+| Judge after the run, at rest | It would miss the errors that hidden rows and old versions cause, which are the likely ones |
+| Keep each write's and erasure's times, and scan what the tenant held when the search was sent | Chosen. It needs all the writes, so the workload runs in one part and one round |
+
+Summaries were left out, since their words would enter the statistics and only the worker knows them. Each chunk names the call that
+wrote it, and `meta` is a function of that and of the record's number. So every hit can be checked against its filter with no table.
+
+The scan was checked against three engines, on 30,000 chunks in 150 tenants (large; small tenants):
+
+| Engine | Vector | Keyword, within 1% at each rank | Hybrid |
+| --- | --- | --- | --- |
+| efface, during writes and erasures | 1.0; 1.0 | 0.983; 0.993 | 0.999; 0.999 |
+| Qdrant with an effort of 10, and Tantivy, at rest | 0.977; 0.993 | 0.906; 0.936 | 0.995; 0.998 |
+| A textbook's BM25 in the tests, on 2,000 chunks | 1 | 1 | 1 |
+
+Both indexes round a chunk's length, and Tantivy more coarsely, which is the likely cause of their keyword misses. Those figures allowed
+cosines an error of 0.0001, as the manual does for scores. That was a mistake: in a narrow cone the tenth and the eleventh neighbour
+are often closer, and a test that dropped the best hit still passed. The judge now allows 0.000001.

@@ -1,10 +1,16 @@
 """What every peer is given alike: the reference workload, its tombstones, and one way of tuning to the recall floor."""
 
+import contextlib
 import itertools
+import json
 import os
+import statistics
+import tempfile
+import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
+from pathlib import Path
 
 import click
 import numpy as np
@@ -33,6 +39,9 @@ def options(command):
     return command
 
 
+keeps_data = click.option("--data", type=Path, help="Keep what is built and tuned here, and use it again.")
+
+
 class Corpus:
     def __init__(self, dim: int, chunks: int | None) -> None:
         self.workload = Workload(chunks or (4_000_000 if dim <= 64 else 2_000_000), dim=dim)
@@ -40,6 +49,10 @@ class Corpus:
         people = int(people_starts(self.workload)[-1])
         self.tombstones = self.workload.random(Stream.VICTIMS).permutation(people)[: int(people * TOMBSTONED_SHARE)]
         self.dead = np.isin(self.owners, self.tombstones)
+
+    @cached_property
+    def dead_chunks(self) -> set[int]:
+        return set(np.flatnonzero(np.repeat(self.dead, CHUNKS_PER_RECORD)).tolist())
 
     def rows(self, tenant: int) -> int:
         return int(self.workload.sizes[tenant]) * CHUNKS_PER_RECORD
@@ -138,6 +151,38 @@ def tune(bands: list[Band], searcher: Searcher) -> dict[str, float]:
         else:
             raise RuntimeError(f"no effort reaches the recall floor for {name} tenants")
     return recalls
+
+
+def searches_per_cpu_s(bands: list[Band], searcher: Searcher, seconds: float, seed: int) -> int:
+    search_of = [search for band in bands for search in [searcher(band, band.effort)] * len(band.tenants)]
+    queries, count, cpu_s = bands[0].corpus.queries(seed), 0, 0.0
+    while cpu_s < seconds:
+        batch = [next(queries) for _ in range(1000)]
+        began = time.process_time()
+        for tenant, vector, _ in batch:
+            search_of[tenant](tenant, vector)
+        count, cpu_s = count + len(batch), cpu_s + time.process_time() - began
+    return round(count / cpu_s)
+
+
+@contextlib.contextmanager
+def data_folder(kept: Path | None, name: str) -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(prefix="efface-peer-") as scratch:
+        (folder := Path(kept or scratch, name)).mkdir(parents=True, exist_ok=True)
+        yield folder
+
+
+def measure_in_process(bands: list[Band], searcher: Searcher, folder: Path, seconds: float, runs: int) -> dict:
+    """Tunes a library once for its folder, and times it on one core."""
+    os.sched_setaffinity(0, split_cores(1)[0])  # An engine's threads hand work over fastest there.
+    if not (tuned := folder / "tuned.json").exists():
+        tuned.write_text(json.dumps({"recall": tune(bands, searcher), "efforts": [band.effort for band in bands]}))
+    result = json.loads(tuned.read_text())
+    for band, effort in zip(bands, result["efforts"], strict=True):
+        band.effort = effort
+    searches_per_cpu_s(bands, searcher, seconds, seed=0)  # Warms the caches.
+    measured = [searches_per_cpu_s(bands, searcher, seconds, seed) for seed in range(1, runs + 1)]
+    return result | {"vector": {"per_cpu_s": statistics.median(measured), "runs": measured}}
 
 
 def split_cores(count: int) -> tuple[list[int], list[int]]:

@@ -9,8 +9,6 @@ import itertools
 import json
 import multiprocessing
 import os
-import statistics
-import tempfile
 import time
 from pathlib import Path
 
@@ -18,13 +16,14 @@ import click
 import numpy as np
 import qdrant_edge as edge
 import threadpoolctl
-from common import Band, Corpus, K, Search, options, split_cores, tune
+from common import Band, Corpus, K, Search, data_folder, keeps_data, measure_in_process, options, split_cores
 
 from efface.bench.workload import CHUNKS_PER_RECORD, Workload
 
 LINKS = 16
 GRAPH_FROM_KB = 100  # A smaller tenant is scanned.
 SPARE_HITS = 2
+OVERSAMPLING = 1.5
 
 
 def shard_groups(bands: list[Band]) -> list[range]:
@@ -36,11 +35,11 @@ def tenant_filter(tenant: int) -> edge.Filter:
     return edge.Filter(must=[edge.FieldCondition("tenant", edge.MatchValue(str(tenant)))])
 
 
-def build(workload: Workload, tenants: range, scratch: str, threads: int) -> None:
-    shared, folder = len(tenants) > 1, Path(scratch, str(tenants.start))
+def new_shard(folder: Path, dim: int, shared: bool, threads: int, quantised: bool) -> edge.EdgeShard:
     folder.mkdir()
     config = edge.EdgeConfig(
-        vectors=edge.EdgeVectorParams(workload.dim, edge.Distance.Dot),
+        vectors=edge.EdgeVectorParams(dim, edge.Distance.Dot),
+        quantization_config=edge.ScalarQuantizationConfig(edge.ScalarType.Int8, always_ram=True) if quantised else None,
         on_disk_payload=False,
         max_search_threads=1,
         wal_enabled=False,
@@ -52,6 +51,18 @@ def build(workload: Workload, tenants: range, scratch: str, threads: int) -> Non
     shard = edge.EdgeShard.create(str(folder), config)
     if shared:
         shard.update(edge.UpdateOperation.create_field_index("tenant", edge.KeywordIndexParams(is_tenant=True)))
+    return shard
+
+
+def optimise(shard: edge.EdgeShard) -> None:
+    while shard.optimize():
+        pass
+    shard.flush()
+    shard.close()
+
+
+def build(workload: Workload, tenants: range, scratch: Path, threads: int, quantised: bool) -> None:
+    shard = new_shard(Path(scratch, str(tenants.start)), workload.dim, len(tenants) > 1, threads, quantised)
     for block in itertools.chain.from_iterable(map(workload.blocks, tenants)):
         first = int(block.numbers[0]) * CHUNKS_PER_RECORD
         points = [
@@ -59,25 +70,22 @@ def build(workload: Workload, tenants: range, scratch: str, threads: int) -> Non
             for row, vector in enumerate(block.vectors.tolist())
         ]
         shard.update(edge.UpdateOperation.upsert_points(points))
-    while shard.optimize():
-        pass
-    shard.flush()
-    shard.close()
+    optimise(shard)
 
 
 class Peer:
-    def __init__(self, corpus: Corpus, groups: list[range], scratch: str) -> None:
-        self.corpus = corpus
+    def __init__(self, corpus: Corpus, groups: list[range], scratch: Path, quantised: bool) -> None:
+        self.rescoring = edge.QuantizationSearchParams(rescore=True, oversampling=OVERSAMPLING) if quantised else None
         self.shards = [edge.EdgeShard.load(str(Path(scratch, str(tenants.start)))) for tenants in groups]
         self.places = [
             (shard, tenant_filter(tenant) if len(tenants) > 1 else None)
             for shard, tenants in zip(self.shards, groups, strict=True)
             for tenant in tenants
         ]
-        self.dead = set(np.flatnonzero(np.repeat(corpus.dead, CHUNKS_PER_RECORD)).tolist())
+        self.dead = corpus.dead_chunks
 
     def searcher(self, _: Band, effort: int) -> Search:
-        params = edge.SearchParams(hnsw_ef=effort)
+        params = edge.SearchParams(hnsw_ef=effort, quantization=self.rescoring)
 
         def search(tenant: int, vector: np.ndarray) -> list[int]:
             (shard, where), query = self.places[tenant], edge.Query.Nearest(vector.tolist())
@@ -90,40 +98,27 @@ class Peer:
 
         return search
 
-    def measure(self, bands: list[Band], seconds: float, seed: int) -> int:
-        search_of = [search for band in bands for search in [self.searcher(band, band.effort)] * len(band.tenants)]
-        queries, count, cpu_s = self.corpus.queries(seed), 0, 0.0
-        while cpu_s < seconds:
-            batch = [next(queries) for _ in range(1000)]
-            began = time.process_time()
-            for tenant, vector, _ in batch:
-                search_of[tenant](tenant, vector)
-            count, cpu_s = count + len(batch), cpu_s + time.process_time() - began
-        return round(count / cpu_s)
-
 
 @click.command(help=__doc__)
 @options
-def main(dim, chunks, seconds, runs, cores):
+@keeps_data
+@click.option("--quantised", is_flag=True, help="Search 8-bit vectors, and rescore the best.")
+def main(dim, chunks, seconds, runs, cores, data, quantised):
     threadpoolctl.threadpool_limits(1)
-    own_cores, _ = split_cores(cores)
-    os.sched_setaffinity(0, own_cores)
-    corpus = Corpus(dim, chunks)
+    os.sched_setaffinity(0, split_cores(cores)[0])
+    corpus, name = Corpus(dim, chunks), "qdrant-8-bit" if quantised else "qdrant"
     workload, bands = corpus.workload, corpus.bands()
     groups = shard_groups(bands)
-    with tempfile.TemporaryDirectory(prefix="efface-qdrant-") as scratch:
-        began = time.monotonic()
-        with multiprocessing.Pool(cores) as pool:
-            pool.starmap(build, [(workload, tenants, scratch, cores) for tenants in groups], 1)
-        result = {"peer": "qdrant-edge", "dim": dim, "chunks": workload.chunks}
-        result["chunks_loaded_per_s"] = round(workload.chunks / (time.monotonic() - began))
-        os.sched_setaffinity(0, own_cores[:1])  # The engine's threads hand work over fastest on one core.
-        peer = Peer(corpus, groups, scratch)
-        result["recall"] = tune(bands, peer.searcher)
-        result["bands"] = [f"from {corpus.rows(band.tenants[-1])} rows: ef {band.effort}" for band in bands]
-        peer.measure(bands, seconds, seed=0)  # Warms the page cache.
-        measured = [peer.measure(bands, seconds, seed) for seed in range(1, runs + 1)]
-        result["vector"] = {"per_cpu_s": statistics.median(measured), "runs": measured}
+    result = {"peer": name, "dim": dim, "chunks": workload.chunks}
+    with data_folder(data, f"{name}-{workload.chunks}x{dim}") as folder:
+        if not any(folder.iterdir()):
+            began = time.monotonic()
+            with multiprocessing.Pool(cores) as pool:
+                pool.starmap(build, [(workload, tenants, folder, cores, quantised) for tenants in groups], 1)
+            result["chunks_loaded_per_s"] = round(workload.chunks / (time.monotonic() - began))
+        os.sched_setaffinity(0, split_cores(1)[0])  # before the engine starts its threads
+        peer = Peer(corpus, groups, folder, quantised)
+        result |= measure_in_process(bands, peer.searcher, folder, seconds, runs)
         for shard in peer.shards:
             shard.close()
     click.echo(json.dumps(result))

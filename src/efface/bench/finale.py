@@ -67,7 +67,7 @@ async def _erase_wide_person(client: AsyncClient, roster: Roster, victims: Victi
             evidence.fault(fault)
 
     began = time.monotonic()
-    await client.erase(tenant_name(0), subject_id(WIDE_PERSON))
+    await client.erase(tenant_name(0), subject_id(WIDE_PERSON), near="ignore")
     await each(left_by_summary, await_summary, audit.CALLS_AT_ONCE)
     evidence.time("wide rebuilt", time.monotonic() - began)
 
@@ -77,5 +77,5 @@ async def _erase_in_one_call(client: AsyncClient, plan: Plan, victims: Victims, 
     people = np.setdiff1d(np.arange(WIDE_PERSON + 1, len(victims.people) + plan.erasures + 1), victims.people)
     targets = [subject_id(person) for person in people[: plan.erasures].tolist()]
     began = time.monotonic()
-    await client.erase(tenant_name(0), *targets)
+    await client.erase(tenant_name(0), *targets, near="ignore")
     evidence.time("one call", time.monotonic() - began)

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from efface.bench.counting import count_erasures
 from efface.bench.people import WIDE_PERSON, Roster, subject_id
 from efface.bench.plan import Plan
 from efface.bench.workload import CHUNKS_PER_RECORD, RECORDS_PER_BLOCK, record_id, tenant_name
@@ -15,7 +16,7 @@ class Misfit(Exception):
 async def check(plan: Plan) -> None:
     async with plan.client() as client:
         for number in range(plan.round + 1):
-            found = await client.count_erasures(reference=plan.reference_of(number))
+            found = await count_erasures(plan.client_toml, reference=plan.reference_of(number))
             if number == plan.round and found:
                 raise Misfit(f"round {number} has been run on this cluster; count --round up")
             if number < plan.round and found != plan.erasures:

@@ -14,6 +14,7 @@ import numpy as np
 
 from efface.base.errors import Unavailable
 from efface.bench import audit, backlog, bystanders, erasing, fit, meters, searching
+from efface.bench.counting import count_erasures
 from efface.bench.crew import Crew, each, stop_at_exit
 from efface.bench.history import History
 from efface.bench.people import RECORDS_PER_SUMMARY
@@ -22,7 +23,6 @@ from efface.bench.profiles import profile_of
 from efface.bench.results import Evidence, Marks, Reading, Run, Tally
 from efface.bench.victims import Victims
 from efface.bench.workload import RECORDS_PER_BLOCK, Stream, tenant_name
-from efface.client import AsyncClient
 from efface.client.access import find_nodes
 
 SEARCHES_PER_PROCESS_WITH_TLS_S = 4000
@@ -72,7 +72,7 @@ async def run(plan: Plan, victims: Victims, crew: Crew, start_at: float | None) 
             writes = crew.do(bystanders.carry_on, plan, victims, clock, stop)
             erasures = crew.do(erasing.erase, plan, aims, victims, clock, stop)
             tickets = asyncio.gather(*([crew.do(backlog.keep_writing, plan, clock, stop)] if plan.backlog else []))
-            marks = await _unless_failed(_follow(plan, client, clock, signalled), searches, writes, erasures, tickets)
+            marks = await _unless_failed(_follow(plan, clock, signalled), searches, writes, erasures, tickets)
     searched, written, erased = await searches, await writes, await erasures
     evidence = Evidence().absorb(written.evidence, erased.evidence, *(share.evidence for share in searched))
     evidence.absorb(*await tickets)
@@ -113,7 +113,7 @@ def _first_signal() -> Iterator[asyncio.Event]:
         let_go()
 
 
-async def _follow(plan: Plan, client: AsyncClient, clock: Clock, signalled: asyncio.Event) -> Marks:
+async def _follow(plan: Plan, clock: Clock, signalled: asyncio.Event) -> Marks:
     """Reads the meters where each phase ends, and returns when the load may stop. A signal ends every phase."""
 
     async def sleep_until(at_s: float) -> None:
@@ -138,7 +138,7 @@ async def _follow(plan: Plan, client: AsyncClient, clock: Clock, signalled: asyn
     while certified is None and goes_on():
         await sleep_until(next_second() + 0.8)  # Late in the second, as the phase ends on a whole one.
         with contextlib.suppress(Unavailable):
-            complete = await client.count_erasures(state="complete", reference=plan.reference)
+            complete = await count_erasures(plan.client_toml, state="complete", reference=plan.reference)
             if complete >= plan.erasures + plan.tenant_leaves:
                 certified = await read_at(next_second())
     rebuilt = certified or await read_at(next_second())
