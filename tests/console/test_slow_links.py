@@ -114,12 +114,12 @@ def test_a_pasted_batch_is_counted_and_named_rightly(page, cluster, api, tenant)
     preview(page, tenant, "\n".join([INES, INES.upper(), *(f"typo{n}\u200b" for n in range(230))]))
     expect(page.get_by_role("cell", name="[U+200B]")).to_have_count(230)
     page.get_by_role("checkbox", name="Also block").check()
-    page.get_by_role("button", name="Erase 231 targets").click()
-    expect(page.get_by_text("Blocked 231 targets")).to_be_visible()
+    page.get_by_role("button", name="Erase 232 targets").click()
+    expect(page.get_by_text("Blocked 232 targets")).to_contain_text("there are 231 erasures")
     assert api.ask("GET", path(tenant, "records/T-1"))[0] == 404
 
 
-@pytest.mark.parametrize("name", ["Erasures", "New erasure", "Lineage", "Cluster"])
+@pytest.mark.parametrize("name", ["Erasures", "New erasure", "Find", "Lineage", "Cluster"])
 def test_no_page_overflows_a_phone(page, cluster, name):
     page.set_viewport_size({"width": 320, "height": 640})
     sign_in(page, cluster.token, name)

@@ -1,5 +1,7 @@
 // Calls the public API with the user's token, which is kept for this tab only.
 
+import { inPlainWords } from "./words.js";
+
 const TOKEN = "efface-token";
 const POLL_MS = 2000;
 const PATIENCE_MS = 60_000;
@@ -23,7 +25,7 @@ async function send(path, patienceMs, options = {}) {
   const message = (await response.json().catch(() => null))?.error?.message;
   if (!message) throw new Error(`A proxy answered in place of the node, with HTTP ${response.status}.`);
   if (response.status === 401 && token && token === session.token) dispatchEvent(new Event("token-refused"));
-  throw Object.assign(new Error(message[0].toUpperCase() + message.slice(1)), { refused: response.status < 500 });
+  throw Object.assign(new Error(inPlainWords(message)), { status: response.status, refused: response.status < 500 });
 }
 
 /** The name goes in the query, since a browser or a proxy would resolve `..` and `/` in a path. */
@@ -35,8 +37,10 @@ export const post = async (path, body, patienceMs = PATIENCE_MS) =>
   (await send(path, patienceMs, { method: "POST", body: JSON.stringify(body) })).json();
 
 /** Saves the reply's exact bytes. */
-export async function download(path, filename) {
-  const url = URL.createObjectURL(await (await send(path, PATIENCE_MS)).blob());
+export const download = async (path, filename) => save(await (await send(path, PATIENCE_MS)).blob(), filename);
+
+export function save(blob, filename) {
+  const url = URL.createObjectURL(blob);
   Object.assign(document.createElement("a"), { href: url, download: filename }).click();
   setTimeout(() => URL.revokeObjectURL(url), PATIENCE_MS);
 }

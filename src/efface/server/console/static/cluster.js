@@ -25,6 +25,8 @@ export function clusterPage({ grant, signal, watch }) {
       refresh(region, notice("warn", "The cluster's health is not known."));
       throw error;
     });
+    const serves = healthy || (await get("/readyz").catch(() => false));
+    const erasures = serves ? "New erasures may be refused, or take longer to complete." : "This node accepts no erasure now.";
     const rows = nodes.map((node) => [
       node.name,
       badge(node.state, node.state === "active" ? "good" : "warn"),
@@ -36,7 +38,7 @@ export function clusterPage({ grant, signal, watch }) {
       region,
       healthy
         ? notice("good", `Healthy: ${count(shards, "shard")}, each with all its replicas in sync.`)
-        : notice("warn", "Not healthy. Erasures stay blocked, but may take longer to complete."),
+        : notice(serves ? "warn" : "bad", `Not healthy. ${erasures} What has been erased stays hidden.`),
       problems.length > 0 && card("Problems", el("ul", {}, problems.map((problem) => el("li", {}, problem)))),
       card("Nodes", table(["Name", "State", "Address", "Zone", "Control node"], rows)),
     );

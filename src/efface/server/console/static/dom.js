@@ -27,6 +27,8 @@ export const card = (title, ...children) => el("section", { class: "card" }, tit
 
 export const notice = (tone, ...children) => el("p", { class: `notice ${tone}`, role: "alert" }, children);
 
+export const working = (text) => el("p", { class: "notice plain working", role: "status" }, text);
+
 export const badge = (text, tone = text) => el("span", { class: `badge ${tone}` }, text);
 
 /** Isolated, so that right-to-left marks in a user's text cannot reorder what stands around it. */
@@ -49,8 +51,9 @@ export const select = (id, labels, chosen) =>
 export const tenantInput = (grant, attributes = {}) =>
   input("tenant", grant.tenant === null ? attributes : { value: grant.tenant, readonly: true });
 
+/** On a narrow screen each row is a block, in which a cell shows its own `data-heading`. */
 export function table(headings, rows) {
-  const row = (cells, tag) => el("tr", {}, cells.map((cell) => el(tag, {}, cell)));
+  const row = (cells, tag) => el("tr", {}, cells.map((cell, index) => el(tag, { "data-heading": headings[index] }, cell)));
   const body = el("tbody", {}, rows.map((cells) => row(cells, "td")));
   return el("div", { class: "scroll" }, el("table", {}, el("thead", {}, row(headings, "th")), body));
 }
@@ -81,6 +84,7 @@ export function answering(region) {
   }
   async function ask(request, show) {
     const mine = withdraw();
+    fill(region, working("Asking the cluster…"));
     try {
       const reply = await request();
       if (mine === asked) show(reply);

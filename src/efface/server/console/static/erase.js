@@ -1,11 +1,12 @@
 // Requests erasures. What is sent is exactly what was previewed: any edit withdraws the preview.
 
 import { post, tenantPath } from "./api.js";
-import { action, answering, badge, card, el, field, fill, input, name, notice, select, table, tenantInput } from "./dom.js";
+import { action, answering, badge, card, el, field, fill, input, name, notice, select, table, tenantInput, working } from "./dom.js";
 import { filterErasures } from "./erasures.js";
 import { idList, markedList } from "./lists.js";
 import { marked, sharedRecords, summariesNotice } from "./losses.js";
 import { remains } from "./remains.js";
+import { byLine, label, targetsIn } from "./targets.js";
 import { NO_MATCH, TARGETS, count, number, spelledOut } from "./words.js";
 
 const ROWS_SHOWN = 200;
@@ -13,15 +14,18 @@ const GUARD_MS = 1000;
 
 export function erasePage({ grant, kept, reportLate }) {
   const kinds = Object.entries(TARGETS).filter(([kind]) => kind !== "everything" || grant.role === "admin");
-  const tenant = tenantInput(grant, { required: true });
-  const kind = select("kind", Object.fromEntries(kinds));
-  const ids = input("ids", { required: true, rows: 4 }, "textarea");
-  const reference = input("reference");
-  const outcome = el("div");
+  let draft = kept.erase ?? {}; // what the form holds, and the answer once that is `done`
+  const tenant = tenantInput(grant, { required: true, value: draft.tenant });
+  const kind = select("kind", Object.fromEntries(kinds), draft.kind);
+  const ids = input("ids", { required: true, rows: 4, disabled: kind.value === "everything" }, "textarea");
+  ids.value = draft.ids ?? "";
+  const reference = input("reference", { value: draft.reference });
+  const outcome = el("div", {}, draft.done);
   const { ask, withdraw } = answering(outcome);
 
   function oninput() {
     ids.disabled = kind.value === "everything";
+    draft = kept.erase = { tenant: tenant.value, kind: kind.value, ids: ids.value, reference: reference.value };
     withdraw();
   }
 
@@ -29,8 +33,12 @@ export function erasePage({ grant, kept, reportLate }) {
   function askPreview(typed, included = []) {
     const targets = [...typed, ...included];
     const request = { tenant: tenant.value, targets, reference: reference.value.trim() || null };
-    const reaching = () => post(tenantPath(request.tenant, "lineage"), { targets }).catch(byLine(targets, ids.value.split("\n")));
-    ask(reaching, (reaches) => showPreview(request, reaches, typed));
+    async function reaching() {
+      // `check` changes nothing, and gets the refusal that the reference would get.
+      if (request.reference) await post(tenantPath(request.tenant, "erasures"), { targets, reference: request.reference, check: true });
+      return post(tenantPath(request.tenant, "lineage"), { targets });
+    }
+    ask(() => reaching().catch(byLine(targets, ids.value)), (reaches) => showPreview(request, reaches, typed));
   }
 
   function showPreview(request, reaches, typed) {
@@ -39,7 +47,7 @@ export function erasePage({ grant, kept, reportLate }) {
     const near = nearIds(targets, ofTyped);
     const include = () => askPreview(typed, [...targets.slice(typed.length), ...near.map((subject) => ({ subject }))]);
     const parts = [preview(targets, reaches), losses(targets, reaches), near.length > 0 && nearOffer(near, ofTyped, include), leftovers(reaches)];
-    const form = confirmation(request, reaches, near, { controls, outcome, kept, reportLate });
+    const form = confirmation(request, reaches, near, { controls, outcome, draft, kept, reportLate });
     if (targets.length > typed.length) guard(form.querySelector("button"));
     fill(outcome, card("What will be erased", parts, form));
     focusHeading(outcome);
@@ -47,8 +55,8 @@ export function erasePage({ grant, kept, reportLate }) {
 
   function onsubmit(event) {
     event.preventDefault();
-    const names = [...new Set(ids.value.split("\n").filter((line) => line.trim()))];
-    askPreview(ids.disabled ? [{ everything: true }] : names.map((id) => ({ [kind.value]: id })));
+    oninput();
+    askPreview(ids.disabled ? [{ everything: true }] : targetsIn(kind.value, ids.value));
   }
 
   const controls = el(
@@ -62,15 +70,6 @@ export function erasePage({ grant, kept, reportLate }) {
   return [card(null, el("form", { onsubmit, oninput }, controls)), outcome];
 }
 
-/** The node names a target by its place in the call, which has no blank lines and no repeats. */
-const byLine = (targets, lines) => (error) => {
-  const lineOf = (place, index) => {
-    const line = lines.indexOf(label(targets[index])) + 1;
-    return line ? `line ${line}` : place;
-  };
-  throw new Error(error.message.replace(/`(?:\$\.)?targets\[(\d+)\][^`]*`/, lineOf).replace(/^l/, "L"));
-};
-
 /** The new button may land under a pointer that is still clicking on the preview that it replaces. */
 function guard(button) {
   button.disabled = true;
@@ -82,8 +81,6 @@ function focusHeading(region) {
 }
 
 const isMiss = (reach) => !reach.erased && !reach.records && !reach.artifacts;
-
-const label = (target) => target.subject ?? target.record ?? TARGETS.everything;
 
 function remark(id, reach) {
   if (reach.found === false) return badge("already blocked, no match", "warn");
@@ -112,7 +109,7 @@ function preview(targets, { results, total, unknown_tenant }) {
     !unknown_tenant && misses > 0 && notice("warn", `Nothing matches ${count(misses, "target")}. ${NO_MATCH}`),
     table(["Target", "Records", "Chunks", "Summaries", targets[0].record ? "People" : "Other people", "Note"], rows),
     results.length > shown && el("p", {}, `And ${count(results.length - shown, "more target")}.`),
-    total.targets < results.length && el("p", {}, `These ${number(results.length)} spellings name ${count(total.targets, "target")}.`),
+    total.targets < results.length && el("p", {}, "Some targets are spellings of one id, and will share an erasure."),
     results.length > 1 &&
       el("p", {}, `In all: ${count(total.records, "record")} and ${count(total.artifacts, "summary", "summaries")}.`),
   ];
@@ -163,18 +160,14 @@ function checkbox(required) {
   return el("input", { type: "checkbox", required, onkeydown });
 }
 
-function confirmation({ tenant, targets, reference }, { results, total, unknown_tenant }, near, { controls, outcome, kept, reportLate }) {
+function confirmation(request, { results, unknown_tenant }, near, { controls, outcome, draft, kept, reportLate }) {
+  const { tenant, targets, reference } = request;
   const matches = targets.filter((_, index) => !isMiss(results[index]));
   const typed = targets[0].everything && input("typed", { required: true });
   const anyway = matches.length < targets.length && checkbox(!matches.length);
   const declined = near.length > 0 && checkbox(true);
   const chosen = () => (anyway.checked || !matches.length ? targets : matches);
-  // Only the node knows which spellings are one person, and it has counted them only for the whole list.
-  const size = () =>
-    chosen().length === targets.length
-      ? count(total.targets, "target")
-      : count(chosen().length, total.targets < targets.length ? "spelling" : "target");
-  const caption = () => (typed ? "Erase the whole tenant" : `Erase ${size()}`);
+  const caption = () => (typed ? "Erase the whole tenant" : `Erase ${count(chosen().length, "target")}`);
   // The second click of a double click was aimed at whatever stood here before.
   const button = el("button", { class: "danger", onclick: (event) => event.detail > 1 && event.preventDefault() }, caption());
   const trouble = el("div");
@@ -182,13 +175,15 @@ function confirmation({ tenant, targets, reference }, { results, total, unknown_
   const onsubmit = action(trouble, async () => {
     if (typed && typed.value !== tenant) throw new Error("That is not the tenant's name. Nothing was erased.");
     const sent = chosen();
+    const body = { targets: sent, reference, require_tenant: !unknown_tenant };
     // An edit would take this form away, and the answer would then stand under ids that were never sent.
     controls.disabled = own.disabled = true;
-    fill(trouble, notice("plain", "Sending the erasure…"));
+    fill(trouble, working("Sending the erasure…"));
     try {
-      const reply = await post(tenantPath(tenant, "erasures"), { targets: sent, reference, require_tenant: !unknown_tenant });
+      const reply = await post(tenantPath(tenant, "erasures"), body).catch(byLine(sent, draft.ids));
       const missed = sent.filter((target, index) => !(reply.erasures[index].found ?? matches.includes(target)));
-      fill(outcome, blocked(kept, tenant, reference, reply.erasures, missed, targets.length - sent.length));
+      const unsent = sent === targets ? [] : targets.filter((_, index) => isMiss(results[index]));
+      fill(outcome, (draft.done = blocked(request, reply.erasures, missed, unsent, kept)));
       focusHeading(outcome);
     } catch (error) {
       const message = error.refused ? error.message : `The erasure may not have arrived, and is safe to send again. ${error.message}`;
@@ -214,17 +209,22 @@ function confirmation({ tenant, targets, reference }, { results, total, unknown_
   return el("form", { onsubmit, onchange: () => fill(button, caption()), class: "confirm" }, own);
 }
 
-function blocked(kept, tenant, reference, erasures, missed, unsent) {
+function blocked({ tenant, reference }, erasures, missed, unsent, kept) {
   const ids = [...new Set(erasures.map((erasure) => erasure.id))];
   const to = ids.length > 1 ? { href: "#erasures", onclick: () => filterErasures(kept, { tenant, reference }) } : { href: `#erasure?id=${ids[0]}` };
   const follow = el("a", to, ids.length > 1 && !reference ? "See all of this tenant's erasures" : "Follow the purge");
   const found = missed.length < erasures.length;
   const effect = found ? "no search or read returns the data any more" : "whatever arrives later is refused";
+  const merged = ids.length < erasures.length && `Spellings of one id share an erasure, so there ${ids.length > 1 ? "are" : "is"} ${count(ids.length, "erasure")}. `;
+  const left = () => Object.assign(input("left-out", { readonly: true, rows: Math.min(unsent.length, 8) }, "textarea"), { value: unsent.map(label).join("\n") });
   return card(
     "Blocked",
-    notice(found ? "good" : "plain", `Blocked ${count(ids.length, "target")}: ${effect}. `, follow),
+    notice(found ? "good" : "plain", `Blocked ${count(erasures.length, "target")}: ${effect}. `, merged, follow),
     // The preview knows only what is stored now, so only an erasure's own page can say that there never was a record.
     missed.length > 0 && [notice("warn", `No stored record matched ${count(missed.length, "target")}. ${NO_MATCH}`), idList("Blocked with no match", missed.map(label))],
-    unsent > 0 && notice("warn", `Left out ${count(unsent, "target")} that matched nothing.`),
+    unsent.length > 0 && [
+      notice("warn", `Left out ${count(unsent.length, "target")} that matched nothing.`),
+      field("Not erased", left(), "Copy them to follow them up. They are kept here until you edit the form or start a new erasure."),
+    ],
   );
 }

@@ -1,28 +1,32 @@
 // The list of erasures, one page at a time, under the progress of all that match its tenant and reference.
 
-import { POLL_PATIENCE_MS, post } from "./api.js";
-import { badge, card, el, field, fill, input, name, refresh, select, table, tenantInput } from "./dom.js";
+import { POLL_PATIENCE_MS, post, save } from "./api.js";
+import { action, badge, card, el, field, fill, input, name, notice, refresh, select, table, tenantInput, working } from "./dom.js";
 import { pageButton } from "./lists.js";
 import { STATES, TARGETS, count, number, outcome, time, timeLeft } from "./words.js";
 
 const PAGE_SIZE = 25;
+const LATEST_DAY = "9999-12-30";
 
 /** The filter is kept in memory and sent in a body, since anyone may type a person's id into it. */
 export function filterErasures(kept, filter) {
   kept.erasures = { filter: Object.fromEntries(Object.entries(filter).filter(([, value]) => value)), cursors: [null] };
 }
 
-const lookUp = (query) => post("/v1/lookup/erasures", query, POLL_PATIENCE_MS);
+function lookUp({ first, last, ...query }) {
+  const until = last && new Date(Date.parse(last) + 24 * 3600 * 1000).toISOString();
+  return post("/v1/lookup/erasures", { ...query, since: first, until }, POLL_PATIENCE_MS);
+}
 
 export function erasuresPage({ grant, kept, watch }) {
-  const [progress, list] = [el("div"), el("div")];
+  const [progress, list, proof] = [el("div"), el("div"), el("div")];
   if (!kept.erasures) filterErasures(kept, {});
   const once = (show) => watch(() => show().then(() => true));
 
   async function showList() {
     const { filter, cursors } = kept.erasures;
     const cursor = cursors.at(-1);
-    const isCurrent = () => filter === kept.erasures.filter && cursor === kept.erasures.cursors.at(-1);
+    const isCurrent = () => filter === kept.erasures?.filter && cursor === kept.erasures.cursors.at(-1);
     const page = await lookUp({ ...filter, cursor, limit: PAGE_SIZE });
     if (!isCurrent()) return;
     // It moves from the page that is shown, whatever is on its way.
@@ -51,36 +55,65 @@ export function erasuresPage({ grant, kept, watch }) {
     const totals = {};
     for (const state of Object.keys(STATES).reverse()) totals[state] = await total(state);
     const all = await total();
-    if (filter === kept.erasures.filter) refresh(progress, progressBar(totals, all));
+    if (filter === kept.erasures?.filter) refresh(progress, progressBar(totals, all));
   }
 
   const showBoth = () => Promise.all([showList(), showProgress()]);
+
+  const showProof = () => fill(proof, kept.erasures.filter.reference && caseFile(kept.erasures.filter));
 
   function apply(filter) {
     filterErasures(kept, filter);
     fill(progress);
     fill(list);
+    showProof();
     once(showBoth);
   }
 
   watch(showBoth);
-  return [card("Progress", progress), card(null, filters(grant, kept.erasures.filter, apply), list)];
+  showProof();
+  return [card("Progress", progress), card(null, filters(grant, kept.erasures.filter, apply), list), proof];
 }
 
-function filters(grant, { tenant, reference, state }, apply) {
+function filters(grant, { tenant, reference, state, first, last }, apply) {
   const states = Object.fromEntries(Object.keys(STATES).map((state) => [state, state]));
   const controls = [
     ["Tenant", tenantInput(grant, { value: tenant })],
     ["Reference", input("reference", { value: reference })],
     ["State", select("state", { "": "any", ...states }, state)],
+    ["First day", input("first", { type: "date", value: first, max: LATEST_DAY })],
+    ["Last day", input("last", { type: "date", value: last, max: LATEST_DAY })],
   ];
-  function onsubmit(event) {
-    event.preventDefault();
-    apply(Object.fromEntries(controls.map(([, { id, value }]) => [id, id === "reference" ? value.trim() : value])));
-  }
+  const trouble = el("div");
+  const onsubmit = action(trouble, () => {
+    const filter = Object.fromEntries(controls.map(([, { id, value }]) => [id, id === "reference" ? value.trim() : value]));
+    if (filter.last && filter.first > filter.last) throw new Error("The first day is after the last day.");
+    fill(trouble);
+    apply(filter);
+  });
   const fields = controls.map(([label, control]) => field(label, control));
-  return el("form", { class: "row", onsubmit }, fields, el("button", {}, "Filter"));
+  const note = el("small", { class: "note" }, "A tenant or a reference must match exactly, in letter case too. Days are in UTC.");
+  return el("form", { onsubmit }, el("div", { class: "row" }, fields, el("button", {}, "Filter")), note, trouble);
 }
+
+/** The certificates of every erasure under the reference, whatever else the filter says, as `efface verify` takes them. */
+function caseFile({ tenant, reference }) {
+  const trouble = el("div");
+  const onclick = action(trouble, async () => {
+    fill(trouble, working("Fetching the certificates…"));
+    const pages = [];
+    const unfinished = (error) => Promise.reject(error.status === 409 ? new Error("Some erasures of this case are not complete yet.") : error);
+    do pages.push(await post("/v1/lookup/certificates", { tenant, reference, cursor: pages.at(-1)?.next }).catch(unfinished));
+    while (pages.at(-1).next);
+    const certificates = pages.flatMap((page) => page.certificates);
+    if (!certificates.length) throw new Error("No erasure has this reference.");
+    save(new Blob([JSON.stringify({ ...pages.at(-1), certificates })], { type: "application/json" }), "certificates.json");
+    fill(trouble, notice("good", `Saved all ${count(certificates.length, "certificate")} of this case in one file.`));
+  });
+  return card("Proof", el("p", {}, el("button", { onclick }, "Download this case's certificates")), trouble);
+}
+
+export const erasureLink = ({ id }) => el("a", { id: `row-${id}`, class: "code", href: `#erasure?id=${id}` }, id.slice(0, 12));
 
 function progressBar(totals, all) {
   const order = Object.keys(STATES).reverse();
@@ -97,11 +130,10 @@ function progressBar(totals, all) {
 }
 
 function rows(erasures) {
-  const link = ({ id }) => el("a", { id: `row-${id}`, class: "code", href: `#erasure?id=${id}` }, id.slice(0, 12));
   return table(
     ["Erasure", "State", "Tenant", "Target", "Removed", "Reference", "Blocked", "Time"],
     erasures.map((erasure) => [
-      link(erasure),
+      erasureLink(erasure),
       badge(erasure.state),
       name(erasure.tenant),
       TARGETS[erasure.target],

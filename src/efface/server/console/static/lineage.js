@@ -2,10 +2,11 @@
 
 import { post, tenantPath } from "./api.js";
 import { answering, card, el, field, fill, input, notice, select, tenantInput } from "./dom.js";
+import { findErasures } from "./find.js";
 import { markedList } from "./lists.js";
 import { marked, sharedRecords, summariesNotice } from "./losses.js";
 import { picture } from "./picture.js";
-import { TARGETS, count } from "./words.js";
+import { TARGETS, count, time } from "./words.js";
 
 const LISTS = ["records", "artifacts", "shared_records", "lost_artifacts", "lost_shared_artifacts"];
 const IDS_A_CALL = 10_000;
@@ -33,14 +34,19 @@ async function wholeLineage({ tenant, kind, id }) {
   const pages = [];
   do pages.push(await post(tenantPath(tenant, "lookup/lineage"), { [kind]: id, cursor: pages.at(-1)?.next, limit: IDS_A_CALL }));
   while (pages.at(-1).next);
+  const { records, artifacts } = pages[0].totals;
+  if (!records && !artifacts) return { erasure: (await findErasures(tenant, [{ [kind]: id }])).erasures[0] };
   return { ...pages[0], ...Object.fromEntries(LISTS.map((list) => [list, pages.flatMap((page) => page[list])])) };
 }
 
 function reach(target, lineage) {
-  const { totals, other_subjects: others } = lineage;
-  if (!totals.records && !totals.artifacts) {
-    return notice("warn", "Nothing matches. The id or the tenant may be mistyped, or the records may have been erased, perhaps with someone else's.");
+  const { totals, other_subjects: others, erasure } = lineage;
+  if (erasure) {
+    const what = erasure.target === "everything" ? "The whole tenant" : "This id";
+    const link = el("a", { href: `#erasure?id=${erasure.id}` }, "See its erasure");
+    return notice("plain", `${what} has been blocked since ${time(erasure.blocked_at)}. `, link);
   }
+  if (!totals) return notice("warn", "Nothing matches. The id or the tenant may be mistyped, or the records may have gone with someone else's erasure.");
   const whose =
     target.kind === "record"
       ? `It belongs to ${count(others, "person", "people")}.`

@@ -6,8 +6,11 @@ import { action, badge, card, el, field, fill, input, name, notice, refresh } fr
 import { erasePage } from "./erase.js";
 import { erasurePage } from "./erasure.js";
 import { erasuresPage } from "./erasures.js";
+import { findPage } from "./find.js";
 import { watchHealth } from "./health.js";
 import { lineagePage } from "./lineage.js";
+
+const WRONG_ROLE = "The console needs a token with the erase, audit or admin role.";
 
 const isOneOf = (...roles) => (grant) => roles.includes(grant.role);
 const isOfficer = isOneOf("erase", "audit", "admin");
@@ -16,6 +19,7 @@ const PAGES = {
   erasures: { title: "Erasures", show: erasuresPage, allows: isOfficer },
   erasure: { title: "Erasure", show: erasurePage, allows: isOfficer, under: "erasures" },
   erase: { title: "New erasure", show: erasePage, allows: isOneOf("erase", "admin") },
+  find: { title: "Find", show: findPage, allows: isOfficer },
   lineage: { title: "Lineage", show: lineagePage, allows: isOfficer },
   cluster: { title: "Cluster", show: clusterPage, allows: (grant) => grant.tenant === null },
 };
@@ -41,13 +45,11 @@ function showPage() {
   const [wanted, search] = location.hash.slice(1).split("?");
   const key = allowed.includes(wanted) ? wanted : allowed[0];
   const page = PAGES[key];
-  // A browser does nothing for a link to the address that it shows.
-  const onclick = ({ target }) => target.hash === location.hash && showPage();
   const link = (to) =>
-    el("a", { href: `#${to}`, onclick, "aria-current": to === (page.under ?? key) && "page" }, PAGES[to].title);
+    el("a", { href: `#${to}`, onclick: () => choose(to, key), "aria-current": to === (page.under ?? key) && "page" }, PAGES[to].title);
   fill(nav, allowed.filter((to) => !PAGES[to].under).map(link));
   if (!page) {
-    fill(open("Nothing to show"), notice("warn", "The console needs a token with the erase, audit or admin role."));
+    fill(open("Nothing to show"), notice("warn", WRONG_ROLE));
     return;
   }
   const trouble = open(page.title);
@@ -57,6 +59,12 @@ function showPage() {
   watchHealth(shown.signal, banner, grant.tenant === null && key !== "cluster");
   const parameters = Object.fromEntries(new URLSearchParams(search));
   main.append(...page.show({ grant, kept, signal: shown.signal, parameters, watch, reportLate: reporterFor(grant) }));
+}
+
+/** The link to the page that is shown starts it afresh, and so does one to a page whose work is done. Back does not. */
+function choose(to, from) {
+  if (to === from || kept[to]?.done) delete kept[to];
+  if (location.hash === `#${to}`) showPage();
 }
 
 /** A report stays above every page until it is dismissed. Only its own user may read it: others are told no `details`. */
@@ -71,8 +79,11 @@ const reporterFor = (user) => (details, anonymous) => {
 
 async function signIn() {
   const { token } = session;
-  const granted = await get("/v1/whoami");
+  const granted = await get("/v1/whoami").catch((error) => {
+    if (error.status !== 403) throw error;
+  });
   if (token !== session.token) return;
+  if (!granted) return signOut(WRONG_ROLE);
   grant = granted;
   const leave = el("button", { onclick: () => signOut() }, "Sign out");
   fill(account, badge(grant.role, "plain"), grant.tenant !== null && name(grant.tenant), leave);
@@ -86,9 +97,11 @@ function signOut(reason) {
   for (const region of [nav, account, late]) fill(region);
   const trouble = open("Sign in");
   fill(trouble, reason && notice("bad", reason));
-  const token = input("token", { type: "password", required: true, pattern: "\\s*[!-~]+\\s*" });
+  const token = input("token", { type: "password", required: true });
   const onsubmit = action(trouble, () => {
-    session.begin(token.value.trim());
+    const text = token.value.trim().replace(/^(authorization:\s*)?bearer\s+/i, "");
+    if (!/^[!-~]+$/.test(text)) throw new Error("That is not a token: a token has no spaces, accents or hidden characters.");
+    session.begin(text);
     return signIn();
   });
   const hint = "An erase, audit or admin token. It is kept in this tab only.";

@@ -11,8 +11,8 @@ export function remains({ mentions, mentions_count, named_artifacts, named_artif
       idList("Records that stay", mentions, mentions_count),
     ],
     named_artifacts_count > 0 && [
-      notice("warn", `The address or number is in the id or text of ${count(named_artifacts_count, "summary", "summaries")}, which this does not erase.`),
-      idList("Summaries that stay", named_artifacts, named_artifacts_count),
+      notice("warn", `The address or number is in the id or text of ${count(named_artifacts_count, "summary", "summaries")}.`),
+      idList("Summaries that hold it", named_artifacts, named_artifacts_count),
     ],
   ];
 }

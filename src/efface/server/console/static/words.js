@@ -29,6 +29,21 @@ export const count = (value, one, many = `${one}s`) => `${number(value)} ${value
 
 export const time = (text) => `${new Date(text).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
+// A refusal speaks of the request's JSON, and the officer has seen only a form.
+const REWORDINGS = [
+  [/^Expected `\w+` of length >= 1 - at (`.*`)$/, "$1 is empty."],
+  [/^Expected `str` of length <= (\d+) - at (`.*`)$/, "$2 is longer than $1 characters."],
+  [/^Expected `array` of length <= (\d+) - at (`.*`)$/, (_, most, what) => `${what} has more than ${number(Number(most))} lines.`],
+  [/^(.*) - at (`.*`)$/, "$2: $1"],
+  [/`(?:\$\.)?targets\[(\d+)\][^`]*`/, (_, index) => `target ${Number(index) + 1}`],
+  [/`(?:\$\.)?targets`/, "the list of ids"],
+  [/`(?:\$\.)?(?:subject|record)`/, "the id"],
+  [/`(?:\$\.)?(tenant|reference)`/, "the $1"],
+  [/^./, (letter) => letter.toUpperCase()],
+];
+
+export const inPlainWords = (message) => REWORDINGS.reduce((text, [pattern, plain]) => text.replace(pattern, plain), message);
+
 export function duration(milliseconds) {
   const seconds = Math.max(0, Math.round(milliseconds / 1000));
   const minutes = Math.floor(seconds / 60);

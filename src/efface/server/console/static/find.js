@@ -1,0 +1,59 @@
+// Finds the erasure of each person or record, and changes nothing.
+
+import { post, tenantPath } from "./api.js";
+import { answering, badge, card, el, field, fill, input, name, notice, select, table, tenantInput } from "./dom.js";
+import { erasureLink } from "./erasures.js";
+import { byLine, label, targetsIn } from "./targets.js";
+import { TARGETS, count, number, outcome, spelledOut, time } from "./words.js";
+
+export const findErasures = (tenant, targets) => post(tenantPath(tenant, "erasures/find"), { targets });
+
+export function findPage({ grant, kept }) {
+  const last = kept.find ?? {};
+  const tenant = tenantInput(grant, { required: true, value: last.tenant });
+  const kind = select("kind", { subject: TARGETS.subject, record: TARGETS.record }, last.kind);
+  const ids = Object.assign(input("ids", { required: true, rows: 4 }, "textarea"), { value: last.ids ?? "" });
+  const result = el("div", { "aria-live": "polite" });
+  const { ask, withdraw } = answering(result);
+
+  function find() {
+    const asked = (kept.find = { tenant: tenant.value, kind: kind.value, ids: ids.value });
+    const targets = targetsIn(asked.kind, asked.ids);
+    ask(() => findErasures(asked.tenant, targets).catch(byLine(targets, asked.ids)), (found) => fill(result, answer(targets, found)));
+  }
+
+  function onsubmit(event) {
+    event.preventDefault();
+    find();
+  }
+
+  if (kept.find) find();
+  const form = el(
+    "form",
+    { onsubmit, oninput: withdraw },
+    el("div", { class: "row" }, field("Tenant", tenant), field("Target", kind)),
+    field("Ids", ids, "One on each line. Nobody is erased by this."),
+    el("button", { class: "primary" }, "Find erasures"),
+  );
+  return [card(null, form), result];
+}
+
+function answer(targets, { erasures, unknown_tenant }) {
+  const found = erasures.filter(Boolean).length;
+  const cells = (erasure) => [
+    erasureLink(erasure),
+    badge(erasure.state),
+    erasure.target === "everything" ? "with the whole tenant" : outcome(erasure),
+    name(erasure.references.join(", ") || "–"),
+    time(erasure.blocked_at),
+  ];
+  const rows = erasures
+    .map((erasure, index) => [erasure, name(spelledOut(label(targets[index])))])
+    .sort(([a], [b]) => Boolean(a) - Boolean(b))
+    .map(([erasure, id]) => [id, ...(erasure ? cells(erasure) : [badge("none", "warn"), "", "", "", ""])]);
+  return card(
+    `${number(found)} of ${count(targets.length, "target")} ${found === 1 ? "has" : "have"} an erasure`,
+    unknown_tenant && notice("warn", "This tenant is not known to have held data. Check its name."),
+    table(["Target", "Erasure", "State", "Removed", "Reference", "Blocked"], rows),
+  );
+}
