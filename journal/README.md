@@ -66,6 +66,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 ## Snapshots and the bundle
 
 - [Snapshots that an erasure can reach](snapshots.md)
+- [Old folders are input to a restore, and never run](folder-restore.md)
 - [Damage in a snapshot](snapshot-damage.md)
 - [Knowing that the snapshots' places are the right ones](snapshot-places.md)
 - [A compare-and-swap in a folder, and buckets as they are](object-stores.md)

@@ -15,4 +15,4 @@ Putting that into the rule for revocations would change how old logs replay.
 
 **Test.** `test_a_backup_that_starts_late_keeps_its_key_until_its_writes_are_merged`
 
-**Cost.** Erasures wait for that merge. One that takes longer than `evict_after_s` is given up, which is [open](open/slow_merge_loses_its_key.md).
+**Cost.** Erasures wait for that merge. One that takes longer than `evict_after_s` is given up, which is [open](slow_merge_loses_its_key.md).

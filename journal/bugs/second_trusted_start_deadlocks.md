@@ -13,4 +13,4 @@ for the late node. That one could not open its key, and could not revoke itself 
 **Test.** `test_two_trusted_folders_that_leave_a_stray_entry_do_not_wait_for_the_third`
 
 **Left, by reading.** A merge still waits for a member whose key is beyond recall, if its shard has no whole replica for another
-reason. A `give-up` is refused until that node is stopped. That is [open](open/shard_waits_for_keyless_member.md).
+reason. A `give-up` is refused until that node is stopped. That is [open](shard_waits_for_keyless_member.md).

@@ -34,4 +34,4 @@ replicas are compared.
 
 **Left.** With an outside etcd only the first cause is fixed. If only some of the old folders are trusted, one of the others that has
 just left a fork can still append before the entry is replaced. That was read in the code, and not seen. In the simulation, one trusted node
-with the bundle's log and two untrusted ones with the stray entry [waited for each other](open/one_trusted_node_waits.md). Those two say that they need `--trust-disk`.
+with the bundle's log and two untrusted ones with the stray entry [waited for each other](one_trusted_node_waits.md). Those two say that they need `--trust-disk`.

@@ -31,5 +31,5 @@ now guards that. Revoking a keyless node whatever it guards was not tried, since
 
 The rule is not tied to a version. No release logs a trusted start, but one that an unreleased commit logged on four or more nodes replays with other terms on a node that is added later.
 
-**Left.** A folder that was copied while its replica was still being filled [passes for whole](open/trusted_half_filled_replica.md). The keys that went before the
+**Left.** A folder that was copied while its replica was still being filled [passes for whole](trusted_half_filled_replica.md). The keys that went before the
 merge are a bug of their own.

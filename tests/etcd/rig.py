@@ -43,10 +43,10 @@ class Node:
         self.raft = config.data / "etcd" / "raft"
         self.task: asyncio.Task[None] | None = None
 
-    async def start(self, trust: bool = False) -> None:
+    async def start(self) -> None:
         await eventually(self._listen)
         self.member = EtcdMember(self.config, self.net)
-        self.checked = asyncio.create_task(self.member.check_disk(trust))
+        self.checked = asyncio.create_task(self.member.check_disk())
         self.task = asyncio.create_task(self._run())
 
     async def _listen(self) -> bool:

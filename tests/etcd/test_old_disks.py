@@ -8,8 +8,9 @@ from unittest.mock import AsyncMock
 import pytest
 
 from efface.base.era import Era
-from efface.cluster.etcd import process, upkeep
-from efface.cluster.etcd.calls import BootWitnessed, ControlSet, DiskRecovered, EnterEra, GetStanding
+from efface.base.errors import Unavailable
+from efface.cluster.etcd import process, stamps, upkeep
+from efface.cluster.etcd.calls import BootWitnessed, ControlSet, DiskRecovered, EnterEra, FoundEra, GetStanding
 from efface.cluster.etcd.member import DiskWentBack, EraEnded
 from efface.cluster.etcd.notes import SLOT_BYTES, Notebook, notes_path, read_notes
 from efface.cluster.etcd.process import Folder
@@ -17,8 +18,8 @@ from efface.cluster.etcd.roster import Registrar
 from tests.etcd.rig import PATIENCE_S, eventually
 
 
-async def restart(node, trust=False):
-    await node.start(trust)
+async def restart(node):
+    await node.start()
     return await node.checked
 
 
@@ -153,7 +154,7 @@ async def test_a_cluster_that_was_emptied_everywhere_is_founded_again(three):
     assert await three.store.read(0) == []
 
 
-async def test_the_operator_can_overrule_a_wait_and_a_verdict(three, caplog):
+async def test_a_node_that_nobody_speaks_for_waits_and_an_old_one_gives_no_vote(three, caplog):
     rebooted, restored, _ = three.nodes
     await three.check_holds_everything(restored)
     await asyncio.gather(*(node.kill() for node in three.nodes))
@@ -170,46 +171,93 @@ async def test_the_operator_can_overrule_a_wait_and_a_verdict(three, caplog):
     await logged(caplog, "needs a majority of the members without itself")
     await restored.kill()
 
-    assert await restart(rebooted, trust=True)
-    assert await restart(restored, trust=True)
+    await asyncio.gather(*(node.start() for node in three.nodes))
     await three.append()
     await three.check_holds_everything(restored)
 
 
-async def test_the_operators_word_is_remembered_until_the_log_has_heard_of_it(make_rig):
+async def test_the_operators_word_to_an_earlier_release_is_remembered_until_the_log_has_heard_of_it(make_rig):
     [node] = make_rig(1).nodes
 
-    async def standing_at_next_start(trust=False):
+    async def was_trusted_at_next_start():
         await node.kill()
-        assert await restart(node, trust)
-        standing = await node.tell(GetStanding())
-        return standing.trusted, standing.was_trusted
+        assert await restart(node)
+        return (await node.tell(GetStanding())).was_trusted
 
     async def is_forgotten():
         return not read_notes(node.config).was_trusted
 
-    assert await standing_at_next_start() == (False, False)
-    assert await standing_at_next_start(trust=True) == (True, True)
-    assert await standing_at_next_start() == (False, True)
+    assert not await was_trusted_at_next_start()
+    await node.kill()
+    (notebook := Notebook(node.config)).notes.was_trusted = True
+    await notebook.save()
+    assert await was_trusted_at_next_start() and await was_trusted_at_next_start()
     await node.tell(BootWitnessed())
     await eventually(is_forgotten)
-    assert await standing_at_next_start() == (False, False)
+    assert not await was_trusted_at_next_start()
 
 
-async def test_an_old_disk_is_not_trusted_while_a_majority_runs_without_it(three):
-    node = three.nodes[2]
+async def start_held(rig, monkeypatch):
+    """The first node alone after a power cut, with a bundle that shows nothing against its disk."""
+    monkeypatch.setattr(stamps, "STRAGGLERS_S", 0.0)
+    monkeypatch.setattr(stamps.Stamper, "_stamp_in_bundle", AsyncMock(return_value=0))
+    await asyncio.gather(*(node.kill() for node in rig.nodes))
+    (node := rig.nodes[0]).forget_memory()
+    before = read_notes(node.config)
+    assert await restart(node)
+    for _ in range(3):
+        with pytest.raises(Unavailable, match="yet to learn"):
+            await node.tell(GetStanding())
+    assert node.member.pid is None and read_notes(node.config) == before
+    return node
+
+
+async def has_ended_with(node, reason):
+    with pytest.raises(reason):
+        await asyncio.wait_for(node.task, PATIENCE_S)
+    node.task = None
+    await node.net.close()
+
+
+async def test_a_node_that_only_the_bundle_speaks_for_holds_its_etcd_back_until_its_peers_answer(three, monkeypatch):
+    node = await start_held(three, monkeypatch)
+    monkeypatch.setattr(stamps, "STRAGGLERS_S", PATIENCE_S)
+    assert all(await asyncio.gather(*map(restart, three.nodes[1:])))
+    await three.append()
+    await three.check_holds_everything(node)
+    assert not (await node.tell(GetStanding())).unvouched
+
+
+async def test_such_a_node_starts_again_as_old_if_a_peer_then_knows_better(three, monkeypatch):
+    node = three.nodes[0]
     identity = await three.identity(node)
     await node.kill()
     node.copy_disk()
     assert await restart(node)
-    await three.append()
-    await three.check_holds_everything(node)
+
+    async def is_heard():
+        return read_notes(three.nodes[1].config).heard["n1"] > stamp
+
+    stamp = read_notes(node.config).stamp
+    await eventually(is_heard)
     await node.kill()
     node.restore_disk()
-    for _ in range(2):  # the second time, the verdict has been recorded
-        assert not await restart(node, trust=True)
-        await check_made_anew(three, node, identity)
-        await node.kill()
+    await start_held(three, monkeypatch)
+    for other in three.nodes[1:]:
+        await other.start()
+    await has_ended_with(node, DiskWentBack)
+    assert not await restart(node)
+    await check_made_anew(three, node, identity)
+
+
+@pytest.mark.parametrize("call", [FoundEra, EnterEra])
+async def test_such_a_node_follows_a_recovery_as_unvouched(three, monkeypatch, call):
+    node = await start_held(three, monkeypatch)
+    founder = three.nodes[call is EnterEra]
+    await node.tell(call(ControlSet([founder.config.me], 5, Era(1, 5))))
+    await has_ended_with(node, EraEnded)
+    notes = read_notes(node.config)
+    assert (notes.unvouched, notes.control.era.number, node.raft.exists()) == (True, 1, False)
 
 
 async def test_an_era_that_comes_while_the_verdict_is_saved_restarts_the_node(make_rig, monkeypatch):
@@ -222,10 +270,7 @@ async def test_an_era_that_comes_while_the_verdict_is_saved_restarts_the_node(ma
 
     monkeypatch.setattr(Notebook, "save", save_and_hear)
     assert await restart(node)
-    with pytest.raises(EraEnded):
-        await asyncio.wait_for(node.task, PATIENCE_S)
-    node.task = None
-    await node.net.close()
+    await has_ended_with(node, EraEnded)
 
 
 async def test_a_node_outside_the_control_set_is_checked_too(make_rig):
@@ -248,7 +293,8 @@ async def test_a_machine_restored_with_its_memory_is_found_out_by_its_peers(thre
     identity = await three.identity(node)
     await node.kill()
     node.copy_disk()
-    assert await restart(node, trust=True)  # leaps, as a long run would have
+    await Notebook(node.config).save(stamps.LEAP * 4)  # as a long run would have
+    assert await restart(node)
     await three.settle()
     await node.kill()
     node.restore_disk()
@@ -256,10 +302,7 @@ async def test_a_machine_restored_with_its_memory_is_found_out_by_its_peers(thre
     await notebook.save(notebook.notes.stamp)
 
     if await restart(node):
-        with pytest.raises(DiskWentBack):
-            await asyncio.wait_for(node.task, PATIENCE_S)
-        node.task = None
-        await node.net.close()
+        await has_ended_with(node, DiskWentBack)
         assert not await restart(node)
     await check_made_anew(three, node, identity)
 

@@ -50,17 +50,6 @@ async def test_an_append_is_a_compare_and_swap(one):
         await store.append(second, bytes((1 << 20) + 1), b"3")
 
 
-async def test_only_the_last_entry_is_replaced(one):
-    store = one.store
-    first = await store.append(EMPTY, b"one", b"1")
-    stray = await store.append(first, b"stray", b"x")
-    await store.replace_last(first, b"no", b"no")
-    await store.replace_last(stray, b"two", b"2")
-    await store.replace_last(stray, b"late", b"late")
-    assert await store.append(stray, b"no", b"no") == Tip(2, b"2")
-    assert await store.read(0) == [(1, b"one"), (2, b"two")]
-
-
 async def test_a_follower_gets_every_entry_in_order(one):
     follower, found = one.open_store(one.nodes[0]), []
     assert await follower.wait(0, 0.05) == []

@@ -81,11 +81,6 @@ class MemoryControlStore:
         await self._travel()
         return tip
 
-    async def replace_last(self, last: Tip, entry: bytes, link: bytes) -> None:
-        await self._reach_quorum()
-        if (entries := self._entries).tip == last:
-            entries.raw[-1], entries.tip = entry, Tip(last.position, link)
-
     async def read(self, after: int) -> list[tuple[int, bytes]]:
         await self._travel()
         if self._has_quorum() and not self._troubled():

@@ -6,12 +6,15 @@ import msgspec
 import pytest
 
 from efface.api import schemas as s
+from efface.cluster.control.model import owner_of
 from efface.cluster.etcd.calls import Standing
+from efface.cluster.keys import keeper
 from efface.erasure import reached
 from efface.shard.calls import LogReached, TakeRecords
 from efface.snapshots.format import content
 from tests.set_up import need
-from tests.simulation.bundling import Backup, running_on
+from tests.simulation.bundling import Backup
+from tests.simulation.folders import restore_folders
 from tests.simulation.scripted import Tenant, reach, simulated, within
 from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_counts import no_purge, told
@@ -241,10 +244,20 @@ async def test_a_bystander_is_not_reported_as_unknown_if_the_tenant_is_erased_ne
     assert [await told(shop, erasure) for erasure in erasures[:2]] == [UNKNOWN, (True, 8, False)]
 
 
-def trust_old_folders(shop, backup, grounds="trusted"):
+def trust_old_folders(shop, backup):
+    """As an earlier release left them before the upgrade: trusted, with the bundle's log and their keys dealt again."""
+    dealings = shop.world.etcd.state.dealings
+    lost = {owner_of(node.secret) for name, node in shop.world.etcd.state.nodes.items() if name not in backup.images}
+    kept = {share.hex() for name, one in dealings.items() if owner_of(name) not in lost for share in one.share_hashes}
+    for name, machine in shop.world.machines.items():
+        machine.kill()
+        disk = backup.images[name][0] if name in backup.images else machine.new_drive()
+        for path in (f"{keeper.FOLDER}/{share}" for share in machine.disk.listdir(keeper.FOLDER) if share in kept):
+            disk.write_file(path, machine.disk.read_file(path))
+        machine.disk = disk
+        machine.standing = Standing(was_trusted=True)
     for machine in shop.world.machines.values():
-        machine.standing = Standing(**{grounds: True})
-    running_on(shop.world, backup).__enter__()
+        machine.start()
 
 
 @simulated()
@@ -252,26 +265,26 @@ async def test_a_person_whose_record_old_folders_lack_is_not_reported_as_unknown
     await shop.store(s.Record("early", ["ada"]))
     backup = Backup(shop.world)
     await shop.store(s.Record("late", ["ben"]))
-    trust_old_folders(shop, backup)
+    await restore_folders(shop, backup)
     assert await told(shop, await shop.erase("ben")) == UNKNOWN
 
 
-@simulated(shares_bundle=False)
+@simulated()
 async def test_a_person_whose_tenant_old_folders_lack_is_not_reported_as_unknown(shop):
     await shop.store(s.Record("early", ["ada"]))
     backup, young = Backup(shop.world), shop.other("young")
     await young.store(s.Record("late", ["ben"]))
-    trust_old_folders(shop, backup)
+    await restore_folders(shop, backup)
     await young.store(s.Record("later", ["cy"]))
     assert await told(young, await young.erase("ben")) == UNKNOWN
 
 
-@simulated(shares_bundle=False)
+@simulated()
 async def test_old_folders_that_an_interrupted_start_trusted_report_nobody_as_unknown(shop):
     await shop.store(s.Record("early", ["ada"]))
     backup = Backup(shop.world)
     await shop.store(s.Record("late", ["ben"]))
-    trust_old_folders(shop, backup, "was_trusted")
+    trust_old_folders(shop, backup)
     await shop.store(s.Record("later", ["cy"]))  # so that the replicas count exactly
     assert await told(shop, await shop.erase("ben")) == UNKNOWN
 

@@ -9,6 +9,7 @@ from efface.base.config.settings import ConfigError
 from efface.cluster.etcd.calls import Standing
 from efface.cluster.keys import keeper
 from tests.damage import flipped
+from tests.set_up import need
 from tests.simulation import restoring
 from tests.simulation.bundling import Backup
 from tests.simulation.folders import but, only, refusal_of, restore_folders
@@ -156,6 +157,28 @@ async def test_a_copy_that_is_owed_a_merge_is_whole_only_beside_the_node_that_ow
     backup = Backup(shop.world)
     assert "writes that only n3 may have" in await refusal_of(shop, but(backup, "n3"), without=["n3"])
     await restore_folders(shop, backup)
+    assert await shop.found("word") == ["a", "b"]
+
+
+@simulated()
+async def test_a_doubted_folder_whose_log_is_ahead_of_its_data_drops_nothing_that_another_has(shop):
+    """Its node was started on a backup, and fetched the log before it had caught up."""
+    await shop.store(record("a", "word"))
+    older = Backup(shop.world)
+    await shop.store(record("b", "word"))
+    newer = but(Backup(shop.world), "n1")
+    (other := shop.world.machines["n2"]).kill()
+    other.start()
+    await shop.settle()
+    await shop.store(record("c", "word"))
+    await shop.erase("nobody")
+    older.images["n1"] = older.images["n1"][0], Backup(shop.world).images["n1"][1]
+    destroy(shop.world)
+    inputs = restoring.as_input(shop.world, only(older, "n1"), newer)
+    need("n1" in inputs.folders[0].state.shards[0].trusted, "a log that trusts the old folder")
+    inputs.folders[0] = dataclasses.replace(inputs.folders[0], was_doubted=True)
+    await restoring.restore(shop.clients, (None, 0), folders=inputs)
+    await shop.settle()
     assert await shop.found("word") == ["a", "b"]
 
 

@@ -11,13 +11,14 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
+from efface.shard.writes import pending
 from tests.set_up import need
 from tests.simulation import inspection
 from tests.simulation.bundling import Backup
 from tests.simulation.folders import but, only, remains_on_disks, restore_folders
 from tests.simulation.plain import record, summary
 from tests.simulation.scenarios import is_a
-from tests.simulation.scripted import reach, simulated
+from tests.simulation.scripted import reach, simulated, within
 
 EARLY, LATE = [f"early{n}" for n in range(8)], [f"late{n}" for n in range(8)]
 
@@ -154,6 +155,22 @@ async def test_what_a_former_primary_never_committed_stays_out(shop, spreads):
     await shop.spread(2 if spreads else 1)
     await restore_folders(shop, image, but(Backup(shop.world), *image.images))
     assert (await shop.found("ghost"), await shop.found("plain")) == ([], EARLY)
+
+
+@pytest.mark.parametrize("shards", [1, 2])
+@simulated(shards=2)
+async def test_a_write_that_had_stored_only_its_new_person_is_made_whole(shop, shards):
+    await shop.store(*(record(name, "plain", who="ann") for name in EARLY))
+    await shop.store(*(summary(f"of {name}", [name], "digest") for name in EARLY))
+    with mock.patch.object(pending, "log_subjects", side_effect=Unavailable("held up")):
+        need(not await shop.is_stored(*(record(name, "secret", who="bob") for name in EARLY)), "a cut write")
+        backup = Backup(shop.world)
+    await shop.spread(shards)
+    await shop.erase("nobody")
+    await restore_folders(shop, backup)
+    assert await within(30, lambda: shop.has_text(EARLY[0], "secret")) and await shop.found("secret") == EARLY
+    await shop.certificate(await shop.erase("bob"))
+    assert not await shop.found("secret plain digest") and not remains_on_disks(shop, "secret")
 
 
 @simulated()

@@ -1,11 +1,10 @@
-"""The data keys of nodes that come after others have started from a backup, and so are not trusted."""
+"""The data keys of nodes that come after an earlier release has trusted the others' old folders."""
 
 import asyncio
 
 from efface.api import schemas as s
 from efface.cluster.control.refills import is_emptied
 from efface.cluster.etcd.calls import Standing
-from tests.set_up import need
 from tests.simulation.bundling import Backup
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
@@ -21,23 +20,6 @@ async def start_from(shop, backup, late, delay_s):
     await asyncio.sleep(delay_s)
     for machine in machines:
         machine.start()
-
-
-@simulated(nodes=5, evict_after_s=3600.0)
-async def test_a_backup_that_starts_late_keeps_its_key_until_its_writes_are_merged(shop):
-    await shop.store(record("early", "text"))
-    behind, *ahead = sorted(shop.shards[0].members)
-    shop.world.machines[behind].kill()
-    await shop.store(record("late", "text"))
-    backup = Backup(shop.world)
-    shop.world.machines[behind].start()
-    await shop.settle()
-    await shop.erase("nobody")  # so that the bundle has it in sync again
-    await start_from(shop, backup, ahead, 30)
-    need(behind in shop.shards[0].trusted and len(shop.shards[0].trusted) > 1, "a spare to copy the old replica")
-    await shop.certificate(await shop.erase("nobody else"))
-    await shop.settle()
-    assert await shop.found("text") == ["early", "late"]
 
 
 @simulated(shards=6, evict_after_s=20.0)

@@ -6,7 +6,7 @@ from efface.api import schemas as s
 from efface.base.tasks import attempt, insist
 from efface.cluster.control import commands as c
 from efface.cluster.etcd.calls import Standing
-from tests.simulation.bundling import Backup, bundle_away, bundle_store, bundled, bundled_log, running_on
+from tests.simulation.bundling import Backup, bundle_away, bundle_store, bundled, running_on
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import TENANT, scenario, summarise, write
 
@@ -41,23 +41,6 @@ async def test_a_backup_of_all_folders_serves_nothing_whether_or_not_the_bundle_
             await nothing_happens(clients, backup)
         await nothing_happens(clients, backup)
         assert any("data folders are old" in note for note in world.notes)
-
-
-@scenario()
-async def test_a_backup_that_the_operator_accepts_gets_every_tombstone_from_the_bundle(clients):
-    world, history, erased, joined, kept = clients.world, clients.history, *[await write(clients) for _ in range(3)]
-    backup, added = Backup(world), history.word("u", TENANT)
-    await clients.write([clients.draft(joined, [added])])
-    for target in erased, added:
-        await clients.wait_complete(await clients.erase(target))
-    log = await bundled_log(world)
-    for machine in world.machines.values():
-        machine.standing = Standing(trusted=True)
-    running_on(world, backup).__enter__()
-    assert await insist(lambda: clients.get_record(kept))
-    assert not await clients.get_record(erased) and not await clients.get_record(joined)
-    assert backup.entries.raw[: len(log)] == log
-    await asyncio.sleep(120)
 
 
 async def start_bare(clients, backup: Backup | None, away: str = "n3", old: str = "n1") -> None:

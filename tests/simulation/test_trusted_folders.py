@@ -1,4 +1,4 @@
-"""Old folders that the operator accepts lack the subjects that their records have gained since. The log has those."""
+"""Old folders that an earlier release trusted lack the subjects that their records have gained since."""
 
 import asyncio
 from unittest import mock
@@ -78,7 +78,7 @@ async def test_replicas_that_had_loaded_before_the_trusted_start_get_those_subje
     await shop.settle()
     need(not (await shop.ask("lineage", s.LineageQuery(subject="bob"))).records, "replicas that lack him")
     n1.kill()
-    n1.standing = Standing(trusted=True)
+    n1.standing = Standing(was_trusted=True)
     n1.start()
     await reach("the trusted start", lambda: shop.world.etcd.state.losses.latest_at)
     await shop.settle()
@@ -184,7 +184,7 @@ async def test_trusted_folders_bring_back_no_record_that_a_bare_majority_lacked_
     for machine in n1, n2:
         machine.kill(power=True)
         machine.disk, machine.databases = newer.images[machine.name]
-        machine.standing = Standing(trusted=True)
+        machine.standing = Standing(was_trusted=True)
         machine.start()
     await reach("the trusted start", lambda: shop.world.etcd.state.losses.trusted_at)
     await shop.certificate(await shop.erase("nobody"))

@@ -11,16 +11,13 @@ import pytest
 from msgspec.structs import replace
 
 from efface.api import schemas as s
-from efface.base.errors import Unavailable
-from efface.cluster.bundling.site import UNLOGGED
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
-from efface.cluster.etcd.calls import Standing
 from efface.shard.writes import subjects
-from tests.simulation.bundling import Backup, running_on
+from tests.simulation.bundling import Backup
+from tests.simulation.folders import restore_folders
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated
-from tests.simulation.test_bystanders import trust_old_folders
 
 NAMES = [f"r{number}" for number in range(8)]
 
@@ -75,36 +72,10 @@ async def test_a_copy_that_lacks_the_later_snapshots_is_refused(shop):
     assert not await shop.try_to_restore(earlier)
 
 
-@pytest.mark.parametrize("nodes", [1, 3])
-def test_folders_are_not_trusted_if_the_earlier_release_ran_on_after_their_backup(nodes):
-    @simulated(nodes=nodes)
-    async def run(shop):
-        world = shop.world
-        with earlier_release():
-            await shop.store(record("other", "text", who="bob"), record("hers", "secret", who="bob"))
-            backup = Backup(world)
-            await shop.store(replace(record("hers", "secret"), subjects=["bob", "lin"]))
-            await shop.erase("somebody else")
-        for machine in world.machines.values():
-            machine.standing = Standing(trusted=True)
-        with running_on(world, backup):
-            await reach("the refusal", lambda: any(UNLOGGED in note for note in world.notes))
-            with pytest.raises(Unavailable):
-                await world.ask("search", shop.name, s.Search(text="secret"))
-            for machine in world.machines.values():
-                machine.standing = Standing()
-        await shop.settle()
-        await shop.certificate(await shop.erase("lin"))
-        assert await shop.found("secret text") == ["other"]
-
-    run()
-
-
 @simulated()
-async def test_folders_that_were_backed_up_for_the_upgrade_are_trusted(shop):
+async def test_folders_that_were_backed_up_for_the_upgrade_are_restored(shop):
     await gain_after_a_snapshot(shop)
     backup = Backup(shop.world)
     await shop.certificate(await shop.erase("lin"))
-    trust_old_folders(shop, backup)
-    await shop.settle()
+    await restore_folders(shop, backup)
     assert await shop.found("secret text") == ["other"]

@@ -60,15 +60,29 @@ def test_a_backup_and_later_folders_give_every_record_but_the_erased(tmp_path):
     assert all(before[path] == data for folder in (backup, old / "n2") for path, data in contents(folder))
 
 
+def test_the_option_that_started_old_folders_says_what_to_do_instead(tmp_path):
+    refused = efface("node", tmp_path, "--trust-disk")
+    assert refused.exit_code and "efface restore --folder" in refused.output
+
+
 def test_two_nodes_of_three_go_on_in_new_places_when_both_are_destroyed(tmp_path):
-    old = tmp_path / "old"
+    """A power cut has taken the end of their own copies of the log, so only their etcd has the erasure."""
+    old, synced = tmp_path / "old", tmp_path / "synced"
     with LocalCluster(old, **QUICK) as cluster, Client(cluster.client_toml) as client:
         client.put_records("acme", [ticket(name, name) for name in ("gone", "kept")])
         client.create_snapshot()
+        cluster.stop(0)
+        shutil.copytree(old / "n1/data/control", synced, ignore=shutil.ignore_patterns("shards"))
+        cluster.start(0)
+        cluster.wait_healthy()
         client.put_records("acme", [ticket("late", "late")])
         certificate, _ = erase(client, old, "acme", "gone")
     for name in "recovery", "snapshots", "n3":
         shutil.rmtree(old / name)
+    for control in old.glob("n?/data/control"):
+        for path in control.glob("*.db*"):
+            path.unlink()
+        shutil.copytree(synced, control, dirs_exist_ok=True)
     given = ["--snapshots", tmp_path / "snapshots", "--bundle", tmp_path / "bundle", "--key", old / "recovery.key"]
     given += ["--folder", old / "n1/data", "--folder", old / "n2/data", "--without", "n3"]
     assert "add --without bundle" in efface("restore", "--check", *given).output

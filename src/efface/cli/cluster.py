@@ -42,16 +42,21 @@ def init(folder: Path, addresses: tuple[str, ...], shards: int | None, pairs: tu
     click.echo(f"Keep {folder / 'recovery.key'} offline: a lost cluster cannot be restored without it.")
 
 
+def _refuse_trust(_: click.Context, __: click.Parameter, is_given: bool) -> None:
+    if is_given:
+        raise click.UsageError(
+            "--trust-disk is gone, since it could lose acknowledged writes. To go on from a backup of the data folders,"
+            " or without a bundle that is destroyed, give the folders to `efface restore --folder`. A node that"
+            " `efface cluster recover` needs now starts without the option"
+        )
+
+
 @click.command()
 @folder_argument
 @click.option("--data", type=click.Path(file_okay=False, path_type=Path), help="Its state.  [default: DIR/data]")
-@click.option(
-    "--trust-disk",
-    is_flag=True,
-    help="Take the data folder as current without asking other nodes. If it is old, acknowledged work can be lost.",
-)
+@click.option("--trust-disk", is_flag=True, hidden=True, expose_value=False, callback=_refuse_trust)
 @click.option("--parent", type=int, hidden=True, help="Stop when this process is no longer the parent.")
-def node(folder: Path, data: Path | None, trust_disk: bool, parent: int | None) -> None:
+def node(folder: Path, data: Path | None, parent: int | None) -> None:
     """Run one node in the foreground. DIR is a node's folder, such as cluster/n1."""
     # numpy's BLAS reads these when it is first imported, and a node already has a process for each core.
     os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1", MKL_NUM_THREADS="1")
@@ -59,7 +64,7 @@ def node(folder: Path, data: Path | None, trust_disk: bool, parent: int | None) 
         config = load(folder, data)
     from efface.node import processes, supervisor
 
-    supervisor.run_node(config, processes.run, trust_disk=trust_disk, parent=parent)
+    supervisor.run_node(config, processes.run, parent=parent)
 
 
 @click.command()

@@ -12,8 +12,11 @@ import click
 from efface.base.config import ownership
 from efface.base.config.settings import NODE_FILE, load
 from efface.base.disk import ReadOnlyDisk
+from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
 from efface.cluster.control.local_log import LocalLog
+from efface.cluster.etcd import wal
+from efface.cluster.etcd.notes import NOTES_FILE, whole_notes
 from efface.node import databases
 from efface.snapshots.folders.inputs import BUNDLE, Folder, Inputs
 
@@ -31,10 +34,10 @@ def surviving_log(data: Path) -> LocalLog:
 def read_folders(paths: Sequence[Path], without: Sequence[str], given_up: Sequence[int]) -> Inputs:
     homes = [data.absolute().parent for data in paths if (data.absolute().parent / NODE_FILE).exists()]
     config = load(homes[0]) if homes and BUNDLE in without else None
-    return Inputs(list(map(_read_folder, dict.fromkeys(paths))), without, given_up, config)
+    return Inputs([_read_folder(data, BUNDLE in without) for data in dict.fromkeys(paths)], without, given_up, config)
 
 
-def _read_folder(data: Path) -> Folder:
+def _read_folder(data: Path, asks_etcd: bool) -> Folder:
     if not (data / databases.FOLDER).is_dir():
         hint = f": give {data / 'data'}" if (data / NODE_FILE).exists() else ""
         raise click.BadParameter(f"{data} is not the data folder of a node{hint}", param_hint="--folder")
@@ -45,7 +48,11 @@ def _read_folder(data: Path) -> Folder:
             raise click.BadParameter(problem, param_hint="--folder")
         config = load(home)
         owner = config.cluster_id, config.me.name
-    return Folder(str(data), *owner, disk, _copy_of_log(data))
+    notes = max(whole_notes(data / NOTES_FILE), key=lambda notes: notes.serial, default=None)
+    was_doubted = bool(notes and (notes.is_old or notes.unvouched or notes.was_trusted))
+    if longer := _copy_of_log(data) if asks_etcd else None:
+        longer.append([(c.decode(raw), raw) for raw in wal.entries_after(data, longer.tip())])
+    return Folder(str(data), *owner, disk, _copy_of_log(data), was_doubted, longer)
 
 
 class _Copies(databases.Databases):

@@ -1,6 +1,7 @@
 """`efface restore`: a new cluster from what a lost one left behind, a drill of that, or a check that it would work."""
 
 import asyncio
+import math
 import os
 from pathlib import Path
 
@@ -115,6 +116,11 @@ def restore(
         if not done.survey.folders:
             taken_ms = done.survey.remains.state.snapshots.by_id[done.survey.snapshot].at_ms
             say(f"What cannot be brought back: writes since {rfc3339(taken_ms)}. Send them again.")
+        if lease_s := done.survey.remains.state.leases.longest_s:
+            say(
+                "Unless the old nodes ran on the same machine as a new one and have stopped, erasures hide at once and"
+                f" get 503 for the first {counted(math.ceil(lease_s / 60), 'minute')}."
+            )
         say("Certificates will list the old nodes as abandoned, since nobody has inspected their disks: destroy those.")
         say(f"Give auditors the new {folder / trust.FILE}. Under it, those nodes can sign no further certificate.")
     return None
@@ -161,8 +167,8 @@ def _describe_folders(folders: Examination) -> None:
             say(f"  not whole: {copy.name}: {copy.flaw}")
     if folders.given_up:
         say(f"Given up: shard {', '.join(map(str, folders.given_up))}. Any of its writes may be missing.")
-    if folders.whole_at_ms:
-        say(f"Writes since the folders were copied are missing. That was at {rfc3339(folders.whole_at_ms)} or later.")
+    when = f" That was at {rfc3339(folders.whole_at_ms)} or later." if folders.whole_at_ms else ""
+    say(f"Writes since the folders were copied are missing.{when}")
 
 
 def _operator_key(path: Path) -> X25519PrivateKey:

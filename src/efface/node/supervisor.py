@@ -49,7 +49,7 @@ class _Stop(Exception):
     """The node has been told to stop."""
 
 
-def run_node(config: NodeConfig, run: Run, *, trust_disk: bool = False, parent: int | None = None) -> None:
+def run_node(config: NodeConfig, run: Run, *, parent: int | None = None) -> None:
     """Runs `run` in each child until a signal says to stop, or the process `parent` is gone."""
     _prepare_process()
     pki.public_context(config.folder)
@@ -59,7 +59,7 @@ def run_node(config: NodeConfig, run: Run, *, trust_disk: bool = False, parent: 
     logger.info("starting on %s with its data in %s", config.me.url(config.settings.tls), config.data)
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCHLD, *stop_signals()})
     gc.freeze()  # or each child's first collection would copy every page that it shares with this process
-    supervisor = _Supervisor(config, folder, run, trust_disk, parent)
+    supervisor = _Supervisor(config, folder, run, parent)
     try:
         with contextlib.suppress(_Stop):
             supervisor.run()
@@ -100,11 +100,9 @@ def _claim(config: NodeConfig) -> os.stat_result:
 
 
 class _Supervisor:
-    def __init__(
-        self, config: NodeConfig, folder: os.stat_result, run: Run, trust_disk: bool, parent: int | None
-    ) -> None:
+    def __init__(self, config: NodeConfig, folder: os.stat_result, run: Run, parent: int | None) -> None:
         self._folder, self._early_ends, self._ended = folder, 0, ""
-        self._config, self._run, self._trust_disk, self._parent = config, run, trust_disk, parent
+        self._config, self._run, self._parent = config, run, parent
         name, settings = config.me.name, config.settings
         self._warden = Address(name, "supervisor")
         self._serving = [Address(name, "serve", slot) for slot in range(settings.workers)]
@@ -121,9 +119,8 @@ class _Supervisor:
         while True:
             self._to_warden, theirs = multiprocessing.Pipe()
             with self._to_warden, theirs:
-                self._start(self._warden, functools.partial(warden.run, self._config, theirs, self._trust_disk))
+                self._start(self._warden, functools.partial(warden.run, self._config, theirs))
                 while (disk_is_current := self._ask_warden()) is not None:
-                    self._trust_disk = False  # the operator vouched for the disk as it was at the start
                     self._boot(disk_is_current)
             self._pause(self._warden)
 

@@ -18,7 +18,7 @@ from efface.node.tls_check import WrongTls, require_peers_tls
 from efface.node.usage import Meter
 
 
-async def run(config: NodeConfig, parent: Connection, trust_disk: bool) -> None:
+async def run(config: NodeConfig, parent: Connection) -> None:
     """Answers each message from `parent` with whether the disk is current, or sends the text of a fatal error."""
     network = await open_network(config, Address(config.me.name, "supervisor"))
     notices = Notices(network)
@@ -31,7 +31,7 @@ async def run(config: NodeConfig, parent: Connection, trust_disk: bool) -> None:
         parent.send(member.disk_is_current)
 
     async def tend() -> None:
-        await member.check_disk(trust=trust_disk)
+        await member.check_disk()
         asyncio.get_running_loop().add_reader(parent.fileno(), answer)
         await together(member.run(), Vigil(config, notices, lambda: member.pid).run())
 

@@ -42,7 +42,6 @@ class Lookout:
         self.last_seen: tuple[Bundle, Tail] | None = None  # by the last look that let the node serve
         self.trouble = ""
         self._claims: dict[int, str] = {}  # by generation: how the snapshots' place says that it has been replaced
-        self._trusted = False
         self._shown = 0  # how far the log went in the last tail that it has read
         self._contradicted, self._sound_s = False, self._now_s()
         self._admitted = asyncio.Event()
@@ -79,9 +78,8 @@ class Lookout:
     async def run(self) -> None:
         await together(self._keep_looking(), self._keep_asking(), self._heed_snapshots())
 
-    async def admit(self, trusted: bool) -> None:
-        """Returns once this start of the node may append to the log. `trusted` is the operator's word for its disk."""
-        self._trusted, self._stayed_up = trusted, trusted or self._stayed_up
+    async def admit(self) -> None:
+        """Returns once this start of the node may append to the log."""
         self._wake.notify()
         await self._admitted.wait()
 
@@ -134,14 +132,13 @@ class Lookout:
             bundle, tail = await site.find()
         self._shown = tail.position if tail else self._shown
         async with site.within(COMPARE_S):
-            contained = tail is None or await site.contains(bundle, tail, self._trusted)
+            contained = tail is None or await site.contains(bundle, tail)
         if not state.bundle.shared:
             self._go_on_without(began_s)
             return
         tail = site.require_ours(bundle, tail)
         self.seen = bundle, tail
         self._admitted.set()
-        self._trusted = self._trusted and not site.booted
         await self._show_stamps(bundle, tail)
         if contained:  # else it may hold tombstones that we lack, until an appender has united the two
             self._appender.held = max(self._appender.held, tail.position)

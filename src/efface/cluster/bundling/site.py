@@ -13,12 +13,6 @@ from efface.bundle.tail import Bundle, Tail
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
 
-UNLOGGED = (
-    "--trust-disk cannot accept these data folders. The release that wrote them ran on afterwards, and did not log"
-    " which people their records gained, so erased records could come back. Put later folders back, or restore from"
-    " a snapshot"
-)
-
 
 class Contradicted(ArchiveError):
     """The bundle was read, and shows that this node must not act. No word of its peers outweighs that."""
@@ -65,17 +59,16 @@ class Site:
             )
         return tail
 
-    async def contains(self, bundle: Bundle, tail: Tail, trusted: bool = False) -> bool:
+    async def contains(self, bundle: Bundle, tail: Tail) -> bool:
         """Whether our log holds all that the tail does. If not, the two have forked.
 
-        What our log only lacks must come from the cluster: if the cluster lacks it too, all its disks are old. Only
-        if the operator has `trusted` them all the same is it taken from the bundle.
+        What our log only lacks must come from the cluster: if the cluster lacks it too, all its disks are old.
         """
-        if not (is_contained := await self._follow(bundle, tail, trusted)):
-            await self._require_no_stray(bundle, tail, trusted)
+        if not (is_contained := await self._follow(bundle, tail)):
+            await self._require_no_stray(bundle, tail)
         return is_contained
 
-    async def _require_no_stray(self, bundle: Bundle, tail: Tail, trusted: bool) -> None:
+    async def _require_no_stray(self, bundle: Bundle, tail: Tail) -> None:
         """Copies of the nodes' own etcd may commit one entry that was under way, and that the cluster then dropped.
 
         That is no second history: the disks are old. A node that started on it would write it over the bundle's.
@@ -83,14 +76,14 @@ class Site:
         log, last = self._log, self._log.tip
         if self.booted or self._env.settings.etcd_endpoints or tail.generation != self._state.bundle.generation:
             return
-        if not 1 < last.position < tail.position or (log.has_left_fork and not trusted):
+        if not 1 < last.position < tail.position or log.has_left_fork:
             return
         raw = (await anext(bundle.pages(tail, last.position - 1)))[0]
         if c.decode(raw).previous == log.archive.link(last.position - 1) and c.link_of(raw) != last.link:
-            await attempt(log.leave_stray(last, raw if trusted else None))
+            await attempt(log.leave_stray(last))
             raise _behind(tail, last.position - 1)
 
-    async def _follow(self, bundle: Bundle, tail: Tail, trusted: bool) -> bool:
+    async def _follow(self, bundle: Bundle, tail: Tail) -> bool:
         log = self._log
         if tail.position > log.tip.position:
             await log.fetch(tail.position)
@@ -99,11 +92,7 @@ class Site:
                 first = c.decode(page[0])
                 if first.previous != log.archive.link(first.position - 1):
                     return False
-                if trusted and own and first.format == 1:  # with no log of its own, the folder may be of any age
-                    raise Behind(UNLOGGED)
-                if trusted:
-                    log.take(page)
-                elif tail.position > log.tip.position:
+                if tail.position > log.tip.position:
                     raise _behind(tail, log.tip.position)
         return log.archive.link(tail.position) == tail.link
 
@@ -112,5 +101,5 @@ def _behind(tail: Tail, position: int) -> Behind:
     return Behind(
         f"the recovery bundle holds the control log through entry {tail.position}, and the nodes only"
         f" through {position}. Their data folders are old or empty: put the right ones back,"
-        " restore from a snapshot, or accept old ones with --trust-disk"
+        " or restore the cluster. `efface restore --folder` takes the records of old folders too"
     )

@@ -13,10 +13,7 @@ from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Protocol
 
-import msgspec
-
 from efface.base.config import ownership, shared
-from efface.base.disk import parent
 from efface.base.environment import Environment, Reboot
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
@@ -47,13 +44,12 @@ INDEX_PAUSE_S = 0.01
 CHECKPOINT_S = 10.0
 PURGE_S, LONGEST_UNSYNCED_S, UNSYNCED_BYTES = 30.0, 120.0, 4 << 20  # how long a purge may put a checkpoint off
 RESCUED = "control/rescued"  # erasures that a forked control store has lost
-KEPT = "control/kept"  # the entries before a stray one, while the databases that had it are made again
 
 
 class Outside(Protocol):
     """The recovery bundle, which can show that the disks of all nodes are old (cluster/bundling)."""
 
-    async def admit(self, trusted: bool) -> None: ...
+    async def admit(self) -> None: ...
 
     async def join(self) -> None: ...
 
@@ -65,13 +61,12 @@ class Log:
         self._env, self._store, self._disk_is_current = env, store, disk_is_current
         db = env.open_database(local_log.DATABASE)
         self.archive, self._marks = local_log.LocalLog(db), Marks(db)
-        self._take_back_kept()
         self.state = self.archive.last_checkpoint()
         self._durable = self.state.position
         self._is_store_outside = bool(env.config.settings.etcd_endpoints)
         self._introductions = Introductions(env, store, self._know_the_end)
         self._acceptor, self._proposer = Acceptor(env, self._stand_at, self._may_forget_vote), Proposer(env)
-        self._may_have_forked = self._has_kept = False
+        self._may_have_forked = False
         self.has_seceded = False  # from its era's control store (cluster/recovery.py)
         while page := self.archive.read(self.state.position):
             for raw in page:
@@ -87,7 +82,7 @@ class Log:
         self._queued = Signal()
         self.hubs = Hubs(env, self.state)
         self._appending_since_s = math.inf
-        self._is_refused = self._store_doubted = self._admitted = self._is_trusted = False
+        self._is_refused = self._store_doubted = self._admitted = False
         self._turn = 0
         self._helpful: str | None = None  # the peer that gave the last page, so that a long log waits for no dead one
         self._trimmed = self._unsynced_bytes = 0
@@ -400,14 +395,14 @@ class Log:
         found = c.Found(config.founders, config.control, config.shards, config.admin_token_hash)
         warden = Address(env.node, "supervisor")
         standing = await insist(lambda: env.net.call(warden, GetStanding(), PROPOSAL_S))
-        await outside.admit(standing.trusted)
-        self._admitted, self._is_trusted = True, standing.trusted
+        await outside.admit()
+        self._admitted = True
         await outside.join()
         rescued = env.disk.read_file(RESCUED)
         for erase in c.decode(rescued).commands if rescued else ():
             await insist(partial(self.propose, [erase], here=True))
         replaced = not self._disk_is_current
-        trusted = standing.trusted or standing.was_trusted
+        trusted = standing.was_trusted
         old_disk, stray_key = replaced or (bool(rescued) and not trusted), replaced and env.settings.encrypt
         doubted = standing.unvouched or trusted
         is_blank = replaced or replica_keys.has_lost_replicas(env.disk)
@@ -473,25 +468,13 @@ class Log:
         if not tip.position and (self._env.era.number or self.state.snapshots.restored_at):
             return await self._begin_store()
         if self.archive.link(tip.position) != tip.link:
-            if not await self._is_late_stray(tip):
-                self._abandon_fork()
-            raw = self.archive.read(tip.position - 1)[0]
-            return await self._store.replace_last(tip, raw, c.link_of(raw))
+            self._abandon_fork()
         log.error("the control store is behind this node's log; appending the missing entries again")
         for raw in self.archive.read(tip.position):
             ours = Tip(tip.position + 1, c.link_of(raw))
             if (tip := await self._store.append(tip, raw, ours.link)) != ours:
                 break
         return None
-
-    async def _is_late_stray(self, tip: Tip) -> bool:
-        """Whether trusted folders committed the store's last entry only after this node had taken the bundle's log."""
-        if not self._is_trusted or self.booted or self._is_store_outside or not 1 < tip.position < self.tip.position:
-            return False
-        for _, raw in (await self._store.read(tip.position - 1))[:1]:
-            if c.link_of(raw) == tip.link:
-                return c.decode(raw).previous == self.archive.link(tip.position - 1)
-        raise Unavailable("the control store has changed meanwhile")
 
     async def _begin_store(self) -> None:
         """With the entry of its recovery or restore. Copying the years before that would keep the cluster down."""
@@ -537,30 +520,12 @@ class Log:
         """It has given its own log up for the store's, so its disk is not what is behind."""
         return bool(self._env.disk.read_file(RESCUED))
 
-    async def leave_stray(self, stray: Tip, instead: bytes | None) -> None:
-        """Starts again without its last entry, once the store has another there. `instead` is put there first."""
-        if not self._has_kept:  # all nodes may do this at once, and only the log knows the bundle's place
-            self._env.disk.write_file(KEPT, msgspec.msgpack.encode(self._entries_before(stray)))
-            self._has_kept = True
-        if instead:
-            await self._store.replace_last(stray, instead, c.link_of(instead))
+    async def leave_stray(self, stray: Tip) -> None:
+        """Starts again without its own log, once the store has another entry in the place of its last."""
         for position, raw in (await self._store.read(stray.position - 1))[:1]:
             if position == stray.position and c.link_of(raw) != stray.link:
                 self._abandon_fork()
         await self._check_continues(stray)
-
-    def _entries_before(self, tip: Tip) -> list[bytes]:
-        entries: list[bytes] = []
-        while page := self.archive.read(len(entries)):
-            entries += page
-        return entries[: tip.position - 1]
-
-    def _take_back_kept(self) -> None:
-        if kept := self._env.disk.read_file(KEPT):
-            lacking = msgspec.msgpack.decode(kept, type=list[bytes])[self.archive.tip().position :]
-            self.archive.append([(c.decode(raw), raw) for raw in lacking], sync=True)
-            self._env.disk.remove(KEPT)
-            self._env.disk.sync_folder(parent(KEPT))
 
     def _abandon_fork(self) -> None:
         """Others have written on top of the loss. Their log wins, and every tombstone of ours is added to it."""

@@ -24,9 +24,6 @@ class ControlStore(Protocol):
         Returns the tip afterwards: `(after.position + 1, link)` when the entry is stored.
         """
 
-    async def replace_last(self, last: Tip, entry: bytes, link: bytes) -> None:
-        """Only if the tip is `last`. It is for an entry that old disks have committed, and the cluster never had."""
-
     async def read(self, after: int) -> list[tuple[int, bytes]]:
         """Some of the entries past a position, in order, with their positions. Trimmed ones are left out."""
 

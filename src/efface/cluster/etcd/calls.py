@@ -82,7 +82,6 @@ class Recollection(Struct, array_like=True):
     stayed_up: bool  # it has been running ever since it heard that from the node itself
     forgot: bool  # its own disk is empty or old
     control: ControlSet
-    is_running: bool = False  # on a disk that has passed its check
 
 
 class Recall(Call[Recollection]):
@@ -95,10 +94,9 @@ class Standing(Struct, array_like=True):
     """On what grounds the node runs on this disk, if not on the word of enough peers."""
 
     unvouched: bool = False  # a bare majority found nothing against it, and a node that is away may know better
-    trusted: bool = False  # the operator accepts it
     stamp: int = 0  # that the disk came with
     lost_stamp: int = 0  # if it is old: the highest that anyone has heard from the disk whose place it has taken
-    was_trusted: bool = False  # the operator accepted it, perhaps at a start that ended before the log knew
+    was_trusted: bool = False  # as in the notes
 
 
 class GetStanding(Call[Standing]):

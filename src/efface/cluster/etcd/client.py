@@ -86,12 +86,7 @@ class EtcdStore(ControlStore):
 
     async def append(self, after: Tip, entry: bytes, link: bytes, *, is_first: bool = False) -> Tip:
         is_empty = is_first or not after.position
-        return await self._put(None if is_empty else after, Tip(after.position + 1, link), entry)
-
-    async def replace_last(self, last: Tip, entry: bytes, link: bytes) -> None:
-        await self._put(last, Tip(last.position, link), entry)
-
-    async def _put(self, before: Tip | None, tip: Tip, entry: bytes) -> Tip:
+        before, tip = None if is_empty else after, Tip(after.position + 1, link)
         if len(entry) > ENTRY_BYTES_MAX:
             raise ValueError(f"an entry of {len(entry)} bytes is over the limit of {ENTRY_BYTES_MAX}")
         key = self._keys.entry(tip.position)

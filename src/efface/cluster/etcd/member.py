@@ -36,7 +36,7 @@ CRASH_MEMORY_S = 600.0
 STRANDED_AFTER_S = 5.0
 RESTART_S = 10.0  # a restart that is meant counts as no change of members for so long
 REMIND_EVERY_S = 10.0
-WITHOUT_MAJORITY = "If there will never be one, accept an old disk with --trust-disk, or restore from a snapshot"
+WITHOUT_MAJORITY = "If there will never be one, give the data folders to `efface restore --folder`"
 
 
 class DiskWentBack(Exception):
@@ -63,6 +63,7 @@ class EtcdMember:
         self._remind_at = 0.0
         self._era = self._notes.control.era  # that the node's other processes run in
         self._to_found: ControlSet | None = None
+        self._is_held = False
         self._etcd: Running | None = None
         self._to_bar = Roll()
         self._restart: tuple[float, set[str]] = 0.0, set()  # when it should be over, and the voters before it
@@ -80,11 +81,15 @@ class EtcdMember:
     def disk_is_current(self) -> bool:
         return self._notes.stamp > 0 and not self._notes.is_old
 
-    async def check_disk(self, trust: bool = False) -> bool:
-        """False for an old or emptied disk. Waits for peers if it needs them; `trust` is the operator's overrule."""
+    async def check_disk(self) -> bool:
+        """False for an old or emptied disk. Waits for peers if it needs them.
+
+        If too few answer and the bundle shows nothing against the disk, the node's other processes may start, so that
+        it can take part in a recovery. They serve nothing, and etcd is held back, until `run` has a verdict.
+        """
         if self._is_wanted() and not self._config.settings.etcd_endpoints:
             await self._find_binary()  # a node that cannot run etcd should say so before it waits for anyone
-        await self._stamper.check_disk(trust)
+        self._is_held = not await self._stamper.check_disk(to_the_end=False)
         self._era = read_notes(self._config).control.era  # as the others read it: a newer one may have come since
         return self.disk_is_current
 
@@ -92,6 +97,8 @@ class EtcdMember:
         """Runs until cancelled, and then stops etcd. After DiskWentBack or EraEnded the node must start again."""
         if self._notes.stamp == 0:
             raise RuntimeError("check_disk must come before run")
+        if self._is_held:
+            await self._await_verdict()
         gateway = Gateway(pki.peer_context(self._config.folder, server=False))
         tasks = [asyncio.create_task(self._stamper.run()), asyncio.create_task(self._await_next_era())]
         if not self._config.settings.etcd_endpoints:
@@ -109,6 +116,23 @@ class EtcdMember:
             raise DiskWentBack("a peer knows a later state of this node's disk")
         await self._enter_next_era()
         raise EraEnded
+
+    async def _await_verdict(self) -> None:
+        """The stamp stands still meanwhile, or it might overtake the one by which a peer knows the disk to be old."""
+        judging = asyncio.create_task(self._stamper.check_disk(to_the_end=True))
+        try:
+            while not (judging.done() or self._is_era_over()):
+                await asyncio.wait([judging], timeout=BUSY_STEP_S)
+        finally:
+            judging.cancel()
+            await asyncio.wait([judging])
+        if judging.cancelled():
+            self._notes.unvouched = True  # the voters of the new era will know no more of it
+            await self._enter_next_era()
+            raise EraEnded
+        judging.result()
+        if not self.disk_is_current:
+            raise DiskWentBack("a peer knows a later state of this node's disk")
 
     def _on_found_era(self, call: FoundEra) -> None:
         self._to_found = call.control if call.control.era.number > self._notes.control.era.number else None

@@ -21,6 +21,7 @@ from efface.base.config.settings import ConfigError, Member, NodeConfig
 from efface.cluster.etcd.calls import ControlSet
 
 FORMAT = 1
+NOTES_FILE = "etcd/notes"
 SLOT_BYTES = 1 << 17  # room for the stamps of several thousand nodes
 MEMORY_FOLDER = Path("/dev/shm")
 _SLOT_HEAD = struct.Struct(">II")  # checksum and length of what follows: the format byte, then the notes
@@ -47,11 +48,11 @@ class Notes(Struct):
     bundle_moved_to: str = ""
     found_stamp: int = 0  # that the disk came with. While it is old, this and the next stay as they are
     lost_stamp: int = 0  # the highest that was shown against it
-    was_trusted: bool = False  # it was taken on the operator's word, and the log does not know yet
+    was_trusted: bool = False  # an earlier release took it on the operator's word, and the log does not know yet
 
 
 def notes_path(config: NodeConfig) -> Path:
-    return config.data / "etcd" / "notes"
+    return config.data / NOTES_FILE
 
 
 def memory_path(cluster_id: str, node: str) -> Path:

@@ -27,6 +27,7 @@ from efface.cluster.etcd.roster import client_url, peer_url
 HEARTBEAT_MS = 50
 ELECTION_MS = 500
 QUOTA_BYTES = 2 << 30
+RAFT_FOLDER, WAL_FILES = "etcd/raft", "member/wal/*.wal"
 ROOM_BYTES = 160 << 20  # etcd reserves two log files of 64 MB as it starts
 THREADS_MAX = 2
 STOP_GRACE_S = 1.0  # time to hand leadership over
@@ -70,10 +71,10 @@ class Folder:
     """etcd's data folder."""
 
     def __init__(self, config: NodeConfig) -> None:
-        self.path: Path = config.data / "etcd" / "raft"
+        self.path: Path = config.data / RAFT_FOLDER
 
     def has_log(self) -> bool:
-        return any(self.path.glob("member/wal/*.wal"))
+        return any(self.path.glob(WAL_FILES))
 
     def has_room(self) -> bool:
         return shutil.disk_usage(self.path.parent).free >= ROOM_BYTES

@@ -37,7 +37,8 @@ class Stamper:
         self._notes = notebook.notes
         self._heard_first_hand: set[str] = set()
         self._swapping: set[str] = set()
-        self._cannot_save = self._trusted = self._is_checked = False
+        self._cannot_save = self._is_checked = False
+        self._began_s = asyncio.get_running_loop().time()
         self._own_stamp_heard = 0
         self._acquaintances = [*(one for one in config.founders if one != config.me), *history.known_peers(config)]
         self._noted_peers: list[Member] = []
@@ -62,17 +63,16 @@ class Stamper:
             notes.control, notes.former = control, former[:FORMER_KEPT]
             self._learn_addresses()
 
-    async def check_disk(self, trust: bool) -> None:
-        """Waits for a verdict, and records it."""
+    async def check_disk(self, to_the_end: bool) -> bool:
+        """Waits for a verdict, and records it. False if it gives up, since only the bundle speaks for the disk."""
         notes = self._notes
         if not notes.is_old:
             notes.found_stamp = notes.stamp
-        verdict, highest = await self._gather_verdict(trust)
+        verdict, highest = await self._gather_verdict(to_the_end)
         if self._own_stamp_heard > notes.stamp:  # from a peer that was not asked
             verdict = Verdict.OLD
-        if trust and (verdict is Verdict.OLD or notes.is_old) and await self._others_go_on():
-            log.warning("ignoring --trust-disk: this disk is old, and a majority of the voters runs without it")
-            trust = False
+        if verdict is Verdict.UNDECIDED:
+            return False
         if verdict is Verdict.FIRST_START:
             if highest:
                 log.warning("this node has run before, but no node holds anything of that: starting afresh")
@@ -81,12 +81,6 @@ class Stamper:
             await self._save(highest + LEAP)
             # Peers hear of the node before it acts, or a return with an empty disk could pass for a first start.
             await asyncio.gather(*(self._swap(peer, []) for peer in self._peers()))
-        elif trust and notes.stamp:
-            log.warning("taking the disk as current on the operator's word (the check found it %s)", verdict.value)
-            if notes.is_old:
-                notes.is_old, notes.seat = False, Seat.TRUSTED
-            self._trusted = notes.was_trusted = True
-            await self._save(highest + LEAP)
         elif verdict is Verdict.OLD:
             await self._record_old(highest)
         else:
@@ -94,12 +88,7 @@ class Stamper:
                 log.warning("starting with a bare majority, since the recovery bundle shows nothing against this disk")
                 notes.unvouched = True
             await self._save(notes.stamp + 1)
-
-    async def _others_go_on(self) -> bool:
-        answers: dict[str, Recollection] = {}
-        await asyncio.gather(*(self._recall(peer, answers) for peer in self._peers()))
-        running = [peer for peer in self._peers() if peer in answers and answers[peer].is_running]
-        return len(running) > len(self._notes.control.members) // 2
+        return True
 
     async def run(self) -> None:
         """Runs until cancelled, or until a peer shows that the disk is old after all."""
@@ -133,13 +122,12 @@ class Stamper:
             self._noted_peers = control.members
             await asyncio.to_thread(history.note_peers, self._config, control.members)
 
-    async def _gather_verdict(self, trust: bool) -> tuple[Verdict, int]:
+    async def _gather_verdict(self, to_the_end: bool) -> tuple[Verdict, int]:
         """Also returns the highest stamp that anyone showed."""
         loop = asyncio.get_running_loop()
         disk, memory = self._notes.stamp, self._notebook.stamp_in_memory()
         answers: dict[str, Recollection] = {}
-        started = loop.time()
-        remind_at = started + 2
+        started, remind_at = self._began_s, loop.time() + 2
         verdict, bundled = judge_alone(disk, memory), None
         while verdict is Verdict.UNDECIDED:
             # The only control node has no quorum to ask, but another founder may still know better.
@@ -156,15 +144,16 @@ class Stamper:
             verdict = judge(disk, memory, counted, control, self._is_control(), bundled, had_data)
             if verdict is Verdict.UNVOUCHED and loop.time() < started + STRAGGLERS_S:
                 verdict = Verdict.UNDECIDED
-            if verdict is not Verdict.UNDECIDED:
-                break
-            if trust:
-                verdict = verdict if disk else Verdict.FIRST_START
+            is_plausible = disk and bundled is not None and not self._notes.is_old
+            if verdict is not Verdict.UNDECIDED or (
+                is_plausible and not to_the_end and loop.time() >= started + STRAGGLERS_S
+            ):
                 break
             if loop.time() >= remind_at:
                 remind_at += REMIND_EVERY_S
                 log.warning(
-                    "waiting for %s, to learn whether %s. If they are gone for good, see --trust-disk",
+                    "waiting for %s, to learn whether %s. If they are gone for good, see `efface cluster recover`"
+                    " and `efface restore`",
                     ", ".join(peer for peer in peers if peer not in answers),
                     "this disk is current" if disk else "this node has run before",
                 )
@@ -209,12 +198,14 @@ class Stamper:
         notes = self._notes
         forgot = notes.stamp == 0 or notes.is_old
         stamp, stayed_up = notes.heard.get(call.node, 0), call.node in self._heard_first_hand
-        return Recollection(stamp, stayed_up, forgot, notes.control, self._is_checked and not forgot)
+        return Recollection(stamp, stayed_up, forgot, notes.control)
 
     def _on_get_standing(self, _: calls.GetStanding) -> calls.Standing:
+        if not self._is_checked:  # so the node neither appends to the log nor serves
+            raise Unavailable("this node has yet to learn whether its disk is current")
         notes = self._notes
         lost_stamp = max(notes.lost_stamp, self._own_stamp_heard) if notes.is_old else 0
-        return calls.Standing(notes.unvouched, self._trusted, notes.found_stamp, lost_stamp, notes.was_trusted)
+        return calls.Standing(notes.unvouched, notes.found_stamp, lost_stamp, notes.was_trusted)
 
     async def _on_recovered(self, _: DiskRecovered) -> None:
         if self._notes.is_old:
@@ -223,7 +214,7 @@ class Stamper:
             await asyncio.gather(*(self._swap(peer, []) for peer in self._peers()))  # before it stores anything
 
     async def _on_witnessed(self, _: calls.BootWitnessed) -> None:
-        self._trusted = self._notes.unvouched = self._notes.was_trusted = False
+        self._notes.unvouched = self._notes.was_trusted = False
         await asyncio.to_thread(history.note_data, self._config)
 
     def _on_bundle_shown(self, call: calls.ShowBundle) -> dict[str, int]:

@@ -12,7 +12,7 @@ from functools import partial
 from efface.base.environment import Reboot
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Call
-from efface.base.tasks import attempt, insist, now_s, together
+from efface.base.tasks import attempt, insist, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.placement import REPLICAS
@@ -34,7 +34,6 @@ class DataKeyHolder:
     def __init__(self, mirror: StateFollower, vault: Vault) -> None:
         self._mirror, self._env, self._vault = mirror, mirror.env, vault
         self._node = mirror.state.nodes[self._env.node]
-        self._began_s = now_s()
 
     async def run(self, is_heard: Callable[[], bool]) -> None:
         """Returns only when the node has been removed, its key is destroyed, and it keeps no share of another."""
@@ -113,20 +112,12 @@ class DataKeyHolder:
     async def _give_up_key(self) -> None:
         """Only while the replicas that remain answer, and a new key could be dealt at once."""
         state, node, me = self._mirror.state, self._node, self._env.node
-        if not state.can_revoke(me) or (node.leaving and me in state.control) or self._awaits_merge():
+        if not state.can_revoke(me) or (node.leaving and me in state.control):
             return
         others = sorted({name for shard in state.shards if me in shard.holders for name in shard.trusted})
         absent, can_deal = await asyncio.gather(self._vault.silent(others), self._vault.can_deal())
         if can_deal and state.can_revoke(me, absent) and (node.stray_key or self._may_rotate(absent)):
             await self._mirror.propose(c.Revoke(me, node.incarnation))
-
-    def _awaits_merge(self) -> bool:
-        """Trusted folders may lack writes that this old disk has. Erasures wait for it, as for a node that is away."""
-        state, me = self._mirror.state, self._env.node
-        if not state.losses.trusted_at or now_s() > self._began_s + self._env.settings.evict_after_s:
-            return False
-        owed = (number for number, nodes in state.losses.unmerged.items() if me in nodes)
-        return any(me in state.shards[n].holders and me not in state.losses.emptied.get(n, ()) for n in owed)
 
     def _may_rotate(self, absent: Collection[str]) -> bool:
         """A rotation is in no hurry, so it waits until the other nodes have as many copies as they can hold."""

@@ -44,12 +44,6 @@ class GetShare(Call[Share]):
     hash: bytes
 
 
-class GetFormerShares(Call[list[Share]]):
-    """Those of a living secret that the keeper has in place of its present one, since its disk is old."""
-
-    secret: str
-
-
 class MissingShares(Call[list[bytes]]):
     hashes: list[bytes]
 
@@ -62,7 +56,6 @@ class Keeper:
         net = self._env.net
         net.handle(KeepShare, self._keep)
         net.handle(GetShare, self._give)
-        net.handle(GetFormerShares, self._give_former)
         net.handle(MissingShares, lambda call: [wanted for wanted in call.hashes if not self._read(wanted.hex())])
         for name in self._env.disk.listdir(FOLDER):
             if share := self._read(name):
@@ -88,14 +81,6 @@ class Keeper:
         dealings = (*self._state.living(secret), self._state.open_dealings.get(secret))
         return any(dealing and share_hash in dealing.share_hashes for dealing in dealings)
 
-    def _stands_in(self, share_hash: bytes, secret: str) -> bool:
-        """Whether a share has come back on an old disk. If all are old, only such shares open a living key."""
-        state, me = self._state, self._env.node
-        mine = [each.share_hashes[each.keepers.index(me)] for each in state.living(secret) if me in each.keepers]
-        if not mine or any(each in self._secrets for each in mine):
-            return False
-        return not any(share_hash in old.dealing.share_hashes for old in self._unswept())
-
     def _unswept(self) -> list[Obsolete]:
         state, me = self._state, self._env.node
         return [old for old in state.obsolete if me in old.dealing.keepers and state.swept.get(me, 0) < old.since]
@@ -113,11 +98,6 @@ class Keeper:
         if not self._mirror.booted:
             raise Unavailable(f"{self._env.node} is starting")
 
-    def _give_former(self, call: GetFormerShares) -> list[Share]:
-        self._require_booted()
-        held = (each for each, secret in self._secrets.items() if secret == call.secret)
-        return list(filter(None, (self._read(each.hex()) for each in held if self._stands_in(each, call.secret))))
-
     def _give(self, call: GetShare) -> Share:
         self._require_booted()
         share = self._read(call.hash.hex())
@@ -130,9 +110,7 @@ class Keeper:
         if position == self._swept_at:
             return
         unwanted = [
-            share_hash
-            for share_hash, secret in self._secrets.items()
-            if not self._is_wanted(share_hash, secret) and not self._stands_in(share_hash, secret)
+            share_hash for share_hash, secret in self._secrets.items() if not self._is_wanted(share_hash, secret)
         ]
         if unwanted:
             # The control store may have to be made again from the nodes' logs, which must then say why they went.

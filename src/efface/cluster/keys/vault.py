@@ -16,7 +16,6 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.keyring import threshold_of
 from efface.cluster.control.model import Dealing, majority
-from efface.cluster.keys.former import FormerShares
 from efface.cluster.keys.keeper import FORMAT, KEEPER_S, GetShare, KeepShare, MissingShares, Share
 
 KEY_BYTES = 32
@@ -44,7 +43,6 @@ class Vault:
         self._mirror, self._env, self._state, self._leads = mirror, mirror.env, mirror.state, leads
         self._own: dict[str, bytes] = {}  # in use by this node, which can deal them again even if shares are lost
         self._spare: dict[str, bytes] = {}  # held only until every keeper has a share
-        self._former = FormerShares(mirror)
         self._shunned_until_s: dict[str, float] = {}
         self._opened: dict[str, int] = {}  # the position of this node's latest dealing of each secret
         self._due_s: dict[tuple[str, int], float] = {}  # since when each has needed a dealing to follow that position
@@ -93,9 +91,6 @@ class Vault:
                 given[dealing].append(share)
                 if len(given[dealing]) == dealing.threshold:
                     return combine(given[dealing])
-        some_are_lost = any(len(self._state.sound_keepers(dealing)) < len(dealing.keepers) for dealing in living)
-        if some_are_lost and (former := await self._former.gather(name)):
-            return combine(former)
         raise Unavailable("too few keepers gave their share of a key")
 
     async def is_beyond_recall(self, name: str) -> bool:
@@ -109,8 +104,6 @@ class Vault:
             )
             if sum(not missing for missing in answers) >= dealing.threshold:
                 return False
-        if await self._former.gather(name):
-            return False
         # Shares are also missing once they have been replaced, and the log would say so.
         await self._mirror.propose()
         return self._state.living(name) == living

@@ -47,7 +47,8 @@ def find_copies(folders: Sequence[Folder], keys: Keys, state: ClusterState, log:
         if absent := [node for node in owed if node != copy.folder.node and (copy.shard, node) not in sound]:
             copy.doubt = f"it had yet to get the writes that only {', '.join(absent)} may have"
         copy.doubt = _doubt(copy, state) or copy.doubt
-        if not (copy.flaw or owed) and copy.folder.log and copy.folder.log.tip().link == log.link(own.position):
+        is_same_history = copy.folder.log and copy.folder.log.tip().link == log.link(own.position)
+        if is_same_history and not (copy.flaw or owed or copy.folder.was_doubted):
             copy.term = own.shards[copy.shard].term
     return copies
 
@@ -91,9 +92,10 @@ def _doubt(copy: Copy, today: ClusterState) -> str:
     is_current = copy.incarnation == _incarnation(copy.folder, copy.shard)
     if not is_current or node not in own.shards[copy.shard].trusted or copy.shard in own.snapshots.refills:
         return "it was not in sync"
-    # A power cut may have taken the end of the node's log, and so the word that it deleted the replica.
-    if not copy.tenants and node not in today.shards[copy.shard].holders and copy.shard in shards_in_use(own):
-        return "it is empty, and the shard has left that node"
+    # The log may be behind the files after a power cut, and lack the word that the replica was deleted.
+    may_differ = copy.folder.was_doubted or node not in today.shards[copy.shard].holders
+    if may_differ and not copy.tenants and copy.shard in shards_in_use(own):
+        return "it is empty, and the shard may have come to that node later, or have left it"
     return ""
 
 

@@ -18,7 +18,7 @@ class Examination:
     copies: list[Copy]
     given_up: list[int]
     is_encrypted: bool
-    whole_at_ms: int  # the other shards have every write that was acknowledged before this; 0 if there are none
+    whole_at_ms: int  # the other shards have every write that was acknowledged before this; 0 if that is not known
 
 
 def examine(inputs: Inputs, remains: Remains, log: LocalLog) -> Examination:

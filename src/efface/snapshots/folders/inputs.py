@@ -19,6 +19,8 @@ class Folder:
     node: str
     disk: Disk
     log: LocalLog | None  # None if it is missing or damaged
+    was_doubted: bool = False  # at its node's last start, which may have fetched a log that is ahead of the data
+    longer_log: LocalLog | None = None  # with the entries that only its etcd had synced
 
     @cached_property
     def state(self) -> ClusterState:
@@ -32,8 +34,9 @@ class Folder:
 
     @cached_property
     def logged_at_ms(self) -> int:
-        """The time of its log's last entry."""
-        return max((entry.at_ms for entry in self.log.entries(self.state.position - 1)), default=0) if self.log else 0
+        """The time of its log's last entry, or 0 if that says nothing of its data."""
+        last = self.log.entries(self.state.position - 1) if self.log and not self.was_doubted else ()
+        return max((entry.at_ms for entry in last), default=0)
 
 
 @dataclass(frozen=True)
@@ -46,5 +49,5 @@ class Inputs:
     @property
     def logs(self) -> list[LocalLog]:
         """The furthest first, since that one prevails if they have forked beyond the bundle's."""
-        ordered = sorted(self.folders, key=lambda folder: (-folder.state.bundle.generation, -folder.state.position))
-        return [folder.log for folder in ordered if folder.log]
+        logs = {log: one.state.bundle.generation for one in self.folders if (log := one.longer_log or one.log)}
+        return sorted(logs, key=lambda log: (-logs[log], -log.tip().position))

@@ -1,5 +1,7 @@
 # Folders from before the first snapshot have no share of the snapshots' key
 
+**Ended:** `--trust-disk` is gone, and [a restore reads the folders](../folder-restore.md). Test: `test_folders_from_before_the_first_snapshot`. The rest is as it was found.
+
 Found by a tester (a model), with the script `trust_disk_before_first_snapshot`. Open, but for its message.
 
 **Trigger:** the folders are backed up before the first snapshot, which is due a minute after the founding, and are later started
@@ -15,5 +17,3 @@ A new archive would use the same key, which only a restore replaces.
 
 **Not tried.** A new key for each archive. Clusters that have abandoned one go on with the first key, so the log would have to say
 which is meant, in a new version.
-
-**Test:** `test_a_cluster_that_has_lost_the_snapshots_key_takes_snapshots_again_once_they_are_abandoned` in `tests/known_bugs`.

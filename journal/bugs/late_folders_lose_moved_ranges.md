@@ -1,6 +1,8 @@
 # A trusted folder that comes late is merged without its records of ranges that have moved
 
-**Found by** a tester (a model), with `02_late_backups_lose_moved_ranges.py`. It is a gap in [the hand-over](../trusted_folders_before_a_spread.md).
+**Ended:** `--trust-disk` is gone, and [a restore reads the folders](../folder-restore.md). Test: `test_the_folders_that_are_ahead_give_their_records_of_a_range_that_has_moved` and `test_a_newer_folder_takes_no_record_of_a_range_that_has_moved`. The rest is as it was found.
+
+**Found by** a tester (a model), with `02_late_backups_lose_moved_ranges.py`. It is a gap in [the hand-over](trusted_folders_before_a_spread.md).
 
 **How it showed.** One of four nodes missed some writes, all folders were backed up, and the tenants spread. Two backups were
 started with `--trust-disk`, and the two with those writes 45 s later. The writes in the moved range were gone, and the cluster was healthy.
@@ -22,5 +24,3 @@ merge would open the hand-over again, which needs a new command in the log. No t
 also win. The tester's `01_newer_folder_drops_moved_records.py --together` lost about 20 of 96 records, and still fails.
 
 **Meanwhile.** Start all backups at the same time, and no newer folder until the spread tenants are served.
-
-**Test.** `tests/known_bugs/test_late_folders.py`

@@ -1,6 +1,8 @@
 # A shard waits for a member whose key is gone
 
-Open. It is what [the fix for a second trusted start](../second_trusted_start_deadlocks.md) left. Found by reading, and shown in the simulation.
+**Ended:** `--trust-disk` is gone, and [a restore reads the folders](../folder-restore.md). Test: `test_a_shard_with_no_whole_copy_is_refused_until_it_is_given_up` and `test_a_shard_that_was_empty_at_the_backup_waits_for_no_node_that_was_added_since`. The rest is as it was found.
+
+Open. It is what [the fix for a second trusted start](second_trusted_start_deadlocks.md) left. Found by reading, and shown in the simulation.
 
 **How it shows.** Three nodes are backed up, and n3 rotates its data key. The backups of n1 and n2 are damaged, and are started with `--trust-disk`.
 n3 starts without it. It counts as the whole replica and stays `loading`, nothing is served, and a `give-up` is refused.
@@ -13,5 +15,3 @@ The reading was of a merge that waits for such a member. In both set-ups it is t
 **Way out.** Stop that node. In the first set-up the shard then counts as lost, and is served after a `give-up`.
 
 **Tried.** No fix.
-
-**Test.** `test_a_shard_can_be_given_up_if_its_only_undamaged_replica_has_no_key`
