@@ -40,7 +40,7 @@ class Model:
         assert all(table.place(key) == place for key, place in self.places.items())
         found = [field for head in heads for field in (head.version, head.number, self.dead(head))]
         assert table.look_up(b"".join([*self.heads, subjects[0]])) == packed([*found, 0, 0, 0])
-        alive = [head for head in heads if not self.dead(head)]
+        alive = [head for head in heads if not self.dead(head) and not head.deleted]
         assert table.records == sum(head.kind is Kind.RECORD for head in alive)
         assert table.chunks == sum(head.chunks for head in alive if head.kind is Kind.RECORD)
         assert table.artifacts == sum(head.kind is Kind.ARTIFACT for head in alive)
@@ -93,6 +93,7 @@ def test_it_agrees_with_plain_dictionaries(size, steps):
             own = b"".join(rng.choices(subjects[: rng.choice([3, len(subjects)])], k=rng.choice([0, 1, 1, 1, 2, 5])))
             job, purged = rng.choice(["", "", "embed", "digest"]), rng.random() < 0.2
             head = Head(key, kind, rng.getrandbits(62), rng.getrandbits(64), number, own, b"", step, job, purged)
+            head = replace(head, deleted=step % 7 == 0)
             table.enter(head)
             model.heads[key] = head
             model.hidden.discard(key)
@@ -120,7 +121,7 @@ def test_it_agrees_with_plain_dictionaries(size, steps):
 
 
 def test_it_knows_every_field_and_kind():
-    names = ["key", "kind", "seqno", "version", "number", "subjects", "sources", "chunks", "job", "purged"]
+    names = ["key", "kind", "seqno", "version", "number", "subjects", "sources", "chunks", "job", "purged", "deleted"]
     assert [field.name for field in fields(Head)] == names
     assert [(kind.name, kind.value) for kind in Kind] == [
         ("RECORD", 1),

@@ -111,9 +111,9 @@ def test_another_key_is_refused_and_nothing_is_touched(disk: Disk, other: Cipher
 
 def test_another_format_is_refused(disk: Disk, monkeypatch: pytest.MonkeyPatch) -> None:
     with monkeypatch.context() as patch:
-        patch.setattr(layout, "FORMAT_VERSION", 3)
+        patch.setattr(layout, "FORMAT_VERSION", 4)
         reopen(disk)[0].put([record(1)])
-    with pytest.raises(Unreadable, match="format version 3"):
+    with pytest.raises(Unreadable, match="format version 4"):
         reopen(disk)
 
 

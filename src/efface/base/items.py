@@ -30,6 +30,8 @@ class Head(Struct, array_like=True, frozen=True, gc=False):
     chunks: int = 0  # how many the item has, or had when it was purged
     job: str = ""  # the recipe of the job that this item waits for
     purged: bool = False  # an erasure took the content; the head stays so that the id cannot be reused unseen
+    # A client has deleted it. A record is then a *marker*: alive to lineage and erasures, and absent to every read.
+    deleted: bool = False
 
 
 class Chunk(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
@@ -38,11 +40,12 @@ class Chunk(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
     model: int = 0  # the tenant's `model_at` when it was written (engine/renewal.py)
 
 
-class Body(Struct, array_like=True, frozen=True, gc=False):
+class Body(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
     id: str
     label: str  # the `kind` of its search hits: "chunk" for a record
     chunks: list[Chunk]
     detail: bytes  # an encoded RecordDetail, ArtifactDetail or RemoteDetail
+    revision: int | None = None  # a record's place in its source's own order, if a write has given one
 
 
 class Item(Struct, array_like=True, frozen=True, gc=False):
@@ -72,7 +75,9 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     retried: int = 0
     write_size: int = 0  # while it waits to be embedded: how many records its write had, if they were few
     pending: bytes = b""  # the encoded draft of a write that has stored only its subjects (shard/writes/pending.py)
-    revision: int | None = None  # the source's own order, if a write has given one
+    deleted_ms: int = 0  # of a marker: when it was written
+    # Of a marker that nothing descends from: the log's position, and the last snapshot's number, when that was found.
+    stamp: tuple[int, int] = (0, 0)
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False):

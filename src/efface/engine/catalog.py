@@ -9,9 +9,10 @@ from array import array
 from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
+from msgspec import Struct
 from msgspec.structs import replace
 
-from efface.base.items import SET_ASIDE, Head, Item, Kind, artifact_detail
+from efface.base.items import SET_ASIDE, Head, Item, Kind, artifact_detail, record_detail
 from efface.cluster.control.model import Move
 from efface.engine.lineage.ancestry import Ancestry
 from efface.engine.lineage.encoding import Numbers
@@ -24,6 +25,7 @@ TERM_SHIFT = 32
 WATERMARK_KEY = bytes(16)
 RECHECKED_KEY = bytes(15) + b"\2"  # its version is the position of the last loss that the nightly job has made up for
 REFRESHED_KEY = bytes(15) + b"\3"  # the same of the last reload after which the artifacts were checked against edits
+FORGOTTEN_KEY = bytes(15) + b"\4"  # its version is the highest that a forgotten marker had
 SUMMARISED = 1 << 62  # numbers from here are for records that were summarised before they moved to this shard
 _WORD = (1 << 64) - 1
 _NUMBERS_A_STEP = 4096
@@ -44,6 +46,13 @@ def is_given_up(state: int) -> bool:
 
 def _packed(numbers: Numbers | Sequence[int]) -> bytes:
     return (numbers if isinstance(numbers, np.ndarray) else array("Q", numbers)).tobytes()
+
+
+class Marker(Struct, frozen=True, gc=False):
+    """As in `RecordDetail`. A remote record's says nothing."""
+
+    deleted_ms: int = 0
+    stamp: tuple[int, int] = (0, 0)
 
 
 class DeadNumbers:
@@ -80,6 +89,7 @@ class Catalog:
         self.set_aside: dict[bytes, str] = {}  # the recipes of jobs that are no longer offered
         self.unreported: dict[bytes, int] = {}  # records whose descendants have yet to follow a change, with `retried`
         self.pending: dict[bytes, None] = {}  # living records that hold the first half of a write
+        self.markers: dict[bytes, Marker] = {}  # deleted records and remote records that no erasure has reached
         self.last_numbers: dict[int, int] = {}  # by term
         self.last_number = 0
         self.parent_links = self.encoded_sources_bytes = 0
@@ -108,7 +118,15 @@ class Catalog:
         """The head, if the item has content that may be shown."""
         head = self.heads.get(key)
         is_unready = head and head.kind is Kind.ARTIFACT and (not head.chunks or key in self.withheld)
-        return None if head is None or self.is_dead(head) or is_unready else head
+        return None if head is None or self.is_dead(head) or head.deleted or is_unready else head
+
+    def alive(self, key: bytes) -> Head | None:
+        """The head, unless an erasure has reached it. A marker is alive, since its lineage and subjects still count."""
+        return head if (head := self.heads.get(key)) and not self.is_dead(head) else None
+
+    def deleted_among(self, keys: Iterable[bytes]) -> list[bytes]:
+        """Of records and remote records."""
+        return list(filter(self.markers.__contains__, keys)) if self.markers else []
 
     def living(self, keys: Iterable[bytes]) -> tuple[Numbers, Numbers]:
         """Their versions, and the numbers of records and remote records. Zeros for a key that is unknown or dead."""
@@ -194,7 +212,14 @@ class Catalog:
         """Adds an item in place of any other with its key."""
         head = item.head
         key, number = head.key, head.number
-        if self.waiting.records or self.waiting.by_key or self.set_aside or self.unreported or self.pending:
+        if (
+            self.waiting.records
+            or self.waiting.by_key
+            or self.set_aside
+            or self.unreported
+            or self.pending
+            or self.markers
+        ):
             self._forget_work(key)
         if head.kind is Kind.ARTIFACT:
             key = self._enter_artifact(item)
@@ -202,6 +227,9 @@ class Catalog:
             if key in self.artifact_keys:
                 self._leave_artifact(key)
             self.heads.enter(head)
+            if head.deleted and item.body:
+                detail = record_detail(item.body.detail) if head.kind is Kind.RECORD else None
+                self.markers[key] = Marker(detail.deleted_ms, detail.stamp) if detail else Marker()
             if head.purged and head.subjects:
                 self.naming_stubs[key] = None
             elif self.naming_stubs:
@@ -223,6 +251,7 @@ class Catalog:
         self.set_aside.pop(key, None)
         self.unreported.pop(key, None)
         self.pending.pop(key, None)
+        self.markers.pop(key, None)
 
     def _enter_artifact(self, item: Item) -> bytes:
         head, size = item.head, len(item.head.sources)
@@ -287,7 +316,7 @@ class Catalog:
         self.hidden |= dict.fromkeys(keys)
         for key in self.waiting.among(keys):
             self._forget_work(key)
-        for work in self.set_aside, self.unreported, self.pending:
+        for work in self.set_aside, self.unreported, self.pending, self.markers:
             for key in filter(work.__contains__, keys if work else ()):
                 self._forget_work(key)
         self.waiting.by_key |= {key: self.recipes[key] for key in filter(self.recipes.__contains__, keys)}

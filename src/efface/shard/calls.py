@@ -30,6 +30,7 @@ class Change(Struct, array_like=True, gc=False):
     drops: list[bytes]
     new: list[bytes] = []  # the records that the primary did not have
     ticket: int = 0  # they are shown only once this is confirmed
+    is_lazy: bool = False  # the drops need not be durable, so the commit waits for no purge
 
 
 class Replicate(FromPrimary[Room]):
@@ -116,6 +117,13 @@ class ToPrimary(ToShard[Reply], Generic[Reply]):
     tenant: bytes
 
 
+class Patch(Struct, array_like=True, frozen=True, gc=False):
+    """Which fields it leaves out. Its `meta` is merged with the stored one."""
+
+    keeps_chunks: bool
+    keeps_suggest: bool
+
+
 class Terms(Struct, array_like=True, frozen=True, gc=False):
     """What a client has said about a record, besides its content."""
 
@@ -123,6 +131,7 @@ class Terms(Struct, array_like=True, frozen=True, gc=False):
     merge: bool
     mark: bytes = b""  # the same for each try of a client's write
     if_related: bool = False
+    patch: Patch | None = None
 
 
 class Earlier(Struct, array_like=True):
@@ -157,6 +166,7 @@ class ArtifactDraft(Struct, array_like=True, gc=False):
     content: Chunk | None
     order: list[bytes] = []  # the keys of all parents as they were declared, unless the records came first
     mark: bytes = b""  # the same for each try of a client's write
+    deleted: bool = False  # it then has no parents and no content
 
 
 class WriteArtifacts(ToPrimary[Written]):

@@ -34,7 +34,8 @@ async def _reach(view: View, target: bytes) -> AsyncIterator[tuple[list[Head], l
     async for some in paced_by(covered, HEADS_A_STEP, lambda head: 1 + len(head.subjects) // (4 * DIGEST_BYTES)):
         if not (heads := [head for head in some if not catalog.is_dead(head)]):
             continue
-        yield [head for head in heads if head.kind is Kind.RECORD and tenant.shard_of(head.key) == view.shard], []
+        records = (head for head in heads if head.kind is Kind.RECORD and not head.deleted)
+        yield [head for head in records if tenant.shard_of(head.key) == view.shard], []
         is_artifact, numbers = heads[0].kind is Kind.ARTIFACT, [head.number for head in heads]
         reached = catalog.descendants(target) if is_artifact else catalog.ancestry.reached(numbers)
         async for keys in paced(list(reached), HEADS_A_STEP):

@@ -36,7 +36,7 @@ async def _regain(replica: Replica, slice_: Slice) -> bool:
     async for buckets in paced(range(BUCKETS), max(1, KEYS_A_STEP * BUCKETS // max(len(catalog.heads), 1))):
         slice_.require_open()
         gained = door.gained_subjects(slice_, list(catalog.states(buckets)))
-        living = filter(None, map(catalog.readable, gained))
+        living = filter(None, map(catalog.alive, gained))
         keys = [head.key for head in living if united(head.subjects, gained[head.key]) != head.subjects]
         while keys:
             slice_.require_open()

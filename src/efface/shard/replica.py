@@ -340,7 +340,7 @@ class Replica:
                     if (*order, at) > self._stored:  # or a second copy of this batch would write over its later steps
                         self._overwrite(slice_, items, [] if step.start else change.drops, new)
                         self._stored = (*order, at)
-                    touched[slice_] = touched.get(slice_, False) or bool(change.drops)
+                    touched[slice_] = touched.get(slice_, False) or (bool(change.drops) and not change.is_lazy)
         await self.sync(touched)
         self._check_link(call)
 

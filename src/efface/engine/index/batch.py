@@ -53,13 +53,17 @@ class Batch:
             if body is None or not body.chunks:
                 self.rowless.append(item)
                 continue
-            id_, label, index = body.id, body.label, 0
+            id_, label, revision, index = body.id, body.label, body.revision, 0
             is_chunk = label == RECORD_LABEL
             for chunk in body.chunks:
                 texts.append(text := chunk.text)
                 vectors.append(chunk.vector or b"")
                 if resident:
-                    hits.append(ChunkHit(id_, index, text) if is_chunk else ArtifactHit(label, id_, head.version, text))
+                    hits.append(
+                        ChunkHit(id_, index, text, revision)
+                        if is_chunk
+                        else ArtifactHit(label, id_, head.version, text)
+                    )
                 chars, index = chars + len(text), index + 1
             if head.kind is record:
                 if (meta := record_detail(body.detail).meta) not in by_meta:

@@ -8,10 +8,11 @@ from msgspec import Struct
 RECORD_LABEL = "chunk"
 
 
-class ChunkHit(Struct, tag_field="kind", tag=RECORD_LABEL, gc=False):
+class ChunkHit(Struct, tag_field="kind", tag=RECORD_LABEL, gc=False, omit_defaults=True):
     record: str
     chunk: int
     text: str
+    revision: int | None = None
 
 
 class ArtifactHit(Struct, gc=False):
@@ -21,8 +22,8 @@ class ArtifactHit(Struct, gc=False):
     text: str
 
 
-def make_hit(label: str, id: str, version: int, index: int, text: str) -> ChunkHit | ArtifactHit:
-    return ChunkHit(id, index, text) if label == RECORD_LABEL else ArtifactHit(label, id, version, text)
+def make_hit(label: str, id: str, version: int, index: int, text: str, revision: int | None) -> ChunkHit | ArtifactHit:
+    return ChunkHit(id, index, text, revision) if label == RECORD_LABEL else ArtifactHit(label, id, version, text)
 
 
 _encoder = msgspec.json.Encoder()

@@ -64,6 +64,8 @@ class StoredChunk(Protocol):
     def text(self) -> str: ...
     @property
     def vector(self) -> bytes | None: ...
+    @property
+    def revision(self) -> int | None: ...
 
 
 class Work(NamedTuple):
@@ -487,4 +489,6 @@ def _address(pointer: Pointer) -> int:
 
 
 def _encode(chunk: StoredChunk | None) -> bytes:
-    return encode_hit(make_hit(chunk.label, chunk.id, chunk.version, chunk.index, chunk.text)) if chunk else b""
+    if chunk is None:
+        return b""
+    return encode_hit(make_hit(chunk.label, chunk.id, chunk.version, chunk.index, chunk.text, chunk.revision))

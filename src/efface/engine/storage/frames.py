@@ -16,6 +16,7 @@ from efface.base.items import Body, Chunk, Head, Item, Kind
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.layout import (
+    DELETED,
     MORE_SUBJECTS,
     OFFSET_BITS,
     PURGED,
@@ -43,9 +44,12 @@ class Block(Struct, array_like=True, gc=False):
 
     id: str | None  # None if the item has no body
     label: str
-    version: int
+    edition: int | tuple[int, int]  # the version, or the version and the revision
     first: int  # the index of its first chunk in the item
     chunks: list[Chunk]
+
+    def version_and_revision(self) -> tuple[int, int | None]:
+        return self.edition if isinstance(self.edition, tuple) else (self.edition, None)
 
 
 class _FirstBlock(Block, array_like=True, gc=False):
@@ -67,8 +71,9 @@ def pack_frame(
 ) -> tuple[bytes, Locators]:
     head, body = item.head, item.body
     name, label, chunks, detail = (body.id, body.label, body.chunks, body.detail) if body else (None, "", [], b"")
+    edition = head.version if body is None or body.revision is None else (head.version, body.revision)
     block = _FirstBlock(
-        name, label, head.version, 0, chunks, detail, head.key, head.seqno, head.chunks, head.job, head.sources
+        name, label, edition, 0, chunks, detail, head.key, head.seqno, head.chunks, head.job, head.sources
     )
     locator = segment << SEGMENT_SHIFT | offset << PLACE_BITS
     if len(chunks) <= _BLOCK_CHUNKS and len(plain := _encode(block)) <= BLOCK_BYTES:
@@ -78,7 +83,7 @@ def pack_frame(
     locators: list[int] = []
     for first, end in _cut(chunks, len(detail) + len(head.sources)):
         block.chunks = chunks[first:end]
-        plain = _encode(Block(name, label, head.version, first, block.chunks) if blocks else block)
+        plain = _encode(Block(name, label, edition, first, block.chunks) if blocks else block)
         blocks.append(sealed := _seal(plain, cipher, next(nonces)))
         locators += range(locator, locator + end - first)
         locator += len(sealed) << PLACE_BITS
@@ -114,11 +119,22 @@ def unpack_frame(slots: bytes, frame: bytes, cipher: Cipher, segment: int) -> tu
     block, locators = _open_blocks(frame, cipher, key, segment << SEGMENT_SHIFT | offset << PLACE_BITS)
     if length != len(frame) or block.seqno != seqno or kind not in _KINDS:
         raise Corrupt("a slot does not match its frame")
-    purged = flags & PURGED != 0
+    purged, deleted, (version, revision) = flags & PURGED != 0, flags & DELETED != 0, block.version_and_revision()
     head = Head(
-        key, _KINDS[kind], seqno, block.version, number, subjects, block.sources, block.chunk_count, block.job, purged
+        key,
+        _KINDS[kind],
+        seqno,
+        version,
+        number,
+        subjects,
+        block.sources,
+        block.chunk_count,
+        block.job,
+        purged,
+        deleted,
     )
-    return Item(head, None if block.id is None else Body(block.id, block.label, block.chunks, block.detail)), locators
+    body = None if block.id is None else Body(block.id, block.label, block.chunks, block.detail, revision)
+    return Item(head, body), locators
 
 
 def unpack_chunks(frame: bytes, cipher: Cipher, key: bytes) -> list[Chunk]:
@@ -144,7 +160,7 @@ def _open_blocks(frame: bytes, cipher: Cipher, key: bytes, locator: int) -> tupl
             while at < len(frame):
                 size, nonce = BLOCK_PREFIX.unpack_from(frame, at)
                 more = decode_block(cipher.open(nonce, frame[at + PREFIX_BYTES : at + size], None))
-                if more.first != len(locators) or more.id != block.id or more.version != block.version:
+                if more.first != len(locators) or more.id != block.id or more.edition != block.edition:
                     break
                 block.chunks += more.chunks
                 first = locator + (at << PLACE_BITS)

@@ -22,7 +22,7 @@ from efface.base.items import Head
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Unreadable
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 SLOT_BYTES = 64
 OFFSET_BITS = 29
 MAX_FILE_BYTES = 1 << OFFSET_BITS
@@ -36,7 +36,7 @@ _NAME = re.compile(r"([0-3][0-9a-f]{7})\.(seg|end)")
 # Besides the item kinds, a slot's kind can be one of these.
 MORE_SUBJECTS = 0xFE
 SHREDDED = 0xFF
-PURGED, HAS_BODY, SEALED = 1, 2, 4
+PURGED, HAS_BODY, SEALED, DELETED = 1, 2, 4, 8
 
 _FLAGS_AT = 59
 _MAGIC = b"effaceSG"
@@ -90,7 +90,8 @@ def slots_needed(subjects: int) -> int:
 def pack_slots(head: Head, has_body: bool, offset: int, length: int, cipher: Cipher) -> bytes:
     """An item's slot, which holds its first subject, and one more slot for each further two."""
     subjects = head.subjects
-    count, flags = len(subjects) // DIGEST_BYTES, head.purged | has_body << 1
+    count = len(subjects) // DIGEST_BYTES
+    flags = head.purged * PURGED | has_body * HAS_BODY | head.deleted * DELETED
     first = SLOT.pack(head.key, subjects, head.number, head.seqno, offset, length, count, head.kind, flags)
     if count < 2:
         return _finished(first, cipher)

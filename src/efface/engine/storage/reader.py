@@ -37,6 +37,7 @@ class StoredChunk(Struct, frozen=True, gc=False):
     index: int
     text: str
     vector: bytes | None
+    revision: int | None = None
 
 
 @lru_cache(maxsize=1 << 14)
@@ -64,4 +65,7 @@ class ChunkReader:
             chunk = block.chunks[place]
         except (OSError, InvalidTag, IndexError, struct.error, msgspec.DecodeError):
             return None
-        return StoredChunk(block.id or "", block.label, block.version, block.first + place, chunk.text, chunk.vector)
+        version, revision = block.version_and_revision()
+        return StoredChunk(
+            block.id or "", block.label, version, block.first + place, chunk.text, chunk.vector, revision
+        )

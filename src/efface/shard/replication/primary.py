@@ -435,11 +435,17 @@ class Primary:
         if new:
             self._new.append((first, self._ticket))
 
+    def drop(self, slice_: Slice, keys: list[bytes]) -> None:
+        """Forgets items on every member. Until the next purge, a crash may bring them back as they were last put."""
+        self.check()
+        self.replica.apply(slice_.tenant, [], keys)
+        self._send(slice_, calls.Change(slice_.tenant, [], keys, is_lazy=True), sum(map(len, keys)))
+
     def _send(self, slice_: Slice, change: calls.Change, size: int) -> None:
         self._ticket += 1
         self._uncommitted.append((change, size, self._ticket))
         self._uncommitted_bytes += size
-        self._unsynced[slice_] = self._unsynced.get(slice_, False) or bool(change.drops)
+        self._unsynced[slice_] = False
         self._written.notify()
         for link, _ in self._links.values():
             link.push(change, size, self._ticket)

@@ -21,7 +21,8 @@ READ_SHARE = 16  # a record's content is only read, which costs this much less t
 def as_remote_record(item: Item) -> Item:
     """What the shard with a tenant's artifacts keeps of another shard's living record: all but its content."""
     record = item.head
-    return Item(Head(record.key, Kind.REMOTE_RECORD, 0, record.version, 0, record.subjects), remote_body(item))
+    head = Head(record.key, Kind.REMOTE_RECORD, 0, record.version, 0, record.subjects, deleted=record.deleted)
+    return Item(head, remote_body(item))
 
 
 async def describe(primary: Primary, call: calls.Describe) -> calls.Described:
@@ -55,7 +56,7 @@ def differences(primary: Primary, tenant: bytes, keys: list[bytes], versions: li
             break
         if (head := slice_.catalog.heads.get(keys[at])) is None:
             described.unknown.append(keys[at])
-        elif (item := view.get(head.key)) is None:
+        elif (item := slice_.stored(head.key) if head.key in slice_.catalog.markers else view.get(head.key)) is None:
             described.erased.append(head.key)
         else:
             described.changed.append(as_remote_record(item))

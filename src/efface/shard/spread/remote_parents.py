@@ -7,11 +7,12 @@ for its subjects too, so a parent that is known already costs one look-up on eac
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from efface.api.schemas import WriteStatus
 from efface.base.digests import united
 from efface.base.errors import Refused
-from efface.base.items import Head, Item, Kind
+from efface.base.items import Item, Kind
 from efface.base.tasks import attempt_all, paced
 from efface.engine.slice import STEP_ITEMS, Slice
 from efface.shard import calls
@@ -84,7 +85,10 @@ class RemoteParents:
         found = {key: self.absent[key] for key in filter(self.absent.__contains__, records)} if self.absent else {}
         for at in np.flatnonzero(catalog.living(records)[1] == 0).tolist():
             head = catalog.heads.get(key := records[at])
-            found[key] = "erased" if head and not is_dropped(head) else found.get(key, "unknown_parent")
+            is_erased = head and catalog.is_dead(head) and not is_dropped(head)
+            found[key] = "erased" if is_erased else found.get(key, "unknown_parent")
+        for key in catalog.deleted_among(records):
+            found.setdefault(key, "unknown_parent")
         return found
 
 
@@ -106,8 +110,8 @@ def _merge_sources(primary: Primary, slice_: Slice, sources: Iterable[Item], dea
         is_stray = old and old.kind is Kind.RECORD and tenant.writer_of(key) not in (None, slice_.shard)
         if old and old.kind is not Kind.REMOTE_RECORD and not is_stray:
             continue
-        if old is None or catalog.is_dead(old):
-            if old and dead.get(key) != old.seqno:
+        if old is None or catalog.is_dead(old) or not old.number:
+            if source.head.deleted or (old and dead.get(key) != old.seqno):  # nothing here descends from the marker
                 continue
             number = last_number = last_number + 1
         else:
@@ -115,5 +119,5 @@ def _merge_sources(primary: Primary, slice_: Slice, sources: Iterable[Item], dea
             if (version, subjects, Kind.REMOTE_RECORD) == (old.version, old.subjects, old.kind):
                 continue
         seqno += 1
-        changed.append(Item(Head(key, Kind.REMOTE_RECORD, seqno, version, number, subjects), source.body))
+        changed.append(Item(replace(source.head, seqno=seqno, number=number, subjects=subjects), source.body))
     primary.put(slice_, changed)

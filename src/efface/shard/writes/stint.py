@@ -45,6 +45,6 @@ class Stint:
 
     def _stored_us(self, key: bytes) -> int:
         slice_ = self._primary.replica.find(self._tenant)
-        if slice_ is None or (head := slice_.catalog.readable(key)) is None:
+        if slice_ is None or (head := slice_.catalog.alive(key)) is None:
             return 0
         return slice_.stored_bytes(key) // _READ_BYTES_A_US + len(head.subjects) // DIGEST_BYTES * _A_SUBJECT_US

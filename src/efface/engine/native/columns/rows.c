@@ -182,7 +182,7 @@ static void count_head(Table *table, const Row *row, int64_t sign) {
     table->heads += sign;
     if (row->kind == SOURCE) table->sources += sign;
     if (is_numbered(row)) count_number(table, row, sign);
-    if (is_dead(row)) return;
+    if (is_dead(row) || row->flags & DELETED) return;
     if (row->kind == RECORD) table->records += sign, table->chunks += sign * row->chunks;
     if (row->kind == ARTIFACT) table->artifacts += sign;
 }

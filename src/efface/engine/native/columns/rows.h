@@ -4,7 +4,7 @@
 #include "containers.h"
 
 enum { RECORD = 1, ARTIFACT, SOURCE, MARK, KINDS }; // as in items.py
-enum { PURGED = 1, HIDDEN = 2, HAS_JOB = 4, PLACED = 8, SEEN = 16 };
+enum { PURGED = 1, HIDDEN = 2, HAS_JOB = 4, PLACED = 8, SEEN = 16, DELETED = 32 };
 enum { PAGE_BITS = 6, PAGE_NUMBERS = 1 << PAGE_BITS };
 
 typedef struct {
@@ -46,7 +46,7 @@ typedef struct {
     PyObject *jobs;
     u64 row_bytes, link_bytes; // the accounts: of rows and prefixes; of pages, subjects and lists
     u64 row_capacity, heads, places, last_seqno;
-    u64 records, chunks, artifacts;                     // that are alive
+    u64 records, chunks, artifacts;                     // that are alive, and not deleted
     u64 numbered, dead_numbers, sources, subject_links; // dead ones too
     u64 fingerprints[BUCKETS];
 } Table;

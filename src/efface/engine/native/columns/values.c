@@ -1,7 +1,7 @@
 #include "values.h"
 
-static const char *const FIELD_NAMES[FIELDS] = {"key",      "kind",    "seqno",  "version", "number",
-                                                "subjects", "sources", "chunks", "job",     "purged"};
+static const char *const FIELD_NAMES[FIELDS] = {"key",     "kind",   "seqno", "version", "number", "subjects",
+                                                "sources", "chunks", "job",   "purged",  "deleted"};
 static PyObject *field_names[FIELDS], *head_type, *kinds[KINDS], *no_job;
 PyObject *usual_job;
 
@@ -61,15 +61,16 @@ void release(PyObject **fields) {
 bool read_head(PyObject *object, PyObject **fields, Head *head) {
     for (int field = 0; field < FIELDS; field++)
         if (!(fields[field] = PyObject_GetAttr(object, field_names[field]))) return false;
-    int job, purged;
+    int job, purged, deleted;
     if (!(head->key = digest(fields[KEY])) || !whole(fields[KIND], KINDS - 1, &head->kind) ||
         !whole(fields[SEQNO], UINT64_MAX >> 2, &head->seqno) || !whole(fields[VERSION], UINT64_MAX, &head->version) ||
         !whole(fields[NUMBER], head->kind == ARTIFACT ? UINT32_MAX : UINT64_MAX, &head->number) ||
         !whole(fields[CHUNKS], UINT32_MAX, &head->chunks) ||
         !(head->subjects = packed(fields[SUBJECTS], DIGEST, &head->subject_count)) ||
-        (job = PyObject_IsTrue(fields[JOB])) < 0 || (purged = PyObject_IsTrue(fields[IS_PURGED])) < 0)
+        (job = PyObject_IsTrue(fields[JOB])) < 0 || (purged = PyObject_IsTrue(fields[IS_PURGED])) < 0 ||
+        (deleted = PyObject_IsTrue(fields[IS_DELETED])) < 0)
         return false;
-    head->flags = job * HAS_JOB | purged * PURGED;
+    head->flags = job * HAS_JOB | purged * PURGED | deleted * DELETED;
     return head->kind || fail(PyExc_ValueError, "a head has no kind");
 }
 
@@ -114,10 +115,11 @@ PyObject *head_of(Table *table, u32 id, PyObject *key) {
         [CHUNKS] = PyLong_FromUnsignedLongLong(row->chunks),
         [JOB] = Py_NewRef(job ? job : row->flags & HAS_JOB ? usual_job : no_job),
         [IS_PURGED] = PyBool_FromLong(row->flags & PURGED),
+        [IS_DELETED] = PyBool_FromLong(row->flags & DELETED),
     };
     if (!PyErr_Occurred())
         head = PyObject_CallFunctionObjArgs(head_type, made[0], made[1], made[2], made[3], made[4], made[5], made[6],
-                                            made[7], made[8], made[9], NULL);
+                                            made[7], made[8], made[9], made[10], NULL);
     release(made);
     return head;
 }

@@ -4,7 +4,7 @@
 #include "rows.h"
 
 // The fields of items.Head, in order.
-enum { KEY, KIND, SEQNO, VERSION, NUMBER, SUBJECTS, SOURCES, CHUNKS, JOB, IS_PURGED, FIELDS };
+enum { KEY, KIND, SEQNO, VERSION, NUMBER, SUBJECTS, SOURCES, CHUNKS, JOB, IS_PURGED, IS_DELETED, FIELDS };
 
 extern PyObject *usual_job; // of a row that has a job, and no entry in `jobs`: a backlog then takes no memory here
 
