@@ -72,11 +72,11 @@ class Preview:
         return _remains([item.reach for item in self.items], self.total)
 
     def left(self) -> Remains:
-        """Once the targets are erased. A list that took several calls was told of records that its other calls took."""
+        """Once the targets are erased. A preview also names artifacts that go, and what a list's other calls take."""
         mentioned = [
             item.target for item in self.items if item.reach.mentions_count or item.reach.named_artifacts_count
         ]
-        if self.total or not mentioned:
+        if (self.total and not self.total.named_artifacts) or not mentioned:
             return self.remains
         reaches = self._client.survey(self.tenant, *mentioned)
         return _remains(reaches.results, reaches.total)
