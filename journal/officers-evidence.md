@@ -41,3 +41,17 @@ page is read between those. Each page costs a pass over the period's part of tha
 The file is a list of ordinary certificates. A signature over the list would prove that none was left out, but needs a new
 signed format and a second node that checks the list; it was not built. So `verify` trusts nothing of the wrapper, and names the
 reference only for the certificates whose signed reference it is. The command writes all certificates or none.
+
+## A lost admin token
+
+The recovery key is an X25519 key, so it can decrypt and cannot sign.
+
+| Option | Why not, or why |
+| --- | --- |
+| A node makes a token and returns it sealed to the recovery key | Anyone who reaches a node could fill the log with tokens |
+| Open the operator's sealed signing key, and sign a request with it | `signing.key` alone would then give an admin token, and an upgraded cluster may have no such key |
+| A proof under the secret that all nodes share, so that any node takes it | A removed node's folder holds that secret |
+| **A proof under the node's own key, for one token's hash, sealed to the recovery key** | Chosen. It needs no state and no clock, and a replay adds nothing |
+
+The cost is that both calls must reach one node. The first version answered 503 on any other, and the test that generates requests
+from the OpenAPI description then retried for ever. It is now a 409, on which the client tries the next node.

@@ -8,7 +8,7 @@ from typing import Any, get_args
 
 from msgspec import Struct
 
-from efface.api import limits
+from efface.api import limits, recovery
 from efface.api import schemas as s
 from efface.api.service import Grant, Service
 from efface.base.errors import Refused, Unavailable
@@ -290,6 +290,11 @@ SECTIONS: dict[str, list[Route]] = {
     "Tokens": [
         Route("create_token", "POST /v1/tokens", "Make a token",
               (), _create_token, s.IssuedToken, s.NewToken),
+        # A call without a token has its body dropped unread, so these two take a query. It holds no secret.
+        Route("challenge", "GET /v1/recovery/challenge", "A proof for a new admin token, sealed to the recovery key",
+              None, lambda v, c: v.challenge(c.request), recovery.Challenge, query=recovery.NewChallenge, fresh=False),
+        Route("recover_token", "POST /v1/recovery/token", "Make that token an admin's, given the opened proof",
+              None, lambda v, c: v.recover_token(c.request), s.Grant, query=recovery.RecoverToken, fresh=False),
         Route("list_tokens", "GET /v1/tokens", "All tokens, without their text",
               (), lambda v, c: v.list_tokens(c.grant), s.Tokens),
         Route("revoke_token", "DELETE /v1/tokens/{id}", "Revoke a token",

@@ -9,6 +9,7 @@ from asyncio import Future
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Protocol, TypeAlias, TypeVar
 
+from efface.api import recovery
 from efface.api import schemas as s
 from efface.api.schemas import Grant
 from efface.base.read_index import ReadIndex
@@ -145,6 +146,10 @@ class Service(Protocol):
     async def until_noted(self, note: int, timeout_s: float) -> None: ...
 
     def create_token(self, grant: Grant, request: s.NewToken) -> Answer[s.IssuedToken]: ...
+
+    def challenge(self, request: recovery.NewChallenge) -> Answer[recovery.Challenge]: ...
+
+    def recover_token(self, request: recovery.RecoverToken) -> Answer[s.Grant]: ...
 
     def list_tokens(self, grant: Grant) -> Answer[s.Tokens]: ...
 

@@ -69,11 +69,15 @@ def with_period(command: Callable[..., None]) -> Callable[..., None]:
 
 @contextmanager
 def connected(
-    config: Path, retry_s: float = RETRY_S, urls: list[str] | None = None, token: str | None = None
+    config: Path | None,
+    retry_s: float = RETRY_S,
+    urls: list[str] | None = None,
+    token: str | None = None,
+    ca: Path | None = None,
 ) -> Iterator[Client]:
     """A client, whose failures end the command with the right exit code."""
     try:
-        client = Client(config, urls=urls, token=token or os.environ.get(TOKEN_VARIABLE), retry_s=retry_s)
+        client = Client(config, urls=urls, token=token or os.environ.get(TOKEN_VARIABLE), ca=ca, retry_s=retry_s)
     except ValueError as error:
         raise Stop(Exit.BAD_INPUT, str(error), "Name the cluster with --config or EFFACE_CONFIG.") from error
     try:

@@ -6,17 +6,15 @@ import os
 from pathlib import Path
 
 import click
-from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
-from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
-from efface.base.config import trust
+from efface.base.config import recovery_key, trust
 from efface.base.config.layout import CLIENT_FILE
 from efface.base.config.settings import ConfigError
 from efface.base.sealing import Sealer
 from efface.cli.cluster import split_settings
 from efface.cli.data_folders import read_folders, surviving_log
-from efface.cli.exits import Exit, Stop
+from efface.cli.exits import Exit, Stop, reading_input
 from efface.cli.output import counted, say
 from efface.cluster.control import commands as c
 from efface.cluster.control.snapshots import describe_loss
@@ -96,7 +94,7 @@ def restore(
     if (without or given_up) and not folders:
         raise click.UsageError("--without and --give-up need --folder")
     inputs = read_folders(folders, without, given_up) if folders else None
-    source = Source(snapshots, bundle, _operator_key(key), snapshot, list(map(surviving_log, logs)), inputs)
+    source = Source(snapshots, bundle, _recovery_key(key), snapshot, list(map(surviving_log, logs)), inputs)
     if only_check:
         return asyncio.run(_check(source))
     if folder is None or not addresses:
@@ -171,12 +169,6 @@ def _describe_folders(folders: Examination) -> None:
     say(f"Writes since the folders were copied are missing.{when}")
 
 
-def _operator_key(path: Path) -> X25519PrivateKey:
-    wrong = click.BadParameter(f"{path} is not an X25519 private key in PEM form", param_hint="--key")
-    try:
-        key = load_pem_private_key(path.read_bytes(), None)
-    except (ValueError, TypeError, UnsupportedAlgorithm) as error:
-        raise wrong from error
-    if not isinstance(key, X25519PrivateKey):
-        raise wrong
-    return key
+def _recovery_key(path: Path) -> X25519PrivateKey:
+    with reading_input():
+        return recovery_key.read(path)

@@ -7,11 +7,14 @@ from pathlib import Path
 from typing import get_args
 
 import click
+import msgspec
 
 from efface.api.schemas import IssuedToken, Role
+from efface.base.config import layout
+from efface.base.config.files import write_file
 from efface.base.errors import Unavailable
-from efface.cli.exits import Exit, Stop
-from efface.cli.options import ID, TOKEN_VARIABLE, confirm, connected, json_option, with_client, yes_option
+from efface.cli.exits import Exit, Stop, reading_input
+from efface.cli.options import ID, RETRY_S, TOKEN_VARIABLE, confirm, connected, json_option, with_client, yes_option
 from efface.cli.output import print_json, printable, remark, say, table
 from efface.client import Client
 from efface.client.access import config_file, read_config
@@ -19,7 +22,7 @@ from efface.client.access import config_file, read_config
 
 @click.group()
 def token() -> None:
-    """Create, list, revoke and rotate tokens."""
+    """Create, list, revoke, rotate and recover tokens."""
 
 
 @token.command()
@@ -91,6 +94,30 @@ def rotate(client: Client, token_id: str | None, keep_old: bool, yes: bool, as_j
                 advice = f"The new token is in force. Finish with `efface token revoke {old.id}`."
                 raise Stop(Exit.UNAVAILABLE, str(error), advice) from error
         remark(f"Revoked the token {old.id}.")
+
+
+@token.command()
+@click.argument("folder", metavar="DIR", type=click.Path(exists=True, file_okay=False, path_type=Path))
+@click.option("--key", required=True, type=click.Path(path_type=Path), help="The cluster's recovery.key.")
+@click.option("--url", "urls", multiple=True, help="A node's URL. Repeatable.  [default: those of the nodes in DIR]")
+def recover(folder: Path, key: Path, urls: tuple[str, ...]) -> None:
+    """Write a new DIR/client.toml with a new admin token, when the old one is lost.
+
+    The nodes must be running. No other token is revoked.
+    """
+    with reading_input():
+        urls = urls or tuple(node.me.url(node.settings.tls) for node in layout.load_nodes(folder))
+        tls = {"ca": "ca.pem"} if any(url.startswith("https:") for url in urls) and (folder / "ca.pem").exists() else {}
+        with connected(None, RETRY_S, list(urls), "lost", folder / "ca.pem" if tls else None) as client:
+            issued = client.recover_token(key)
+    path = folder / layout.CLIENT_FILE
+    try:
+        write_file(path, msgspec.toml.encode({"urls": urls, "token": issued.token, **tls}), secret=True)
+    except OSError as error:
+        _hand_over(issued, as_json=False)
+        raise Stop(Exit.FAILED, f"cannot write {path}: {error.strerror}. The token above is in force.") from error
+    say(f"Wrote {path}, with the new admin token {issued.id}.")
+    remark("The lost token is still in force. Find it with `efface token list`, and end it with `efface token revoke`.")
 
 
 def _hand_over(issued: IssuedToken, as_json: bool) -> None:

@@ -155,6 +155,7 @@ class Client:
     move_snapshots = _call(AsyncClient.move_snapshots)
     cancel_rebuild = _call(AsyncClient.cancel_rebuild)
     create_token = _call(AsyncClient.create_token)
+    recover_token = _call(AsyncClient.recover_token)
     tokens = _call(AsyncClient.tokens)
     revoke_token = _call(AsyncClient.revoke_token)
     whoami = _call(AsyncClient.whoami)

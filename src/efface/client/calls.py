@@ -1,14 +1,17 @@
 """Every call of the API, written once. Nothing here awaits anything but the transport, so `Client` can run it too."""
 
+import hashlib
+import secrets
 from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 from contextlib import aclosing, suppress
 from datetime import UTC, date, datetime, timedelta
 from operator import attrgetter
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar, get_args
 
 import msgspec
 
-from efface.api import limits, schemas
+from efface.api import limits, recovery, schemas
 from efface.api.schemas import Artifact, Record, Role, State, Target
 from efface.base.config import shared
 from efface.base.config.settings import ConfigError
@@ -33,6 +36,7 @@ Moment = date | str | None  # a datetime needs its time zone, and a date stands 
 RETRY_S = 60.0
 POLL_S = 0.5
 PAGE_SIZE = 1000
+RECOVERY_TRIES = 500  # calls go to the nodes in turn, and only the one that made a challenge takes its proof
 CLOCK_SKEW = timedelta(seconds=60)  # between this machine and the nodes
 _is_partial = attrgetter("partial")
 _losses_in = attrgetter("shared_records", "lost_artifacts", "lost_shared_artifacts")
@@ -593,6 +597,25 @@ class AsyncClient:
         """Issues a token. Its text cannot be fetched again."""
         body = encode(schemas.NewToken(role, tenant))
         return await self._session.call(b"POST", "/v1/tokens", schemas.IssuedToken, body)
+
+    async def recover_token(self, key: StrPath) -> schemas.IssuedToken:
+        """Issues an admin token to whoever has the file recovery.key. This client's own token need not be valid."""
+        from efface.base.config import recovery_key  # loads the cryptography library, which no other call needs
+
+        private_key, token = recovery_key.read(Path(key)), f"efface-{secrets.token_urlsafe(32)}"
+        token_hash = hashlib.sha256(token.encode()).digest()
+        challenge = await self._get(
+            with_query("/v1/recovery/challenge", token_hash=token_hash.hex()), recovery.Challenge
+        )
+        proof = recovery_key.open_proof(private_key, bytes.fromhex(challenge.sealed), token_hash)
+        path = with_query("/v1/recovery/token", token_hash=token_hash.hex(), node=challenge.node, proof=proof.hex())
+        for _ in range(RECOVERY_TRIES):
+            try:
+                return schemas.IssuedToken((await self._session.call(b"POST", path, schemas.Grant)).id, token)
+            except Refused as refusal:
+                if refusal.code != "other_node":
+                    raise
+        raise Unavailable(f"{challenge.node} made the challenge, and does not answer now")
 
     async def tokens(self) -> list[schemas.Grant]:
         """The id, role and tenant of every token in force."""

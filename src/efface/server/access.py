@@ -1,18 +1,21 @@
 """Tokens. The log holds only their hashes."""
 
 import hashlib
+import hmac
 import secrets
 from collections import Counter
 from typing import cast
 
-from efface.api import limits
+from efface.api import limits, recovery
 from efface.api import schemas as s
+from efface.base.config import recovery_key
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
 from efface.cluster.bundling.revocations import PATIENCE_S, IsRevoked
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Token, is_last_admin
+from efface.erasure.audit import BY_RECOVERY_KEY
 from efface.server.front import Front, not_found
 
 
@@ -76,6 +79,28 @@ class Access(Front):
         finally:
             self._issuing -= Counter([sealed])
         return issued
+
+    def challenge(self, request: recovery.NewChallenge) -> recovery.Challenge:
+        sealed = recovery_key.seal_proof(self.env.config, bytes.fromhex(request.token_hash))
+        return recovery.Challenge(self.env.node, sealed.hex())
+
+    async def recover_token(self, request: recovery.RecoverToken) -> s.Grant:
+        """The token's id follows from its hash, so that a repeat adds no other, and does not undo its revocation."""
+        token_hash, token_id = bytes.fromhex(request.token_hash), f"tok-{request.token_hash[:12]}"
+        if request.node != self.env.node:
+            raise Refused(409, "other_node", "send the proof to the node that made the challenge")
+        if not self.mirror.booted:
+            raise Unavailable("this node is starting")
+        if not hmac.compare_digest(bytes.fromhex(request.proof), recovery_key.proof_for(self.env.config, token_hash)):
+            raise Refused(403, "bad_proof", "this is not the proof that was sealed to the recovery key")
+        await self.mirror.bundled(self.state.position)  # as for any other token
+        if token_hash in self.state.tokens:
+            await self._announcer.announce(self.state.position)
+        elif token_id not in self.state.removed_tokens:
+            await self.decide(c.AddToken(token_id, token_hash, "admin", None, BY_RECOVERY_KEY))
+        if token_hash not in self.state.tokens:
+            raise Refused(409, "revoked", "this token has been revoked; recover with a new one")
+        return self._describe(self.state.tokens[token_hash])
 
     def list_tokens(self, grant: s.Grant) -> s.Tokens:
         tokens = self._of_tenant.get(self.sealer.seal_name(grant.tenant), {}) if grant.tenant else self.state.tokens

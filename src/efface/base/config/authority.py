@@ -14,7 +14,7 @@ from efface.base.config.settings import Admission, Authority, ConfigError
 
 KEY_FILE = "signing.key"
 
-_SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
+SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 _SEALED = b"efface-signing-key-1"
 
 
@@ -52,7 +52,7 @@ def _endorsed(cluster: str, node: str, public_key: bytes, signatures: int) -> by
 
 def describe(key: Ed25519PrivateKey, recovery_public_key: bytes, earlier_keys: tuple[bytes, ...] = ()) -> Authority:
     """What the log may know of the key. A restore gets the key back from it, with the recovery key."""
-    sealed = _SUITE.encrypt(key.private_bytes_raw(), X25519PublicKey.from_public_bytes(recovery_public_key), _SEALED)
+    sealed = SUITE.encrypt(key.private_bytes_raw(), X25519PublicKey.from_public_bytes(recovery_public_key), _SEALED)
     return Authority(key.public_key().public_bytes_raw(), sealed, earlier_keys)
 
 
@@ -75,7 +75,7 @@ def inherit(lost: Authority | None, shared_seed: bytes, recovery_key: X25519Priv
     if lost is None:
         return Heritage(Ed25519PrivateKey.from_private_bytes(shared_seed), was_shared=True)
     try:
-        seed = _SUITE.decrypt(lost.sealed_key, recovery_key, _SEALED)
+        seed = SUITE.decrypt(lost.sealed_key, recovery_key, _SEALED)
     except InvalidTag:
         raise ConfigError("the cluster's signing key was sealed to another recovery key") from None
     return Heritage(Ed25519PrivateKey.from_private_bytes(seed), lost.earlier_keys, lost.was_shared)

@@ -1,0 +1,54 @@
+"""A lost admin token is replaced with the recovery key, and with nothing less."""
+
+import hashlib
+import shutil
+from urllib.parse import urlencode
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+from efface.base.config import pki, recovery_key
+from efface.base.config.settings import ConfigError
+from efface.cli.exits import Exit
+from efface.client import Client
+from tests.http.live import Caller
+
+
+def test_the_recovery_key_gives_a_new_client_toml(efface, cluster, tmp_path):
+    folder, key = tmp_path / "kept", cluster.folder / "recovery.key"
+    for node in "n1", "n2", "n3":
+        (folder / node).mkdir(parents=True)
+        for file in (cluster.folder / node).glob("*.toml"):
+            shutil.copy(file, folder / node)
+    pki.write_private_key(tmp_path / "other.key", X25519PrivateKey.generate())
+    for wrong, message in (tmp_path / "other.key", "not the cluster's"), (cluster.folder / "signing.key", "X25519"):
+        assert message in efface("token", "recover", folder, "--key", wrong, code=Exit.BAD_INPUT)
+    assert not (folder / "client.toml").exists()
+
+    efface("token", "recover", folder, "--key", key)
+    assert (folder / "client.toml").stat().st_mode & 0o777 == 0o600
+    with Client(folder) as client:
+        grant = client.whoami()
+        assert (grant.role, grant.tenant) == ("admin", None)
+        lines = [(entry.token, entry.action) for entry in client.audit() if grant.id in entry.detail]
+        assert lines == [("recovery.key", "create_token")]
+    efface("token", "revoke", grant.id, "--yes")
+
+
+def test_a_proof_admits_only_its_own_token_and_only_until_that_is_revoked(cluster):
+    api, key = Caller(cluster), recovery_key.read(cluster.folder / "recovery.key")
+    mine, other = (hashlib.sha256(token).digest() for token in (b"a token of this test", b"another"))
+    challenge = api.ok("GET", f"/v1/recovery/challenge?token_hash={mine.hex()}")
+    with pytest.raises(ConfigError):
+        recovery_key.open_proof(key, bytes.fromhex(challenge["sealed"]), other)
+    proof = recovery_key.open_proof(key, bytes.fromhex(challenge["sealed"]), mine)
+
+    def recover(token_hash, given):
+        query = urlencode({"token_hash": token_hash.hex(), "node": challenge["node"], "proof": given.hex()})
+        return "POST", f"/v1/recovery/token?{query}"
+
+    assert [api.ask(*recover(*wrong))[0] for wrong in [(other, proof), (mine, bytes(32))]] == [403, 403]
+    grant = api.ok(*recover(mine, proof))
+    assert api.ok(*recover(mine, proof)) == grant
+    api.ok("DELETE", f"/v1/tokens/{grant['id']}")
+    assert api.ask(*recover(mine, proof))[0] == 409
