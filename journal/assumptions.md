@@ -9,6 +9,7 @@ on x86-64. A number such as #14370 is an etcd issue or pull request. **Wrong** r
 | Assumption | Relied on in | Source opened | Verdict |
 | --- | --- | --- | --- |
 | The gateway's JSON, transactions, watches, compaction, learners and membership calls, with the strict check off, work alike in 3.4 and 3.5 | `etcd/` | All 88 tests of `tests/etcd`, run on a 3.5.1 binary made to report a later version | Holds, after the next row. 3.6 and later were not to be had, and were never run |
+| Its write-ahead log holds each put's key and then its value, neither compressed nor split | `cluster/etcd/wal.py` | `tests/snapshots/test_folders.py`, on the etcd that the tests run | Holds. The value's own checksum guards against a misreading |
 | etcd speaks TLS 1.3 | `base/config/pki.py` | #15152, #15156; the run above | **Wrong** from 3.5.0 to 3.5.7: no node could reach its own member |
 | Every release takes our flags | `cluster/etcd/process.py` | #21160, #21163, #22306; other projects' lists of 3.6's flags | **Wrong**: `--max-snapshots` goes in 3.8. `--snapshot-count` stays |
 | A write that was answered is on disk | `cluster/control/log.py` | #14370, #14394 | **Wrong** with one member before 3.4.21, which includes the release that we fetch. Not reproduced |

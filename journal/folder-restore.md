@@ -61,7 +61,14 @@ The trial also let a write that failed on a range's former owner beat the new ow
 - That new nodes would load from places which no cluster had used. They took them for empty mount points, so the restore leaves a marker.
 - That a merge which a folder's log still lists is still owed. Two of 32 schedules were refused for a node that had been revoked, or had nothing.
 
+Six flaws were planted in the merge, and two survived the tests. One test's failing updates had never reached the primary's disk, since
+the fence had refused them, and no test had an artifact whose record was lost. Both are caught now.
+
 ## What it costs
+
+With 100,000 records of 2 KB in one tenant, three folders of 217 MB and a snapshot, the command took 33 s, of which 18 are its fixed
+waits, and 15 s of CPU. Its peak memory was 275 MB, and 195 MB with `--check`, against 124 MB for `--check` with no folders.
+That was one run on a busy machine.
 
 One machine mounts all folders, reads each twice, and copies all data through the snapshots' place. The nodes get new names, and
 certificates list the old ones as `abandoned`. A subject that an earlier release logged for a write that then failed binds the

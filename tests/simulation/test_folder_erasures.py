@@ -91,6 +91,19 @@ async def test_the_new_snapshot_holds_nothing_of_a_person_whose_erasure_was_comp
     assert not any(digests.of(digests.tenant(shop.name), "subject", "ada") in item.head.subjects for item in items)
 
 
+@simulated(encrypt=False)
+async def test_no_artifact_is_saved_whose_record_every_copy_has_lost(shop):
+    """No erasure could find it in the snapshot."""
+    await shop.store(record("hers", "canary", who="ada"), record("kept", "plain"))
+    await shop.store(summary("digest", ["hers", "kept"], "secret"))
+    await shop.settle()
+    for disk, _ in (backup := Backup(shop.world)).images.values():
+        for path in (path for path in disk.paths() if path.endswith(".seg")):
+            disk.write_file(path, disk.read_file(path).replace(b"canary", b"broken"))
+    await restore_folders(shop, backup, given_up=[0])
+    assert {chunk.text for item in await saved_items(shop) if item.body for chunk in item.body.chunks} == {"plain"}
+
+
 @simulated()
 async def test_the_same_folders_bring_nobody_back_when_a_restore_is_repeated(shop):
     """The first one's cluster never starts, and its snapshot must not count."""

@@ -135,11 +135,13 @@ async def test_a_folder_that_was_copied_while_its_replica_was_filled_does_not_pa
 
 async def fail_on_the_primary(shop, *records) -> Backup:
     """Returns that node's folder, which alone has them. The shard has gone on without it."""
-    old, world = shop.shards[0].primary, shop.world
+    old, world, seen = shop.shards[0].primary, shop.world, (await shop.put(record("before", "other"))).seen
     world.wires.taps.append(lambda sender, _, call: 1e6 if sender.node == old and is_a(call, "Replicate") else None)
-    world.spawn(attempt(shop.through(old).once("write_records", s.WriteRecords(list(records)))))
+    world.spawn(attempt(shop.through(old).once("write_records", s.WriteRecords(list(records), seen))))
     await asyncio.sleep(0.5)
     image = only(Backup(world), old)
+    stored = inspection.items_on(world.machines[old], 0, world.digests.tenant(shop.name)).values()
+    need(sum(item.body.chunks[0].text == "ghost" for item in stored) == len(records), "the primary to store them")
     shop.lose(old)
     await shop.store(record("later", "other"))
     await asyncio.sleep(10)

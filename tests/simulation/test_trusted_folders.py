@@ -13,24 +13,12 @@ from efface.shard import regaining
 from tests.set_up import need
 from tests.simulation import inspection
 from tests.simulation.bundling import Backup
-from tests.simulation.plain import record, summary
+from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_bystanders import NOTHING, restart, trust_old_folders
 from tests.simulation.test_counts import no_purge, told
+from tests.simulation.test_folder_erasures import HERS, OTHERS, gain_after_a_backup
 from tests.simulation.test_refused_subjects import log_unstored
-
-HERS, OTHERS = [f"hers{n}" for n in range(8)], [f"other{n}" for n in range(8)]
-
-
-async def gain_after_a_backup(shop, shards=1) -> Backup:
-    await shop.store(*(record(name, "secret" if name in HERS else "plain", who="ann") for name in HERS + OTHERS))
-    await shop.spread(shards)
-    await shop.store(*(summary(f"of {name}", [name], "secret") for name in HERS))
-    await shop.snapshot()
-    backup = Backup(shop.world)
-    await shop.store(*(record(name, "secret", who="bob") for name in HERS))
-    await shop.store(*(record(name, "plain", who="cy") for name in OTHERS))
-    return backup
 
 
 async def check_only_hers_are_gone(shop, erasure):

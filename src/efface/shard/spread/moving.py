@@ -6,7 +6,7 @@ The range takes no write from the first step to the last, so both shards hold th
 content, and an erasure finds both copies. Every step may be repeated, and a new primary goes on from the log. A remote
 record has a later seqno than the record that it replaces, so no comparison of replicas can bring the record back.
 
-Folders that are started on the operator's word may be from before a move. So each shard of such a tenant then hands
+Old folders that an earlier release has trusted may be from before a move. So each shard of such a tenant then hands
 over whatever it has of the others' ranges. Until all have, the tenant's records are not read, written or moved.
 """
 
