@@ -60,6 +60,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Where a tenant's artifacts live](lineage-placement.md)
 - [Jobs that keep failing, and simulated workers](jobs.md)
 - [The states of a job](job-states.md)
+- [Changing a tenant's model in place](changing-models.md)
 - [Deep backlogs](backlogs.md)
 - [How long rebuilds are held](rebuild-holds.md)
 

@@ -11,10 +11,7 @@ A job's state has two halves.
 | Queued, leased, and its failures | In the primary's memory | `shard/jobs/leases.py` |
 
 The second half is right only while it follows the first. Three rules keep it so: a lease ends with its job, strikes belong
-to the inputs and not to the job, and `reembed` ends leases itself.
-
-`reembed` could instead have raised a number in each item, which a lease would compare. That needs a new stored field, and
-gains nothing: a lease lives only in the process that runs `reembed`, and a failover ends it anyway.
+to the inputs and not to the job, and [`reembed`](changing-models.md) ends leases itself.
 
 `tests/simulation/test_job_model.py` draws histories of edits, posts, erasures, `reembed`, held leases and failovers. Its
 model has no states at all. It only says what must be true once the workers have run dry.

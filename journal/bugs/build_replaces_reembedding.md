@@ -19,5 +19,4 @@ build would never be listed as set aside. Such a summary gets its vector from a 
 **Test.** `test_reembed_embeds_the_text_whatever_has_queued_the_build_that_fails`
 
 **Cost.** Such a build is not listed as set aside until an `embed` worker has run.
-A `jobs retry` before then does not see it, and
-is needed again once it is listed. One of 150 random histories on real processes met that, and it is [open](open/retry_misses_a_build_behind_its_embedding.md).
+A `jobs retry` before then [at first did not see it](retry_misses_a_build_behind_its_embedding.md).

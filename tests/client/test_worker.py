@@ -146,3 +146,22 @@ def test_a_result_that_cannot_be_sent_fails_its_own_job(client, own, tenant):
     worker.recipe("note")(lambda inputs: results[inputs[0].text])
     assert worker.run_once() == {"failed": 1, "stored": 2}
     assert [client.get_artifact(tenant, name).text for name in ("marked", "plain")] == ["marked", "plain"]
+
+
+def test_a_tenant_gets_a_larger_model_in_place_and_keeps_its_erasures(client, own, tenant, efface):
+    def export(vector):
+        return [Record(name, [name], [Chunk("charged twice", vector)]) for name in ("ann", "bob")]
+
+    client.put_records(tenant, [*export([1, 0]), Record("cy", ["cy"], [Chunk("late", [0, 1])])])
+    client.erase(tenant, "ann")
+    old, new = Worker(own), Worker(own, model="large")
+    old.embed(lambda texts: [[1, 0]] * len(texts))
+    new.embed(lambda texts: [[0, 0, 1]] * len(texts))
+    assert efface("reembed", tenant, "--model", "large", "--dim", "3", "--yes", "--json")["records"] == 2
+    results = client.put_records(tenant, export([0, 1, 0]), model="large")
+    assert [result.status for result in results] == ["erased", "stored"]
+    found = client.search(tenant, vector=[0, 1, 0], model="large")
+    assert ([hit.record for hit in found.hits], found.partial, old.drain()) == (["bob"], True, {})
+    eventually(lambda: new.drain() is not None and not client.get_tenant(tenant).reembedding)
+    found = efface("search", tenant, "--vector", "[0,0,1]", "--model", "large", "--json")
+    assert ([hit["record"] for hit in found["hits"]], found["partial"]) == (["cy", "bob"], False)

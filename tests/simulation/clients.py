@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import random
 import zlib
 from collections import Counter
 from collections.abc import Container, Sequence
@@ -21,6 +22,7 @@ from tests.simulation.archive import words_in_snapshots
 from tests.simulation.history import NEVER, Erasure, History, Post
 from tests.simulation.loop import Violation
 from tests.simulation.machine import Machine
+from tests.simulation.models import Models
 from tests.simulation.order import Call, WriteOrder
 from tests.simulation.words import words_in
 from tests.simulation.world import CLIENT_S, World
@@ -48,6 +50,7 @@ class Clients:
         self.damaged: dict[str, None] = {}  # machines that have lost something, and are not yet known to be repaired
         self.addressed: set[str] = set()  # subjects that go by an e-mail address, spelt in another way each time
         self._spellings = itertools.cycle(SPELLINGS)
+        self.models = Models(world, random.Random(world.random.getstate()[1][1]))
         self._looked_for: set[str] = set()
         self._cluster_key = Trust(world.signing_key.public_key().public_bytes_raw())
 

@@ -32,6 +32,7 @@ async def settle(clients: Clients, recipes: list[str], recovery_s: float = PATIE
             obstacle = (
                 unwhole(world)
                 or await _open_erasure(clients)
+                or await clients.models.unfinished()
                 or _disagreement(world)
                 or await clients.remains()
                 or await _missing(clients)

@@ -4,12 +4,14 @@ import asyncio
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from efface.api import schemas as s
-from efface.shard.jobs import backlog
+from efface.engine import slice as slice_
 from tests.simulation.clients import vector_of
 from tests.simulation.plain import Plain, record, summary
 from tests.simulation.scenarios import scenario
+from tests.simulation.scripted import reach, simulated, within
 
 BAD = "unreadable"
 alone = scenario(nodes=1, builtin_workers=False)
@@ -211,7 +213,8 @@ def test_a_build_that_waits_to_be_set_aside_is_tried_again(event, is_mended):
             if (jobs := await plain.lease("summary", lease_s=2)) and can_do(jobs):
                 await plain.complete(*jobs)
             await asyncio.sleep(0.25)
-        await (plain.reembed() if event == "reembed" else plain.store(summary("s", ["r"], "posted")))
+        text_only = replace(summary("s", ["r"], "posted"), vector=None)  # with a vector it would be new content
+        await (plain.reembed() if event == "reembed" else plain.store(text_only))
         await plain.work(60, lambda jobs: is_mended or can_do(jobs))
         assert (await plain.text("s"), await plain.set_aside()) == ((BAD, set()) if is_mended else ("posted", {"s"}))
         assert not (await plain.ask("list_jobs", s.JobsQuery())).waiting
@@ -246,7 +249,7 @@ async def test_the_same_post_with_text_queues_what_is_set_aside(clients):
     await plain.reembed()
     await plain.serve(BAD)
     assert await plain.set_aside() == {"s"}
-    await plain.store(post)
+    await plain.store(replace(post, vector=None))
     assert await plain.complete(*await plain.lease()) == ["stored"]
 
 
@@ -384,7 +387,7 @@ def test_reembed_embeds_a_roll_up_that_has_no_parent_left(rebuild):
 @pytest.mark.parametrize("is_eager", [False, True])
 def test_no_roll_up_stays_built_from_a_vector_that_reembed_replaces(is_eager, monkeypatch):
     """An eager worker builds while the artifacts are still being queued."""
-    monkeypatch.setattr(backlog, "PAGE_ARTIFACTS", 1)
+    monkeypatch.setattr(slice_, "STEP_ITEMS", 1)
 
     @alone
     async def script(clients):
@@ -413,3 +416,21 @@ def test_no_roll_up_stays_built_from_a_vector_that_reembed_replaces(is_eager, mo
         assert not old.items() & built_from.items()
 
     script()
+
+
+@simulated(nodes=1)
+async def test_a_retry_reaches_a_failed_build_whose_text_waits_to_be_embedded(shop):
+    async def fail_until_embedding():
+        for job in await shop.lease("summary"):
+            is_probe = job.inputs[0].kind == "probe"
+            await (shop.complete(job) if is_probe else shop.ask("fail_jobs", s.FailJobs([job.token])))
+        return await shop.lease("embed", lease_s=1)
+
+    await shop.store(record("r", "edited"))
+    await shop.store(summary("s", ["r"], "posted"))
+    await shop.reembed(rebuild=True)
+    await shop.complete(*await shop.lease("embed"))
+    await reach("the build to strike out", fail_until_embedding)
+    await shop.ask("retry_jobs", s.RetryJobs())
+    shop.start_worker()
+    assert await within(30, lambda: shop.has_text("s", "edited"))

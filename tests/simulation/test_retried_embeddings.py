@@ -14,7 +14,7 @@ NOTE = s.Artifact("parent", "note", [s.Parent(record="r")], text="hard")
 
 
 async def with_a_parent_set_aside(plain, parent):
-    """Returns its name, and the leased rebuild of `top`, which has read its old vector."""
+    """Returns its name, and the leased rebuild of `top`, which has gone on without its vector."""
     await plain.store(record("r", "text"))
     if parent == "artifact":
         name = NOTE.id
@@ -30,7 +30,7 @@ async def with_a_parent_set_aside(plain, parent):
         for job in await plain.lease(lease_s=3600):
             if job.recipe == "summary":
                 assert await plain.set_aside() == {name}
-                assert job.inputs[0].vector == first.inputs[0].vector
+                assert first.inputs[0].vector and job.inputs[0].vector is None
                 return name, job
             if job.inputs[0].text == "hard":
                 await plain.ask("fail_jobs", s.FailJobs([job.token]))

@@ -7,7 +7,7 @@ import pytest
 from efface.api import schemas as s
 from tests.simulation.clients import vector_of
 from tests.simulation.plain import Plain, record, summary
-from tests.simulation.scenarios import TENANT, delay, is_a, scenario
+from tests.simulation.scenarios import delay, is_a, scenario
 from tests.simulation.settling import unwhole
 
 each_shard = pytest.mark.parametrize("shard", [0, 1], ids=["on the first shard", "on another"])
@@ -214,19 +214,15 @@ async def test_an_edit_is_followed_through_a_parent_that_is_gone(clients):
 
 
 @scenario(shards=2, builtin_workers=False)
-async def test_a_tenant_is_embedded_again_and_found_meanwhile(clients):
+async def test_a_tenant_is_embedded_again_and_found_by_its_words_meanwhile(clients):
     plain, names = Plain(clients), [f"r{number}" for number in range(20)]
     await plain.store(*(record(name, name) for name in names))
     await plain.store(summary("s", names[:2], "posted"))
 
     async def embed_again(rebuild):
-        request, counts = s.Reembed(rebuild), []
-        while not counts or request.cursor:
-            page = await clients.world.ask("reembed", TENANT, request)
-            request.cursor = page.next
-            counts.append((page.records, page.artifacts))
-        assert tuple(map(sum, zip(*counts, strict=True))) == (20, 1)
-        assert await plain.embedded() == {*names, "posted"}
+        assert await plain.ask("reembed", s.Reembed(rebuild)) == s.Reembedding(20, 1)
+        hits = (await plain.ask("search", s.Search(text=" ".join([*names, "posted"]), k=100))).hits
+        assert {hit.text for hit in hits} == {*names, "posted"} and not await plain.embedded()
 
     await embed_again(rebuild=False)
     another_model, jobs = [1.0, *[0.0] * 7], []

@@ -46,6 +46,7 @@ class Workload:
             self._follow: 10,
             self._condense: 0.5,
             self._embed_again: 0.2,
+            clients.models.step: 6,
             self._replace_tenant: 0.3,
             tokens.churn: 0.4,
             tokens.try_revoked: 0.6,
@@ -148,9 +149,7 @@ class Workload:
         await self._clients.read("condense", tenant.name)
 
     async def _embed_again(self, tenant: Tenant) -> None:
-        request = s.Reembed(rebuild=self._random.random() < 0.5)
-        while (page := await self._clients.read("reembed", tenant.name, request)) and page.next:
-            request.cursor = page.next
+        await self._clients.read("reembed", tenant.name, s.Reembed(rebuild=self._random.random() < 0.5))
 
     async def _read(self, tenant: Tenant, node: str = "") -> None:
         clients, rng = self._clients, self._random

@@ -198,7 +198,7 @@ SECTIONS: dict[str, list[Route]] = {
               ("read",), lambda v, c: v.get_artifact(c.tenant, c.request.id, c.at), s.StoredArtifact, s.Lookup,
               reads_only=True),
         Route("condense", "POST /v1/tenants/{tenant}/condense", "Queue summaries of new and edited records now",
-              ("write",), lambda v, c: v.condense(c.tenant), s.Queued, s.Empty),
+              ("write",), lambda v, c: v.condense(c.tenant, c.request), s.Queued, s.Condense),
         Route("lease_jobs", "POST /v1/jobs/lease", "Lease waiting jobs, with their inputs",
               ("worker",), lambda v, c: v.lease_jobs(c.grant, c.request), s.Jobs, s.Lease),
         Route("complete_jobs", "POST /v1/jobs/complete", "Hand in the results of leased jobs",
@@ -214,7 +214,7 @@ SECTIONS: dict[str, list[Route]] = {
               (), lambda v, c: v.list_jobs(_in_own_tenant(c)), s.Backlog, query=s.JobsQuery),
         Route("retry_jobs", "POST /v1/jobs/retry", "Queue again the inputs that are set aside",
               (), lambda v, c: v.retry_jobs(_in_own_tenant(c)), s.Queued, s.RetryJobs),
-        Route("reembed", "POST /v1/tenants/{tenant}/reembed", "Queue the tenant's text to be embedded again",
+        Route("reembed", "POST /v1/tenants/{tenant}/reembed", "Change the embedding model, and embed all again",
               ("write",), lambda v, c: v.reembed(c.tenant, c.request), s.Reembedding, s.Reembed),
     ],
     "Search": [

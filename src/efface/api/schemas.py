@@ -24,6 +24,9 @@ TargetKind = Literal["subject", "record", "everything"]
 
 Id = Annotated[str, Meta(min_length=1, max_length=limits.ID_BYTES, description="1 to 512 bytes of UTF-8.")]
 Label = Annotated[str, Meta(min_length=1, max_length=limits.LABEL_BYTES)]
+Model = Annotated[
+    Label | None, Meta(description="The name of the model that made the vectors. Required once `reembed` has named it.")
+]
 Labels = Annotated[list[Label], Meta(min_length=1, max_length=limits.LABELS)]
 Text = Annotated[str, Meta(max_length=limits.TEXT_BYTES)]
 Reference = Annotated[str, Meta(max_length=limits.REFERENCE_BYTES, description="A case number. No personal data.")]
@@ -123,13 +126,19 @@ class TenantSettings(Request):
 class TenantInfo(Reply):
     """`urls` are the nodes best asked for this tenant. `dim` is null until its first vector.
 
-    `spreading`: its records are still being moved to shards that it has been given."""
+    `spreading`: its records are still being moved to shards that it has been given.
+
+    `model` is the name that `reembed` gave its embedding model, and `model_version` rises with each `reembed`.
+    `reembedding`: some of its new vectors are still missing, so searches by vector are `partial`."""
 
     shards: int
     dim: int | None
     urls: list[str]
     spreading: bool = False
     subject_match: SubjectMatch = "exact"
+    model: str | None = None
+    model_version: int = 0
+    reembedding: bool = False
 
 
 class Chunk(Request):
@@ -168,6 +177,7 @@ class WriteRecords(Request):
     records: Annotated[list[Record], Meta(max_length=limits.BATCH)]
     seen: Seen | None = None
     check: Check = False
+    model: Model = None
 
 
 WriteStatus = Literal[
@@ -277,6 +287,7 @@ class WriteArtifacts(Request):
     artifacts: Annotated[list[Artifact], Meta(max_length=limits.BATCH)]
     seen: Seen | None = None
     check: Check = False
+    model: Model = None
 
 
 class StoredArtifact(Reply):
@@ -294,12 +305,15 @@ JobToken = Annotated[str, Meta(min_length=1, max_length=limits.JOB_TOKEN_BYTES)]
 
 class Lease(Request):
     """`worker`: any name that tells this worker from others with the same token, so that a broken one is not taken for
-    a bad input."""
+    a bad input.
+
+    `model`: the name of its embedding model. It gets jobs only of the tenants whose `model` is the same."""
 
     recipes: Labels
     max: Annotated[int, Meta(ge=1, le=limits.BATCH)] = 10
     lease_s: LeaseTime = 30.0
     worker: Id | None = None
+    model: Label | None = None
 
 
 class JobInput(Reply):
@@ -429,11 +443,14 @@ class Backlogs(Reply):
 
 
 class RetryJobs(Request):
-    """All that is set aside, or only that of a tenant, or only some of its records and artifacts."""
+    """All that is set aside, or only that of a tenant, or only some of its records and artifacts.
+
+    `request_id`: as in `Condense`."""
 
     tenant: Id | None = None
     records: Annotated[list[Id], Meta(max_length=limits.BATCH)] | None = None
     artifacts: Annotated[list[Id], Meta(max_length=limits.BATCH)] | None = None
+    request_id: Label | None = None
 
     def __post_init__(self) -> None:
         if self.tenant is None and (self.records is not None or self.artifacts is not None):
@@ -444,19 +461,32 @@ class Queued(Reply):
     queued: int
 
 
+class Condense(Request):
+    """`request_id`: any name that all tries of this request share, so that the reply counts what all have queued."""
+
+    request_id: Label | None = None
+
+
 class Reembed(Request):
-    """`rebuild`: artifacts with a recipe are built again, where otherwise only their text is embedded again."""
+    """`model` names the new embedding model, and `dim` is its size. Each stays as it is unless it is given.
+
+    `rebuild`: artifacts with a recipe are built again, where otherwise only their text is embedded again.
+
+    `if_model_version`: the tenant's `model_version` before the first try, so that no later one drops new vectors."""
 
     rebuild: bool = False
-    cursor: Cursor | None = None
+    cursor: None = None
+    model: Label | None = None
+    dim: Annotated[int, Meta(ge=1, le=limits.DIMENSIONS)] | None = None
+    if_model_version: Annotated[int, Meta(ge=0, le=2**63 - 1)] | None = None
 
 
 class Reembedding(Reply):
-    """What this call has queued. Call again with `next` as the cursor until it is null."""
+    """How many records and artifacts the tenant has. One call queues all of them, so `next` is always null."""
 
     records: int
     artifacts: int
-    next: str | None
+    next: None = None
 
 
 # Reads
@@ -528,6 +558,7 @@ class Search(Request):
     kinds: Labels | None = None
     filter: Filter | UnsetType = UNSET
     with_meta: bool = False
+    model: Model = None
 
     def __post_init__(self) -> None:
         if self.text is not None:
@@ -551,10 +582,13 @@ class Hit(Reply, omit_defaults=True):
     meta: dict[str, Any] | None = None
 
 
-class Hits(Reply):
+class Hits(Reply, omit_defaults=True):
+    """`reembedding`: it is `partial` since the tenant's model is changing, so another node would find no more."""
+
     hits: list[Hit]
     partial: bool
     cached: bool
+    reembedding: bool = False
 
 
 class Suggest(Request):

@@ -20,7 +20,7 @@ from efface.base import spellings
 from efface.base.errors import Refused, Unavailable
 from efface.cli.exits import Exit, Stop
 from efface.cli.files import open_text
-from efface.cli.options import encoding_option, json_option, tenant_argument, with_client
+from efface.cli.options import ID, encoding_option, json_option, tenant_argument, with_client
 from efface.cli.output import counted, print_json, progress_bar, remark, say, table
 from efface.client import Chunk, Client, HasErasedSubject
 from efface.client.encoding import batches as client_batches
@@ -89,6 +89,7 @@ class Tally:
 @click.option("--meta-column", multiple=True, help="A value to filter by. Repeatable.")
 @click.option("--text-meta-column", multiple=True, help="The same, but text even if it looks like numbers. Repeatable.")
 @click.option("--vector-column", help="The text's vector, as a JSON list or base64. The text is then not cut.")
+@click.option("--model", type=ID, help="The model that made the vectors, if the tenant's has a name.")
 @click.option(
     "--chunk-chars",
     type=click.IntRange(20, limits.TEXT_BYTES // 4),
@@ -118,6 +119,7 @@ def import_file(
     meta_column: tuple[str, ...],
     text_meta_column: tuple[str, ...],
     vector_column: str | None,
+    model: str | None,
     chunk_chars: int,
     literal_ids: bool,
     literal_text: bool,
@@ -166,7 +168,13 @@ def import_file(
             seekable = file.seekable()
             with progress_bar("Importing", path.stat().st_size if seekable else 0) as advance:
                 batches = _batches(read(file), tally)
-                _upload(client, tenant, batches, parallel, tally, lambda: seekable and advance(file.buffer.tell()))
+                _upload(
+                    partial(_write, client, tenant, model=model),
+                    batches,
+                    parallel,
+                    tally,
+                    lambda: seekable and advance(file.buffer.tell()),
+                )
     finally:
         _show(layout.notes)
         if as_json:
@@ -282,7 +290,11 @@ def _batches(rows: Iterable[Parsed], tally: Tally) -> Iterator[Batch]:
 
 
 def _upload(
-    client: Client, tenant: str, batches: Iterable[Batch], parallel: int, tally: Tally, on_batch: Callable[[], object]
+    write: Callable[[Batch], list[tuple[int, str]]],
+    batches: Iterable[Batch],
+    parallel: int,
+    tally: Tally,
+    on_batch: Callable[[], object],
 ) -> None:
     in_flight: deque[Future[list[tuple[int, str]]]] = deque()
 
@@ -295,7 +307,7 @@ def _upload(
     with ThreadPoolExecutor(parallel) as pool:
         try:
             for batch in batches:
-                in_flight.append(pool.submit(_write, client, tenant, batch))
+                in_flight.append(pool.submit(write, batch))
                 # The first batch goes alone: it may create the tenant and fix its vector size.
                 collect(parallel if tally.stored else 0)
                 if not tally.stored and not tally.erased and len(tally.bad_rows) >= HOPELESS_AFTER:
@@ -306,7 +318,7 @@ def _upload(
         collect(0)
 
 
-def _write(client: Client, tenant: str, batch: Batch) -> list[tuple[int, str]]:
+def _write(client: Client, tenant: str, batch: Batch, model: str | None = None) -> list[tuple[int, str]]:
     """Each call is one that the client sends whole, so a refusal means that none of its rows is stored."""
     outcomes, parts = list[tuple[int, str]](), [batch]
     while parts:
@@ -316,11 +328,11 @@ def _write(client: Client, tenant: str, batch: Batch) -> list[tuple[int, str]]:
             if (fitting := len(next(client_batches(records, limits.BATCH)))) < len(part):
                 parts += part[fitting:], part[:fitting]
                 continue
-            statuses: list[str] = [result.status for result in client.put_records(tenant, records)]
+            statuses: list[str] = [result.status for result in client.put_records(tenant, records, model=model)]
         except HasErasedSubject as refusal:
             statuses = [result.status for result in refusal.results]
         except Refused as refusal:
-            if refusal.status not in ROW_STATUSES:
+            if refusal.status not in ROW_STATUSES or refusal.code == "wrong_model":
                 raise
             if len(part) > 1:  # One bad record gets its whole call refused; halving finds it and stores the others.
                 parts += part[len(part) // 2 :], part[: len(part) // 2]

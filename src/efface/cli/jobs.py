@@ -1,12 +1,17 @@
 """`efface jobs` and `efface reembed`."""
 
+import time
+
 import click
 
+from efface.api.limits import DIMENSIONS
 from efface.api.schemas import Backlogs, RecipeBacklog
 from efface.cli.exits import Exit, Stop
 from efface.cli.options import ID, confirm, json_option, with_client, yes_option
 from efface.cli.output import print_json, printable, say, table
 from efface.client import Client
+
+POLL_S = 0.5
 
 
 def show_backlogs(backlogs: Backlogs) -> None:
@@ -74,19 +79,27 @@ def retry(
 
 @click.command()
 @click.argument("tenant", type=ID)
-@click.option("--rebuild", is_flag=True, help="Also have the artifacts with a recipe built again.")
+@click.option("--model", type=ID, help="A name for the new model. Only workers that give this name will embed.")
+@click.option("--dim", type=click.IntRange(1, DIMENSIONS), help="The size of its vectors, if that changes.")
+@click.option("--rebuild", is_flag=True, help="Have the artifacts with a recipe built again, not just embedded.")
+@click.option("--wait", is_flag=True, help="Return only once searches by vector are whole again.")
 @yes_option
 @json_option
 @with_client
-def reembed(client: Client, tenant: str, rebuild: bool, yes: bool, as_json: bool) -> None:
-    """Queue all of a tenant's text to be embedded again.
+def reembed(
+    client: Client, tenant: str, model: str | None, dim: int | None, rebuild: bool, wait: bool, yes: bool, as_json: bool
+) -> None:
+    """Change a tenant's embedding model, and queue all of its text to be embedded again.
 
-    Each vector is served until a worker has replaced it. The new ones must have the same size.
+    The old vectors are dropped at once. Searches by vector are partial until workers have made the new ones.
     """
     if not yes:
-        confirm(f"Workers will replace every vector of {printable(tenant)}, also those that came with a write. Go on?")
-    queued = client.reembed(tenant, rebuild=rebuild)
+        confirm(f"Drop every vector of {printable(tenant)} for good, also those that came with a write?")
+    queued = client.reembed(tenant, model=model, dim=dim, rebuild=rebuild)
     if as_json:
         print_json(queued)
     else:
         say(f"Queued {queued.records:,} records and {queued.artifacts:,} artifacts. See `efface jobs list`.")
+        say("Searches by vector are partial until all of them have their new vectors.")
+    while wait and (info := client.get_tenant(tenant)) and info.reembedding:
+        time.sleep(POLL_S)

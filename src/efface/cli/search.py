@@ -49,6 +49,7 @@ def _as_typed(text: str) -> Any:
 @tenant_argument
 @click.argument("words", nargs=-1)
 @click.option("--vector", callback=_parse_vector, metavar="JSON", help="Search by this vector, as in [0.1,0.9].")
+@click.option("--model", type=ID, help="The model that made the vector, if the tenant's has a name.")
 @click.option("-k", "k", type=click.IntRange(1, limits.HITS), default=10, show_default=True, help="How many hits.")
 @click.option("--kind", "kinds", multiple=True, help="Only this kind: chunk, summary, ... Repeatable.")
 @click.option("--subject", type=ID, help="Only this person's records.")
@@ -67,6 +68,7 @@ def search(
     tenant: str,
     words: tuple[str, ...],
     vector: list[float] | None,
+    model: str | None,
     k: int,
     kinds: tuple[str, ...],
     subject: str | None,
@@ -79,7 +81,15 @@ def search(
         raise click.UsageError("give words to search for, a --vector or both")
     text = " ".join(words) if words else None
     found = client.search(
-        tenant, text, vector=vector, k=k, kinds=kinds or None, subject=subject, meta=meta or None, with_meta=with_meta
+        tenant,
+        text,
+        vector=vector,
+        model=model,
+        k=k,
+        kinds=kinds or None,
+        subject=subject,
+        meta=meta or None,
+        with_meta=with_meta,
     )
     if not found.hits and client.get_tenant(tenant) is None:
         remark(f"The tenant {tenant} is unknown or erased.")
@@ -91,6 +101,8 @@ def search(
         )
     else:
         remark("No hits.")
+    if found.reembedding:
+        raise Stop(Exit.UNAVAILABLE, "some hits may be missing until `reembed` has ended; see `efface jobs list`")
     if found.partial:
         raise Stop(Exit.UNAVAILABLE, "some hits may be missing, because part of the cluster could not answer")
 

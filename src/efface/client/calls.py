@@ -91,14 +91,14 @@ class AsyncClient:
         return await self._find(tenant, "tenant", schemas.TenantInfo)
 
     async def put_records(
-        self, tenant: str, records: Iterable[Record | Mapping[str, Any]]
+        self, tenant: str, records: Iterable[Record | Mapping[str, Any]], *, model: str | None = None
     ) -> list[schemas.WriteResult]:
         """Writes any number of records, in batches. No result is `unavailable`: those are sent again.
 
         Raises HasErasedSubject, once all the others are written, if a living record would have gained an erased person.
         """
         path = tenant_path(tenant, "/records")
-        results = await self._writer.write(path, b"records", records, schemas.WriteResult, tenant)
+        results = await self._writer.write(path, b"records", records, schemas.WriteResult, tenant, model)
         if any(result.status == "has_erased_subject" for result in results):
             raise HasErasedSubject(results)
         return results
@@ -149,11 +149,11 @@ class AsyncClient:
                 return
 
     async def put_artifacts(
-        self, tenant: str, artifacts: Iterable[Artifact | Mapping[str, Any]]
+        self, tenant: str, artifacts: Iterable[Artifact | Mapping[str, Any]], *, model: str | None = None
     ) -> list[schemas.WriteResult]:
         """Writes any number of artifacts, in batches. One with a recipe and no content is queued for a worker."""
         path = tenant_path(tenant, "/artifacts")
-        return await self._writer.write(path, b"artifacts", artifacts, schemas.WriteResult, tenant)
+        return await self._writer.write(path, b"artifacts", artifacts, schemas.WriteResult, tenant, model)
 
     async def get_artifact(self, tenant: str, artifact: str) -> schemas.StoredArtifact | None:
         """None while the artifact is unknown, erased or waiting to be built."""
@@ -161,7 +161,8 @@ class AsyncClient:
 
     async def condense(self, tenant: str) -> int:
         """Queues summaries of the tenant's new records and rebuilds for its edited ones now. Returns how many."""
-        return (await self._session.call(b"POST", tenant_path(tenant, "/condense"), schemas.Queued, b"{}")).queued
+        body = encode(schemas.Condense(secrets.token_hex(16)))
+        return (await self._session.call(b"POST", tenant_path(tenant, "/condense"), schemas.Queued, body)).queued
 
     # Reads
 
@@ -177,6 +178,7 @@ class AsyncClient:
         subject: str | None = None,
         meta: Mapping[str, Any] | None = None,
         with_meta: bool = False,
+        model: str | None = None,
     ) -> schemas.Hits:
         """Searches by words, by vector or by both. `subject` and `meta` keep only chunks of matching records."""
         query: Json = {"k": k, "candidates": candidates}
@@ -184,6 +186,8 @@ class AsyncClient:
             query["text"] = text
         if vector is not None:
             query["vector"] = vector
+        if model is not None:
+            query["model"] = model
         if kinds is not None:
             query["kinds"] = kinds
         if with_meta:
@@ -196,7 +200,7 @@ class AsyncClient:
             encode(query),
             tenant=tenant,
             patience_s=READ_PATIENCE_S,
-            is_partial=_is_partial,
+            is_partial=lambda found: found.partial and not found.reembedding,
             is_read=True,
         )
 
@@ -425,10 +429,16 @@ class AsyncClient:
     # Jobs
 
     async def lease_jobs(
-        self, recipes: Sequence[str], *, count: int = 10, lease_s: float = 30, worker: str | None = None
+        self,
+        recipes: Sequence[str],
+        *,
+        count: int = 10,
+        lease_s: float = 30,
+        worker: str | None = None,
+        model: str | None = None,
     ) -> list[schemas.Job]:
         """Takes up to `count` waiting jobs. `efface.client.worker.Worker` does this for you."""
-        body = encode({"recipes": recipes, "max": count, "lease_s": lease_s, "worker": worker})
+        body = encode({"recipes": recipes, "max": count, "lease_s": lease_s, "worker": worker, "model": model})
         return (await self._session.call(b"POST", "/v1/jobs/lease", schemas.Jobs, body)).jobs
 
     async def complete_jobs(self, results: Iterable[schemas.JobResult | Mapping[str, Any]]) -> list[schemas.JobStatus]:
@@ -474,18 +484,20 @@ class AsyncClient:
         """Queues again what is set aside: all, a tenant's, or that of some of its ids. Returns how many."""
         if isinstance(records, str) or isinstance(artifacts, str):
             raise TypeError("`records` and `artifacts` are lists of ids, not one id")
-        body = encode(schemas.RetryJobs(tenant, *(None if ids is None else list(ids) for ids in (records, artifacts))))
+        records, artifacts = (None if ids is None else list(ids) for ids in (records, artifacts))
+        body = encode(schemas.RetryJobs(tenant, records, artifacts, secrets.token_hex(16)))
         return (await self._session.call(b"POST", "/v1/jobs/retry", schemas.Queued, body)).queued
 
-    async def reembed(self, tenant: str, *, rebuild: bool = False) -> schemas.Reembedding:
-        """Queues all the tenant's text to be embedded again; with `rebuild`, its artifacts to be built again."""
-        path, total = tenant_path(tenant, "/reembed"), schemas.Reembedding(0, 0, None)
-        while True:
-            body = encode(schemas.Reembed(rebuild, total.next))
-            page = await self._session.call(b"POST", path, schemas.Reembedding, body)
-            total = schemas.Reembedding(total.records + page.records, total.artifacts + page.artifacts, page.next)
-            if page.next is None:
-                return total
+    async def reembed(
+        self, tenant: str, *, model: str | None = None, dim: int | None = None, rebuild: bool = False
+    ) -> schemas.Reembedding:
+        """Drops the tenant's vectors, and queues all of its text to be embedded by a new model of `dim` dimensions.
+
+        With `model`, only workers that give this name embed for it. With `rebuild`, its artifacts are built again.
+        """
+        version = info.model_version if (info := await self.get_tenant(tenant)) else 0
+        body = encode(schemas.Reembed(rebuild, model=model, dim=dim, if_model_version=version))
+        return await self._session.call(b"POST", tenant_path(tenant, "/reembed"), schemas.Reembedding, body)
 
     # Operations
 

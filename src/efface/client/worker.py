@@ -55,11 +55,19 @@ class Worker:
     """Leases jobs for the functions that it is given, and extends the leases while they run.
 
     A call of a function that takes over `timeout_s` (five leases, unless given) has failed. It is left to its thread.
+    With `model`, it serves only the tenants that `reembed` has given the embedding model of that name.
     """
 
     def __init__(
-        self, client: Client, *, jobs_per_lease: int = 16, lease_s: float = 120, timeout_s: float | None = None
+        self,
+        client: Client,
+        *,
+        jobs_per_lease: int = 16,
+        lease_s: float = 120,
+        timeout_s: float | None = None,
+        model: str | None = None,
     ) -> None:
+        self._model = model
         self._client, self._most_jobs, self._lease_s = client, jobs_per_lease, lease_s
         self._timeout_s = TIMEOUT_LEASES * lease_s if timeout_s is None else timeout_s
         self._jobs_per_lease = jobs_per_lease  # fewer while the functions are too slow for that many
@@ -88,7 +96,7 @@ class Worker:
             raise ValueError("the worker has no function; register one with Worker.embed or Worker.recipe")
         began_s = time.monotonic()
         jobs = self._client.lease_jobs(
-            list(self._recipes), count=self._jobs_per_lease, lease_s=self._lease_s, worker=self._name
+            list(self._recipes), count=self._jobs_per_lease, lease_s=self._lease_s, worker=self._name, model=self._model
         )
         leases = _Leases(self._client, jobs, self._lease_s, began_s)
         self._run([job for job in jobs if job.recipe == "embed"], leases)

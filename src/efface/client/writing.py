@@ -40,20 +40,30 @@ class Writer:
         self._forgotten_at = time.monotonic()
 
     async def write(
-        self, path: str, field: bytes, items: Iterable[Any], result: type[Result], tenant: str | None = None
+        self,
+        path: str,
+        field: bytes,
+        items: Iterable[Any],
+        result: type[Result],
+        tenant: str | None = None,
+        model: str | None = None,
     ) -> list[Result]:
         """One result for each item, in order."""
+        more = b"" if model is None else b',"model":%b' % msgspec.json.encode(model)
 
         async def check(part: list[bytes]) -> int | None:
             # With the same `seen` as the write, so that it is no smaller.
             body = _body(
-                field, part, None if tenant is None else self._tokens().get(tenant) or _blank_token(), b',"check":true'
+                field,
+                part,
+                None if tenant is None else self._tokens().get(tenant) or _blank_token(),
+                more + b',"check":true',
             )
             reply = await self._session.call(b"POST", path, _results_of(result), body, tenant=tenant, is_read=True)
             dim: int | None = reply.dim
             return dim
 
-        send = functools.partial(self._settle, path, field, result, tenant)
+        send = functools.partial(self._settle, path, field, result, tenant, more)
         return [each for some in await change_in_parts(batches(items, limits.BATCH), send, check) for each in some]
 
     def _tokens(self) -> dict[str, str]:
@@ -62,7 +72,7 @@ class Writer:
         return self._seen
 
     async def _settle(
-        self, path: str, field: bytes, result: type[Result], tenant: str | None, batch: list[bytes]
+        self, path: str, field: bytes, result: type[Result], tenant: str | None, more: bytes, batch: list[bytes]
     ) -> list[Result]:
         session, tokens = self._session, self._tokens()
         seen = None if tenant is None else tokens.get(tenant) or _blank_token()
@@ -76,7 +86,7 @@ class Writer:
 
         while True:
             rounds += 1
-            body = _body(field, [batch[index] for index in waiting], seen)
+            body = _body(field, [batch[index] for index in waiting], seen, more)
             try:
                 reply = await session.call(
                     b"POST", path, _results_of(result), body,
@@ -117,7 +127,7 @@ def _blank_token() -> str:
     return secrets.token_hex(6)
 
 
-def _body(field: bytes, items: list[bytes], seen: str | None, more: bytes = b"") -> bytes:
+def _body(field: bytes, items: list[bytes], seen: str | None, more: bytes) -> bytes:
     token = b"" if seen is None else b',"seen":%b' % msgspec.json.encode(seen)
     return b'{"%b":[%b]%b%b}' % (field, b",".join(items), token, more)
 

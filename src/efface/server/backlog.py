@@ -3,15 +3,15 @@
 import asyncio
 import contextlib
 import re
-from bisect import bisect_right
+import secrets
 from collections.abc import Callable
 from typing import TypeVar
 
 from efface.api import schemas as s
-from efface.base.errors import Unavailable
+from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Call
 from efface.base.tasks import attempt_for_client
-from efface.cluster.control.model import SLOTS
+from efface.cluster.control import commands as c
 from efface.erasure.cursors import bad_cursor
 from efface.server.front import Front, not_found
 from efface.shard.jobs import calls
@@ -21,7 +21,6 @@ T = TypeVar("T")
 
 COUNT_S = 2.0
 _LIST_CURSOR = re.compile("[0-9a-f]{64}")
-_REEMBED_CURSOR = re.compile("records:(?P<slot>[0-9a-f]{4})|artifacts:(?P<after>([0-9a-f]{32})?)")
 
 
 class Backlog(Front):
@@ -64,7 +63,16 @@ class Backlog(Front):
             key = self.tenant_key(request.tenant)
             keys = [self.names.digest(key, "record", name) for name in request.records or ()]
             keys += [self.names.digest(key, "artifact", name) for name in request.artifacts or ()]
-        return s.Queued(sum(await self._ask_shards(request.tenant, calls.RetryJobs, keys)))
+        return s.Queued(sum(await self._ask_shards(request.tenant, calls.RetryJobs, keys, request_id(request))))
+
+    async def condense(self, tenant: str, request: s.Condense) -> s.Queued:
+        """The first shard comes last, since it counts the rebuilds that the others call for."""
+        key, name = self.tenant_key(tenant), request_id(request)
+        shards = (*known.shards[1:], known.shards[0]) if (known := self.living(key)) else ()
+        counts = [await attempt_for_client(ask_primary(self.mirror, one, calls.Condense, key, name)) for one in shards]
+        if None in counts:
+            raise Unavailable("not all of the tenant's records are condensed yet; ask again to go on")
+        return s.Queued(sum(filter(None, counts)))
 
     def _shards_of(self, tenant: str | None) -> tuple[bytes, tuple[int, ...]]:
         if tenant is None:
@@ -82,17 +90,19 @@ class Backlog(Front):
         return [answer for answer in answers if answer is not None]
 
     async def reembed(self, tenant: str, request: s.Reembed) -> s.Reembedding:
-        """One page. Records go by the slots of their keys, so none is missed when a range moves between two pages."""
         if (known := self.living(key := self.tenant_key(tenant))) is None:
             raise not_found("tenant")
-        if (cursor := _REEMBED_CURSOR.fullmatch("records:0000" if request.cursor is None else request.cursor)) is None:
-            raise bad_cursor()
-        if cursor["slot"] is None:
-            fields = key, bytes.fromhex(cursor["after"]), request.rebuild
-            count, last = await ask_primary(self.mirror, known.shards[0], calls.ReembedArtifacts, *fields)
-            return s.Reembedding(0, count, f"artifacts:{last.hex()}" if last else None)
-        first = int(cursor["slot"], 16)
-        at = bisect_right(known.starts, first)
-        span = known.flipped_at, first, (*known.starts, SLOTS)[at]
-        count, end = await ask_primary(self.mirror, known.owners[at - 1], calls.ReembedRecords, key, *span)
-        return s.Reembedding(count, 0, f"records:{end:04x}" if end < SLOTS else "artifacts:")
+        follows = known.model_at if request.if_model_version is None else request.if_model_version
+        model = known.model if request.model is None else request.model
+        await self.decide(c.ChangeModel(key, follows, model, request.dim or 0, request.rebuild))
+        if known.gone:
+            raise not_found("tenant")
+        is_as_asked = known.model == model and request.dim in (None, known.dim)
+        if known.model_at <= follows or not is_as_asked or (request.rebuild and known.rebuilt_at <= follows):
+            raise Refused(409, "model_changed", f"the tenant's `model_version` is {known.model_at}, not {follows}")
+        counts = await self._ask_shards(tenant, calls.FollowNewModel)
+        return s.Reembedding(sum(records for records, _ in counts), sum(artifacts for _, artifacts in counts))
+
+
+def request_id(request: s.Condense | s.RetryJobs) -> str:
+    return request.request_id or secrets.token_hex(16)

@@ -21,7 +21,7 @@ T = TypeVar("T")
 
 STEWARD_S = 10.0
 
-_KEPT_BY_A_RESTORE = c.Irrevocable | c.AddToken | c.ChangeSettings | c.Entrust
+_KEPT_BY_A_RESTORE = c.Irrevocable | c.AddToken | c.ChangeSettings | c.Entrust | c.ChangeModel
 
 
 class Front:

@@ -42,7 +42,7 @@ async def search_with_meta(
         if len(hits) == len(living):
             break
     is_partial = found.partial or len(metas) < len(records) or len(hits) < len(living)
-    return msgspec.json.encode(s.Hits(hits, is_partial, found.cached))
+    return msgspec.json.encode(s.Hits(hits, is_partial, found.cached, found.reembedding))
 
 
 def _add_meta(hit: s.Hit, now: calls.RecordMeta | None, query: Query) -> bool:

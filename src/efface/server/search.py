@@ -28,7 +28,7 @@ from efface.server.gathering import GatherQueue
 from efface.server.hit_meta import search_with_meta
 from efface.server.long_searches import LongSearches
 from efface.server.scatter import GATHER_S, NO_ROOM, Gather, Holding, Scatter, Share
-from efface.server.vectors import unit
+from efface.server.vectors import check_model, unit
 
 LAG_POLL_S = 0.001
 LAG_POLLS = 25  # then another replica is asked
@@ -40,8 +40,10 @@ TURN_BYTES = 16 << 20  # of replies; the searches that are left wait until the H
 
 _REPLY = b'{"hits":%b,"partial":false,"cached":false}'
 _PARTIAL = b'{"hits":%b,"partial":true,"cached":false}'
+_REEMBEDDING = b'{"hits":%b,"partial":true,"cached":false,"reembedding":true}'
 _CACHED = b'{"hits":%b,"partial":false,"cached":true}'
 _NOTHING = _REPLY % b"[]"
+_NEW_MODEL = "the tenant's model has changed during this search"
 _encode = msgspec.msgpack.Encoder().encode
 
 _Gated = Sequence[tuple[SearchView, Query]]
@@ -54,6 +56,8 @@ class _Search(msgspec.Struct, gc=False):
     at: ReadIndex
     reply: asyncio.Future[bytes]
     may_recall: bool  # whether a cached result will do
+    model_at: int  # the tenant's, when the search came
+    lacks_vectors: bool  # as `Searcher._lacks_vectors` said then
     polls: int = 0
     awaited: int = 0  # the position of a move of the tenant's records that another node has told of
     statistics: Statistics | None = None  # of the whole tenant, once a first round has not settled the best matches
@@ -64,6 +68,10 @@ class _Search(msgspec.Struct, gc=False):
     @property
     def wide_query(self) -> Query:
         return msgspec.structs.replace(self.query, statistics=self.statistics) if self.statistics else self.query
+
+    def require_same_model(self) -> None:
+        if self.query.vector and self.tenant.model_at != self.model_at:
+            raise Unavailable(_NEW_MODEL)
 
 
 class Searcher:
@@ -111,14 +119,17 @@ class Searcher:
                 unit(request.vector)
             return _NOTHING
         query = self._query(key, known, request)
+        model_at, lacks_vectors = known.model_at, self._lacks_vectors(key, query)
 
         def begin(may_recall: bool = True) -> bytes | asyncio.Future[bytes]:
-            search = _Search(key, known, query, at, self._loop.create_future(), may_recall)
+            search = _Search(key, known, query, at, self._loop.create_future(), may_recall, model_at, lacks_vectors)
             return self._begin(search) or search.reply
 
         return search_with_meta(front, at, key, query, begin) if request.with_meta else begin()
 
     def _query(self, key: bytes, tenant: Tenant, request: s.Search) -> Query:
+        if (request.model or tenant.model) and request.vector is not None:
+            check_model(request.model, tenant)
         vector = None if request.vector is None else unit(request.vector, tenant.dim)
         query = Query(vector, request.text, request.k, request.candidates, request.kinds)
         if narrowing := request.filter:
@@ -128,25 +139,33 @@ class Searcher:
             query.meta = narrowing.meta or None
         return query
 
+    def _lacks_vectors(self, key: bytes, query: Query) -> bool:
+        """Whether it compares vectors, and a change of the tenant's model has yet to make all of them again."""
+        return key in self._state.reembedding and query.vector is not None
+
     def _replies(self, searches: _Gated, find: Callable[[_Gated], list[bytes]], may_recall: bool = True) -> list[bytes]:
         """From the cache, or else by `find`. Empty where that gives nothing."""
-        cache, replies, missed = self.cache, [], []
+        cache, replies, missed, reembedding = self.cache, [], [], self._state.reembedding
         fills = {}  # by place, for the results that the cache wants: the query, and the writes before the search
         for place, (view, query) in enumerate(searches):
             asked = _encode(query)
-            if may_recall and (hits := cache.get(view, asked)):
+            is_partial = reembedding and self._lacks_vectors(view.key, query)
+            if may_recall and not is_partial and (hits := cache.get(view, asked)):
                 self._metrics["efface_cache_hits_total"] += 1
                 replies.append(_CACHED % hits)
                 continue
             replies.append(b"")
             missed.append(place)
-            if cache.has_appetite():
+            if not is_partial and cache.has_appetite():
                 fills[place] = asked, self._index.writes(view)
         if not missed:
             return replies
         for place, hits in zip(missed, find([searches[place] for place in missed]), strict=True):
             if hits:
-                view, replies[place] = searches[place][0], _REPLY % hits
+                view, query = searches[place]
+                replies[place] = (
+                    _REEMBEDDING if reembedding and self._lacks_vectors(view.key, query) else _REPLY
+                ) % hits
                 for shard in view.shards:
                     self._searches[shard, view.key] += 1
                 if place in fills:
@@ -169,6 +188,7 @@ class Searcher:
         tenant = search.tenant
         if tenant.gone:
             return _NOTHING
+        search.require_same_model()
         search.shards, search.flipped_at = tenant.shards, tenant.flipped_at
         if search.awaited > search.flipped_at:
             if search.polls > MOVE_POLLS:
@@ -224,6 +244,7 @@ class Searcher:
     def _merge(self, search: _Search, shares: list[Share] | Refused | Unavailable) -> bytes | None:
         if not isinstance(shares, list):
             raise shares
+        search.require_same_model()
         search.awaited = max(search.tenant.flipped_at, shares[-1].flipped_at)
         if search.awaited > search.flipped_at:  # the moved records may have been in neither shard when it was asked
             return self._begin(search)
@@ -238,7 +259,8 @@ class Searcher:
             search.statistics = statistics
             return self._begin(search)
         hits = shares[-1].hits or merged(found, query)
-        return (_PARTIAL if omitted or shares[-1].is_cut or any(part.is_cut for part in found) else _REPLY) % hits
+        is_cut = shares[-1].is_cut or any(part.is_cut for part in found)
+        return (_PARTIAL if omitted or is_cut else _REEMBEDDING if search.lacks_vectors else _REPLY) % hits
 
     def _report_omission(self) -> None:
         notices = self._env.notices
@@ -334,7 +356,7 @@ class Searcher:
         return Share(list(view.shards), found) if found else Share([])
 
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
-        if isinstance(command, c.Erase):
+        if isinstance(command, c.Erase | c.ChangeModel):
             self.cache.drop(command.tenant)
 
 
@@ -342,6 +364,8 @@ def _overtaken(call: Gather, tenant: Tenant) -> Share | None:
     """The reply, if the tenant has gone or its records have moved since the call was made."""
     if tenant.gone:
         return Share(call.shards, Gathered([], [], False))
+    if call.query.vector and tenant.model_at > call.position:
+        raise Unavailable(_NEW_MODEL)
     return Share([], flipped_at=tenant.flipped_at) if tenant.flipped_at > call.position else None
 
 

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from efface.api.schemas import Vector
 from efface.base.errors import Refused
+from efface.cluster.control.model import Tenant
 from efface.engine.search import squared_length
 
 _FLOAT32 = np.dtype("<f4")
@@ -23,6 +24,13 @@ def dimensions(vector: Vector) -> int:
     if len(vector) % 4:
         raise Refused(400, "bad_vector", "a base64 vector must hold whole float32 values, of 4 bytes each")
     return len(vector) // 4
+
+
+def check_model(named: str | None, tenant: Tenant | None) -> None:
+    """Of a request with vectors. Two models of one size can be told apart only by their names."""
+    if (named or "") != (own := tenant.model if tenant else ""):
+        problem = f"is `{own}`; give that as `model`" if own else "has no name; `reembed` gives it one"
+        raise Refused(409, "wrong_model", f"this tenant's embedding model {problem}")
 
 
 def unit(vector: Vector, dim: int | None = None) -> bytes:

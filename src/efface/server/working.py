@@ -57,6 +57,7 @@ class Working(Front):
                     grant.id,
                     request.worker or "",
                     not leased,
+                    request.model or "",
                 )
                 try:
                     leased += await env.net.call(store, call, LEASE_CALL_S)
@@ -135,6 +136,9 @@ class Working(Front):
         return ticket
 
     def _outputs(self, ticket: calls.Ticket, result: s.JobResult, dims: dict[bytes, int]) -> list[Chunk]:
+        if ticket.model_at < self.state.tenants[ticket.tenant].model_at:  # its lease has ended, whatever its size
+            return []
+
         def checked(vector: s.Vector) -> bytes:
             return unit(
                 vector, dims.setdefault(ticket.tenant, self.state.tenants[ticket.tenant].dim or dimensions(vector))

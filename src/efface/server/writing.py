@@ -1,7 +1,7 @@
 """Tenants, records and artifacts on their way in: ids become digests, vectors are checked, and shards are chosen."""
 
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, Literal
 
 import msgspec
@@ -17,15 +17,16 @@ from efface.base.spellings import names_several
 from efface.base.tasks import attempt_all, attempt_for_client, now_s, paced, paced_by
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.model import Tenant
 from efface.server.erasing import Erasing
 from efface.server.fence import Seqnos, decode_seen, encode_seen
 from efface.server.front import group, not_found
 from efface.server.growth import check_growth
 from efface.server.naming import several_people
-from efface.server.vectors import dimensions, units
+from efface.server.vectors import check_model, dimensions, units
 from efface.shard import calls
-from efface.shard.jobs.calls import Condense
 from efface.shard.routing import MOVED_S, ask_primary
+from efface.shard.writes.updates import body_of
 
 STEP_WEIGHT = 1 << 20  # in characters of text
 NAMES_A_STEP = 128
@@ -36,6 +37,7 @@ SEEN_S = (
 )
 
 Outcome = calls.Outcome | tuple[Literal["replaced"], None]
+Chunker = Callable[[str, s.Vector | None], Chunk]  # for each of a request's texts and vectors, in order
 UNANSWERED: Outcome = "unavailable", None
 REPLACED: Outcome = "replaced", None  # fenced, and perhaps because an earlier try of this write was stored
 _MAY_BE_OWN_DOING = ("replaced", "conflict", "erased")  # a try in an earlier term may have been stored all the same
@@ -71,7 +73,9 @@ class Writing(Erasing):
             await self.mirror.bundled(known.erased_at)
             raise Refused(409, "tenant_erased", "this tenant has been erased, and its name cannot be used again")
         if known and known.dim and request.dim not in (None, known.dim):
-            raise Refused(409, "dim_fixed", f"this tenant's vectors have {known.dim} dimensions")
+            raise Refused(
+                409, "dim_fixed", f"this tenant's vectors have {known.dim} dimensions; `reembed` changes that"
+            )
         if known and request.subject_match not in (None, known.subject_match):
             problem = f"this tenant's `subject_match` was fixed as `{known.subject_match}` when it was first used"
             raise Refused(409, "subject_match_fixed", problem)
@@ -87,18 +91,23 @@ class Writing(Erasing):
         # A tenant on many shards is served by all of their nodes, so that no few of them do all its merging.
         best = [node for node, shards in held.items() if len(shards) == most or most < len(known.shards)]
         urls = [self.state.nodes[node].member.url(self.env.settings.tls) for node in best]
-        return s.TenantInfo(
-            len(known.shards), known.dim or None, urls, key in self.state.spreading, known.subject_match
-        )
+        shape = len(known.shards), known.dim or None, urls, key in self.state.spreading, known.subject_match
+        return s.TenantInfo(*shape, known.model or None, known.model_at, key in self.state.reembedding)
 
-    async def _prepare(self, tenant: str, vectors: Sequence[s.Vector], check: bool) -> tuple[bytes, Iterator[bytes]]:
+    async def _prepare(
+        self, tenant: str, vectors: Sequence[s.Vector], request: s.WriteRecords | s.WriteArtifacts
+    ) -> tuple[bytes, Chunker]:
         key = self.tenant_key(tenant)
         known = self.state.tenants.get(key)
+        model_at = known.model_at if known else 0
+        if vectors and not (known and known.gone):
+            check_model(request.model, known)
         checked = units(vectors, known.dim if known else None)
         sealed_name = known.sealed_name if known else self.sealer.seal_name(tenant)
-        if not check:
+        if not request.check:
             await self.ensure_tenant(key, sealed_name, len(checked[0]) // 4 if checked else 0)
-        return key, iter(checked)
+        left = iter(checked)
+        return key, lambda text, vector: Chunk(text, None if vector is None else next(left), model_at)
 
     def _marker(self, token: str | None) -> Callable[[s.Record | s.Artifact], bytes]:
         """The tries of one write share a `seen`, or else this request."""
@@ -117,12 +126,12 @@ class Writing(Erasing):
             for at, record in some:
                 await _check_record(record, f"`records[{at}]`")
         given = [chunk.vector for record in records for chunk in record.chunks if chunk.vector is not None]
-        key, vectors = await self._prepare(tenant, given, request.check)
+        key, chunker = await self._prepare(tenant, given, request)
         drafts: list[Item] = []
         terms, sizes, mark = list[calls.Terms](), list[int](), self._marker(request.seen)
         async for next_records in paced_by(records, STEP_WEIGHT, _weight):
             for record in next_records:
-                drafts.append(await self._draft(key, record, vectors))
+                drafts.append(await self._draft(key, record, chunker))
                 terms.append(calls.Terms(record.if_version, record.merge, mark(record), record.if_related))
                 sizes.append(encoded_size(drafts[-1]))
         if sum(sizes) > WRITTEN_BYTES:
@@ -145,6 +154,7 @@ class Writing(Erasing):
             terms,
             sizes=sizes,
         )
+        _require_model(known, (chunk for draft in drafts for chunk in body_of(draft).chunks))
         results = list(map(_result, (record.id for record in records), outcomes))
         if merged := [result for result, outcome in zip(results, outcomes, strict=True) if outcome[0] == "merged"]:
             await attempt_for_client(self._erase_merged(grant, tenant, merged))
@@ -246,12 +256,12 @@ class Writing(Erasing):
             raise next((failure for failure in failures if isinstance(failure, Overloaded)), failures[0])
         return outcomes
 
-    async def _draft(self, tenant: bytes, record: s.Record, vectors: Iterator[bytes]) -> Item:
+    async def _draft(self, tenant: bytes, record: s.Record, chunker: Chunker) -> Item:
         digest, subjects = self.names.digest, dict[str, bytes]()
         async for some in paced(record.subjects, NAMES_A_STEP):
             for name in (self.names.spelling(tenant, subject) for subject in some):
                 subjects[name] = digest(tenant, "subject", name)
-        chunks = [Chunk(chunk.text, None if chunk.vector is None else next(vectors)) for chunk in record.chunks]
+        chunks = [chunker(chunk.text, chunk.vector) for chunk in record.chunks]
         detail = RecordDetail(list(subjects), record.suggest, _encode_meta(record.meta))
         head = Head(
             digest(tenant, "record", record.id),
@@ -275,18 +285,19 @@ class Writing(Erasing):
             for at, artifact in some:
                 await check_growth([artifact.text or ""], f"`artifacts[{at}]`")
         given, mark = [each.vector for each in artifacts if each.vector is not None], self._marker(request.seen)
-        key, vectors = await self._prepare(tenant, given, request.check)
+        key, chunker = await self._prepare(tenant, given, request)
         if request.check:
             return _checked(given, request.seen)
         known = self.state.tenants[key]
         if known.gone:
             await self.mirror.bundled(known.erased_at)
             return s.WriteResults([s.WriteResult(artifact.id, "erased") for artifact in artifacts], request.seen or "")
-        drafts = [self._artifact_draft(key, each, vectors, mark(each)) async for [each] in paced(artifacts, 1)]
+        drafts = [self._artifact_draft(key, each, chunker, mark(each)) async for [each] in paced(artifacts, 1)]
         keys = [draft.key for draft in drafts]
         outcomes = await self._send(
             key, seen, request.seen is None, calls.WriteArtifacts, lambda _: known.shards[0], keys, drafts
         )
+        _require_model(known, (draft.content for draft in drafts if draft.content))
         return s.WriteResults(list(map(_result, (a.id for a in artifacts), outcomes)), encode_seen(key, seen))
 
     def _check_job_sizes(self, tenant: str, artifacts: list[s.Artifact]) -> None:
@@ -298,10 +309,9 @@ class Writing(Erasing):
                 raise Refused(400, "too_many_parents", problem)
 
     def _artifact_draft(
-        self, tenant: bytes, artifact: s.Artifact, vectors: Iterator[bytes], mark: bytes
+        self, tenant: bytes, artifact: s.Artifact, chunker: Chunker, mark: bytes
     ) -> calls.ArtifactDraft:
         digest, parents = self.names.digest, artifact.parents
-        vector = None if artifact.vector is None else next(vectors)
         keys = [
             digest(tenant, "record", p.record) if p.record else digest(tenant, "artifact", p.artifact or "")
             for p in parents
@@ -315,19 +325,21 @@ class Writing(Erasing):
             artifact.recipe or "",
             records,
             [(key, parent.version or 0) for key, parent in zip(keys, parents, strict=True) if parent.artifact],
-            None if artifact.text is None and vector is None else Chunk(artifact.text or "", vector),
+            None
+            if artifact.text is None and artifact.vector is None
+            else chunker(artifact.text or "", artifact.vector),
             [] if order[: len(records)] == records else order,
             mark,
         )
 
-    async def condense(self, tenant: str) -> s.Queued:
-        key = self.tenant_key(tenant)
-        known = self.living(key)
-        shards = known.shards if known else ()
-        counts = [await attempt_for_client(ask_primary(self.mirror, shard, Condense, key)) for shard in shards]
-        if None in counts:
-            raise Unavailable("not all of the tenant's records are condensed yet; ask again to go on")
-        return s.Queued(sum(filter(None, counts)))
+
+def _require_model(tenant: Tenant, sent: Iterable[Chunk]) -> None:
+    """A write that a change of model has overtaken is stored without its vectors. Its next try is told why.
+
+    Not so if the model has no name: the next try's old vectors would pass for new ones.
+    """
+    if tenant.model and any(chunk.vector and chunk.model != tenant.model_at for chunk in sent):
+        raise Unavailable("the tenant's model has changed during this write")
 
 
 def _weight(record: s.Record) -> int:

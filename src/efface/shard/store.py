@@ -28,6 +28,7 @@ from efface.shard import calls, previews, reads, refilling, scanning
 from efface.shard.hiding import Hiding
 from efface.shard.intake import Intake
 from efface.shard.regaining import regain_subjects
+from efface.shard.renewing import Renewing
 from efface.shard.replica import Replica
 from efface.shard.replication import mending, succession, vouching
 from efface.shard.replication.primary import WRITABLE_S, Primary
@@ -72,6 +73,7 @@ class Store:
         flipped_at = max([flipped_at, *(t.shaped_at for t in self.state.tenants.values() if t.move)])
         for number in numbers:
             env.board.set_flipped(number, flipped_at)
+        self._renewing = Renewing(mirror, self.replicas)
         self._publish()
 
     async def run(self) -> None:
@@ -109,7 +111,8 @@ class Store:
         self.as_reader(calls.ListReached, previews.list_reached, lambda _: [])
         replicas = self.replicas.values()
         work = (self._live, vouching.vouch_if_alone, regain_subjects)
-        await together(self._hiding.run(), self._intake.run(), *(do(replica) for do in work for replica in replicas))
+        chores = self._hiding.run(), self._renewing.run(), self._intake.run()
+        await together(*chores, *(do(replica) for do in work for replica in replicas))
 
     def slices(self) -> list[tuple[Replica, Slice]]:
         return [(replica, slice_) for replica in self.replicas.values() if replica.open for slice_ in replica.slices()]

@@ -97,4 +97,5 @@ class Blocked:
 
 async def still_unembedded(primary: Primary, call: calls.StillUnembedded) -> list[bytes]:
     await primary.writable()
-    return primary.slice(call.tenant).catalog.waiting.among(call.keys)
+    slice_ = primary.slice(call.tenant)
+    return call.keys if slice_.is_renewing else slice_.catalog.waiting.among(call.keys)

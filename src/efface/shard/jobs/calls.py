@@ -22,6 +22,7 @@ class Ticket(Struct, array_like=True, frozen=True):
     embeds: bool
     outputs: int
     key: bytes = b""  # of the item that waits; empty for a probe
+    model_at: int = 0  # the tenant's, when the job was leased
 
     def seal(self, sealer: Sealer) -> str:
         return sealer.seal("job", msgspec.msgpack.encode(self)).hex()
@@ -60,6 +61,7 @@ class LeaseJobs(Call[list[Leased]]):
     holder: str  # the id of the worker's token
     worker: str  # the name that it gives itself
     is_first: bool  # the worker has been given no job yet
+    model: str  # the embedding model that it says it has
 
 
 class CompleteJobs(ToPrimary[list[JobStatus]]):
@@ -78,15 +80,17 @@ class FindSummarised(ToPrimary[list[bytes]]):
 
 
 class Condense(ToPrimary[int]):
-    pass
+    """The reply counts what this shard has queued for all tries of the request, as that of `RetryJobs` does."""
+
+    request: str
 
 
-class QueueRefresh(ToPrimary[int]):
-    """To the tenant's first shard: these records have changed. The reply counts the artifacts queued."""
+class QueueRefresh(ToPrimary[None]):
+    """To the tenant's first shard: these records have changed."""
 
     records: list[bytes]
     retried: list[bytes]  # those of them with an embedding that was set aside, which no version shows
-    reembedded: list[bytes]  # others, where `reembed` has taken one back, which only artifacts with no text follow
+    request: str  # of a client, which the queued artifacts count for
 
 
 class SetAside(Struct, array_like=True):
@@ -128,21 +132,11 @@ class RetryJobs(ToPrimary[int]):
     """Of every tenant if it names none."""
 
     keys: list[bytes] | None
+    request: str
 
 
-class ReembedRecords(ToPrimary[tuple[int, int]]):
-    """Of the first slots of a range. The reply is the number of records, and the slot at which to go on."""
-
-    flipped_at: int
-    first: int
-    end: int
-
-
-class ReembedArtifacts(ToPrimary[tuple[int, bytes | None]]):
-    """The reply is the number of artifacts, and the key after which to go on."""
-
-    after: bytes
-    rebuild: bool
+class FollowNewModel(ToPrimary[tuple[int, int]]):
+    """After `ChangeModel`. The reply is the number of the shard's records, and of its artifacts."""
 
 
 class Form(Struct, array_like=True, frozen=True):

@@ -26,12 +26,13 @@ async def change_all(
     keys: list[bytes],
     change: Callable[[Slice, Item], Item | None],
     widen: Callable[[Slice, list[Item]], list[Item]] = lambda _, changed: changed,
-) -> int:
-    """Changes those that are alive, a step at a time, and commits each step. Returns how many it changed.
+    count: Callable[[int], object] = lambda _: None,
+) -> None:
+    """Changes those that are alive, a step at a time, and commits each step.
 
-    `widen` adds what must be stored in the same step.
+    `widen` adds what must be stored in the same step. `count` is told how many each step has changed.
     """
-    known, at, count = primary.state.tenants[tenant], 0, 0
+    known, at = primary.state.tenants[tenant], 0
     while at < len(keys):
         await primary.writable()
         slice_ = primary.slice(tenant)
@@ -43,7 +44,6 @@ async def change_all(
             raise Unavailable("some of the tenant's records are being moved between its shards")
         changed = list(filter(None, [change(slice_, slice_.stored(head.key)) for head in heads]))
         store(primary, slice_, widen(slice_, changed))
-        count += len(changed)
+        count(len(changed))
         await primary.committed()
         await asyncio.sleep(0)
-    return count

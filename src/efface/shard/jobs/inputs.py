@@ -71,7 +71,8 @@ class Inputs:
         )
 
     async def _read(self, records: Iterable[bytes], artifacts: Iterable[bytes], form: Form) -> None:
-        form = replace(form, unembedded=self._is_overdue)
+        form, primary = replace(form, unembedded=self._is_overdue), self._primary
+        position = primary.state.position
 
         async def describer(shard: int, keys: list[bytes], versions: list[int]) -> Described:
             read = ask_primary(self._primary.mirror, shard, calls.ReadInputs, self._tenant, keys, versions, form)
@@ -82,7 +83,7 @@ class Inputs:
         own = await self.remote.ask(list(dict.fromkeys(records)), describer)
         for keys, of_records in (own, True), (list(dict.fromkeys(artifacts)), False):
             while keys:
-                inputs, unembedded = await _read_stored(self._primary, self._tenant, keys, form, of_records)
+                inputs, unembedded = await _read_stored(primary, self._tenant, keys, form, of_records, position)
                 self._take(keys, inputs, unembedded)
                 keys = keys[len(inputs) :]
 
@@ -102,22 +103,27 @@ def _version(one: Input | None) -> int:
 async def read_inputs(primary: Primary, call: calls.ReadInputs) -> calls.ReadAnswer:
     """Content that has not been committed might be lost, and the lineage of its new subjects with it."""
     await primary.writable()
-    inputs, unembedded = await _read_stored(primary, call.tenant, call.keys, call.form, of_records=True)
+    inputs, unembedded = await _read_stored(primary, call.tenant, call.keys, call.form, True, call.position)
     described = differences(primary, call.tenant, call.keys[: len(inputs)], call.versions[: len(inputs)])
     await primary.committed()
     return calls.ReadAnswer(described, inputs[: described.used], unembedded)
 
 
 async def _read_stored(
-    primary: Primary, tenant: bytes, keys: list[bytes], form: Form, of_records: bool
+    primary: Primary, tenant: bytes, keys: list[bytes], form: Form, of_records: bool, position: int
 ) -> tuple[list[Input | None], list[bytes]]:
-    """The inputs of the first keys, and those that wait for a job. In steps, since they may hold gigabytes."""
+    """The inputs of the first keys, and those that wait for a job. In steps, since they may hold gigabytes.
+
+    All of them wait if the tenant has a newer model than the asker's `position` shows, or has yet to queue its jobs.
+    """
     inputs: list[Input | None] = []
     waiting: list[bytes] = []
     read_bytes = 0
     while len(inputs) < len(keys) and read_bytes < REPLY_BYTES:
         await asyncio.sleep(0)
         view = primary.view(tenant)
+        if primary.slice(tenant).is_renewing or primary.state.tenants[tenant].model_at > position:
+            return [None] * len(keys), keys if of_records else []
         some = keys[len(inputs) : len(inputs) + STEP_CHUNKS]
         catalog = view.catalog
         versions = catalog.living(some)[0].tolist()

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from efface.api.schemas import JobStatus, LeaseStatus
 from efface.base.errors import Unavailable
-from efface.base.items import EMBED, Chunk, Item, Kind, artifact_detail
+from efface.base.items import EMBED, Chunk, Item, Kind
 from efface.base.tasks import now_s, paced
 from efface.cluster.control import commands as c
 from efface.engine.catalog import Catalog
@@ -29,6 +29,7 @@ from efface.shard.jobs.inputs import Inputs
 from efface.shard.jobs.outcomes import Outcomes
 from efface.shard.jobs.queue import ALONE, JobId, JobQueue
 from efface.shard.jobs.setbacks import Setbacks
+from efface.shard.jobs.tallies import Tallies
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.artifacts import derive, draft_of
@@ -55,6 +56,7 @@ class Ask:
     holder: str | None  # the id of the worker's token; None for the built-in workers
     worker: str = ""  # the name that it gives itself
     alone: bool = False  # for a job that must be the only one of its lease
+    model: str = ""  # it gets only the jobs of tenants whose embedding model has this name
 
 
 @dataclass
@@ -104,11 +106,11 @@ class Jobs:
     def __init__(self, primary: Primary, purging: Callable[[], bool], silent: set[int]) -> None:
         self.primary, self.queue, self.failures = primary, JobQueue(purging), Failures()
         self.blocked = Blocked(primary, self._hasten, silent)
-        self._setbacks = Setbacks()
+        self._setbacks, self.tallies = Setbacks(), Tallies()
         self._leases: dict[int, Lease] = {}
         self._outcomes = Outcomes()
         self._holder: dict[JobId, Lease] = {}
-        self._asked_s: dict[tuple[bytes | None, str], float] = {}  # by the worker's tenant and recipe
+        self._asked_s: dict[tuple[bytes | None, str, str], float] = {}  # by the worker's tenant, recipe and model
         self._count = 0
         self._parsing_us = 0  # of the results since the last wait for a commit
         primary.on_job = self._changed
@@ -132,6 +134,10 @@ class Jobs:
                 self.queue.remove_tenant(command.tenant)
                 self.failures.forget_tenant(command.tenant)
                 self._setbacks.forget_tenant(command.tenant)
+        elif isinstance(command, c.ChangeModel) and self.primary.state.has_new_model(command.tenant):
+            self.start_over(command.tenant, [key for tenant, key in self._holder if tenant == command.tenant])
+            self.failures.forget_tenant(command.tenant)
+            self._setbacks.forget_tenant(command.tenant)
         elif isinstance(command, c.RemoveToken):
             for lease in [lease for lease in self._holder.values() if self._is_revoked(lease)]:
                 self._end(lease, "expired")
@@ -270,7 +276,7 @@ class Jobs:
 
     async def lease(self, ask: Ask, count: int) -> AsyncGenerator[Work, None]:
         """The next jobs that can be done now, all of one tenant. Each one's inputs are alive when it is yielded."""
-        self._asked_s |= {(ask.tenant, recipe): now_s() for recipe in ask.recipes}
+        self._asked_s |= {(ask.tenant, recipe, ask.model): now_s() for recipe in ask.recipes}
         looks, is_done = iter(range(LOOKS_A_CALL)), False
         while not is_done:
             taken, passed = list[Lease](), list[JobId]()
@@ -321,9 +327,10 @@ class Jobs:
     async def _take(self, taken: list[Lease], passed: list[JobId], ask: Ask, count: int, looks: Iterator[int]) -> None:
         """The caller must hasten those that are `passed`, which are for other workers."""
         inputs, tenant, alone = 0, ask.tenant, [ALONE + recipe for recipe in ask.recipes]
+        tenants = self.primary.state.tenants
         queues = alone if ask.alone else ask.recipes if ask.holder or not self.failures else ask.recipes + alone
         for _ in looks:
-            if (job := self.queue.take(queues, tenant)) is None:
+            if (job := self.queue.take(queues, tenant, lambda key: tenants[key].model == ask.model)) is None:
                 return
             slice_ = self.primary.replica.find(job[0])
             if slice_ is None or (recipe := slice_.catalog.waiting.get(job[1])) is None:
@@ -387,6 +394,9 @@ class Jobs:
             return False
         if catalog.heads[key].kind is Kind.RECORD:
             return True
+        if lease.recipe != EMBED and slice_.is_renewing:  # a parent may lack its vector, and not be queued yet
+            lease.delay_s = HIDING_S
+            return False
         if lease.recipe != EMBED and self._awaits_artifacts(slice_, lease):
             lease.delay_s = PARENT_PENDING_S
             return False
@@ -441,14 +451,12 @@ class Jobs:
             return False
         if self.is_served(slice_.tenant, recipe) or not slice_.catalog.readable(parent):
             return True
-        if recipe != EMBED:
-            return False
-        body = body_of(slice_.stored(parent))
-        return artifact_detail(body.detail).retried or any(chunk.vector for chunk in body.chunks)
+        return recipe == EMBED and states.is_embedded_again(slice_.stored(parent))
 
     def is_served(self, tenant: bytes, recipe: str) -> bool:
         """Whether a worker that could do such a job has asked for one lately."""
-        return (None, recipe) in self._asked_s or (tenant, recipe) in self._asked_s
+        model = self.primary.state.tenants[tenant].model
+        return (None, recipe, model) in self._asked_s or (tenant, recipe, model) in self._asked_s
 
     def _is_moving(self, slice_: Slice, key: bytes) -> bool:
         """A record's job moves with it, and a result stored here meanwhile would be left behind."""
@@ -466,7 +474,8 @@ class Jobs:
         self._count += 1
         primary = self.primary
         tenant, key = lease.job[0], b"" if lease.course is Course.PROBE else lease.job[1]
-        return Ticket(primary.replica.number, primary.term, self._count, tenant, lease.recipe == EMBED, outputs, key)
+        shard, model_at = primary.replica.number, primary.state.tenants[tenant].model_at
+        return Ticket(shard, primary.term, self._count, tenant, lease.recipe == EMBED, outputs, key, model_at)
 
     def _work(self, slice_: Slice, view: View, lease: Lease, inputs: Inputs) -> Work | None:
         if lease.course is Course.PROBE:
@@ -538,7 +547,7 @@ class Jobs:
             self._finish(ticket.lease)
             return "released"
         self._prolong(lease, lease_s)
-        self._asked_s[ticket.tenant, lease.recipe] = now_s()
+        self._asked_s[ticket.tenant, lease.recipe, self.primary.state.tenants[ticket.tenant].model] = now_s()
         return "extended"
 
     # Results
@@ -659,7 +668,10 @@ class Jobs:
                     self._end(build, "expired")
             item = slice_.stored(key)
             return [*states.early_children(slice_, item), states.embedded(item, vectors)]
-        head, [content] = catalog.heads[key], outputs
+        head, content = (
+            catalog.heads[key],
+            replace(outputs[0], model=self.primary.state.tenants[slice_.tenant].model_at),
+        )
         if catalog.is_dead(head) and head.version:
             self.primary.env.metrics["efface_summaries_rebuilt_total"] += 1
         built = derive(self.primary, slice_, replace(lease.draft, content=content), lease.inheritance, lease.versions)

@@ -5,7 +5,7 @@ the cluster has had one, that shard is asked which records it has summarised, an
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import suppress
 from itertools import islice
 from typing import NoReturn
@@ -33,12 +33,12 @@ DAY_MS = 86_400_000
 CHECK_S = 5.0
 
 
-async def condense(primary: Primary, tenant: bytes) -> int:
-    """Returns how many summaries it queued. After a failure, the next run posts the same ids again."""
+async def condense(primary: Primary, tenant: bytes, count: Callable[[int], object] = lambda _: None) -> None:
+    """`count` is told of each summary that is queued. After a failure, the next run posts the same ids again."""
     await primary.writable()
     if not primary.replica.find(tenant) or primary.state.tenants[tenant].gone:
-        return 0
-    slice_, known, queued = primary.slice(tenant), primary.state.tenants[tenant], 0
+        return
+    slice_, known = primary.slice(tenant), primary.state.tenants[tenant]
     catalog, seen = slice_.catalog, 0
     async with slice_.condensing:
         lost_at = primary.state.losses.latest_at
@@ -57,7 +57,7 @@ async def condense(primary: Primary, tenant: bytes) -> int:
                 if status == "fenced":
                     continue
                 if status == "stored":
-                    queued += 1
+                    count(1)
                     break
                 if status != "erased" or all(map(catalog.readable, alive)):
                     raise Unavailable("the new records could not all be read")
@@ -65,7 +65,6 @@ async def condense(primary: Primary, tenant: bytes) -> int:
             raise_mark(primary, slice_, WATERMARK_KEY, max(own, default=0))
         raise_mark(primary, slice_, RECHECKED_KEY, lost_at)
         await primary.committed()
-    return queued
 
 
 async def _groups(primary: Primary, tenant: bytes, records: Iterator[Head]) -> AsyncIterator[list[Head]]:

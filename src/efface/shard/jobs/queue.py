@@ -139,12 +139,19 @@ class JobQueue:
         if (line := self._lines.get(job[0])) and job[1] in line.put_off:
             self.put_off(job, 0)
 
-    def take(self, recipes: Sequence[str], tenant: bytes | None) -> JobId | None:
-        """A ready job, which the caller must then put off or remove. Recipes take turns, and so do tenants."""
+    def take(
+        self, recipes: Sequence[str], tenant: bytes | None, suits: Callable[[bytes], bool] = lambda _: True
+    ) -> JobId | None:
+        """A ready job, which the caller must then put off or remove. Recipes take turns, and so do tenants.
+
+        `suits` says whether the caller can do a tenant's jobs.
+        """
         self._release()
         caller = tenant, *recipes
         for at, recipe in enumerate(self._rota.order(caller, recipes)):
-            while (turns := self._turns.get(recipe)) and (owner := tenant or next(iter(turns))) in turns:
+            while turns := self._turns.get(recipe):
+                if (owner := next(filter(suits, [tenant] if tenant else turns), None)) is None or owner not in turns:
+                    break
                 if (key := self._next(self._lines[owner], recipe)) is not None:
                     turns.move_to_end(owner)
                     self._rota.advance(caller, at)

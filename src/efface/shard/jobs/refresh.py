@@ -11,7 +11,7 @@ A first shard that begins again from a snapshot has lost the reports since that 
 import asyncio
 from collections.abc import Iterable
 from functools import partial
-from typing import NoReturn
+from typing import Literal, NoReturn
 
 from msgspec.structs import replace
 
@@ -45,30 +45,28 @@ async def run_refresh(primary: Primary) -> NoReturn:
             slices = primary.replica.slices()
             due |= {each.tenant: None for each in slices if each.catalog.unreported or _unchecked_reload(each)}
         async for tenants in paced(list(due), TENANTS_AT_ONCE):
-            for tenant, queued in zip(tenants, await attempt_all(map(partial(report, primary), tenants)), strict=True):
-                if queued is not None:
+            for tenant, is_done in zip(tenants, await attempt_all(map(partial(report, primary), tenants)), strict=True):
+                if is_done:
                     del due[tenant]
         await asyncio.sleep(CHECK_S)
 
 
-async def report(primary: Primary, tenant: bytes) -> int:
-    """At the records' shard. Returns how many artifacts it had queued."""
+async def report(primary: Primary, tenant: bytes, request: str = "") -> Literal[True]:
+    """At the records' shard."""
     await primary.writable()
-    slice_, queued = primary.replica.find(tenant), 0
+    slice_ = primary.replica.find(tenant)
     async for records in paced(list(slice_.catalog.unreported) if slice_ else (), RECORDS_A_CALL):
         catalog = primary.slice(tenant).catalog
         versions = dict(zip(records, catalog.living(records)[0].tolist(), strict=True))
         retried = {key: seqno for key in records if (seqno := catalog.unreported.get(key))}
         await primary.committed()
         first = primary.state.tenants[tenant].shards[0]
-        changed = [key for key in records if retried.get(key, 0) >= 0]
-        taken_back = [key for key in retried if retried[key] > 0], [key for key in retried if retried[key] < 0]
-        queued += await ask_primary(primary.mirror, first, calls.QueueRefresh, tenant, changed, *taken_back)
+        await ask_primary(primary.mirror, first, calls.QueueRefresh, tenant, records, list(retried), request)
         await changes.change_all(primary, tenant, records, partial(_reported, versions, retried))
     if slice_ and (reloaded_at := _unchecked_reload(slice_)):
-        queued += await _report_all(primary, tenant)
+        await _report_all(primary, tenant, request)
         raise_mark(primary, primary.slice(tenant), REFRESHED_KEY, reloaded_at)
-    return queued
+    return True
 
 
 def _unchecked_reload(slice_: Slice) -> int:
@@ -79,9 +77,9 @@ def _unchecked_reload(slice_: Slice) -> int:
     return reloaded_at if can_rebuild and reloaded_at > mark_of(slice_, REFRESHED_KEY) else 0
 
 
-async def _report_all(primary: Primary, tenant: bytes) -> int:
+async def _report_all(primary: Primary, tenant: bytes, request: str) -> None:
     """At the tenant's first shard: the records and remote records whose text was ever changed or dropped."""
-    slice_, queued = primary.slice(tenant), 0
+    slice_ = primary.slice(tenant)
 
     def weight_of(key: bytes) -> int:
         return max(STEP_BYTES // STEP_ITEMS, slice_.stored_bytes(key) if slice_.catalog.readable(key) else 0)
@@ -92,8 +90,7 @@ async def _report_all(primary: Primary, tenant: bytes) -> int:
         async for some in paced_by(keys, STEP_BYTES, weight_of):
             changed += [key for key in some if slice_.catalog.readable(key) and rewritten_in(slice_.stored(key))]
         if changed:
-            queued += await ask_primary(primary.mirror, slice_.shard, calls.QueueRefresh, tenant, changed, [], [])
-    return queued
+            await ask_primary(primary.mirror, slice_.shard, calls.QueueRefresh, tenant, changed, [], request)
 
 
 async def _describe(primary: Primary, tenant: bytes, records: list[bytes]) -> None:
@@ -109,7 +106,7 @@ def _reported(versions: dict[bytes, int], retried: dict[bytes, int], _: Slice, r
     return revised(record, body.chunks, replace(detail, unreported=False, retried=0))
 
 
-async def queue_refresh(jobs: Jobs, call: calls.QueueRefresh) -> int:
+async def queue_refresh(jobs: Jobs, call: calls.QueueRefresh) -> None:
     """At the tenant's first shard."""
     primary = jobs.primary
     await primary.writable()
@@ -117,11 +114,7 @@ async def queue_refresh(jobs: Jobs, call: calls.QueueRefresh) -> int:
     records = list(filter(catalog.heads.__contains__, call.records))
     await _describe(primary, call.tenant, records)
     reached, outdated = _descendants(catalog, records), dict.fromkeys(_descendants(catalog, call.retried))
-    textless: list[bytes] = []
-    async for artifacts in paced(list(_descendants(catalog, call.reembedded)), ARTIFACTS_A_STEP):
-        slice_ = primary.slice(call.tenant)
-        textless += [key for key in artifacts if not (catalog.readable(key) and states.has_text(slice_.stored(key)))]
-    jobs.start_over(call.tenant, filter(catalog.recipes.__contains__, [*outdated, *textless]))
+    jobs.start_over(call.tenant, filter(catalog.recipes.__contains__, outdated))
     # Mostly parents come first in this order. A child that is rebuilt too soon is queued again by its parent's result.
     in_order = sorted(reached, key=lambda key: (key in catalog.parents, catalog.heads[key].seqno))
     async for artifacts in paced(in_order, ARTIFACTS_A_STEP):
@@ -130,11 +123,10 @@ async def queue_refresh(jobs: Jobs, call: calls.QueueRefresh) -> int:
             is_settled = catalog.readable(key) or key in catalog.set_aside  # any other waits for a build
             if key not in outdated and is_settled and _is_outdated(slice_, key):
                 outdated |= catalog.descendants(key)
-    wanted = dict.fromkeys([*filter(outdated.__contains__, in_order), *textless])
-    due = [key for key in wanted if states.can_refresh(catalog, key)]
-    queued = await changes.change_all(primary, call.tenant, due, states.to_refresh)
+    due = [key for key in in_order if key in outdated and states.can_refresh(catalog, key)]
+    count = partial(jobs.tallies.add, call.request)
+    await changes.change_all(primary, call.tenant, due, states.to_refresh, count=count)
     await primary.committed()  # what an earlier call has queued, too
-    return queued
 
 
 def _descendants(catalog: Catalog, records: list[bytes]) -> Iterable[bytes]:

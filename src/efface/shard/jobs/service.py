@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import aclosing
+from functools import partial
 from typing import NoReturn
 
 from efface.api.schemas import JobStatus, LeaseStatus, RecipeBacklog
@@ -13,7 +14,7 @@ from efface.base.parts import encoded_size
 from efface.base.rota import Rota
 from efface.base.tasks import attempt, every, now_s, together
 from efface.cluster.control import commands as c
-from efface.shard.jobs import backlog, blocked, calls, census, inputs, nightly, recipes, refresh
+from efface.shard.jobs import backlog, blocked, calls, census, inputs, nightly, recipes, reembedding, refresh
 from efface.shard.jobs.leases import Ask, Jobs, Work
 from efface.shard.replication.primary import Primary
 from efface.shard.store import Store
@@ -43,16 +44,13 @@ class JobService:
         store.as_primary(calls.ReadInputs, inputs.read_inputs)
         store.as_primary(calls.StillUnembedded, blocked.still_unembedded)
         store.as_primary(calls.ExtendLeases, self._extend)
-        store.as_primary(calls.Condense, _condense)
+        store.as_primary(calls.Condense, self._condense)
         store.as_primary(calls.FindSummarised, nightly.find_summarised)
         store.as_primary(calls.QueueRefresh, lambda primary, call: refresh.queue_refresh(self._of(primary), call))
         store.as_primary(calls.CountJobs, self._count)
         store.as_primary(calls.ListBacklog, backlog.list_backlog)
-        store.as_primary(calls.RetryJobs, backlog.retry_jobs)
-        store.as_primary(calls.ReembedRecords, lambda primary, call: backlog.reembed_records(self._of(primary), call))
-        store.as_primary(
-            calls.ReembedArtifacts, lambda primary, call: backlog.reembed_artifacts(self._of(primary), call)
-        )
+        store.as_primary(calls.RetryJobs, lambda primary, call: backlog.retry_jobs(self._of(primary), call))
+        store.as_primary(calls.FollowNewModel, backlog.follow_new_model)
 
     def gauges(self) -> dict[str, float]:
         parts = (one for jobs in self._jobs.values() for one in census.of_slices(jobs, jobs.primary.replica.slices()))
@@ -77,6 +75,7 @@ class JobService:
                 waking=jobs.blocked.run,
                 refreshing=lambda: refresh.run_refresh(primary),
                 working=lambda: together(*(self._work(jobs) for _ in range(BUILTIN_WORKERS))),
+                reembedding=lambda: reembedding.report_ends(primary),
                 nightly=lambda: nightly.run_nightly(primary),
             )
         finally:
@@ -109,6 +108,13 @@ class JobService:
         if (jobs := self._jobs.get(primary)) is None:
             raise Unavailable(f"shard {primary.replica.number} has a new primary")
         return jobs
+
+    async def _condense(self, primary: Primary, call: calls.Condense) -> int:
+        """Rebuilds count at the tenant's first shard, whichever shard has called for them."""
+        count = partial(self._of(primary).tallies.add, call.request)
+        await refresh.report(primary, call.tenant, call.request)
+        await nightly.condense(primary, call.tenant, count)
+        return count()
 
     async def _count(self, primary: Primary, call: calls.CountJobs) -> list[RecipeBacklog]:
         return calls.by_recipe(census.of_slices(self._of(primary), backlog.slices_of(primary, call.tenant)))
@@ -178,10 +184,6 @@ class JobService:
         return [Chunk(one.text, recipes.embed(one.text, tenant.dim or recipes.DEFAULT_DIM)) for one in work.inputs]
 
 
-async def _condense(primary: Primary, call: calls.Condense) -> int:
-    return await refresh.report(primary, call.tenant) + await nightly.condense(primary, call.tenant)
-
-
 async def _lease_some(everyone: list[Jobs], call: calls.LeaseJobs) -> list[calls.Leased]:
     leased: list[calls.Leased] = []
     size, end_s = 0, now_s() + GATHER_S
@@ -205,7 +207,7 @@ async def _lease_alone(everyone: list[Jobs], call: calls.LeaseJobs) -> list[call
 
 
 async def _lease_one(jobs: Jobs, call: calls.LeaseJobs, alone: bool) -> calls.Leased | None:
-    ask = Ask(call.recipes, call.tenant, call.lease_s, call.holder, call.worker, alone)
+    ask = Ask(call.recipes, call.tenant, call.lease_s, call.holder, call.worker, alone, call.model)
     async with aclosing(jobs.lease(ask, 1)) as leased:
         work = await anext(leased, None)
     return calls.Leased(work.ticket, work.recipe, work.inputs, work.truncated, alone) if work else None

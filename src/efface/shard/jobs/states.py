@@ -7,7 +7,7 @@ artifact has one job at a time, a build or an embedding. A build comes first: it
     its result                 -           no job          -                 *           -
     it strikes out             -           aside           -                 aside       -
     retry, or the same post    -           -               due               -           due
-    reembed                    embedding   -               due               -           due
+    reembed                    embedding   -               due               -           due      (engine/renewal.py)
     an input has changed       build       build           build             -           due
 
     * no job, or an embedding if the result is only text, or another build if a post meanwhile asked for newer parents
@@ -16,10 +16,8 @@ After an overdue build another is due. If the result is only text and a worker e
 So does the build of a child that waits for its embedding, or busy parents would never leave time for one.
 A build that finds no embedder goes on without a parent's first vector. It is marked, and is due when that comes.
 Builds go on without an embedding that is set aside, so taking it back counts as a change of their input.
-With reembed that holds only for those with no text, since it embeds the others anyway.
 Where reembed has left a vector to a build that then strikes out, the text is embedded first, and the build is set aside
-when that ends either way. After another reembed or the same post meanwhile, it is due then.
-For a roll-up with no parent left, reembed queues an embedding whatever the state.
+when that ends either way. After another reembed, a retry or the same post meanwhile, it is due then.
 An erasure queues a build whatever the state, in engine/door.py. A record's update is in writes/updates.py.
 """
 
@@ -27,7 +25,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from efface.base.items import EMBED, SET_ASIDE, Chunk, Item, Kind, artifact_detail, encode_detail, record_detail
+from efface.base.items import EMBED, SET_ASIDE, Item, Kind, artifact_detail, encode_detail, record_detail
 from efface.engine.catalog import Catalog
 from efface.engine.slice import Slice
 from efface.shard.writes.updates import body_of, revised, unembedded
@@ -43,16 +41,17 @@ def _marked(artifact: Item, **marks: bool) -> Item:
     return Item(artifact.head, replace(body, detail=encode_detail(detail)))
 
 
-def left_to_build(artifact: Item) -> Item:
-    """After reembed. It is marked if its new vector depends on a build."""
-    return _marked(artifact, outdated=True) if has_text(artifact) and artifact.head.job != EMBED else artifact
-
-
 def _to_build(artifact: Item, recipe: str) -> Item:
-    """In place of any embedding. One that was to replace a vector is reembed's, and is left to the build."""
-    is_reembedded = artifact.head.job == EMBED and any(chunk.vector for chunk in body_of(artifact).chunks)
+    """In place of any embedding. One that was to make up for a lost vector is left to the build."""
     queued = _with_job(artifact, recipe)
-    return left_to_build(queued) if is_reembedded else queued
+    return _marked(queued, outdated=True) if is_embedded_again(artifact) and has_text(artifact) else queued
+
+
+def is_embedded_again(artifact: Item) -> bool:
+    """Whether its embedding is due after reembed or a retry. Under earlier releases it kept its vector meanwhile."""
+    body = body_of(artifact)
+    was_due = artifact_detail(body.detail).retried or any(chunk.vector for chunk in body.chunks)
+    return artifact.head.job == EMBED and was_due
 
 
 def early(artifact: Item) -> Item:
@@ -85,7 +84,7 @@ def places_to_embed(item: Item) -> list[int]:
 def embedded(item: Item, vectors: Mapping[int, bytes | None]) -> Item:
     """By the places of its chunks. One that a client has given a vector meanwhile keeps that."""
     body, due = body_of(item), vectors.keys() & places_to_embed(item)
-    chunks = [Chunk(chunk.text, vectors[at]) if at in due else chunk for at, chunk in enumerate(body.chunks)]
+    chunks = [replace(chunk, vector=vectors[at]) if at in due else chunk for at, chunk in enumerate(body.chunks)]
     if item.head.kind is Kind.ARTIFACT:
         own, item = artifact_detail(body.detail), Item(item.head, replace(body, chunks=chunks))
         job = own.recipe if own.behind else SET_ASIDE + own.recipe if own.outdated else ""
@@ -116,10 +115,16 @@ def set_aside(item: Item, place: int) -> Item:
     return revised(item, body.chunks, replace(detail, set_aside=tuple(sorted(places))))
 
 
+def has_failed_build(artifact: Item) -> bool:
+    """Whether its build has struck out, and will be set aside once its text has been embedded."""
+    own = artifact_detail(body_of(artifact).detail)
+    return artifact.head.job == EMBED and own.outdated and not own.behind
+
+
 def taken_back(item: Item) -> Item:
     """With all that was set aside in it queued again. A record is marked, so that what descends from it follows."""
     if item.head.kind is Kind.ARTIFACT:
-        if item.head.job == EMBED and artifact_detail(body_of(item).detail).outdated:  # its build has struck out
+        if has_failed_build(item):
             return _marked(item, behind=True)
         marked = _marked(item, retried=True) if item.head.job == SET_ASIDE + EMBED else item
         return _with_job(marked, item.head.job.removeprefix(SET_ASIDE))
@@ -132,12 +137,12 @@ def has_text(artifact: Item) -> bool:
     return any(chunk.text for chunk in body_of(artifact).chunks)
 
 
-def with_children(slice_: Slice, changed: list[Item], by_reembed: bool = False) -> list[Item]:
+def with_children(slice_: Slice, changed: list[Item]) -> list[Item]:
     """Adds a build of each child that may have gone on without the embedding of an artifact that is taken back."""
     aside = slice_.catalog.set_aside
     parents = [item.head.key for item in changed if item.head.job == EMBED == aside.get(item.head.key)]
     children = [child for parent in parents for child in children_to_refresh(slice_, parent, is_posted=False)]
-    builds = {child.head.key: child for child in children if not (by_reembed and has_text(child))}
+    builds = {child.head.key: child for child in children}
     return [*builds.values(), *(item for item in changed if item.head.key not in builds)]
 
 
@@ -151,19 +156,6 @@ def posted_again(slice_: Slice, artifact: Item, post: Item) -> Item:
 def to_embed(artifact: Item) -> Item | None:
     """In place of any build. None if it has no text."""
     return _with_job(artifact, EMBED) if has_text(artifact) else None
-
-
-def to_reembed(item: Item) -> Item | None:
-    """Its vectors are served until new ones are stored. None if it has nothing to embed."""
-    body = body_of(item)
-    if item.head.kind is Kind.ARTIFACT:
-        return taken_back(item) if item.head.job else to_embed(item)
-    outdated = tuple(at for at, chunk in enumerate(body.chunks) if chunk.vector)
-    detail = record_detail(body.detail)
-    if detail.set_aside:
-        is_all = not detail.unreported or detail.retried < 0
-        detail = replace(detail, unreported=True, retried=-item.head.seqno if is_all else item.head.seqno)
-    return revised(item, body.chunks, replace(detail, outdated=outdated, set_aside=())) if body.chunks else None
 
 
 def can_refresh(catalog: Catalog, artifact: bytes) -> bool:

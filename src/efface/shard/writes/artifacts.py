@@ -213,7 +213,7 @@ def _repeats(old: Item, new: Item) -> bool:
     ):
         return False
     # A vector that a job has added since makes no difference, nor does content if the post only asks for a build.
-    return not after.chunks or any(after.chunks[0] in (chunk, Chunk(chunk.text)) for chunk in before.chunks)
+    return not after.chunks or any(after.chunks[0] in (chunk, replace(chunk, vector=None)) for chunk in before.chunks)
 
 
 def derive(

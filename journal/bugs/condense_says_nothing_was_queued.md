@@ -1,0 +1,18 @@
+# `condense` said that it had queued nothing
+
+Found by a tester (a model).
+
+**How it showed.** On 500,000 records the call outlasted its time limit, was sent again, and reported too few summaries or none.
+`jobs retry` and `reembed` counted in the same way.
+
+**Cause.** Each try counted only what the tries before it had left.
+
+**Fix.** All tries of a request share a `request_id`, and each primary keeps a tally for it as the work is stored (`shard/jobs/tallies.py`).
+`reembed` now reports the tenant's size, which no try changes.
+
+**Options.** Counting what waits at the end misses what workers have finished. Pages would keep each call short, and still lose the count of
+a page whose reply is lost. A stored tally would survive a failover, at the cost of one more replicated item for each summary.
+
+**Left.** The tally is in memory, so a failover during the call makes the count too low. The manual says so.
+
+**Tests.** `tests/simulation/test_queued_counts.py`.

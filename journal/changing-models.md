@@ -1,0 +1,36 @@
+# Changing a tenant's model in place
+
+**The problem.** A tenant's vector size was fixed, and the manual said that a model of another size needs a new tenant. A new tenant
+has none of the old one's tombstones. A tester (a model) loaded one from the source's export, and it served a person whose erasure
+was complete. `reembed` for a model of the same size served both models' vectors in one ranking until it had ended, and said nothing.
+
+| Option | Why not, or why |
+| --- | --- |
+| A call that copies tombstones to a new tenant | Digests are made with the tenant's own, so they cannot be copied, and the ids are gone. It would also leave the step to the user. |
+| Keep both models' vectors, and switch when the new ones are whole | No search would be partial. But the index would need two sets of vectors, and writers and workers two models at once. Not built. |
+| The primary rewrites every item, page by page, as `reembed` did | The client drove the pages, so a crash left a tenant half changed. A snapshot, a moved range or a late write from before the change brought old vectors back, with nothing to tell them by. |
+| One entry of the log, and each chunk names its model | Chosen. An old vector is then treated like erased content: whichever way it comes, the slice drops it. |
+
+**How it works.** `ChangeModel` sets the tenant's `model_at`. `engine/renewal.py` maps an item with older chunks to one with no vectors
+and with the right job. That map depends only on the item and the log, so each replica applies it by itself, and nothing is written until
+a new vector comes. The index publishes its old parts with no dimension, which the kernel already skips, and puts new rows in a new part.
+The mark is on the chunk and not on the item, because an update mixes stored chunks with new ones.
+
+**When it has ended.** "No job waits" never holds for a busy tenant. Each primary copies its bitmap of waiting records once, and reports
+when none of those has waited ever since. A move of a range or any loss opens the question again for all of the tenant's shards.
+
+**Names.** Fencing the leases is not enough for two models of one size: a worker of the old model that still runs simply takes the new
+jobs. So a model may have a name, which workers, writers and searches must then give.
+
+**Wrong guesses.**
+
+- That a worker with no name could still build summaries for any tenant. The 19th random schedule had one return its own model's vector.
+- That dropping the vectors of a write which the change overtakes was enough. In the first schedule such a write waited for a frozen node until
+  the change had ended, and its writer was told `stored`. It now gets 503, and its next try 409. With no name it stays `stored`, since a second try would pass old vectors off as new.
+- That the client's retries of a `partial` search did no harm. They would triple every search for hours, so the reply says `reembedding`.
+
+**What it costs.** One byte a chunk on disk, and up to five after a change. Vector search is incomplete until the workers are done, where
+it used to be complete and mixed. Each replica reads all of the tenant's items once, and builds wait for that. A tenant whose model has ever changed
+is `partial` for a moment after any loss. An emptied part of the index stays until the next start.
+
+**Tests.** `tests/simulation/test_model_changes.py`; `tests/simulation/models.py` in every random schedule; `no_search_mixes_models` in `efface chaos`.

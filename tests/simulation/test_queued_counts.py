@@ -1,0 +1,43 @@
+"""A call that says how much it has queued counts what its earlier tries have queued too."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from efface.api import schemas as s
+from tests.set_up import need
+from tests.simulation.plain import record, summary
+from tests.simulation.scenarios import is_a
+from tests.simulation.scripted import simulated
+
+
+async def waiting(shop):
+    return (await shop.ask("list_jobs", s.JobsQuery())).waiting
+
+
+@pytest.mark.parametrize("first_try", ["is cut short", "loses its reply"])
+@simulated(shards=2)
+async def test_condense_counts_the_summaries_and_rebuilds_of_all_its_tries(shop, first_try):
+    await shop.spread(2)
+    edited = [shop.named_in(shard) for shard in range(2)]
+    await shop.store(*(record(f"r{number}", "text") for number in range(900)))
+    await shop.store(*(summary(f"of {name}", [name], "text") for name in edited))
+    await shop.store(*(record(name, "edited") for name in edited))
+    request = s.Condense("mine")
+    if first_try == "is cut short":
+        shop.world.wires.taps.append(lambda _, __, call: 1.0 if is_a(call, "WriteArtifacts") else None)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(2.5):
+            await shop.once("condense", request)
+    need(await waiting(shop) > 1, "the first try to queue something")
+    assert (await shop.ask("condense", request)).queued == await waiting(shop) == 8
+    assert (await shop.ask("condense", s.Condense("another"))).queued == 0
+
+
+@simulated(nodes=1)
+async def test_a_retry_of_jobs_that_is_sent_again_gives_the_same_count(shop):
+    await shop.store(record("good", "good", embedded=False), record("bad", "bad", embedded=False))
+    await shop.serve(refuses="bad")
+    counts = [(await shop.ask("retry_jobs", s.RetryJobs(request_id=name))).queued for name in ("one", "one", "two")]
+    assert counts == [1, 1, 0]
