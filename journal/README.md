@@ -74,6 +74,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Moving the bundle without a gap](succession.md)
 - [The recovery bundle as the outside witness](outside-witness.md)
 - [The lease of the bundle, and the wait after a restore](bundle-lease.md)
+- [Every cluster has a bundle, and how a lone node founds one](founding.md)
 
 ## Machines that fail
 

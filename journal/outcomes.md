@@ -19,7 +19,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | Row | What | Outcome | Test, or reason |
 | --- | --- | --- | --- |
 | N1 | A replaced cluster that cannot see the bundle serves on | Partly fixed | `test_a_replaced_cluster_that_cannot_see_the_bundle_serves_nobody_erased`. [Not after a restore from a copy](bugs/replaced_cluster_serves_on.md) of the snapshots. That was [ended later](bundle-lease.md) |
-| N2 | `recover` with no bundle loses erasures | Fixed | `test_with_no_bundle_cut_off_voters_serve_nobody_whom_the_recovered_cluster_has_erased`, `test_with_no_bundle_an_erasure_is_acknowledged_only_once_most_voters_have_it` |
+| N2 | `recover` with no bundle loses erasures | Fixed | At first by a majority of all nodes in its place, and then by [giving every cluster a bundle](founding.md) |
 | N3 | Separate machines run with no bundle by default | Fixed | `test_founders_that_share_no_bundle_take_no_data_until_that_is_cured` |
 | N4 | Old copies of all folders go unnoticed | Partly fixed | As N3. Where the operator does without a bundle, or puts it back too, nothing is left that knows of the present |
 | N5 | `--trust-disk` on an old folder | Partly fixed | `test_an_old_disk_is_not_trusted_while_a_majority_runs_without_it`. With no majority running, it is the operator's word that the newer folders are lost |

@@ -6,7 +6,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from efface import Client
-from efface.base.config.settings import NODE_FILE
 from efface.cluster.recovery import SECEDED
 from efface.node.local import LocalCluster
 from tests.cluster.test_membership import SMALL, TENANTS, command
@@ -52,25 +51,6 @@ def test_a_lost_control_store_is_made_anew_although_the_node_that_was_asked_rest
         assert client.certificate(proved)["custodians"] == before["custodians"]
         wait_for(lambda: client.erasure(blocked).state == "complete", "the erasure that was open")
         cluster.wait_healthy()
-
-
-def test_with_no_shared_bundle_the_command_keeps_every_erasure(tmp_path):
-    cluster = LocalCluster(tmp_path, shards=1, **SMALL)
-    for node_file in (config.folder / NODE_FILE for config in cluster.configs):
-        node_file.write_text(node_file.read_text().replace("../recovery/bundle", "own-bundle"))
-    with cluster, Client(cluster.client_toml) as client:
-        client.put_records("a", [record(1), record(2)])
-        [erasure] = client.erase("a", "u1").ids
-        cluster.stop(1, 2)
-        for node in 1, 2:
-            shutil.rmtree(cluster.data(node) / "etcd" / "raft")
-            cluster.start(node)
-            with Client(cluster.client_toml, urls=[cluster.urls[node]]) as restarted:
-                assert not restarted.cluster().healthy
-        said = command(cluster, "recover", "--yes")
-        assert "The control store is back" in said
-        assert [bool(client.get_record("a", f"r{number}")) for number in (1, 2)] == [False, True]
-        wait_for(lambda: client.erasure(erasure).state == "complete", "the erasure")
 
 
 def test_the_operator_is_told_how_long_erasures_wait_for_a_removed_node(tmp_path):

@@ -79,7 +79,7 @@ def test_empty_and_old_folders_are_refused_and_a_bare_majority_starts(tmp_path):
 
 def test_a_restore_keeps_every_acknowledged_erasure_and_shuts_out_a_cluster_that_thaws(tmp_path):
     old, bundle, names = tmp_path / "old", tmp_path / "old/recovery/bundle", [f"p{number}" for number in range(60)]
-    with LocalCluster(old, **QUICK) as cluster, Client(cluster.client_toml, retry_s=1) as client:
+    with LocalCluster(old, bundle_lease_s=20, **QUICK) as cluster, Client(cluster.client_toml, retry_s=1) as client:
         cluster.wait_healthy()
         client.put_records("acme", [ticket(name, name) for name in (*names, "unlucky", "kept")])
         client.create_snapshot()

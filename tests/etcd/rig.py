@@ -16,6 +16,7 @@ from efface.base.config.settings import NodeConfig
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.net.tcp import open_network
+from efface.bundle import founding
 from efface.cluster.control.store import Tip
 from efface.cluster.etcd.calls import BootWitnessed, DiskRecovered, GetStanding, SetControl
 from efface.cluster.etcd.client import EtcdStore
@@ -100,6 +101,7 @@ class Rig:
     def __init__(self, root: Path, addresses: list[str], founders: int, **settings: object) -> None:
         self._root, self._spare_addresses = root, addresses[founders:]
         self.nodes = [Node(config) for config in init_cluster(root, addresses[:founders], settings=settings)]
+        founding.allow(self.nodes[0].config)
         self.control = [node for node in self.nodes if node.config.me.name in node.config.control]
         self.position = 0
         self.gateway = Gateway(pki.peer_context(self.nodes[0].config.folder, server=False))

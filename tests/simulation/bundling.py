@@ -1,10 +1,13 @@
 """What a test may do to a simulated cluster's recovery bundle, and what it can read there."""
 
+import asyncio
 import contextlib
 from collections.abc import Iterator
 
+from efface.base.net.rpc import Address
 from efface.bundle.tail import Bundle
 from efface.cluster.control import commands as c
+from efface.cluster.control.calls import Propose
 from tests.fakes.control_store import Entries
 from tests.simulation.archive import SlowStore
 from tests.simulation.storage import Databases
@@ -41,6 +44,16 @@ def bundle_away(world: World, *nodes: str, unmounted: bool = False) -> Iterator[
     for machine in machines:
         if machine.mounts.get(place) is instead:
             del machine.mounts[place]
+
+
+async def do_without(world: World) -> None:
+    """Leaves the cluster as an earlier release did if each machine had a folder of its own in `bundle_path`."""
+    place, log = world.config.settings.bundle_path, world.machines["n1"].ends[Address("n1", "log")]
+    decision = Propose([c.ShareBundle(world.etcd.state.bundle.decided_at, "", ())])
+    for machine in world.machines.values():
+        machine.mounts[place] = SlowStore(place, world.random)
+    await world.loop.start(log.process, log.handlers[Propose](decision))
+    await asyncio.sleep(0.5)  # until every node has the entry
 
 
 class Backup:

@@ -11,6 +11,7 @@ from efface.base.tasks import attempt, insist, now_s
 from efface.snapshots.bundle import HEAD
 from tests.simulation.archive import SlowStore, places_of, words_in_snapshots
 from tests.simulation.archive_faults import flip, impaired, move, unmounted
+from tests.simulation.bundling import do_without
 from tests.simulation.scenarios import NEVER_S, delay, is_a, scenario, summarise, write
 from tests.simulation.schedule import simulate
 from tests.simulation.test_snapshots import outcome, take
@@ -388,9 +389,10 @@ async def test_a_move_to_an_unfit_place_changes_nothing(clients):
     assert places_of(world) == places and record in await words_in_snapshots(world)
 
 
-@scenario(shares_bundle=False)
+@scenario()
 async def test_a_cluster_that_shares_no_places_is_given_some(clients):
     world, record = clients.world, await write(clients)
+    await do_without(world)
     snapshot = (await clients.read("create_snapshot")).id
     await world.until(lambda: known(world).taking, 30)
     assert "cannot see" in (await listed(clients))[snapshot].detail
@@ -401,9 +403,9 @@ async def test_a_cluster_that_shares_no_places_is_given_some(clients):
 
 def test_separate_machines_with_the_default_places_are_told_that_they_have_no_backups():
     async def script(clients):
-        assert any("there are no backups" in warning for warning in (await status(clients)).warnings)
+        assert any("the machines share no" in warning for warning in (await status(clients)).warnings)
         await moved(clients, await move(clients.world))
-        assert not any("there are no backups" in warning for warning in (await status(clients)).warnings)
+        assert not any("the machines share no" in warning for warning in (await status(clients)).warnings)
 
     assert simulate(0, script, Shape(shares_bundle=False, apart=True)).failure is None
 
@@ -413,7 +415,7 @@ async def test_nodes_on_several_addresses_that_share_the_default_places_are_not_
     await write(clients)
     await asyncio.sleep(10)
     assert not known(clients.world).marker
-    assert not any("there are no backups" in warning for warning in (await status(clients)).warnings)
+    assert not any("the machines share no" in warning for warning in (await status(clients)).warnings)
 
 
 def test_no_part_of_a_snapshot_is_left_to_a_node_whose_writes_are_known_to_hang():

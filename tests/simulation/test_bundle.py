@@ -14,9 +14,9 @@ from efface.bundle.tail import PARTS, Bundle
 from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Propose
 from tests.simulation.archive import SlowStore
-from tests.simulation.bundling import bundle_away, bundle_store, bundled, bundled_log, copy_of_bundle
+from tests.simulation.bundling import bundle_away, bundle_store, bundled, bundled_log, copy_of_bundle, do_without
 from tests.simulation.faults import Faults
-from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, scenario, write
+from tests.simulation.scenarios import TENANT, scenario, write
 
 
 async def seconds(clients, work) -> float:
@@ -305,30 +305,11 @@ async def test_voters_alone_neither_vouch_nor_change_a_replica_set(clients):
         assert not set(await serving(clients)) & set(side)
 
 
-@scenario(shares_bundle=False)
-async def test_nodes_that_share_no_bundle_say_so_and_do_without_until_they_do(clients):
-    world = clients.world
-    await clients.wait_complete(await clients.erase(await write(clients)))
-    await asyncio.sleep(3)
-    cluster = await world.ask("cluster")
-    assert cluster.healthy and "share no recovery bundle" in " ".join(cluster.warnings)
-    local = {machine: dict(machine.mounts) for machine in world.machines.values()}
-    for machine in local:
-        machine.mounts.clear()
-    await asyncio.sleep(20)
-    assert len(await bundled(world, c.Erase)) == 1
-    assert "recovery bundle" not in " ".join((await world.ask("cluster")).warnings)
-    for machine, mounts in local.items():  # n1 finds what it began there earlier
-        machine.mounts |= mounts
-    with pytest.raises(Unavailable, match="missing"):
-        await clients.erase(await write(clients))
-    for machine in local:
-        machine.mounts.clear()
-
-
-@scenario(shares_bundle=False)
+@scenario()
 async def test_nothing_is_written_into_another_cluster_s_bundle_of_an_older_format(clients):
+    await do_without(clients.world)
     store = bundle_store(clients.world)
+    store.objects.clear()
     store.objects["head"] = b"efface-bundle-2\n and the name of another cluster"
     for machine in clients.world.machines.values():
         machine.mounts.clear()
@@ -336,22 +317,6 @@ async def test_nothing_is_written_into_another_cluster_s_bundle_of_an_older_form
     assert list(store.objects) == ["head"]
     assert "another cluster" in " ".join((await clients.world.ask("cluster")).problems)
     store.objects.clear()
-
-
-@scenario(nodes=1)
-async def test_one_node_s_folder_stops_being_the_bundle_when_other_machines_join(clients):
-    world, place = clients.world, clients.world.config.settings.bundle_path
-    await clients.erase(await write(clients))
-    for member in map(world.member, (2, 3)):
-        await world.ask("add_node", request=world.new_node(member))
-        machine = world.add_machine(member)
-        machine.mounts[place] = SlowStore(place, world.random)
-        machine.start()
-    await asyncio.sleep(60)
-    assert not world.etcd.state.needs_bundle and not (await copy_of_bundle(world).require()).position
-    record = await write(clients)
-    async with Faults(clients).down(world.machines["n1"]):
-        await insist(lambda: clients.erase(record))
 
 
 @scenario()
@@ -363,16 +328,18 @@ async def test_the_ids_that_an_erasure_reached_are_logged_once_before_it_complet
     assert sum(len(command.records) for command in await bundled(world, c.LogReached)) == 20 * 16
 
 
-@scenario(shares_bundle=False)
+@scenario()
 async def test_a_snapshot_from_before_subjects_were_logged_is_followed_by_another_at_once(clients):
     """As after an upgrade: there are snapshots, and the log has yet to say that the nodes share the bundle."""
     world, log = clients.world, clients.world.machines["n1"].ends[Address("n1", "log")]
-    delay(clients, NEVER_S, lambda _, __, call: is_a(call, "SeesBundle"))
-    for machine in world.machines.values():
-        machine.mounts.clear()
     settings = world.etcd.state.settings
     await log.handlers[Propose](Propose([c.ChangeSettings(settings.changed_at, {"snapshot_interval_s": 1e6}, "admin")]))
     await write(clients)
     await clients.read("create_snapshot")
-    await world.until(lambda: world.etcd.state.snapshots.taken < 2 or world.etcd.state.snapshots.taking, 30)
+    await asyncio.sleep(20)
+    taken = world.etcd.state.snapshots.taken
+    await do_without(world)
+    for machine in world.machines.values():
+        machine.mounts.clear()
+    await world.until(lambda: world.etcd.state.snapshots.taken == taken or world.etcd.state.snapshots.taking, 30)
     assert world.etcd.state.bundle.shared

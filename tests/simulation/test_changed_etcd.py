@@ -51,7 +51,7 @@ async def test_only_the_etcd_of_most_voters_is_appended_to(shop, is_copy):
         assert await shop.through(node).found("text") == ["b"]
 
 
-@simulated(**OUTSIDE_ETCD, shares_bundle=False)
+@simulated(**OUTSIDE_ETCD)
 async def test_a_node_leaves_a_fork_that_the_store_has_been_trimmed_past(shop):
     await shop.store(record("a", "text", who="ada"))
     await asyncio.sleep(5)

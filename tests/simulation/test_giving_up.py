@@ -37,9 +37,9 @@ async def lose_all_but(world, dropped):
     await asyncio.sleep(20)
 
 
-@pytest.mark.parametrize(("shares_bundle", "restarts"), [(True, False), (True, True), (False, False)])
-def test_an_old_copy_is_kept_and_learns_what_its_records_have_gained_since(shares_bundle, restarts):
-    @bare(shards=1, shares_bundle=shares_bundle, evict_after_s=60.0)
+@pytest.mark.parametrize("restarts", [False, True])
+def test_an_old_copy_is_kept_and_learns_what_its_records_have_gained_since(restarts):
+    @bare(shards=1, evict_after_s=60.0)
     async def run(clients):
         world = clients.world
         for name in "plain", "taken", "shared":

@@ -55,6 +55,15 @@ async def test_no_switch_waits_for_a_leader_whose_mount_of_a_place_in_force_hang
         assert (await shop.status_after(30, await shop.erase("ada"))).state == "complete"
 
 
+@pytest.mark.parametrize("node", ["n1", "n2", "n3"])
+@simulated(encrypt=False)
+async def test_no_plain_file_is_written_through_a_mount_that_hangs_already(shop, node):
+    await shop.store(record("a", "text", who="ada"), record("b", "text"))
+    await shop.snapshot()
+    with impaired(shop.world.machines[node], shop.archive.place, hangs=True):
+        assert (await shop.status_after(90, await shop.erase("ada"))).state == "complete"
+
+
 @pytest.mark.parametrize("hung", ["the new bundle", "the snapshots"])
 @simulated()
 async def test_no_erasure_waits_for_a_leader_whose_mount_hangs_as_it_begins_to_abandon_a_place(shop, hung):

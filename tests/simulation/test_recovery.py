@@ -11,7 +11,6 @@ from efface.api import schemas as s
 from efface.base.config import voters
 from efface.base.errors import Refused, Unavailable
 from efface.base.items import Kind
-from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
 from efface.bundle import succession
 from efface.bundle.tail import Bundle
@@ -19,6 +18,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.recovery import SECEDED
 from tests.fakes.control_store import MemoryControlStore
 from tests.simulation import inspection
+from tests.simulation.bundling import do_without
 from tests.simulation.etcd import OUTSIDE
 from tests.simulation.faults import Faults
 from tests.simulation.restoring import destroy, restore_and_wait, take_snapshot
@@ -124,84 +124,41 @@ def test_voters_that_were_only_cut_off_stop_serving_first_and_then_rejoin(sees_b
     run()
 
 
-@pytest.mark.parametrize("come_back", [False, True])
-def test_with_no_bundle_the_longest_log_goes_on_and_a_voter_that_returns_brings_its_tombstones(come_back):
-    @scenario(**SHAPE, shares_bundle=False)
-    async def run(clients):
-        world, (kept, proved), doomed = clients.world, await history(clients), await write(clients, 0)
-        async with contextlib.AsyncExitStack() as outage:
-            with Faults(clients).cut(lambda sender, to: sender.role == "log" and sender.node not in LOST):
-                if come_back:  # past the history, since it is not in force until then
-                    with pytest.raises(Unavailable, match="send it again"):
-                        await world.ask("erase", "other", s.Erase([s.Target(subject="ada")]), node="n1")
-                for machine in (world.machines[name] for name in LOST):
-                    if come_back:
-                        await outage.enter_async_context(Faults(clients).down(machine))
-                    else:
-                        leave_for_good(clients, machine)
-            begun = await asyncio.wait_for(recover(clients), 20)
-            assert (begun.missing, begun.has_bundle) == (list(LOST), False)
-            assert await insist(partial(clients.get_record, kept))
-            assert (await clients.follow(proved)).state == "complete"
-            await insist(partial(clients.erase, doomed))
-        if come_back:
-            await world.until(partial(unwhole, world), 60)
-            assert await put(world, "other", "ada") == "erased"
-
-    run()
+@scenario(**SHAPE)
+async def test_a_cluster_that_did_without_a_bundle_is_recovered_and_can_then_be_given_one(clients):
+    world, (kept, proved) = clients.world, await history(clients)
+    await do_without(world)
+    for name in LOST:
+        leave_for_good(clients, world.machines[name])
+    begun = await asyncio.wait_for(recover(clients), 20)
+    assert (begun.missing, begun.has_bundle) == (list(LOST), False)
+    for machine in world.machines.values():
+        machine.mounts.clear()
+    assert await asyncio.wait_for(insist(partial(clients.get_record, kept)), 60)
+    assert (await clients.follow(proved)).state == "complete"
 
 
-@scenario(**SHAPE, shares_bundle=False)
-async def test_with_no_bundle_cut_off_voters_show_no_status_that_a_recovery_would_take_back(clients):
-    world, (kept, _) = clients.world, await history(clients)
-    erasure = await clients.erase(await write(clients, 0), "n1")
-    with Faults(clients).cut(apart(OLD_SIDE)):
-        position = world.etcd.state.position
-        await world.until(lambda: world.etcd.state.position == position, 10)
-        with pytest.raises(Unavailable, match="majority of all nodes"):
-            await world.ask("get_erasure", id=erasure.id, node="n1")
-        await recover(clients)
-    await insist(partial(clients.wait_complete, erasure))
-    assert await insist(partial(clients.get_record, kept))
-
-
-@scenario(**SHAPE, shares_bundle=False)
-async def test_with_no_bundle_cut_off_voters_serve_nobody_whom_the_recovered_cluster_has_erased(clients):
-    world, doomed = clients.world, await write(clients, 0)
+@scenario(**SHAPE, apart=True, bundle_lease_s=40.0)
+async def test_on_several_machines_erasures_hide_at_once_and_are_acknowledged_after_the_lease(clients):
+    world, doomed = clients.world, await write(clients, 1)
     await history(clients)
-    with Faults(clients).cut(apart(OLD_SIDE)):
-        assert await clients.get_record(doomed, "n1")
-        await recover(clients)
-        await insist(partial(clients.erase, doomed, "n7"))
-        for node in OLD_SIDE:
-            with pytest.raises(Unavailable):
-                await clients.get_record(doomed, node)
-    await world.until(partial(unwhole, world), 120)
+    for name in LOST:
+        leave_for_good(clients, world.machines[name])
+    await recover(clients)
+    assert await insist(partial(clients.get_record, doomed))
+    with pytest.raises(Unavailable, match="runs out by"):
+        await clients.erase(doomed, "n7")
+    assert not await clients.get_record(doomed, "n7")
+    await asyncio.sleep(45)
+    await clients.erase(doomed, "n7")
 
 
-@scenario(**SHAPE, shares_bundle=False)
-async def test_with_no_bundle_a_bare_majority_of_all_nodes_serves_again_after_a_power_cut(clients):
-    world, kept = clients.world, await write(clients, 0)
-    async with contextlib.AsyncExitStack() as outage:
-        for name in "n5", "n6", "n7":
-            await outage.enter_async_context(Faults(clients).down(world.machines[name]))
-        for machine in world.machines.values():
-            machine.kill(power=True)
-            machine.start()
-        await asyncio.wait_for(insist(partial(clients.get_record, kept, "n1")), 10)
-        await asyncio.sleep(5)
-        for _ in range(40):  # longer than any word lasts
-            assert await clients.get_record(kept, "n1")
-            await asyncio.sleep(0.5)
-
-
-@pytest.mark.parametrize("shares_bundle", [True, False])
-def test_cut_off_voters_acknowledge_no_new_member_that_a_recovery_would_forget(shares_bundle):
-    @scenario(**SHAPE, shares_bundle=shares_bundle)
+def test_cut_off_voters_acknowledge_no_new_member_that_a_recovery_would_forget():
+    @scenario(**SHAPE)
     async def run(clients):
         world = clients.world
         await history(clients)
-        with Faults(clients).cut(apart(OLD_SIDE)), without_bundle(world, OLD_SIDE if shares_bundle else ()):
+        with Faults(clients).cut(apart(OLD_SIDE)), without_bundle(world, OLD_SIDE):
             added = await attempt(world.ask("add_node", request=world.new_node(world.member(8)), node="n1"))
             assert "n8" in world.etcd.state.nodes
             await recover(clients)
@@ -211,30 +168,16 @@ def test_cut_off_voters_acknowledge_no_new_member_that_a_recovery_would_forget(s
     run()
 
 
-@scenario(shares_bundle=False)
-async def test_with_no_bundle_an_erasure_is_acknowledged_only_once_most_voters_have_it(clients):
-    """A recovery reads the nodes' logs, and their witnesses keep no entry."""
-    world, doomed = clients.world, await write(clients)
-    await history(clients)
-    for name in "n2", "n3":
-        world.machines[name].ends[Address(name, "log")].process.pauses += 1
-    acknowledged = await attempt(clients.erase(doomed, "n1"))
-    for name in "n2", "n3":
-        world.loop.resume(world.machines[name].ends[Address(name, "log")].process)
-    assert not acknowledged
-    await insist(partial(clients.erase, doomed, "n1"))
-
-
 async def put(world, tenant, subject):
     records = s.WriteRecords([s.Record(subject, [subject], [s.Chunk("hello")])])
     return (await insist(partial(world.ask, "write_records", tenant, records))).results[0].status
 
 
-@pytest.mark.parametrize("bundle", ["seen", "unseen", "unshared"])
+@pytest.mark.parametrize("bundle", ["seen", "unseen"])
 def test_cut_off_nodes_take_no_write_for_a_tenant_that_a_recovery_would_forget(bundle):
     """They hold all the replicas of a shard, and need nobody else for a write."""
 
-    @scenario(**SHAPE, shares_bundle=bundle != "unshared")
+    @scenario(**SHAPE)
     async def run(clients):
         world, records = clients.world, s.WriteRecords([s.Record("r", ["ada"], [s.Chunk("hello")])])
         await history(clients)

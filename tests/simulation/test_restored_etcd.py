@@ -12,6 +12,7 @@ from efface.cluster.control import log as control_log
 from efface.cluster.control.ballots import Proposer
 from efface.cluster.control.calls import Beyond
 from tests.set_up import need
+from tests.simulation.bundling import bundle_store
 from tests.simulation.faults import Faults
 from tests.simulation.plain import record
 from tests.simulation.scenarios import delay, is_a, scenario, write
@@ -39,12 +40,15 @@ def ask_no_voter() -> None:
     Proposer.choose = lambda _, voters, after, entry: asyncio.sleep(0, entry)
 
 
-async def lose_an_erasure_while_a_node_lags(clients) -> bool:
+async def lose_an_erasure_while_a_node_lags(clients, sees_bundle: bool = False) -> bool:
     """Returns whether that node wrote on top of the loss."""
     world, erased, kept = clients.world, await write(clients), await write(clients)
     backup = world.etcd.entries.tip.position
     logs = [world.machines[name].ends[Address(name, "log")].process for name in ("n1", "n2")]
     async with Faults(clients).down(world.machines["n3"]):
+        mounts = world.machines["n3"].mounts
+        if not sees_bundle:  # which would show it that it lags, so it is given an old copy
+            mounts[world.config.settings.bundle_path] = bundle_store(world).copy()
         await clients.erase(erased)
         await asyncio.sleep(5)
         for log in logs:
@@ -52,6 +56,7 @@ async def lose_an_erasure_while_a_node_lags(clients) -> bool:
         world.etcd.restore(backup)
     await asyncio.sleep(2)
     forked = world.etcd.entries.tip.position > backup
+    mounts.clear()
     for node in world.machines:  # the record may be refused, or said to be unknown
         await attempt(clients.get_record(erased, node))
     for log in logs:
@@ -63,13 +68,13 @@ async def lose_an_erasure_while_a_node_lags(clients) -> bool:
     return forked
 
 
-@scenario(shares_bundle=False)
+@scenario()
 async def test_tombstones_survive_when_a_node_that_lags_writes_on_top_of_the_loss(clients):
     ask_no_voter()
     assert await lose_an_erasure_while_a_node_lags(clients)
 
 
-@scenario(shares_bundle=False)
+@scenario()
 async def test_the_voters_keep_a_node_that_lags_from_writing_on_top_of_the_loss(clients):
     assert not await lose_an_erasure_while_a_node_lags(clients)
 
@@ -77,7 +82,7 @@ async def test_the_voters_keep_a_node_that_lags_from_writing_on_top_of_the_loss(
 @scenario()
 async def test_the_bundle_keeps_a_node_that_lags_from_writing_on_top_of_the_loss(clients):
     ask_no_voter()
-    assert not await lose_an_erasure_while_a_node_lags(clients)
+    assert not await lose_an_erasure_while_a_node_lags(clients, sees_bundle=True)
 
 
 @scenario()
@@ -106,10 +111,9 @@ async def test_every_node_answers_again_after_a_fork_that_lost_many_entries(clie
         assert not await clients.get_record(erased, node)
 
 
-@pytest.mark.parametrize("shares_bundle", [True, False])
 @pytest.mark.parametrize("restarts", [True, False])
-def test_a_tenant_is_kept_when_the_one_node_that_missed_it_is_first_at_the_restored_etcd(shares_bundle, restarts):
-    @scenario(**OUTSIDE_ETCD, shares_bundle=shares_bundle)
+def test_a_tenant_is_kept_when_the_one_node_that_missed_it_is_first_at_the_restored_etcd(restarts):
+    @scenario(**OUTSIDE_ETCD)
     async def run(clients):
         world, faults = clients.world, Faults(clients)
         await write(clients)
@@ -159,7 +163,7 @@ async def test_nodes_whose_disks_are_all_empty_write_nothing_to_an_outside_etcd(
     assert await insist(partial(clients.get_record, kept))
 
 
-@scenario(**OUTSIDE_ETCD, shares_bundle=False)
+@scenario(**OUTSIDE_ETCD)
 async def test_a_power_cut_after_which_an_outside_etcd_is_restored_loses_nothing(clients):
     world, erased = clients.world, await write(clients)
     backup = world.etcd.entries.tip.position
@@ -191,7 +195,7 @@ def test_two_nodes_on_an_outside_etcd_outlive_the_voters_disk(is_empty, encrypt)
     run()
 
 
-@scenario(**OUTSIDE_ETCD, shares_bundle=False)
+@scenario(**OUTSIDE_ETCD)
 async def test_a_node_that_was_paused_while_it_asked_the_voters_writes_nothing_on_top_of_the_loss(clients):
     world, erased = clients.world, await write(clients)
     logs = {name: machine.ends[Address(name, "log")] for name, machine in world.machines.items()}
@@ -220,7 +224,7 @@ async def test_a_node_that_was_paused_while_it_asked_the_voters_writes_nothing_o
     assert world.etcd.entries.raw[: len(log)] == log
 
 
-@simulated(shares_bundle=False, **OUTSIDE_ETCD)
+@simulated(**OUTSIDE_ETCD)
 async def test_a_node_that_is_paused_just_before_its_append_does_not_fork_a_restored_etcd(shop):
     world = shop.world
     await shop.store(record("a", "text", who="ada"))

@@ -1,4 +1,4 @@
-"""Nodes on several machines found or join a cluster only if they share its bundle, or the operator says otherwise."""
+"""Nodes on several machines found or join a cluster only if they share its bundle."""
 
 import asyncio
 from functools import partial
@@ -12,14 +12,16 @@ from efface.bundle import succession
 from efface.bundle.tail import Bundle
 from efface.cluster.control import commands as c
 from tests.simulation.archive import SlowStore
-from tests.simulation.bundling import bundle_away, bundle_store, bundled_log
+from tests.simulation.bundling import Backup, bundle_away, bundle_store, bundled_log, do_without, running_on
+from tests.simulation.plain import record as plain_record
 from tests.simulation.restoring import take_snapshot
 from tests.simulation.scenarios import TENANT, leave_for_good
 from tests.simulation.scenarios import write as write_record
 from tests.simulation.schedule import simulate
+from tests.simulation.scripted import simulated, within
 from tests.simulation.world import Shape
 
-OPT_OUT = "require_bundle=false"
+CURE = "`efface snapshot move`"
 
 
 def play(script, **shape) -> None:
@@ -40,10 +42,6 @@ async def share_places(clients) -> None:
     assert not move.failure
 
 
-async def do_without(clients) -> None:
-    await insist(partial(clients.world.ask, "put_settings", request={"require_bundle": False}))
-
-
 async def admit(world, replaces: str = "") -> None:
     member = world.member(len(world.machines) + 1)
     await insist(partial(world.ask, "add_node", request=world.new_node(member, replaces)))
@@ -60,52 +58,40 @@ async def erase(clients, record: str) -> None:
 
 
 @pytest.mark.parametrize("nodes", [2, 3])
-@pytest.mark.parametrize("cure", [share_places, do_without])
-def test_founders_that_share_no_bundle_take_no_data_until_that_is_cured(nodes, cure):
+@pytest.mark.parametrize("apart", [True, False])
+def test_founders_that_share_no_bundle_take_no_data_until_that_is_cured(nodes, apart):
     async def script(clients):
         world, records = clients.world, s.WriteRecords([s.Record("r", ["ada"], [s.Chunk("hello")])])
         await asyncio.sleep(30)
-        with pytest.raises(Unavailable, match=OPT_OUT):
+        with pytest.raises(Unavailable, match=CURE):
             await world.ask("write_records", "acme", records, node="n1")
-        assert not world.etcd.state.tenants and OPT_OUT in await problems(world)
-        await cure(clients)
+        assert not world.etcd.state.tenants and CURE in await problems(world)
+        await share_places(clients)
         await erase(clients, await write(clients))
-        assert world.etcd.state.bundle.shared is (cure is share_places)
+        assert world.etcd.state.bundle.shared
         await asyncio.sleep(20)
         assert not await problems(world)
 
-    play(script, nodes=nodes)
+    play(script, nodes=nodes, apart=apart)
 
 
-@pytest.mark.parametrize("cure", [share_places, do_without])
-def test_the_only_node_is_replaced_by_another_machine_once_that_is_safe(cure):
+@pytest.mark.parametrize("apart", [True, False])
+def test_the_only_node_is_replaced_by_another_machine_once_that_is_safe(apart):
     async def script(clients):
         world, record = clients.world, await write(clients)
         await admit(world, replaces="n1")
         await asyncio.sleep(30)
-        assert world.etcd.state.members == ("n1",) and OPT_OUT in await problems(world)
+        assert world.etcd.state.members == ("n1",) and CURE in await problems(world)
         await erase(clients, await write(clients))
-        await cure(clients)
+        await share_places(clients)
         await world.until(lambda: world.etcd.state.nodes["n1"].state != "removed", 120)
         leave_for_good(clients, world.machines["n1"])
         await erase(clients, record)
 
-    play(script, nodes=1)
+    play(script, nodes=1, apart=apart)
 
 
-@pytest.mark.parametrize("shape", [{"require_bundle": False}, {"apart": False}], ids=str)
-def test_the_only_node_s_bundle_is_given_up_before_a_node_that_may_do_without_replaces_it(shape):
-    async def script(clients):
-        world, record = clients.world, await write(clients)
-        await admit(world, replaces="n1")
-        await world.until(lambda: world.etcd.state.nodes["n1"].state != "removed", 120)
-        leave_for_good(clients, world.machines["n1"])
-        await erase(clients, record)
-
-    play(script, nodes=1, **shape)
-
-
-@pytest.mark.parametrize("shape", [{}, {"require_bundle": False}, {"apart": False}], ids=str)
+@pytest.mark.parametrize("shape", [{}, {"apart": False}], ids=str)
 def test_a_cluster_whose_snapshots_are_on_one_machine_grows_only_once_they_are_moved(shape):
     async def script(clients):
         world, record = clients.world, await write(clients)
@@ -148,11 +134,13 @@ def test_no_first_snapshot_is_taken_to_a_place_that_one_node_of_two_cannot_see()
     async def script(clients):
         world = clients.world
         await write(clients)
+        place = world.config.settings.snapshot_dir
+        world.machines["n2"].mounts[place] = SlowStore(place, world.random)
         await clients.read("create_snapshot")
         await world.until(lambda: world.etcd.state.snapshots.taking, 30)
         assert not world.etcd.state.snapshots.marker
 
-    play(script, nodes=2, require_bundle=False)
+    play(script, nodes=2, shares_bundle=True)
 
 
 def test_a_voter_whose_mount_is_empty_neither_joins_nor_ends_the_sharing():
@@ -184,3 +172,34 @@ def test_a_second_founding_leaves_the_bundle_of_the_first_alone():
         assert "founded before" in await problems(world) and await bundled_log(world) == log
 
     play(script)
+
+
+@simulated(apart=True)
+async def test_a_cluster_that_did_without_a_bundle_serves_tenants_once_it_has_one(shop):
+    await shop.store(plain_record("a", "canary", who="ada"), plain_record("b", "text", who="ben"))
+    earlier = await shop.erase("eve")
+    await shop.certificate(earlier)
+    await do_without(shop.world)
+    await asyncio.sleep(15)
+    with pytest.raises(Unavailable, match="the nodes share none"):
+        await shop.once("get_record", id="b")
+    assert not await shop.is_stored(plain_record("c", "text"))
+    assert not await within(10, lambda: shop.try_to_erase("ada"))
+    assert "serves no tenant" in await problems(shop.world) and CURE in await problems(shop.world)
+    await share_places(shop.clients)
+    assert await within(10, lambda: shop.has_text("b", "text"))
+    assert not await shop.ask("get_record", id="a")
+    assert await shop.certificate(earlier) and await shop.certificate(await shop.erase("ada"))
+
+
+@simulated(apart=True)
+async def test_old_copies_of_all_folders_from_a_time_without_a_bundle_bring_nobody_back(shop):
+    await shop.store(plain_record("a", "canary", who="ada"))
+    await do_without(shop.world)
+    await asyncio.sleep(5)
+    backup = Backup(shop.world)
+    await share_places(shop.clients)
+    await shop.certificate(await shop.erase("ada"))
+    await asyncio.sleep(1)  # or a simulated call that is still on its way would tell the old folders of the present
+    with running_on(shop.world, backup):
+        assert not await within(30, lambda: shop.once("get_record", id="a"))

@@ -43,7 +43,6 @@ class Shape:
     encrypt: bool = True
     shares_bundle: bool = True  # otherwise its path is another folder on each machine
     apart: bool = False  # each node has a host of its own
-    require_bundle: bool = True
     bundle_lease_s: float = 900.0
     etcd_endpoints: list[str] = field(default_factory=list)  # any makes etcd an outside one
     builtin_workers: bool = True

@@ -9,7 +9,7 @@ import pytest
 from efface import Client
 from efface.api.schemas import Target
 from efface.base.config import settings
-from efface.base.errors import Refused
+from efface.base.errors import Refused, Unavailable
 from efface.node.local import LocalCluster
 from tests.snapshots.living import QUICK, erase, files_with, summary, ticket, until
 from tests.snapshots.servers import SERVERS
@@ -85,12 +85,13 @@ def test_another_node_takes_the_archive_over_and_an_unreachable_one_is_named(tmp
 
             (tmp_path / "snapshots").rename(tmp_path / "unmounted")
             (tmp_path / "snapshots").touch()
-            erasing = client.erase("acme", "a")
-            until(lambda: any("snapshots" in one.reason for one in client.erasure(erasing.ids[0]).waiting_on))
+            with pytest.raises(Unavailable, match="snapshots' place"), Client(cluster.client_toml, retry_s=1) as hasty:
+                hasty.erase("acme", "a")
+            assert not client.get_record("acme", "id-a-end")
             assert until(lambda: [problem for problem in client.cluster().problems if "snapshots" in problem])
             (tmp_path / "snapshots").unlink()
             (tmp_path / "unmounted").rename(tmp_path / "snapshots")
-            erasing.wait(90)
+            client.erase("acme", "a").wait(90)
 
             cluster.signal(0, signal.SIGSTOP)
             certificate, custodians = erase(client, tmp_path, "acme", "b")
@@ -182,8 +183,10 @@ def test_deleting_every_snapshot_abandons_an_archive_that_is_destroyed(tmp_path)
         cluster.stop()
         shutil.rmtree(tmp_path / "snapshots")
         cluster.start(0)
-        erasing = client.erase("acme", "a")
-        until(lambda: any("delete every" in one.reason for one in client.erasure(erasing.ids[0]).waiting_on))
+        cluster.wait_ready()
+        with pytest.raises(Unavailable, match="snapshots' place"), Client(cluster.client_toml, retry_s=1) as hasty:
+            hasty.erase("acme", "a")
+        until(lambda: any("delete every" in problem for problem in client.cluster().problems))
         client.delete_snapshot(snapshot.id)
         assert erase(client, tmp_path, "acme", "a")[1]["snapshots"].outcome == "abandoned"
         assert client.create_snapshot().state == "ready"
@@ -192,7 +195,7 @@ def test_deleting_every_snapshot_abandons_an_archive_that_is_destroyed(tmp_path)
 def test_init_says_when_separate_machines_are_given_no_place_for_backups(tmp_path):
     nodes = [f"--node=192.0.2.{number}:7700" for number in (1, 2, 3)]
     assert "the cluster will take no data" in efface("init", tmp_path / "a", *nodes).output
-    for name, setting in ("c", "require_bundle=false"), ("d", "bundle_path=/mnt/bundle"):
-        assert "there are no backups" in efface("init", tmp_path / name, *nodes, "--set", setting).output
+    assert "there are no backups" in efface("init", tmp_path / "d", *nodes, "--set=bundle_path=/mnt/bundle").output
+    assert "no longer a setting" in efface("init", tmp_path / "c", *nodes, "--set=require_bundle=false").output
     places = ["--set=snapshot_dir=s3://backups/snapshots", "--set=bundle_path=/mnt/bundle"]
     assert "backups" not in efface("init", tmp_path / "b", *nodes, *places).output

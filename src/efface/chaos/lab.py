@@ -24,6 +24,7 @@ from efface.node import ports
 from efface.node.local import LocalCluster
 
 SETTINGS = {"workers": "2", "stores": "2", "purge_interval_s": "1", "evict_after_s": "12", "builtin_workers": "true"}
+SETTINGS["bundle_lease_s"] = "30"  # longer than the bundle is ever away, and short enough to wait out after a restore
 _PLACES = ("snapshot_dir", "bundle_path")
 _INHERITED = ("encrypt", "builtin_workers", "purge_interval_s", "snapshot_keep")
 # libfaketime 0.9.10 shifts the deadline of time.sleep() although it leaves the monotonic clock alone.

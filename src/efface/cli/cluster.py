@@ -8,7 +8,9 @@ import click
 from efface.base.config import layout, pki
 from efface.base.config.exposure import unencrypted
 from efface.base.config.places import unshared_places
-from efface.base.config.settings import ConfigError, load, parse_settings
+from efface.base.config.settings import NODE_FILE, ConfigError, NodeConfig, load, parse_settings
+from efface.base.errors import Unavailable
+from efface.bundle import founding
 from efface.cli.exits import reading_input
 
 DEFAULT_NODES = 3
@@ -34,8 +36,12 @@ def init(folder: Path, addresses: tuple[str, ...], shards: int | None, pairs: tu
         configs = layout.init_cluster(folder, addresses, shards, split_settings(pairs))
     for text in unencrypted(configs[0].settings, configs[0].founders):
         click.echo(f"Warning: {text}.", err=True)
-    if text := unshared_places(configs[0].founders, configs[0].written_places, configs[0].settings.require_bundle):
+    if text := unshared_places(configs[0].founders, configs[0].written_places):
         click.echo(f"Warning: {text}.", err=True)
+    try:
+        _allow_founding(configs[0])
+    except Unavailable as failure:
+        click.echo(f"Warning: {failure}.", err=True)
     for config in configs:
         click.echo(f"{config.me.url(config.settings.tls)}  start with: efface node {folder / config.me.name}")
     click.echo(f"Clients connect with {folder / layout.CLIENT_FILE}.")
@@ -49,6 +55,39 @@ def _refuse_trust(_: click.Context, __: click.Parameter, is_given: bool) -> None
             " or without a bundle that is destroyed, give the folders to `efface restore --folder`. A node that"
             " `efface cluster recover` needs now starts without the option"
         )
+
+
+def _allow_founding(config: NodeConfig) -> None:
+    try:
+        founding.allow(config)
+    except Unavailable as failure:
+        raise Unavailable(
+            f"{config.me.name} will wait for `efface found {config.folder}`, since its bundle_path cannot be used"
+            f" from here: {failure}"
+        ) from None
+
+
+@click.command()
+@folder_argument
+def found(folder: Path) -> None:
+    """Let the only node of a new cluster start for the first time. DIR is its folder, such as cluster/n1.
+
+    `efface init` does this itself. Run it where the node sees its bundle_path if that place was made later, or the
+    folder was copied without it. Never run it for a cluster that has had data: the node would found a second one.
+    """
+    from efface.cluster.etcd import history
+
+    with reading_input():
+        config = load(folder) if (folder / NODE_FILE).exists() else layout.load_nodes(folder)[0]
+        if history.had_data(config) or history.known_peers(config):
+            raise ConfigError(f"{config.me.name} has run before. To begin anew, run `efface init` in a new folder")
+        if not founding.is_lone_founder(config):
+            click.echo(f"{config.me.name} does not found its cluster alone, so it needs no word. Nothing was changed.")
+            return
+        founding.allow(config)
+    click.echo(
+        f"{config.me.name} may now found its cluster, with the recovery bundle in {config.settings.bundle_path}."
+    )
 
 
 @click.command()
@@ -88,7 +127,7 @@ def _provide(folder: Path, nodes: int | None, port: int | None, shards: int | No
     """Makes such a cluster, or checks that the one which is there fits."""
     if not (folder / layout.CLIENT_FILE).exists():
         addresses = layout.loopback_addresses(DEFAULT_PORT if port is None else port, nodes or DEFAULT_NODES)
-        layout.init_cluster(folder, addresses, shards, settings)
+        _allow_founding(layout.init_cluster(folder, addresses, shards, settings)[0])
     configs = layout.load_nodes(folder)
     first, asked = configs[0], parse_settings(settings)
     wishes = [("--nodes", nodes, len(configs)), ("--port", port, first.me.port), ("--shards", shards, first.shards)]

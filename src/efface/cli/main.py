@@ -13,6 +13,7 @@ COMMANDS = {
     "bench": "efface.cli.bench:bench",
     "chaos": "efface.cli.chaos:chaos",
     "init": "efface.cli.cluster:init",
+    "found": "efface.cli.cluster:found",
     "node": "efface.cli.cluster:node",
     "up": "efface.cli.cluster:up",
     "restore": "efface.cli.restore:restore",

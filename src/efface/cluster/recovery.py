@@ -243,7 +243,7 @@ class Recovery:
                 raise Unavailable("the recovery bundle and the nodes hold different logs")
             commands.append(c.ClaimBundle(tail.origin, tail.generation))
         else:
-            await asyncio.sleep(succession.LOOK_LASTS_S)  # the last word that these nodes gave runs out
+            await asyncio.sleep(succession.LOOK_LASTS_S)  # so that the operator's call is answered before the restart
         if shortfall := self._shortfall(stances):  # by the members that the longer log names
             raise Unavailable(shortfall)
         if self._seceded_for == era:

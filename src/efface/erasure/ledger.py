@@ -202,7 +202,9 @@ class Ledger:
                 self._revoked(entry, command.node)
             case c.Swept() | c.Lapsed():
                 self._swept()
-            case c.ShareBundle() if not self.state.needs_bundle:
+            case c.ShareBundle() if (
+                not self.state.bundle.shared and not self.state.snapshots.marker
+            ):  # an earlier release's
                 self.show(entry.position)
                 return
             case c.Bundled():

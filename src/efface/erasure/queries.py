@@ -106,7 +106,7 @@ class StatusQueries:
             newest = self._newest_shown(call)
             newest_erasure = self._newest_blocked(call, newest)
             await self._announcer.announce(position)
-            await self._mirror.bundled(newest if self._state.needs_bundle else position)
+            await self._mirror.bundled(newest if self._state.bundle.shared else position)
             await self._mirror.unrivalled(newest_erasure)
             return answer
 

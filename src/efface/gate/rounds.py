@@ -16,7 +16,6 @@ from efface.base.errors import Overloaded
 from efface.base.net.rpc import ANY, Address
 from efface.base.read_index import ReadIndex
 from efface.cluster.control import local_log
-from efface.cluster.control.bundle import leans_on_majority
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.marks import Marks, position_of
 from efface.cluster.control.model import majority
@@ -181,8 +180,9 @@ class Rounds:
         if self._state.control == this.control:
             fresh = False
             try:
-                is_replaceable = self._state.bundle.shared or leans_on_majority(self._state)
-                replaced = is_replaceable and self._env.uptime_s() >= self._env.board.look_ends_s()  # perhaps
+                replaced = (
+                    self._state.bundle.shared and self._env.uptime_s() >= self._env.board.look_ends_s()
+                )  # perhaps
                 fresh = self._mirror.booted and not replaced and all(map(self._marks.is_ours, this.marks))
             finally:  # that reads the disk, and a round that never ended would hold up every later one
                 self._end(this, fresh)
@@ -206,7 +206,10 @@ class Rounds:
             self.succeeded_s = self._loop.time()
             if not self._cleared:
                 self._loop.call_soon(self._release)
-            may_be_replaced = self._state.bundle.shared and self._env.uptime_s() >= self._env.board.lease_ends_s()
+            if self._state.bundle.shared:
+                may_be_replaced = self._env.uptime_s() >= self._env.board.lease_ends_s()
+            else:  # nothing outside can show that the disks are current, but a new cluster has nothing to give away
+                may_be_replaced = bool(self._state.tenants)
             self._cleared += zip(callbacks, repeat(ReadIndex(this.head, may_be_replaced)))
         else:
             self._env.metrics["efface_freshness_failures_total"] += 1

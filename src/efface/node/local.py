@@ -19,6 +19,7 @@ from typing import Any, Self
 from efface.base.config import layout
 from efface.base.errors import Unavailable
 from efface.base.signals import stop_signals
+from efface.bundle import founding
 from efface.cluster.etcd.notes import memory_path
 from efface.node import ports
 
@@ -153,7 +154,8 @@ class LocalCluster(NodeGroup):
         self._markers: list[socket.socket] = []
         settings = {"builtin_workers": True, "nightly_at": ""} | settings
         try:
-            layout.init_cluster(Path(folder), [self.reserve() for _ in range(nodes)], shards, settings)
+            configs = layout.init_cluster(Path(folder), [self.reserve() for _ in range(nodes)], shards, settings)
+            founding.allow(configs[0])
         except BaseException:
             self._release()
             raise

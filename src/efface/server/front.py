@@ -72,7 +72,7 @@ class Front:
         """Creates the tenant and fixes its `dim` if need be. Refuses another `dim` than the one that it has."""
         tenant = self.state.tenants.get(key)
         if tenant is None or (not tenant.gone and (not tenant.shards or (dim and not tenant.dim))):
-            if not self.state.bundle.decided_at:  # a cluster that could acknowledge no erasure takes no data
+            if not self.state.bundle.shared:  # a cluster that could acknowledge no erasure takes no data
                 await self.mirror.bundled(self.state.position)
             await self.mirror.propose(c.PutTenant(key, sealed_name, shards, dim, match or DEFAULT_MATCH))
             tenant = self.state.tenants[key]

@@ -15,7 +15,7 @@ from efface.base.items import Item, Kind
 from efface.base.net.rpc import Call
 from efface.base.tasks import Signal, now_s
 from efface.bundle.copies import Damaged
-from efface.bundle.stores.objects import ArchiveError, Full, TakenOver
+from efface.bundle.stores.objects import ArchiveError, Full, ObjectStore, TakenOver
 from efface.cluster.control.follower import StateFollower
 from efface.engine.slice import steps
 from efface.shard.routing import ask_primary, settle_links
@@ -39,6 +39,15 @@ LOAD_S = 60.0
 AWAIT_S = 5.0
 PULSE_READ_S = 5.0
 EXPORT_KEYS = 512
+
+
+async def _require_answer(store: ObjectStore) -> None:
+    """Erasures wait for a write of plain text for as long as it hangs. So one that changes nothing goes first."""
+    try:
+        async with asyncio.timeout(PULSE_READ_S):
+            await store.delete(["probe"])
+    except TimeoutError:
+        raise ArchiveError(f"{store.place} does not answer") from None
 
 
 class SnapshotWorker:
@@ -96,7 +105,9 @@ class SnapshotWorker:
 
     async def _claim(self, ticket: Ticket) -> Section:
         """The last claim wins, so one that comes after a move's would put plain text where nobody looks again."""
-        section = await Section.claim(site := self._site(), ticket)
+        if (site := self._site()).holds_plain:
+            await _require_answer(site.content)
+        section = await Section.claim(site, ticket)
         if site.holds_plain:
             await self._mirror.propose()
             if self._site().content is not site.content:

@@ -9,9 +9,7 @@ from efface.base.config.settings import PLACE_KEYS, Member
 DOES_NOT_JOIN = "it does not join until it sees"  # a new node's problem, which commands look for
 
 
-def unshared_places(
-    members: Iterable[Member], written: Mapping[str, object], needs_bundle: bool = False, shares_bundle: bool = False
-) -> str:
+def unshared_places(members: Iterable[Member], written: Mapping[str, object], shares_bundle: bool = False) -> str:
     """A warning, or nothing. A relative place lies beside each node's own folder, and so on its own machine.
 
     But nodes that have found one bundle in such a place have their folders side by side.
@@ -25,9 +23,7 @@ def unshared_places(
         f"since the machines share no {' and no '.join(local)}. Give them a network folder or a bucket, with --set at"
         " `efface init` or later with `efface snapshot move`"
     )
-    if needs_bundle and "bundle_path" in local:
-        return f"the cluster will take no data, {cause}. Or do without backups: --set require_bundle=false"
-    return f"there are no backups, {cause}"
+    return f"{'the cluster will take no data' if 'bundle_path' in local else 'there are no backups'}, {cause}"
 
 
 def nesting(snapshot_dir: str, bundle_path: str) -> str:

@@ -38,6 +38,11 @@ BOUNDS: dict[str, tuple[float, float]] = {
     "spread_at_chunks": (1, 2**63 - 1),
 }
 
+# Why each is gone. The files and the log of an earlier release may have them, and they count for nothing there.
+RETIRED = {
+    "require_bundle": "every cluster has a recovery bundle. Give separate machines a bundle_path that they share"
+}
+
 _CENTURY_S = 100 * 365 * 86400.0
 PLACE_KEYS = ("snapshot_dir", "bundle_path")  # a folder, or s3://BUCKET/PREFIX
 _PATH_KEYS = (*PLACE_KEYS, "etcd_bin", "etcd_ca", "etcd_cert", "etcd_key")
@@ -61,7 +66,6 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     snapshot_keep: Annotated[int, Meta(ge=1)] = 7
     bundle_path: str = "../recovery/bundle"
     bundle_lease_s: Annotated[float, Meta(gt=0, le=_CENTURY_S)] = 900.0
-    require_bundle: bool = True  # nodes on several machines neither found nor join a cluster unless they share it
     # Simulated workers need no model, which suits demos, benchmarks and tests. They are off because their vectors mean
     # nothing beside a real model's (journal/jobs.md).
     builtin_workers: bool = False
@@ -188,6 +192,8 @@ def load(folder: Path, data: Path | None = None) -> NodeConfig:
         raise ConfigError(f"{folder} has no {NODE_FILE}: give a node's folder, such as DIR/n1 after `efface init DIR`")
     places = {"folder": str(folder), "data": os.path.abspath(data or folder / "data")}
     fields = _read(folder / NODE_FILE) | _read(folder / SECRETS_FILE) | places
+    if isinstance(written_settings := fields.get("settings"), dict):
+        fields["settings"] = {key: value for key, value in written_settings.items() if key not in RETIRED}
     config = _convert(fields, NodeConfig, f"{folder}: ")
     if fields.get("checksum", _checksum(config)) != _checksum(config):
         raise ConfigError(f"{folder / SECRETS_FILE} is damaged: put back a copy, or replace this node")
@@ -215,6 +221,8 @@ def save(config: NodeConfig) -> None:
 def parse_settings(given: Mapping[str, Any]) -> Settings:
     """Checks values given as text or as themselves. A relative path starts at the working directory."""
     known = Settings.__struct_fields__
+    for name in given.keys() & RETIRED.keys():
+        raise ConfigError(f"{name} is no longer a setting, since {RETIRED[name]}")
     if unknown := sorted(given.keys() - set(known)):
         raise ConfigError(f"unknown setting {unknown[0]!r}; the settings are {', '.join(sorted(known))}")
     values = dict(given)

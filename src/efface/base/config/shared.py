@@ -19,7 +19,6 @@ CHANGEABLE = (
     "nightly_at",
     "purge_interval_s",
     "refresh_after_s",
-    "require_bundle",
     "snapshot_interval_s",
     "snapshot_keep",
     "spread_at_chunks",

@@ -35,9 +35,3 @@ class Keep(Call[None]):
     """Returns once the node has synced the log through this position."""
 
     position: int
-
-
-class Take(Call[None]):
-    """Returns once the node has the log through this position."""
-
-    position: int

@@ -2,7 +2,6 @@
 
 If it cannot look, a control node's look does as well. If nobody can, so does the word of a majority of all nodes that
 have stayed up: a cluster that was stopped or frozen may have been replaced meanwhile, and one that ran on was not.
-With no bundle, a cluster that could be recovered without its voters goes by that word alone.
 
 But a restore may replace a cluster that runs on, cut off. So that word serves only the operator, and tenants' data
 needs a lease (leasing.py). A claim in the snapshots' place gives none, and only tells such a cluster to stop sooner.
@@ -23,7 +22,6 @@ from efface.cluster.bundling import calls
 from efface.cluster.bundling.appender import UNWRITABLE, Appender
 from efface.cluster.bundling.leasing import Lease
 from efface.cluster.bundling.site import Behind, Contradicted, Site
-from efface.cluster.control.bundle import leans_on_majority
 from efface.cluster.control.log import Log
 from efface.cluster.control.model import majority
 from efface.cluster.etcd.calls import ShowBundle
@@ -111,7 +109,7 @@ class Lookout:
             self._looked_until_s = self._until_s = -math.inf
             env.board.serve_until(0)
         elif not state.bundle.shared:
-            self._go_on_without(self._now_s())
+            self._await_bundle(self._now_s())
         # A node that starts is behind the bundle until its etcd member has a leader.
         lasts = self._now_s() > self._sound_s + (LOOK_LASTS_S if isinstance(failure, Contradicted) else 1.5 * BEAT_S)
         if (
@@ -134,7 +132,7 @@ class Lookout:
         async with site.within(COMPARE_S):
             contained = tail is None or await site.contains(bundle, tail)
         if not state.bundle.shared:
-            self._go_on_without(began_s)
+            self._await_bundle(began_s)
             return
         tail = site.require_ours(bundle, tail)
         self.seen = bundle, tail
@@ -151,13 +149,11 @@ class Lookout:
             self._env.board.serve_until(0)
         self._keep_beating(tail, contained)
 
-    def _go_on_without(self, began_s: float) -> None:
+    def _await_bundle(self, began_s: float) -> None:
+        """The node runs for the operator, and so that no request fails at the moment when the nodes share one."""
         self._lease.extend(began_s + LOOK_LASTS_S)
         self._admitted.set()
-        if self._site.booted and leans_on_majority(self._state):
-            self._notice_pause()
-            self._stayed_up = True  # its word then only says that it has not left for a new control store
-        elif self._site.booted:  # so that no request fails at the moment when the nodes begin to share one
+        if self._site.booted:
             self._serve_until(began_s + LOOK_LASTS_S)
 
     async def _show_stamps(self, bundle: Bundle, tail: Tail) -> None:
@@ -227,9 +223,9 @@ class Lookout:
         while True:
             await asyncio.sleep(AGAIN_S if self._until_s < self._now_s() else ASK_S)
             self._notice_pause()
-            ends_s = min(self._until_s, self._lease.ends_s if self._state.bundle.shared else math.inf)
+            ends_s = min(self._until_s, self._lease.ends_s)
             ends_soon = ends_s < self._now_s() + LOOK_LASTS_S / 2
-            cannot_look = leans_on_majority(self._state) or (self._state.bundle.shared and not self.seen)
+            cannot_look = self._state.bundle.shared and not self.seen
             if self._must_stop:
                 self._lease.give_up()
             elif ends_soon and cannot_look and not self._awaits_look:

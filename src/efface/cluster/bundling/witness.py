@@ -44,8 +44,6 @@ class OutsideWitness:
             calls.AppendToBundle, lambda call: self._appender.append(call.position, call.link, call.is_noted)
         )
         env.net.handle(calls.Keep, lambda call: log.keep(call.position))
-        env.net.handle(control_calls.CopyToVoters, lambda call: self._copy_to_voters(call.position))
-        env.net.handle(calls.Take, lambda call: log.reach(call.position))
 
     async def run(self) -> None:
         parts = self._appender, self._lookout, self._sharing, self._mending, self._outwaiting
@@ -55,13 +53,13 @@ class OutsideWitness:
         return {"efface_bundle_position": self._appender.held}
 
     async def hold(self, position: int, is_noted: bool = False) -> int:
-        """Returns once the bundle holds the log through this position, or the nodes share none. Says how far.
+        """Returns once the bundle holds the log through this position. Says how far.
 
         With `is_noted`, the snapshots' place must know that too, as before any reply.
         """
         deadline_s = now_s() + PATIENCE_S
         await self._log.reach(position)
-        while self._reached(is_noted) < position and self._state.needs_bundle:
+        while self._reached(is_noted) < position:
             self._site.require_owner()
             problem = await self._ask_in_turn(position, is_noted, deadline_s) if self._state.bundle.shared else None
             if self._reached(is_noted) < position:
@@ -112,7 +110,8 @@ class OutsideWitness:
             return 1
 
         async def bundled() -> int:
-            return len(nodes) * (await self.hold(position) >= position)
+            await self.hold(position)
+            return len(nodes)
 
         async def slow_or_failed(node: str) -> int:
             await asyncio.wait([first], timeout=TURN_S)  # spares every node a sync
@@ -122,14 +121,6 @@ class OutsideWitness:
         if not await _add_up_to(majority(len(nodes)), [first, *map(slow_or_failed, nodes)]):
             raise Unavailable("neither the recovery bundle nor a majority of all nodes can be reached")
         self._published = max(self._published, position)
-
-    async def _copy_to_voters(self, position: int) -> None:
-        async def taken_by(node: str) -> int:
-            await self._env.net.call(Address(node, "log"), calls.Take(position), PATIENCE_S)
-            return 1
-
-        if not await _add_up_to(majority(len(voters := self._state.control)), map(taken_by, voters)):
-            raise Unavailable("a majority of the control nodes cannot be reached")
 
 
 async def _add_up_to(needed: int, votes: Iterable[Awaitable[int | None]]) -> bool:

@@ -12,8 +12,8 @@ if TYPE_CHECKING:
 
 class BundleState(Struct):
     decided_at: int = 0  # the position at which the nodes last found out whether they share one
-    origin: str = ""  # of the one that they share
-    seen_by: tuple[str, ...] = ()  # nodes that have seen it there
+    origin: str = ""  # of the one that they share. An earlier release may have decided to do without
+    seen_by: tuple[str, ...] = ()  # the nodes that found it there when that was decided
     generation: int = 0
     holds: int = 0  # the log through this position, at least
     irrevocable_at: int = 0  # no erasure and no revocation of a token comes after this position, once it is decided
@@ -39,8 +39,3 @@ def sharers(state: "ClusterState") -> tuple[str, ...]:
     """The nodes that must see the bundle and the snapshots: the voters, or both nodes of two."""
     others = filter(state.usable, state.members if state.size <= 2 else ())
     return tuple(dict.fromkeys((*state.usable_voters, *others)))
-
-
-def leans_on_majority(state: "ClusterState") -> bool:
-    """Whether a majority of all nodes stands in for the bundle, since it could go on without the voters."""
-    return not state.needs_bundle and state.outnumbers_voters

@@ -103,7 +103,7 @@ class Durable(Call[int]):
 
 
 class AwaitBundle(Call[int]):
-    """Returns once the recovery bundle holds the log through this position, or the nodes share none."""
+    """Returns once the recovery bundle holds the log through this position."""
 
     own_node_only = True
 
@@ -118,14 +118,6 @@ class AwaitPredecessor(Call[None]):
 
 class Publish(Call[None]):
     """Returns once the recovery bundle or a majority of all nodes holds the log through this position."""
-
-    own_node_only = True
-
-    position: int
-
-
-class CopyToVoters(Call[None]):
-    """Returns once a majority of the voters has the log through this position. Witnesses only know that it exists."""
 
     own_node_only = True
 

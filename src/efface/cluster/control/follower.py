@@ -8,7 +8,6 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import Signal, insist, now_s
 from efface.cluster.control import admissions, calls
 from efface.cluster.control import commands as c
-from efface.cluster.control.bundle import leans_on_majority
 from efface.cluster.control.images import fetch_state
 from efface.cluster.control.model import majority
 from efface.cluster.control.proposals import PROPOSAL_S
@@ -44,7 +43,7 @@ class StateFollower:
         self.on_command: list[Callable[[c.Entry, c.Command], None]] = []
         self.on_entry: list[Callable[[], None]] = []
         self._log = Address(env.node, "log")
-        self._chased = self._bundled = self._published = self._copied = 0
+        self._chased = self._bundled = self._published = 0
         learn_members(env, state)
         env.adopt(state.settings.values)
 
@@ -93,14 +92,9 @@ class StateFollower:
 
     async def bundled(self, position: int) -> None:
         """Waits until no restore or recovery can take back the log through this position, before a reply shows it."""
-        if position > max(self._bundled, self.state.bundle.holds) and self.state.needs_bundle:
+        if position > max(self._bundled, self.state.bundle.holds):
             held = await self.env.net.call(self._log, calls.AwaitBundle(position), BUNDLE_S)
             self._bundled = max(self._bundled, held)
-        if leans_on_majority(self.state):
-            await self.published(position)
-        elif not self.state.needs_bundle and position > self._copied:
-            await self.env.net.call(self._log, calls.CopyToVoters(position), BUNDLE_S)
-            self._copied = max(self._copied, position)
 
     async def unrivalled(self, position: int) -> None:
         """Waits until no cluster that this one has replaced can serve what was erased at this position."""

@@ -60,11 +60,6 @@ class ClusterState(Keyring, Struct):
     def decode(cls, raw: bytes) -> "ClusterState":
         return msgspec.msgpack.decode(raw, type=cls)
 
-    @property
-    def needs_bundle(self) -> bool:
-        """Whether replies wait for the recovery bundle: unless the nodes have found that they share none."""
-        return self.bundle.shared or not self.bundle.decided_at or bool(self.snapshots.marker)
-
     def can_revoke(self, name: str, absent: Container[str] = ()) -> bool:
         return revocation.can_revoke(self, name, absent)
 

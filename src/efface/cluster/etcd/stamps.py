@@ -8,6 +8,7 @@ import logging
 from efface.base.config.settings import Member, NodeConfig
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Network
+from efface.bundle import founding
 from efface.bundle.stores.places import open_store
 from efface.bundle.succession import follow_moves
 from efface.bundle.tail import Bundle
@@ -28,6 +29,10 @@ REMIND_EVERY_S = 10.0
 LOOK_S = 2.0
 STRAGGLERS_S = 5.0  # a bare majority waits this long for the rest, whose word would spare it a merge of its replicas
 LEAP = 1 << 32  # takes a new history of the disk past every stamp of the lost one, heard or not
+_UNFOUNDED = (
+    "waiting, since this node's disk is empty and %s shows neither its cluster nor that it is a new one. If the cluster"
+    " has run, bring its recovery bundle back. Only if it is new, run `efface found %s`"
+)
 
 
 class Stamper:
@@ -142,6 +147,8 @@ class Stamper:
             if not disk:  # it founds a cluster only once they have said that there is none
                 control = len(peers) + self._is_control()
             verdict = judge(disk, memory, counted, control, self._is_control(), bundled, had_data)
+            if lacks_word := verdict is Verdict.FIRST_START and bundled is None and not await self._may_found():
+                verdict = Verdict.UNDECIDED
             if verdict is Verdict.UNVOUCHED and loop.time() < started + STRAGGLERS_S:
                 verdict = Verdict.UNDECIDED
             is_plausible = disk and bundled is not None and not self._notes.is_old
@@ -151,6 +158,9 @@ class Stamper:
                 break
             if loop.time() >= remind_at:
                 remind_at += REMIND_EVERY_S
+                if lacks_word:
+                    log.warning(_UNFOUNDED, self._config.settings.bundle_path, self._config.folder)
+                    continue
                 log.warning(
                     "waiting for %s, to learn whether %s. If they are gone for good, see `efface cluster recover`"
                     " and `efface restore`",
@@ -160,6 +170,14 @@ class Stamper:
             await asyncio.sleep(min(1, max(ASK_AGAIN_S, (loop.time() - started) / 20)))
         shown = [memory or 0, bundled or 0, self._own_stamp_heard, *(answer.stamp for answer in answers.values())]
         return verdict, max(disk, *shown)
+
+    async def _may_found(self) -> bool:
+        if not founding.is_lone_founder(self._config):
+            return True
+        with contextlib.suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(LOOK_S):
+                return await founding.is_allowed(self._config, open_store(self._config.settings.bundle_path))
+        return False
 
     async def _stamp_in_bundle(self) -> int | None:
         """None unless the cluster keeps its log there."""

@@ -41,8 +41,8 @@ _STOPPED = failure(503, "unavailable", "this node gave the request up; try again
 _MAY_BE_REPLACED = failure(
     503,
     "unavailable",
-    "the recovery bundle has not been read for bundle_lease_s, so nothing shows that no restore has replaced this"
-    " cluster: bring it back, or see `efface snapshot move --abandon`",
+    "the recovery bundle has not been read for bundle_lease_s, or the nodes share none, so nothing shows that no"
+    " restore has replaced this cluster. `efface status` gives the cause and the cure",
 )
 _DROPPED = failure(408, "client_gone", "the client closed the connection")  # only ever counted
 OVERLOADED = failure(429, "overloaded", "this node has too much to do; try again, on any node")

@@ -1,6 +1,6 @@
 # A founder's folder with no note of the growth founds a second cluster
 
-**Found by:** a tester (a model), on real nodes. Open. The earlier release has it too.
+**Found by:** a tester (a model), on real nodes. Fixed by [the token below, with a second command](../founding.md). The earlier release has it too.
 
 **Severity:** high, but narrow. The second cluster acknowledges writes and erasures that the real one never learns of.
 
@@ -30,4 +30,4 @@ the token help where all of `DIR` is copied with the default places. It was not 
 
 **Seen:** 2 of 2; it holds with the notes.
 
-**Test:** `test_a_founders_folder_from_before_the_growth_founds_no_second_cluster` in `tests/known_bugs`.
+**Test:** `test_a_founders_folder_from_before_the_growth_founds_no_second_cluster`.
