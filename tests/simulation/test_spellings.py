@@ -195,7 +195,7 @@ async def test_what_holds_the_address_is_named_before_the_erasure_and_after_it(c
     reaches = await preview(plain, "ANN@x.org", "ann's other id")
     reach, left = reaches.results[0], ["cc", "crowd", "quote"]
     assert (reach.mentions, reach.mentions_count, reaches.total.mentions) == (left, 3, 3)
-    assert (reach.named_artifacts, reach.named_artifacts_count) == ([f"profile/{ANN}"], 1)
+    assert (reach.named_artifacts, reach.named_artifacts_count) == ([f"only-{ANN}", f"profile/{ANN}"], 2)
 
     erasure, _ = (await plain.ask("erase", s.Erase(subjects(ANN, "ann's other id")))).erasures
     while (await plain.ask("get_erasure", id=erasure.id)).state != "complete":

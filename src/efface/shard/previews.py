@@ -187,7 +187,6 @@ async def _add_what_stays(view: View, call: calls.Preview, each: list[calls.Reac
             if not (address := question.address):
                 continue
             staying, named = set[bytes](), {*view.tagged(name_tag(address)), *returning.get(address, ())}
-            named -= tally.lost.artifacts
             candidates = view.tagged(mention_tag(address)) + unparsed.get(address, [])
             if not question.forms:  # after an erasure, nobody can ask for its near ids
                 candidates += view.tagged(subject_tag(address)) + view.tagged(address)
