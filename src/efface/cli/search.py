@@ -1,12 +1,15 @@
 """`efface search`."""
 
 import re
+import sys
+from collections.abc import Iterator
 from typing import Any
 
 import click
 import msgspec
 
 from efface.api import limits
+from efface.api.conditions import LOWER, UPPER, is_operation
 from efface.api.schemas import Hit
 from efface.cli.exits import Exit, Stop
 from efface.cli.options import ID, json_option, tenant_argument, with_client
@@ -93,6 +96,12 @@ def search(
     )
     if not found.hits and client.get_tenant(tenant) is None:
         remark(f"The tenant {tenant} is unknown or erased.")
+    elif not found.hits:
+        for name, has_numbers in _ranges(meta):
+            any_other = {"$gte": "\0" if has_numbers else -sys.float_info.max}
+            if client.search(tenant, text, vector=vector, k=1, meta={name: any_other}).hits:
+                stored, asked = ("text", "numbers") if has_numbers else ("numbers", "text")
+                remark(f"Some records hold {stored} in {name!r}, which a range of {asked} does not match.")
     if as_json:
         print_json(found)
     elif found.hits:
@@ -105,6 +114,13 @@ def search(
         raise Stop(Exit.UNAVAILABLE, "some hits may be missing until `reembed` has ended; see `efface jobs list`")
     if found.partial:
         raise Stop(Exit.UNAVAILABLE, "some hits may be missing, because part of the cluster could not answer")
+
+
+def _ranges(meta: dict[str, Any]) -> Iterator[tuple[str, bool]]:
+    """The fields that have a range, each with whether it is one of numbers."""
+    for name, condition in meta.items():
+        if is_operation(condition) and (bounds := condition.keys() & {*LOWER, *UPPER}):
+            yield name, not isinstance(condition[bounds.pop()], str)
 
 
 def _row(hit: Hit, with_meta: bool) -> list[str | None]:
