@@ -7,7 +7,7 @@ from collections.abc import Callable
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from efface.chaos import canaries, probes, requests
+from efface.chaos import canaries, models, probes, requests
 from efface.chaos.checks import proof
 from efface.chaos.history import BEFORE_SNAPSHOTS
 from efface.chaos.judge import HISTORY_CHECKERS, REPLY_CHECKERS, Verdict, too_idle
@@ -92,6 +92,17 @@ def scan_shows_the_erased(story, bad):
 def search_that_starts_after_the_acknowledgement(story, bad):
     erasure = story.erase(ADA)
     story.search(R1, chunk(R1)).start = erasure.end + (0.001 if bad else -0.001)
+
+
+@breaks("no_search_mixes_models")
+def vector_of_an_earlier_model(story, bad):
+    hits = [{"record": models.RECORDS[0], "score": 0.0 if bad else 1.0}]
+    story.call(models.search(T, "m.1"), {"hits": hits, "partial": True})
+
+
+@breaks("no_search_mixes_models")
+def search_that_lacks_new_vectors_and_does_not_say_so(story, bad):
+    story.call(models.search(T, "m.1"), {"hits": [], "partial": not bad})
 
 
 @breaks("no_leak_after_blocked")

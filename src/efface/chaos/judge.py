@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from efface.chaos import canaries
+from efface.chaos import canaries, models
 from efface.chaos.checks import erased, kept, lasting, proof, running, scans, status, writes
 from efface.chaos.facts import NEVER, Facts
 from efface.chaos.history import BULK, CALLS, FROM_FOLDERS, UNDECIDED, Block, Call, History
@@ -18,6 +18,7 @@ REPLY_CHECKERS: list[Callable[[Facts, Call], Iterator[str]]] = [
     erased.no_leak_after_blocked,
     kept.searchable_within_60_s,
     kept.only_written_data_is_served,
+    kept.no_search_mixes_models,
     writes.one_person_has_one_spelling,
     lasting.closed_nodes_serve_nothing,
     proof.certificates_verify,
@@ -161,6 +162,7 @@ def _evidence(facts: Facts) -> Counter[str]:
             "records taken without a reply": len(erased.taken_without_a_reply(facts)),
             "certificates of swapped disks": sum(1 for _ in proof.erased_during_swaps(facts)),
             "overtaken tries": sum(1 for _ in writes.overtaken_tries(facts)),
+            "changes of model": len(facts.answered(models.CHANGE)),
             "merges": sum(bool(write.erasure) for write in of_records),
             "writes that name an erased subject": sum(write.status == "has_erased_subject" for write in of_records),
             "addresses erased": sum(

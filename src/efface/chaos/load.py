@@ -19,6 +19,7 @@ import uvloop
 from efface.base.errors import Unavailable
 from efface.chaos import requests, worker
 from efface.chaos.history import Recorder
+from efface.chaos.models import ModelChanger
 from efface.chaos.probes import Probes
 from efface.chaos.reader import Reader
 from efface.chaos.tokens import TokenUser
@@ -71,6 +72,7 @@ class Load:
         with contextlib.closing(Nodes(self._target, None, random.Random(self._seed))) as nodes:
             self.tenants = [await worker.open_tenant(nodes, f"chaos-{run}-{n}", n) for n in _TENANT_SHARDS]
             self.probes = await Probes.open(nodes, f"chaos-{run}-probes")
+            self._models = await ModelChanger.open(nodes, f"chaos-{run}-models")
 
     def _main(self, number: int) -> None:
         signal.signal(signal.SIGINT, signal.SIG_IGN)
@@ -135,6 +137,7 @@ class Load:
                 self._repeat(writer.merge, 1.5),
                 self._repeat(writer.erase_a_namesake, 3),
                 self._repeat(tokens.step, 1),
+                *([self._repeat(lambda: self._models.step(nodes, rng), 0.2)] if number == 0 else []),
                 self._repeat(lambda: reader.poll_erasures(rng.choice(self.tenants).name), 0.05),
                 self._repeat(lambda: reader.scan(rng.choice(self.tenants).name), 2),
                 self._repeat(replace_tenant, 6 + 2 * number),

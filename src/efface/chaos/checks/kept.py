@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import msgspec
 
-from efface.chaos import canaries
+from efface.chaos import canaries, models
 from efface.chaos.facts import NEVER, SEARCHABLE_S, Facts, chunk_texts
 from efface.chaos.history import UNDECIDED, Call
 
@@ -150,6 +150,15 @@ def only_written_data_is_served(facts: Facts, call: Call) -> Iterator[str]:
                 yield f"nobody wrote {hit.text!r} in {hit.record}: {call}"
             elif hit.artifact and canaries.in_text(hit.text) != hit.text.split():
                 yield f"nobody wrote {hit.text!r} in {hit.artifact}: {call}"
+
+
+def no_search_mixes_models(_: Facts, call: Call) -> Iterator[str]:
+    if call.op == models.SEARCH and call.status == 200:
+        found = call.json()
+        if mixed := [hit["record"] for hit in found["hits"] if hit["score"] < models.LEAST_SCORE]:
+            yield f"the vectors of {mixed} are of another model: {call}"
+        if not found["partial"] and (lacking := set(models.RECORDS) - {hit["record"] for hit in found["hits"]}):
+            yield f"the search is not partial, and lacks {sorted(lacking)}: {call}"
 
 
 def shown_versions(facts: Facts) -> dict[str, list[tuple[int, str, Call]]]:
