@@ -16,8 +16,9 @@ and with the right job. That map depends only on the item and the log, so each r
 a new vector comes. The index publishes its old parts with no dimension, which the kernel already skips, and puts new rows in a new part.
 The mark is on the chunk and not on the item, because an update mixes stored chunks with new ones.
 
-**When it has ended.** "No job waits" never holds for a busy tenant. Each primary copies its bitmap of waiting records once, and reports
-when none of those has waited ever since. A move of a range or any loss opens the question again for all of the tenant's shards.
+**When it has ended.** "No job waits" never holds for a busy tenant. Nor do the jobs that waited at the change all end: a tenant
+that supplies its own vectors may have some text with none, and no embedder. The first build waited for those, and stayed `partial` for good. So an item
+notes which vectors it has lost, and each primary goes once through its waiting items, stopping at each such item. A move of a range or any loss opens the question again for all of the tenant's shards.
 
 **Names.** Fencing the leases is not enough for two models of one size: a worker of the old model that still runs simply takes the new
 jobs. So a model may have a name, which workers, writers and searches must then give.

@@ -129,6 +129,7 @@ async def test_the_old_models_workers_writers_and_searches_are_refused(shop, mod
     ]:
         with pytest.raises(Refused, match=f"model is `{model}`"):
             await shop.once(name, request)
+    await reach("the jobs to be done", lambda: is_idle(shop, model), 0.05)
     await finish(shop, model, [*NAMES, *SUMMARIES, "late", "due"])
 
 
@@ -182,7 +183,35 @@ async def test_builds_read_no_old_vector_and_wait_for_the_new_ones(shop, rebuild
     await shop.store(s.Artifact("due", "summary", [s.Parent(record="r39")], "summary"))
     with patch.object(Slice, "renew_some", slowly):
         await change(shop, SAME_SIZE, rebuild=rebuild)
+        await reach("the jobs to be done", lambda: is_idle(shop, SAME_SIZE), 0.05)
         await finish(shop, SAME_SIZE, [*NAMES, *SUMMARIES, "due"])
+
+
+@simulated(nodes=1)
+async def test_items_that_never_had_a_vector_do_not_put_off_the_end_where_nobody_embeds(shop):
+    await shop.store(*records(OLD), s.Record("words", ["ada"], [s.Chunk("ticket")]))
+    await shop.store(s.Artifact("note", "note", [s.Parent(record="r0")], text="ticket"))
+    await change(shop, LARGER)
+    await shop.ask("write_records", s.WriteRecords(records(LARGER, NAMES[1:]), model=LARGER))
+    await shop.store(s.Record(NAMES[0], ["of r0"], [s.Chunk("ticket")], meta={"edited": True}))
+    await asyncio.sleep(10)
+    assert await search(shop, LARGER) == (set(NAMES[1:]), True)
+    await shop.ask("write_records", s.WriteRecords(records(LARGER, NAMES[:1]), model=LARGER))
+    await asyncio.sleep(10)
+    assert await search(shop, LARGER) == (set(NAMES), False)
+
+
+@simulated(nodes=1)
+async def test_a_summary_that_is_built_again_as_text_is_waited_for_until_it_is_embedded(shop):
+    await shop.store(*records(OLD, ["r0"]))
+    await shop.store(s.Artifact("built", "summary", [s.Parent(record="r0")], "summary", "ticket", vector(OLD)))
+    await change(shop, LARGER, rebuild=True)
+    await complete(shop, LARGER, await reach("an embedding", lambda: lease(shop, LARGER)))
+    [build] = await reach("a build", lambda: lease(shop, LARGER))
+    await shop.ask("complete_jobs", s.CompleteJobs([s.JobResult(build.token, [s.JobOutput("ticket")])]))
+    await asyncio.sleep(10)
+    assert await search(shop, LARGER) == ({"r0"}, True)
+    await finish(shop, LARGER, ["r0", "built"])
 
 
 @simulated()
@@ -240,6 +269,12 @@ async def test_a_change_and_an_erasure_in_it_outlast(shop, event, model):
     await finish(shop, model, [*NAMES[1:], "built", "roll-up"])
     await shop.certificate(erasure)
     assert (await shop.put(*[s.Record("r0", ["of r0"], [s.Chunk("ticket")])])).results[0].status == "erased"
+
+
+async def is_idle(shop, model):
+    if jobs := await lease(shop, model):
+        await complete(shop, model, jobs)
+    return not (await shop.ask("list_jobs", s.JobsQuery())).waiting
 
 
 async def work_until(shop, model, artifact):

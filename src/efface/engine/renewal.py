@@ -35,7 +35,8 @@ def _record_job(body: Body, model: int) -> tuple[str, bytes]:
     textless = {at for at in earlier if not chunks[at].text and (chunks[at].vector or at in was_aside)}
     aside = was_aside - earlier | textless
     is_due = any(at not in aside and (at in earlier or not chunk.vector) for at, chunk in enumerate(chunks))
-    detail = replace(detail, outdated=(), set_aside=tuple(sorted(aside)))
+    lost = {at for at in earlier if chunks[at].vector}.union(detail.outdated)
+    detail = replace(detail, outdated=tuple(sorted(lost)), set_aside=tuple(sorted(aside)))
     return EMBED if is_due else SET_ASIDE + EMBED, encode_detail(detail)
 
 
@@ -43,8 +44,20 @@ def _artifact_job(item: Item, body: Body, tenant: Tenant) -> tuple[str, bytes]:
     """shard/jobs/states.py says what the marks mean."""
     detail, [content] = artifact_detail(body.detail), body.chunks
     has_build = item.head.job.removeprefix(SET_ASIDE) not in ("", EMBED)
+    had_vector = bool(content.vector) or detail.outdated or detail.retried
     if detail.recipe and (has_build or not content.text or content.model < tenant.rebuilt_at):
         return detail.recipe, encode_detail(replace(detail, outdated=bool(content.text), behind=False))
     if not content.text:
         return SET_ASIDE + EMBED, body.detail
-    return EMBED, encode_detail(replace(detail, retried=True, behind=detail.behind or detail.outdated))
+    return EMBED, encode_detail(replace(detail, retried=had_vector, behind=detail.behind or detail.outdated))
+
+
+def has_lost_vector(item: Item) -> bool:
+    """Of an item that waits for a job: whether that job makes up for a vector which it once had."""
+    if item.body is None or not item.body.chunks:
+        return False
+    if item.head.kind is Kind.RECORD:
+        record = record_detail(item.body.detail)
+        return not set(record.outdated).issubset(record.set_aside)
+    artifact, [content] = artifact_detail(item.body.detail), item.body.chunks
+    return not content.vector and (artifact.outdated or artifact.retried or not content.text)

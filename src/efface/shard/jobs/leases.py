@@ -679,7 +679,8 @@ class Jobs:
         # The next build may be hasty too, and so on, so an embedding must come between.
         embeds_first = lease.is_hasty and self.is_served(slice_.tenant, EMBED)
         children = states.children_to_refresh(slice_, key, is_posted=False, embeds_first=embeds_first)
-        return [*children, states.built(states.early(built) if lease.is_early else built, next_build, embeds_first)]
+        built = states.early(built) if lease.is_early else built
+        return [*children, states.built(slice_.stored(key), built, next_build, embeds_first)]
 
 
 def _goes_for_good(slice_: Slice, draft: ArtifactDraft, has_erased_parent: bool) -> bool:

@@ -93,9 +93,11 @@ def embedded(item: Item, vectors: Mapping[int, bytes | None]) -> Item:
     return revised(item, chunks, replace(detail, outdated=tuple(at for at in detail.outdated if at not in due)))
 
 
-def built(artifact: Item, next_build: str, embeds_first: bool = False) -> Item:
+def built(old: Item, artifact: Item, next_build: str, embeds_first: bool = False) -> Item:
     [content] = body_of(artifact).chunks
     embedding = EMBED if content.text and content.vector is None else ""
+    if embedding and old.body and old.body.chunks and artifact_detail(old.body.detail).outdated:
+        artifact = _marked(artifact, retried=True, outdated=bool(next_build and not embeds_first))
     if embeds_first and embedding:
         return _with_job(_marked(artifact, behind=True), EMBED)
     return _with_job(artifact, next_build or embedding)
