@@ -13,7 +13,7 @@ parent's new version queued its children, and an embedding makes no version.
 **Fix.** Such a build leaves a mark in the artifact, whether it is stored or set aside. The parent's first vector queues the
 children with that mark, in the same step, and ends such builds that are under way. Children that were posted stay as they are.
 
-We did not make a new primary wait five minutes for an embedder: in a tenant with none, each restart would keep roll-ups away
+At first we did not make a new primary wait five minutes for an embedder: in a tenant with none, each restart would keep roll-ups away
 that long. Nor did we excuse the failures, since such a tenant would never get a bad build set aside. So the roll-up may lack the
 vector, or be listed as set aside, until the embedder has done its parent.
 
@@ -24,3 +24,16 @@ vector, or be listed as set aside, until the embedder has done its parent.
 
 **A gap in the fix.** Its tester (a model) gave the parent its vector by a post, and the roll-up stayed as it was. A post now queues the
 children that lacked it too: `test_a_build_that_lacked_a_parents_vector_is_done_again_when_a_post_brings_it`.
+
+**Waiting in the first place.** The roll-up was still wrong until the embedder came back, and was served meanwhile.
+
+| Option | Why not, or why |
+| --- | --- |
+| A setting that says that an embedder exists | The default would be wrong for one kind of tenant, and nobody would know to change it. |
+| Always wait | A tenant that supplies its records' vectors and has summaries of text alone would never get a roll-up. |
+| Log any worker that asks for `embed` jobs | One trial with the admin's token would stall such tenants for good. |
+| Log, once for each tenant, that a worker has leased one of its `embed` jobs | Chosen. That tenant's records wait for the embedder without a limit already. |
+
+A new primary also waits ten seconds for a running embedder's first call. A change of model clears the mark, and the simulated workers set none.
+What is left is a tenant whose very first embedder comes later than its first roll-up, which is then built again as before.
+The cost is one command in the log for each tenant, and roll-ups that stay away while an embedder is, which `efface status` shows.

@@ -1,8 +1,11 @@
-"""Builds that go on without a parent's first vector, because no embedder is known to be there."""
+"""Builds wait for a parent's first vector. In a tenant that has never had an embedder, they go on without it."""
+
+import asyncio
 
 import pytest
 
 from efface.api import schemas as s
+from efface.shard.jobs.workers import ASKED_S
 from tests.simulation.clients import vector_of
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import reach, simulated, within
@@ -82,3 +85,29 @@ async def test_a_build_that_lacked_a_parents_vector_is_done_again_when_a_post_br
     await shop.store(summary("day", ["r"], "day"))
     await serve_until_idle(shop)
     assert await shop.text("month") == "whole"
+
+
+@pytest.mark.parametrize("event", ["failover", "outage", "restore"])
+@simulated(shards=2)
+async def test_a_build_waits_for_a_parents_first_vector_while_the_tenants_embedder_is_away(shop, event):
+    await shop.spread(2)
+    shards = shop.world.etcd.state.tenants[shop.world.digests.tenant(shop.name)].shards
+    await shop.store(record(shop.named_in(shards[1], "e"), "text", embedded=False))
+    await shop.complete(*await reach("an embedding", lambda: shop.lease("embed")))
+    await post_day_and_month(shop)
+    if event == "failover":
+        await shop.fail_over(shards[0])
+    elif event == "restore":
+        await shop.restore(await shop.snapshot())
+    else:
+        await asyncio.sleep(ASKED_S + 20)
+    assert not await within(40, lambda: shop.lease("summary"))
+    await serve_until_idle(shop)
+    assert await shop.text("month") == "whole"
+
+
+@simulated()
+async def test_a_new_primary_gives_a_tenants_first_embedder_time_to_call(shop):
+    await post_day_and_month(shop)
+    await shop.fail_over(0)
+    assert not await within(5, lambda: shop.lease("summary"))

@@ -20,7 +20,7 @@ def of_slices(jobs: Jobs, slices: Iterable[Slice]) -> Iterator[RecipeBacklog]:
             counts = Counter(waiting.by_key.values()) + Counter({EMBED: waiting.records})
             since_s = dict(sorted(jobs.queue.oldest(slice_.tenant), key=lambda each: -each[1]))
             for recipe, count in counts.items():
-                unserved = 0 if jobs.is_served(slice_.tenant, recipe) else count
+                unserved = 0 if jobs.workers.is_served(slice_.tenant, recipe) else count
                 yield RecipeBacklog(recipe, count, round(now - since_s.get(recipe, now), 1), unserved)
 
 

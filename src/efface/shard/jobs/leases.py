@@ -30,6 +30,7 @@ from efface.shard.jobs.outcomes import Outcomes
 from efface.shard.jobs.queue import ALONE, JobId, JobQueue
 from efface.shard.jobs.setbacks import Setbacks
 from efface.shard.jobs.tallies import Tallies
+from efface.shard.jobs.workers import Workers
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.artifacts import derive, draft_of
@@ -40,7 +41,6 @@ HIDING_S = 1.0
 PREPARE_S = 30.0
 RETRY_S = 0.5
 PARENT_PENDING_S = 10.0  # a fallback: the parent's own change hastens its children
-ASKED_S = 300.0  # for how long after a worker has asked for a recipe one is taken to be there
 LOOKS_A_CALL = 256
 BATCH_INPUTS = 8192  # of the jobs that are leased together, and share one call to each shard
 BATCH_VECTOR_BYTES = 16 << 20
@@ -108,9 +108,8 @@ class Jobs:
         self.blocked = Blocked(primary, self._hasten, silent)
         self._setbacks, self.tallies = Setbacks(), Tallies()
         self._leases: dict[int, Lease] = {}
-        self._outcomes = Outcomes()
+        self._outcomes, self.workers = Outcomes(), Workers(primary)
         self._holder: dict[JobId, Lease] = {}
-        self._asked_s: dict[tuple[bytes | None, str, str], float] = {}  # by the worker's tenant, recipe and model
         self._count = 0
         self._parsing_us = 0  # of the results since the last wait for a commit
         primary.on_job = self._changed
@@ -247,7 +246,7 @@ class Jobs:
                 self._blame(lease)
             self.release(number)
         self._outcomes.forget_expired()
-        self._asked_s = {ask: at_s for ask, at_s in self._asked_s.items() if now < at_s + ASKED_S}
+        self.workers.forget_expired()
         async for some in paced(self.queue.ready_to_embed(RETRIES_KEPT), JOBS_A_STEP):
             for job in some:
                 self._send_back(job)
@@ -276,7 +275,7 @@ class Jobs:
 
     async def lease(self, ask: Ask, count: int) -> AsyncGenerator[Work, None]:
         """The next jobs that can be done now, all of one tenant. Each one's inputs are alive when it is yielded."""
-        self._asked_s |= {(ask.tenant, recipe, ask.model): now_s() for recipe in ask.recipes}
+        self.workers.note_ask(ask.tenant, ask.recipes, ask.model)
         looks, is_done = iter(range(LOOKS_A_CALL)), False
         while not is_done:
             taken, passed = list[Lease](), list[JobId]()
@@ -316,6 +315,8 @@ class Jobs:
                 self._set_aside(slice_, lease, lease.attempt.places[0])
             lease.delay_s = 0
             return None
+        if lease.holder and lease.recipe == EMBED:
+            self.workers.note_embedder(slice_.tenant)
         self._leases[work.ticket.lease] = lease
         self._prolong(lease, lease_s)
         return work
@@ -449,14 +450,11 @@ class Jobs:
             return False
         if recipe != EMBED and (slice_.tenant, parent) in self._setbacks.follow_ups and slice_.catalog.readable(parent):
             return False
-        if self.is_served(slice_.tenant, recipe) or not slice_.catalog.readable(parent):
+        if not slice_.catalog.readable(parent):
             return True
-        return recipe == EMBED and states.is_embedded_again(slice_.stored(parent))
-
-    def is_served(self, tenant: bytes, recipe: str) -> bool:
-        """Whether a worker that could do such a job has asked for one lately."""
-        model = self.primary.state.tenants[tenant].model
-        return (None, recipe, model) in self._asked_s or (tenant, recipe, model) in self._asked_s
+        if recipe != EMBED:
+            return self.workers.is_served(slice_.tenant, recipe)
+        return self.workers.will_embed(slice_.tenant) or states.is_embedded_again(slice_.stored(parent))
 
     def _is_moving(self, slice_: Slice, key: bytes) -> bool:
         """A record's job moves with it, and a result stored here meanwhile would be left behind."""
@@ -547,7 +545,7 @@ class Jobs:
             self._finish(ticket.lease)
             return "released"
         self._prolong(lease, lease_s)
-        self._asked_s[ticket.tenant, lease.recipe, self.primary.state.tenants[ticket.tenant].model] = now_s()
+        self.workers.note_ask(ticket.tenant, [lease.recipe], self.primary.state.tenants[ticket.tenant].model)
         return "extended"
 
     # Results
@@ -677,7 +675,7 @@ class Jobs:
         built = derive(self.primary, slice_, replace(lease.draft, content=content), lease.inheritance, lease.versions)
         next_build = lease.recipe if lease.is_behind or lease.is_hasty else ""
         # The next build may be hasty too, and so on, so an embedding must come between.
-        embeds_first = lease.is_hasty and self.is_served(slice_.tenant, EMBED)
+        embeds_first = lease.is_hasty and self.workers.is_served(slice_.tenant, EMBED)
         children = states.children_to_refresh(slice_, key, is_posted=False, embeds_first=embeds_first)
         built = states.early(built) if lease.is_early else built
         return [*children, states.built(slice_.stored(key), built, next_build, embeds_first)]

@@ -73,6 +73,7 @@ class JobService:
                 expiring=lambda: every(10.0, forget),
                 queueing=jobs.take_up_artifacts,
                 waking=jobs.blocked.run,
+                noting=jobs.workers.log_embedders,
                 refreshing=lambda: refresh.run_refresh(primary),
                 working=lambda: together(*(self._work(jobs) for _ in range(BUILTIN_WORKERS))),
                 reembedding=lambda: reembedding.report_ends(primary),
