@@ -24,6 +24,7 @@ from tests.simulation.clients import Clients
 from tests.simulation.disasters import Disasters
 from tests.simulation.edits import await_refresh
 from tests.simulation.faults import Faults
+from tests.simulation.following import Source
 from tests.simulation.inspection import note_splits
 from tests.simulation.loop import Violation, VirtualLoop, current
 from tests.simulation.settling import RECOVERY_S, settle, unwhole
@@ -66,6 +67,7 @@ def shape_of(seed: int) -> Shape:
         index_memory_mb=choose((1, 64)),
         shrunk=tuple(name for name in choose(((), TINY, TINY)) if choose((True, False))),
         bundle_lease_s=choose((10.0, 10.0, 900.0)),
+        deleted_keep_s=choose((604_800.0, 2.0)),
     )
 
 
@@ -73,8 +75,9 @@ async def faults_then_calm(clients: Clients) -> None:
     workload, faults = Workload(clients), Faults(clients, upsets_archive=True)
     for _ in range(2):
         await insist(workload.add_tenant)
+    await (source := Source(clients)).open(clients.world.shape.shards)
     for _ in range(clients.world.random.choice((1, 1, 2))):
-        await asyncio.gather(workload.run(FAULT_PHASE_S + 2), faults.run(FAULT_PHASE_S))
+        await asyncio.gather(workload.run(FAULT_PHASE_S + 2), faults.run(FAULT_PHASE_S), source.run(FAULT_PHASE_S))
         await workload.finish()
         await settle(clients, workload.recipes, RECOVERY_S)
         await await_refresh(clients)
@@ -82,6 +85,9 @@ async def faults_then_calm(clients: Clients) -> None:
         adopt_places(clients.world)
         await Disasters(clients, workload).run()
         await settle(clients, workload.recipes, RECOVERY_S)
+        await source.catch_up(after_a_loss=True)
+    else:
+        await source.catch_up()
 
 
 def simulate(

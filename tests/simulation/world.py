@@ -48,6 +48,7 @@ class Shape:
     builtin_workers: bool = True
     evict_after_s: float = 3600.0
     purge_interval_s: float = 0.2
+    deleted_keep_s: float = 604_800.0
     audit_pause_s: float = 20.0
     index_memory_mb: int = 64
     spread_at_chunks: int = 8_000_000
@@ -62,7 +63,7 @@ def seed_of(member: Member) -> bytes:
 
 class World:
     def __init__(self, loop: VirtualLoop, seed: int, shape: Shape) -> None:
-        self.loop, self.shape, self.random = loop, shape, random.Random(seed)
+        self.loop, self.seed, self.shape, self.random = loop, seed, shape, random.Random(seed)
         self.wires = Wires(loop, random.Random(self.random.random()), shape.latency_s, shape.workers)
         self.notes: list[str] = []
         self.presences: list[SimulatedPresence] = []  # shared with the clusters that it replaces

@@ -5,7 +5,7 @@ Requests refuse unknown fields, since a mistyped filter or target must not be ig
 older client can read a newer server.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -52,6 +52,8 @@ Vector = (
     | Annotated[bytes, Meta(min_length=4, max_length=4 * limits.DIMENSIONS, description="Little-endian float32.")]
 )
 
+LEFT_OUT = ()  # the default of a list that a patch keeps. Unlike an empty list, it is not encoded
+
 
 def check_size(what: str, text: str | None, limit_bytes: int) -> None:
     """Raises ValueError if the text's UTF-8 is over the limit. msgspec's own bound counts characters."""
@@ -67,6 +69,11 @@ def _check_sizes(what: str, texts: Iterable[str | None], limit_bytes: int) -> No
 def _check_one_of(**fields: object) -> None:
     if sum(value is not None for value in fields.values()) != 1:
         raise ValueError(f"give exactly one of {', '.join(f'`{name}`' for name in fields)}")
+
+
+def _check_none_of(**fields: object) -> None:
+    if given := [name for name, value in fields.items() if value]:
+        raise ValueError(f"`deleted` takes no `{given[0]}`")
 
 
 def _check_meta(meta: dict[str, Any]) -> None:
@@ -152,18 +159,30 @@ class Chunk(Request):
 class Record(Request):
     """`merge`: what is stored under this id belongs to these subjects, so it is erased if one of them is.
 
-    `if_related`: refuse to replace a stored record that has none of these subjects and another text."""
+    `if_related`: refuse to replace a stored record that has none of these subjects and another text.
+
+    `revision`: the source's own order. A write with a lower one than is stored gets `stale`, and adds only subjects.
+
+    `deleted`: remove the record. `patch`: keep the fields that are left out, and merge `meta` by key, where null
+    removes one. Only these two need no `subjects`."""
 
     id: Id
-    subjects: Annotated[list[Id], Meta(min_length=1, max_length=limits.SUBJECTS)]
-    chunks: Annotated[list[Chunk], Meta(max_length=limits.CHUNKS)] = []
-    suggest: Annotated[list[Annotated[str, Meta(min_length=1)]], Meta(max_length=limits.PHRASES)] = []
+    subjects: Annotated[list[Id], Meta(max_length=limits.SUBJECTS)] = []
+    chunks: Annotated[Sequence[Chunk], Meta(max_length=limits.CHUNKS)] = LEFT_OUT
+    suggest: Annotated[Sequence[Annotated[str, Meta(min_length=1)]], Meta(max_length=limits.PHRASES)] = LEFT_OUT
     meta: dict[str, Any] = {}
     if_version: Version | None = None
     merge: bool = False
     if_related: bool = False
+    revision: Version | None = None
+    deleted: bool = False
+    patch: bool = False
 
     def __post_init__(self) -> None:
+        if self.deleted:
+            _check_none_of(chunks=self.chunks, suggest=self.suggest, meta=self.meta, patch=self.patch)
+        elif not (self.subjects or self.patch):
+            raise ValueError("a record needs at least one id in `subjects`, unless it has `deleted` or `patch`")
         check_size("`id`", self.id, limits.ID_BYTES)
         _check_sizes("a subject", self.subjects, limits.ID_BYTES)
         _check_sizes("a suggest phrase", self.suggest, limits.PHRASE_BYTES)
@@ -187,6 +206,9 @@ WriteStatus = Literal[
     "conflict",
     "too_many_subjects",
     "unrelated",
+    "stale",
+    "unknown",
+    "too_large",
     "unknown_parent",
     "stale_parent",
     "cycle",
@@ -239,6 +261,7 @@ class StoredRecord(Reply):
     chunks: list[ChunkText]
     meta: dict[str, Any]
     suggest: list[str] = []
+    revision: int | None = None
 
 
 # Artifacts and jobs
@@ -260,17 +283,24 @@ class Parent(Request):
 
 
 class Artifact(Request):
-    """Has content (`text`, `vector` or both), a `recipe` that builds it, or both."""
+    """Has content (`text`, `vector` or both), a `recipe` that builds it, or both.
+
+    With `deleted` it is removed, and needs only its `id`."""
 
     id: Id
-    kind: Label
-    parents: Annotated[list[Parent], Meta(min_length=1, max_length=limits.PARENTS)]
+    kind: Annotated[str, Meta(max_length=limits.LABEL_BYTES)] = ""
+    parents: Annotated[list[Parent], Meta(max_length=limits.PARENTS)] = []
     recipe: Label | None = None
     text: Text | None = None
     vector: Vector | None = None
+    deleted: bool = False
 
     def __post_init__(self) -> None:
         check_size("`id`", self.id, limits.ID_BYTES)
+        if self.deleted:
+            _check_none_of(parents=self.parents, recipe=self.recipe, text=self.text is not None, vector=self.vector)
+        elif not (self.kind and self.parents):
+            raise ValueError(f"an artifact needs {'at least one of `parents`' if self.kind else 'a `kind`'}")
         check_size("`text`", self.text, limits.TEXT_BYTES)
         _check_sizes("`kind` or `recipe`", (self.kind, self.recipe), limits.LABEL_BYTES)
         if self.kind == "chunk":
@@ -279,7 +309,7 @@ class Artifact(Request):
             raise ValueError('the recipe "embed" is kept for the chunks of records')
         if self.recipe and "\0" in self.recipe:
             raise ValueError("a recipe's name may not hold a NUL")
-        if self.recipe is None and self.text is None and self.vector is None:
+        if self.recipe is None and self.text is None and self.vector is None and not self.deleted:
             raise ValueError("an artifact needs `text`, a `vector` or a `recipe`")
 
 
@@ -570,7 +600,9 @@ class Search(Request):
 
 
 class Hit(Reply, omit_defaults=True):
-    """A chunk's hit has `record`, `chunk` and, if asked for, `meta`; an artifact's has `artifact` and `version`."""
+    """A chunk's hit has `record`, `chunk`, its record's `revision` if that has one, and `meta` if asked for.
+
+    An artifact's has `artifact` and `version`."""
 
     kind: str
     score: float
@@ -580,6 +612,7 @@ class Hit(Reply, omit_defaults=True):
     artifact: str | None = None
     version: int | None = None
     meta: dict[str, Any] | None = None
+    revision: int | None = None
 
 
 class Hits(Reply, omit_defaults=True):

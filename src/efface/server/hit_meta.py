@@ -50,6 +50,7 @@ def _add_meta(hit: s.Hit, now: calls.RecordMeta | None, query: Query) -> bool:
     if now is None or hit.chunk is None:  # an artifact
         return True
     hit.meta = meta = msgspec.json.decode(now.meta)
+    hit.revision = now.revision
     has_text = now.text_sums[hit.chunk : hit.chunk + 1] == [text_sum(hit.text)]
     return has_text and (not query.meta or meta_test(query.meta)(meta))
 

@@ -61,6 +61,7 @@ HELP = {
     "efface_snapshots_damaged": "Snapshots that are kept although some of their items cannot be read.",
     "efface_snapshot_bytes_scrubbed_total": "Bytes of snapshots that this node has read back to look for damage.",
     "efface_snapshot_errands_failed_total": "Steps that a node could not do in the snapshot stores, and this one took.",
+    "efface_markers_forgotten_total": "Markers of deleted records that this node's primaries have dropped.",
     "efface_snapshot_items_saved_total": "Items that this node wrote to snapshots.",
     "efface_snapshot_items_loaded_total": "Items that this node's replicas took from a snapshot.",
     "efface_cluster_healthy": "1 if every shard answers with all its replicas in sync, and no node has a problem.",

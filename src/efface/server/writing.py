@@ -132,7 +132,9 @@ class Writing(Erasing):
         async for next_records in paced_by(records, STEP_WEIGHT, _weight):
             for record in next_records:
                 drafts.append(await self._draft(key, record, chunker))
-                terms.append(calls.Terms(record.if_version, record.merge, mark(record), record.if_related))
+                terms.append(
+                    calls.Terms(record.if_version, record.merge, mark(record), record.if_related, _patch(record))
+                )
                 sizes.append(encoded_size(drafts[-1]))
         if sum(sizes) > WRITTEN_BYTES:
             problem = f"the records take more than {WRITTEN_BYTES} bytes with their numbers written out"
@@ -262,15 +264,16 @@ class Writing(Erasing):
             for name in (self.names.spelling(tenant, subject) for subject in some):
                 subjects[name] = digest(tenant, "subject", name)
         chunks = [chunker(chunk.text, chunk.vector) for chunk in record.chunks]
-        detail = RecordDetail(list(subjects), record.suggest, _encode_meta(record.meta))
+        detail = RecordDetail(list(subjects), list(record.suggest), _encode_meta(record.meta))
         head = Head(
             digest(tenant, "record", record.id),
             Kind.RECORD,
             subjects=b"".join(subjects.values()),
             chunks=len(chunks),
             job=EMBED if any(chunk.vector is None for chunk in chunks) else "",
+            deleted=record.deleted,
         )
-        return Item(head, Body(record.id, "chunk", chunks, encode_detail(detail)))
+        return Item(head, Body(record.id, "chunk", chunks, encode_detail(detail), record.revision))
 
     async def write_artifacts(self, grant: s.Grant, tenant: str, request: s.WriteArtifacts) -> s.WriteResults:
         return await self.note_erased(grant, "write_artifacts", tenant, await self._write_artifacts(tenant, request))
@@ -330,6 +333,7 @@ class Writing(Erasing):
             else chunker(artifact.text or "", artifact.vector),
             [] if order[: len(records)] == records else order,
             mark,
+            artifact.deleted,
         )
 
 
@@ -340,6 +344,10 @@ def _require_model(tenant: Tenant, sent: Iterable[Chunk]) -> None:
     """
     if tenant.model and any(chunk.vector and chunk.model != tenant.model_at for chunk in sent):
         raise Unavailable("the tenant's model has changed during this write")
+
+
+def _patch(record: s.Record) -> calls.Patch | None:
+    return calls.Patch(record.chunks == s.LEFT_OUT, record.suggest == s.LEFT_OUT) if record.patch else None
 
 
 def _weight(record: s.Record) -> int:

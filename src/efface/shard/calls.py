@@ -255,6 +255,7 @@ class CountPhrases(ReadRanges[list[int]]):
 class RecordMeta(Struct, array_like=True):
     meta: bytes  # JSON
     text_sums: list[int]  # of each chunk
+    revision: int | None
 
 
 class GetMetas(ReadRanges[list[RecordMeta | None]]):

@@ -9,7 +9,7 @@ from efface.api import schemas as s
 from efface.base.items import Body, Item, Kind, record_detail
 from efface.engine.view import View
 from efface.shard import calls
-from efface.shard.writes.artifacts import parents_of
+from efface.shard.writes.parents import parents_of
 from efface.shard.writes.updates import body_of
 
 
@@ -27,13 +27,14 @@ def stored_record(item: Item) -> s.StoredRecord:
     body = body_of(item)
     detail, chunks = record_detail(body.detail), [s.ChunkText(chunk.text) for chunk in body.chunks]
     meta: Any = msgspec.Raw(detail.meta)
-    return s.StoredRecord(body.id, item.head.version, detail.subjects, chunks, meta, detail.suggest)
+    return s.StoredRecord(body.id, item.head.version, detail.subjects, chunks, meta, detail.suggest, body.revision)
 
 
 def get_artifact(view: View, call: calls.GetArtifact) -> calls.ReadArtifact | None:
     if (item := view.get(call.key)) is None:
         return None
     records, artifacts = parents_of(view.catalog, item, body_of(item))
+    records = [key for key in records if key not in view.catalog.markers]
     parents = [(view.get_id(key), version) for key, version in artifacts]
     return calls.ReadArtifact(item, list(map(view.get_id, records)), parents)
 
@@ -55,7 +56,8 @@ def get_metas(view: View, call: calls.GetMetas) -> list[calls.RecordMeta | None]
 
 
 def _meta_of(body: Body) -> calls.RecordMeta:
-    return calls.RecordMeta(record_detail(body.detail).meta, [text_sum(chunk.text) for chunk in body.chunks])
+    text_sums = [text_sum(chunk.text) for chunk in body.chunks]
+    return calls.RecordMeta(record_detail(body.detail).meta, text_sums, body.revision)
 
 
 def text_sum(text: str) -> int:

@@ -35,7 +35,7 @@ from efface.shard.replication.primary import WRITABLE_S, Primary
 from efface.shard.replication.steering import heirs
 from efface.shard.routing import moved
 from efface.shard.spread import describing, linking
-from efface.shard.writes import artifacts, pending, records, subjects
+from efface.shard.writes import artifacts, markers, pending, records, subjects
 from efface.shard.writes.refusals import once_bundled
 
 T = TypeVar("T")
@@ -58,7 +58,7 @@ class Store:
         self.replicas = {number: Replica(mirror, context(number), number) for number in numbers}
         self.primaries: dict[int, Primary] = {}
         self.duties: list[Callable[[Primary], Coroutine[Any, Any, object]]] = []  # run beside each primary
-        self.duties += [linking.settle_leftovers, pending.finish_leftovers]
+        self.duties += [linking.settle_leftovers, pending.finish_leftovers, markers.forget_markers]
         self.index_due: dict[Slice, None] = {}
         self.index_stirred = Signal()
         self._hiding = Hiding(env, numbers)
@@ -93,6 +93,7 @@ class Store:
         net.handle(calls.Weigh, self._weigh)
         self.as_primary(calls.WriteRecords, once_bundled(records.write_records))
         self.as_primary(calls.FindSources, subjects.find_sources)
+        self.as_primary(markers.ReleaseSources, markers.release_sources)
         self.as_primary(calls.Flush, records.flush)
         self.as_primary(calls.Describe, describing.describe)
         self.as_primary(calls.WriteArtifacts, once_bundled(artifacts.write_artifacts))

@@ -70,6 +70,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # nothing beside a real model's (journal/jobs.md).
     builtin_workers: bool = False
     refresh_after_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 600.0
+    deleted_keep_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 604_800.0
     nightly_at: str = "02:00"  # UTC; empty: only on request
     workers: Annotated[int, Meta(ge=1, le=64)] = 1
     stores: Annotated[int, Meta(ge=1, le=MAX_STORES)] = 1  # the same on every node, and fixed at init

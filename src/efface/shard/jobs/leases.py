@@ -21,7 +21,7 @@ from efface.engine.effort import HEAVY_US, parsing_us
 from efface.engine.slice import Slice
 from efface.engine.view import View
 from efface.shard.calls import ArtifactDraft
-from efface.shard.jobs import changes, recipes, states
+from efface.shard.jobs import changes, deleting, recipes, states
 from efface.shard.jobs.blocked import Blocked
 from efface.shard.jobs.calls import Input, Ticket
 from efface.shard.jobs.failures import Attempt, Course, Failures, Standing
@@ -33,8 +33,9 @@ from efface.shard.jobs.tallies import Tallies
 from efface.shard.jobs.workers import Workers
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
-from efface.shard.writes.artifacts import derive, draft_of
+from efface.shard.writes.artifacts import derive
 from efface.shard.writes.inheriting import Inheritance
+from efface.shard.writes.parents import draft_of
 from efface.shard.writes.updates import body_of, rewritten_in
 
 HIDING_S = 1.0
@@ -79,6 +80,7 @@ class Lease:
     draft: ArtifactDraft | None = None  # None for an embedding
     inheritance: Inheritance = field(default_factory=Inheritance)  # from the draft's artifacts
     versions: list[int] = field(default_factory=list)  # of the draft's records
+    numbers: bytes = b""  # the same. An id that was deleted and written again may stand for another record
     inherited: bytes | None = None  # if it is overdue, the sources of its parent artifacts as they were read
     left_out: set[bytes] = field(default_factory=set)  # parent artifacts that were set aside unbuilt
     is_behind: bool = False  # the artifact was posted again over newer records than were read
@@ -507,12 +509,16 @@ class Jobs:
         if awaited:
             lease.delay_s = self.blocked.until_ready(lease.job, awaited[-1])
             return None
+        if not draft.records and not draft.artifacts and deleting.has_lost_its_parents(slice_, draft.key):
+            deleting.delete(self.primary, slice_, draft.key)
+            return None
         if _goes_for_good(slice_, draft, "erased" in refusals.values()):
             changes.store(self.primary, slice_, [artifact_stub(slice_, Item(slice_.stored(draft.key).head, None))])
             return None
         keys = [*draft.records, *(key for key, _ in draft.artifacts if key not in lease.left_out)]
         found: list[Input] = list(filter(None, map(inputs.found.get, keys)))
         lease.versions = [one.version for one in found[: len(draft.records)]]
+        lease.numbers = slice_.catalog.living(draft.records)[1].tobytes()
         if len(found) < len(keys) or self._judge_parents(slice_, lease, inputs.remote) != "stored":
             return None
         if not found:  # its parents are set aside or gone, and only an erasure may take its content
@@ -609,6 +615,7 @@ class Jobs:
             raise
         self._parsing_us += sum(map(parsing_us, items))
         lease.version, lease.draft, lease.versions, lease.places = items[-1].head.version, None, [], []
+        lease.numbers = b""
         if (recipe := slice_.catalog.waiting.get(lease.job[1])) is None:
             self._remove(lease.job)
         elif recipe != lease.recipe:
@@ -626,11 +633,13 @@ class Jobs:
         if lease.draft is None:
             return "stored"
         catalog, records, artifacts = slice_.catalog, lease.draft.records, lease.draft.artifacts
-        if any(catalog.is_dead(catalog.heads[key]) for key, _ in artifacts):
+        dead = [head for key, _ in artifacts if catalog.is_dead(head := catalog.heads[key])]
+        refusals = remote.refusals(slice_, records)
+        if "erased" in refusals.values() or not all(head.deleted for head in dead):
             return "erased"
         versions, numbers = catalog.living(records)
-        if not numbers.all() or (remote.absent and remote.refusals(slice_, records)):
-            return "erased"
+        if dead or refusals or numbers.tobytes() != lease.numbers:
+            return "expired"
         for key, version in artifacts:
             is_as_read = _is_left_out(catalog, key) if key in lease.left_out else catalog.readable(key)
             if not is_as_read:
@@ -709,7 +718,7 @@ def _repeated(slice_: Slice, key: bytes, version: int) -> JobStatus:
     """A result that is handed in again must not call stored what has gone since."""
     head = slice_.catalog.heads.get(key)
     if head and slice_.catalog.is_dead(head):
-        return "erased"
+        return "expired" if head.deleted and head.kind is Kind.ARTIFACT else "erased"
     if head and head.kind is Kind.RECORD:
         return "stored" if rewritten_in(slice_.stored(key)) <= version else "expired"
     return "stored" if head and head.chunks and head.version == version else "expired"

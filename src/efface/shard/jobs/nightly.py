@@ -59,7 +59,7 @@ async def condense(primary: Primary, tenant: bytes, count: Callable[[int], objec
                 if status == "stored":
                     count(1)
                     break
-                if status != "erased" or all(map(catalog.readable, alive)):
+                if status not in ("erased", "unknown_parent") or all(map(catalog.readable, alive)):
                     raise Unavailable("the new records could not all be read")
             own = (head.number for head in group if head.number < SUMMARISED)
             raise_mark(primary, slice_, WATERMARK_KEY, max(own, default=0))

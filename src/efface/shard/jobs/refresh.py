@@ -20,13 +20,14 @@ from efface.base.items import Item, artifact_detail, record_detail
 from efface.base.tasks import attempt_all, paced, paced_by
 from efface.engine.catalog import REFRESHED_KEY, Catalog
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
-from efface.shard.jobs import calls, changes, states
+from efface.shard.jobs import calls, changes, deleting, states
 from efface.shard.jobs.leases import Jobs
 from efface.shard.jobs.watermarks import mark_of, raise_mark
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 from efface.shard.spread.remote_parents import RemoteParents
-from efface.shard.writes.artifacts import parents_of, sum_of
+from efface.shard.writes.artifacts import sum_of
+from efface.shard.writes.parents import parents_of
 from efface.shard.writes.updates import body_of, revised, rewritten_in
 
 CHECK_S = 1.0
@@ -82,13 +83,13 @@ async def _report_all(primary: Primary, tenant: bytes, request: str) -> None:
     slice_ = primary.slice(tenant)
 
     def weight_of(key: bytes) -> int:
-        return max(STEP_BYTES // STEP_ITEMS, slice_.stored_bytes(key) if slice_.catalog.readable(key) else 0)
+        return max(STEP_BYTES // STEP_ITEMS, slice_.stored_bytes(key) if slice_.catalog.alive(key) else 0)
 
     async for keys in paced(slice_.catalog.numbered_after(0, summarised_too=True), RECORDS_A_CALL):
         await _describe(primary, tenant, keys)
         changed: list[bytes] = []
         async for some in paced_by(keys, STEP_BYTES, weight_of):
-            changed += [key for key in some if slice_.catalog.readable(key) and rewritten_in(slice_.stored(key))]
+            changed += [key for key in some if slice_.catalog.alive(key) and rewritten_in(slice_.stored(key))]
         if changed:
             await ask_primary(primary.mirror, slice_.shard, calls.QueueRefresh, tenant, changed, [], request)
 
@@ -113,6 +114,7 @@ async def queue_refresh(jobs: Jobs, call: calls.QueueRefresh) -> None:
     catalog = primary.slice(call.tenant).catalog
     records = list(filter(catalog.heads.__contains__, call.records))
     await _describe(primary, call.tenant, records)
+    await deleting.delete_parentless(primary, call.tenant, _descendants(catalog, catalog.deleted_among(records)))
     reached, outdated = _descendants(catalog, records), dict.fromkeys(_descendants(catalog, call.retried))
     jobs.start_over(call.tenant, filter(catalog.recipes.__contains__, outdated))
     # Mostly parents come first in this order. A child that is rebuilt too soon is queued again by its parent's result.

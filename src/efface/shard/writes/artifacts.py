@@ -16,12 +16,11 @@ from efface.api.schemas import WriteStatus
 from efface.base.errors import Refused
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Writes, artifact_detail, encode_detail
 from efface.base.tasks import paced_by
-from efface.engine.catalog import Catalog
 from efface.engine.effort import STEP_US, words_us
-from efface.engine.lineage.encoding import Numbers, count_of, decode, encode, union
+from efface.engine.lineage.encoding import Numbers, count_of, encode, union
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
 from efface.shard import calls
-from efface.shard.jobs import changes, states
+from efface.shard.jobs import changes, deleting, states
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.fence import Fence
@@ -48,7 +47,8 @@ async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> calls
 
 async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fence) -> list[calls.Outcome]:
     await primary.writable()
-    primary.require_room()
+    if primary.is_full or not all(draft.deleted for draft in call.drafts):  # deletions make room
+        primary.require_room()
     tenant = primary.state.tenants[call.tenant]
     remote = await RemoteParents(primary, call.tenant).describe(
         chain.from_iterable(draft.records for draft in call.drafts)
@@ -71,7 +71,9 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
             outcomes.append(("unavailable", None))
         elif is_late or any(key in fenced for key, _ in draft.artifacts):
             fenced.add(draft.key)
-            outcomes.append(fence.refusal(draft.key, _writes_of(slice_, draft.key), draft.mark))
+            outcomes.append(fence.refusal(draft.key, _writes_for_fence(slice_, draft), draft.mark))
+        elif draft.deleted:
+            outcomes.append(await _delete(primary, slice_, draft.key, fence))
         else:
             outcomes.append(_publish(primary, slice_, draft, inheritance, remote, fence))
         if outcomes[-1][0] == "unavailable":
@@ -145,7 +147,7 @@ def _refusal(slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -
         head = catalog.heads.get(key)
         if key in below:
             found.add("cycle")
-        elif head is None or not head.version:
+        elif head is None or not head.version or head.deleted:
             found.add("unknown_parent")
         elif version != head.version:
             found.add("stale_parent")
@@ -178,9 +180,18 @@ def _publish(
     return "stored", item.head.version if item.head.chunks else None
 
 
+async def _delete(primary: Primary, slice_: Slice, artifact: bytes, fence: Fence) -> calls.Outcome:
+    below = slice_.catalog.descendants(artifact)
+    fence.passed([deleting.delete(primary, slice_, artifact)])
+    await deleting.delete_parentless(primary, slice_.tenant, below)
+    return "stored", None
+
+
 def _undoes_nothing(
     primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, inheritance: Inheritance, remote: RemoteParents
 ) -> bool:
+    if draft.deleted:
+        return slice_.catalog.heads[draft.key].deleted
     if _refusal(slice_, draft, remote):
         return False
     old = _repeated(slice_, item := derive(primary, slice_, draft, inheritance))
@@ -200,6 +211,12 @@ def _repeated(slice_: Slice, new: Item) -> Item | None:
 
 def _writes_of(slice_: Slice, key: bytes) -> Writes:
     return writes_of(slice_.stored(key)) if key in slice_.catalog.heads else ()
+
+
+def _writes_for_fence(slice_: Slice, draft: calls.ArtifactDraft) -> Writes:
+    """A deleted artifact's stub remembers no writes, so any may have been stored before it."""
+    head = slice_.catalog.heads.get(draft.key)
+    return ((slice_.shard, head.seqno, draft.mark),) if head and head.deleted else _writes_of(slice_, draft.key)
 
 
 def _repeats(old: Item, new: Item) -> bool:
@@ -265,27 +282,3 @@ def _order(draft: calls.ArtifactDraft, numbers: Numbers, artifacts: list[bytes])
         by_key = dict(zip([*draft.records, *artifacts], places.tolist(), strict=True))
         places = np.array([by_key[key] for key in draft.order if key in by_key])
     return places.astype("<u2").tobytes()
-
-
-def parents_of(catalog: Catalog, item: Item, body: Body) -> tuple[list[bytes], list[tuple[bytes, int]]]:
-    """The keys of an artifact's parent records that are alive, and its parent artifacts that are not gone for good."""
-    draft = draft_of(catalog, item, body)
-    return draft.records, draft.artifacts
-
-
-def draft_of(catalog: Catalog, item: Item, body: Body) -> calls.ArtifactDraft:
-    """The artifact as it would be declared with the parents that it has left, and without its content."""
-    detail = artifact_detail(body.detail)
-    numbers = decode(item.head.sources if detail.records is None else detail.records)
-    artifacts = [
-        (key, version) for key, version in detail.artifacts if key in catalog.heads and catalog.has_future(key)
-    ]
-    places = np.frombuffer(detail.order, "<u2")
-    is_record = places < len(numbers)
-    records = catalog.keys_of(numbers[places[is_record]] if detail.order else numbers)
-    order: list[bytes] = []
-    if not is_record[: len(numbers)].all():
-        keys = dict(zip(catalog.living(records)[1].tolist(), records, strict=True))
-        stored = [*map(keys.get, numbers.tolist()), *(key for key, _ in detail.artifacts)]
-        order = list(filter(None, map(stored.__getitem__, places.tolist())))
-    return calls.ArtifactDraft(item.head.key, body.id, body.label, detail.recipe, records, artifacts, None, order)

@@ -42,7 +42,8 @@ def first_half(old: Item, planned: Item, draft: Item) -> Item:
     draft = Item(replace(draft.head, version=planned.head.version), draft.body)
     draft = with_detail(draft, write_size=detail.write_size)
     record = with_detail(old, writes=detail.writes, pending=encode_detail(draft))
-    return Item(replace(old.head, seqno=planned.head.seqno, subjects=planned.head.subjects), record.body)
+    head = planned.head
+    return Item(replace(old.head, seqno=head.seqno, number=head.number, subjects=head.subjects), record.body)
 
 
 async def finish(primary: Primary, tenant: bytes, records: list[bytes]) -> Finished:

@@ -2,18 +2,18 @@
 
 from collections.abc import Container
 from functools import reduce
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from efface.api.limits import SUBJECTS_IN_ALL
 from efface.base.digests import DIGEST_BYTES, united, unpack
-from efface.base.items import Head, Item, Kind, record_detail
+from efface.base.items import Head, Item, record_detail
 from efface.cluster.control.links import Links
 from efface.engine.coverage import covers
 from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
+from efface.shard.writes.drafts import Draft, completed, is_stale, only_subjects, outgrows_meta
 from efface.shard.writes.fence import Fence
 from efface.shard.writes.pending import first_half
 from efface.shard.writes.updates import (
@@ -29,9 +29,9 @@ from efface.shard.writes.updates import (
 )
 
 
-class Draft(NamedTuple):
-    item: Item
-    terms: calls.Terms
+def is_taken(outcome: calls.Outcome | None) -> bool:
+    """Whether it says that the record has the write's subjects."""
+    return outcome is not None and outcome[0] in ("stored", "stale")
 
 
 class Plan:
@@ -46,7 +46,7 @@ class Plan:
     ) -> None:
         """`outlived` are lost records that the first shard still has a source for. `stuck` ones cannot be written."""
         self._primary, self._tenant, self._fence = primary, primary.state.tenants[tenant], fence
-        self._outlived, self._stuck, self._size = outlived, stuck, len(drafts)
+        self._outlived, self._stuck, self._keys = outlived, stuck, [each.item.head.key for each in drafts]
         self.slice: Slice = primary.slice(tenant)
         self._reviser = Reviser(self.slice)
         self._seqno, self._number = primary.last_seqno(self.slice), primary.last_number(self.slice)
@@ -64,7 +64,7 @@ class Plan:
         self.unfinished = [key for key in self._given if key in catalog.pending and key not in stuck]
         self.changed: dict[bytes, Item] = {}  # each record as it will be in the end
         self.gained: dict[bytes, bytes] = {}  # the new subjects of records that were there before
-        self.outcomes = [] if self.unfinished else [self._decide(*each) for each in drafts]
+        self.outcomes = [] if self.unfinished else list(map(self._decide, drafts))
         for key, (whole, narrow) in self._narrowed.items():
             if whole is not narrow and key in self.changed:
                 self.changed[key] = unnarrowed(whole, self.changed[key])
@@ -86,7 +86,8 @@ class Plan:
     @property
     def shared(self) -> list[bytes]:
         """The stored records with several subjects, of which an earlier write may have added one just now."""
-        return [k for k in self._narrowed if k in self.changed and len(self.changed[k].head.subjects) > DIGEST_BYTES]
+        taken = (key for key, outcome in zip(self._keys, self.outcomes, strict=True) if is_taken(outcome))
+        return [k for k in taken if k in self._narrowed and len(self._narrowed[k][0].head.subjects) > DIGEST_BYTES]
 
     @property
     def widens_uncommitted(self) -> bool:
@@ -103,9 +104,9 @@ class Plan:
             if not (link := pending.get(key)) or link.at <= since or united(link.subjects, subjects) != link.subjects
         }
 
-    def _decide(self, draft: Item, terms: calls.Terms) -> calls.Outcome | None:
-        """None for a record that is not this shard's to write."""
-        head = draft.head
+    def _decide(self, sent: Draft) -> calls.Outcome | None:
+        """The checks, in the order that clients are promised. None for a record that is not this shard's to write."""
+        terms, head = sent.terms, sent.item.head
         if self._tenant.writer_of(head.key) != self.slice.shard:
             return None
         known, is_covered = self.slice.catalog.heads.get(head.key), self._erased and covers(self._erased, head)
@@ -114,24 +115,59 @@ class Plan:
         if head.key in self._stuck:
             return "unavailable", None
         old = self.changed.get(head.key) or (self._stored(head.key) if known else None)
-        if old and self._fence.refuses(known) and not (self._fence.admits_repeat(head.key) and repeats(old, draft)):
+        draft, is_living = completed(old, sent) if old else sent.item, old and not old.head.deleted
+        if old and self._fence.refuses(known) and not self._undoes_nothing(old, draft, terms.mark):
             return self._fence.refusal(head.key, writes_of(old), terms.mark)
         if is_covered:
-            return "merged" if terms.merge else "has_erased_subject" if old else "erased", None
-        if terms.if_related and old and not _is_related(old, draft):
+            return "merged" if terms.merge else "has_erased_subject" if is_living else "erased", None
+        if terms.patch and not is_living:
+            return "unknown", None
+        if terms.if_related and old and self._has_subjects(old) and not _is_related(old, draft):
             return "unrelated", None
-        version = old.head.version if old else 0
-        if terms.if_version is not None and terms.if_version != version:
-            return "conflict", version or None
-        return self._accept(old, draft, terms.mark)
+        shown = old.head.version if old and is_living else 0  # a marker passes as absent, and by its own version
+        if terms.if_version not in (None, shown, old.head.version if old else 0):
+            return "conflict", shown or None
+        if old and is_stale(old, draft):
+            return self._take_subjects(old, sent)
+        if old and terms.patch and outgrows_meta(old, sent.item, draft):
+            return "too_large", None
+        return self._accept(old, draft, sent)
 
-    def _accept(self, old: Item | None, draft: Item, mark: bytes) -> calls.Outcome:
+    def _undoes_nothing(self, old: Item, draft: Item, mark: bytes) -> bool:
+        """Whether it is a repeat. A stale write is one if it is the last to have changed the record."""
+        is_own = is_stale(old, draft) and any(mark == its for _, _, its in writes_of(old)[-1:])
+        return self._fence.admits_repeat(draft.head.key) and (is_own or repeats(old, draft))
+
+    def _has_subjects(self, old: Item) -> bool:
+        """The marker of an unknown id may have none."""
+        return bool(old.head.subjects or self._unlisted_bytes(old.head.key))
+
+    def _take_subjects(self, old: Item, sent: Draft) -> calls.Outcome:
+        """Of a stale write. A late event may be the only one that names a person whom the record once held."""
+        head = sent.item.head
+        if not self._relists(old, head.subjects, united(old.head.subjects, head.subjects), sent):
+            return "stale", old.head.version
+        status, version = self._accept(old, only_subjects(old, sent.item), sent)
+        return "stale" if status == "stored" else status, version
+
+    def _relists(self, old: Item | None, listed: bytes, subjects: bytes, sent: Draft) -> bool:
+        """Whether the log needs the record's `subjects`, since a write with another list may be sent again alone.
+
+        A deletion or a patch cannot make a record with content, so it counts only if it adds a subject.
+        """
+        if sent.terms.patch or sent.item.head.deleted:
+            return old is not None and not set(unpack(listed)).issubset(unpack(old.head.subjects))
+        is_narrowed = old is not None and self._unlisted_bytes(old.head.key) > 0
+        return is_narrowed or _differ(listed, subjects, old.head.subjects if old else listed)
+
+    def _accept(self, old: Item | None, draft: Item, sent: Draft) -> calls.Outcome:
         key, listed = draft.head.key, draft.head.subjects
         if forgotten := self._forgotten.get(key):
             draft = Item(replace(draft.head, subjects=united(listed, forgotten)), draft.body)
-        version = self._primary.next_version(self.slice.tenant, old.head.version if old else 0)
+        last = old.head.version if old else self._reviser.forgotten_version
+        version = self._primary.next_version(self.slice.tenant, last)
         if old:
-            record, number = self._reviser.updated(old, draft, version), old.head.number
+            record = self._reviser.updated(old, draft, version)
             if len(record.head.subjects) + self._unlisted_bytes(key) > SUBJECTS_IN_ALL * DIGEST_BYTES:
                 return "too_many_subjects", None
             if record.head.subjects != old.head.subjects:
@@ -140,19 +176,25 @@ class Plan:
             version = record.head.version
         else:
             record = self._reviser.created(draft, version, key in self._outlived)
-            number = self._number = self._number + 1
-            if key in self._outlived:
+            if key in self._outlived and record.head.subjects:
                 self.gained[key] = record.head.subjects
-        head = record.head
-        if self._unlisted_bytes(key) or _differ(listed, head.subjects, old.head.subjects if old else listed):
+        if self._relists(old, listed, record.head.subjects, sent):
             self._relisted[key] = None
         self._seqno += 1  # for a repeat too, or an earlier write that was held up could still land over it
         if not old or version != old.head.version:
-            record = with_writes(record, self._fence.with_write(writes_of(record), self._seqno, mark))
-            record = with_write_size(record, self._size)
-        head = Head(key, Kind.RECORD, self._seqno, version, number, head.subjects, b"", head.chunks, head.job)
+            record = with_writes(record, self._fence.with_write(writes_of(record), self._seqno, sent.terms.mark))
+            record = with_write_size(record, len(self._keys))
+        head = replace(record.head, seqno=self._seqno, version=version, number=self._number_after(old, record))
         self.changed[key] = Item(head, record.body)
         return "stored", version
+
+    def _number_after(self, old: Item | None, record: Item) -> int:
+        """A deleted record that is written again counts as new for the nightly job, unless lineage needs its number."""
+        is_revived = old and old.head.deleted and not record.head.deleted
+        if old and (not is_revived or self.slice.catalog.ancestry.reached([old.head.number])):
+            return old.head.number
+        self._number += 1
+        return self._number
 
     def _stored(self, key: bytes) -> Item:
         """Without the subjects that no draft lists. They come back once all drafts are decided."""
@@ -174,7 +216,9 @@ class Plan:
 
 
 def _is_related(old: Item, draft: Item) -> bool:
-    """Whether the draft shares a subject with the record, or has the same text."""
+    """Whether the draft names nobody, shares a subject with the record, or has the same text."""
+    if not draft.head.subjects:
+        return True
     texts = [chunk.text for chunk in body_of(draft).chunks]
     is_same_text = bool(texts) and texts == [chunk.text for chunk in body_of(old).chunks]
     return is_same_text or not set(unpack(old.head.subjects)).isdisjoint(unpack(draft.head.subjects))

@@ -8,6 +8,8 @@ says so. Most writes go straight from the plan to the store. One that adds a sub
 """
 
 import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from enum import Enum, auto
 
 from msgspec.structs import replace
@@ -23,8 +25,9 @@ from efface.shard.replication.primary import Primary
 from efface.shard.replication.turns import Turn
 from efface.shard.routing import settle_links
 from efface.shard.writes import pending
+from efface.shard.writes.drafts import Draft
 from efface.shard.writes.fence import Fence
-from efface.shard.writes.plan import Draft, Plan
+from efface.shard.writes.plan import Plan, is_taken
 from efface.shard.writes.stint import Stint
 from efface.shard.writes.subjects import Bundling, outlived
 
@@ -52,7 +55,8 @@ async def write_records(primary: Primary, call: calls.WriteRecords) -> calls.Wri
     size_bytes, is_heavy = sum(map(size_of, call.drafts)), sum(map(parsing_us, call.drafts)) >= HEAVY_US
     async with primary.turns.turn(call.tenant, call.drafts[0].head.key, size_bytes, is_heavy) as turn:
         await primary.writable()
-        primary.require_room()
+        if primary.is_full or not all(draft.head.deleted for draft in call.drafts):  # deletions make room
+            primary.require_room()
         write = _Write(primary, call, turn)
         await write.store()
     return await write.reply()
@@ -88,8 +92,9 @@ class _Write:
                 self._outcomes, self._linked = [("erased", None)] * len(call.drafts), {}
                 return
             lost = await self._turn.wait_for(outlived(primary, self._tenant, self._keys[step]))
-            async with primary.replica.context.parsing(self._updates(call.drafts[step])):
-                plan = await self._store_step(list(map(Draft, call.drafts[step], call.terms[step])), lost)
+            drafts = list(map(Draft, call.drafts[step], call.terms[step]))
+            async with self._parsing(drafts):
+                plan = await self._store_step(drafts, lost)
                 await self._finish_own(plan)
             self._outcomes += plan.outcomes
             self._bundling.note(plan.relisted, plan.shared)
@@ -97,10 +102,14 @@ class _Write:
             if stint.is_over or self._stuck:
                 return
 
-    def _updates(self, drafts: list[Item]) -> list[Item]:
-        """These are shown as they are put. A new record is shown once it is committed."""
-        heads = self._primary.slice(self._tenant).catalog.heads
-        return list({draft.head.key: draft for draft in drafts if draft.head.key in heads}.values())
+    @asynccontextmanager
+    async def _parsing(self, drafts: list[Draft]) -> AsyncIterator[None]:
+        """Of the updates, which are shown as they are put. A new record is shown once it is committed."""
+        slice_ = self._primary.slice(self._tenant)
+        updates = {item.head.key: item for item, _ in drafts if item.head.key in slice_.catalog.heads}
+        kept = (item.head.key for item, terms in drafts if terms.patch and terms.patch.keeps_chunks)
+        async with slice_.parsing(dict.fromkeys(kept)), slice_.context.parsing(updates.values()):
+            yield
 
     async def _store_step(self, drafts: list[Draft], lost: set[bytes]) -> Plan:
         primary = self._primary
@@ -154,7 +163,7 @@ class _Write:
             await primary.committed()
         if doubted := self._stuck | await self._bundling.lacking(but=self._stuck):
             for at, outcome in enumerate(outcomes):
-                if outcome and outcome[0] == "stored" and self._keys[at] in doubted:
+                if is_taken(outcome) and self._keys[at] in doubted:
                     outcomes[at] = "unavailable", None
         return self._fence.reply(outcomes)
 

@@ -22,6 +22,7 @@ from efface.base.items import (
     record_detail,
     source_detail,
 )
+from efface.engine.catalog import FORGOTTEN_KEY
 from efface.engine.slice import Slice
 from efface.engine.waiting import LARGE_WRITE
 
@@ -60,15 +61,25 @@ class Reviser:
         shards = state.tenants[slice_.tenant].shards
         self._lost_at = max(map(state.losses.went_back_at, shards))  # a range may have moved since
         self._may_have_descendants = bool(slice_.catalog.recipes) or shards[0] != slice_.shard
+        self.forgotten_version = mark.version if (mark := slice_.catalog.heads.get(FORGOTTEN_KEY)) else 0
+        self._now_ms = slice_.context.env.wall_ms
 
     def updated(self, old: Item, draft: Item, next_version: int) -> Item:
         record = _over(old, draft, next_version, self._may_have_descendants)
-        return _after_loss(old if self._may_have_descendants else None, record, self._lost_at)
+        return self._dated(_after_loss(old if self._may_have_descendants else None, record, self._lost_at))
 
     def created(self, draft: Item, version: int, is_outlived: bool) -> Item:
-        """An outlived record was lost. Its text may have been other, and its artifacts are still there."""
-        record = with_detail(draft, rewritten=version, unreported=True) if is_outlived else draft
-        return _after_loss(None, record, self._lost_at)
+        """An outlived record was lost. Its text may have been other, and its artifacts are still there.
+
+        A forgotten one may have had this id too, and no lease that read its text may be taken to stand.
+        """
+        record = with_detail(draft, rewritten=self.forgotten_version) if self.forgotten_version else draft
+        record = with_detail(record, rewritten=version, unreported=True) if is_outlived else record
+        return self._dated(_after_loss(None, record, self._lost_at))
+
+    def _dated(self, record: Item) -> Item:
+        is_new_marker = record.head.deleted and not record_detail(body_of(record).detail).deleted_ms
+        return with_detail(record, deleted_ms=self._now_ms()) if is_new_marker else record
 
 
 def _over(old: Item, draft: Item, next_version: int, may_have_descendants: bool) -> Item:
@@ -78,6 +89,7 @@ def _over(old: Item, draft: Item, next_version: int, may_have_descendants: bool)
     chunks, kept = _with_kept_vectors(before.chunks, after.chunks)
     outdated, set_aside = set(was.outdated), set(was.set_aside)
     is_rewritten = [chunk.text for chunk in chunks[: len(before.chunks)]] != [chunk.text for chunk in before.chunks]
+    is_rewritten |= draft.head.deleted and not old.head.deleted
     detail = RecordDetail(
         list(dict.fromkeys(was.subjects + now.subjects)),
         now.suggest,
@@ -94,8 +106,11 @@ def _over(old: Item, draft: Item, next_version: int, may_have_descendants: bool)
     if may_have_descendants and len(detail.set_aside) < len(set_aside):
         detail = replace(detail, unreported=True, retried=old.head.seqno)
     is_same = (chunks, detail.subjects, now.suggest, now.meta) == (before.chunks, was.subjects, was.suggest, was.meta)
-    version = old.head.version if is_same else next_version
-    head = replace(old.head, version=version, subjects=united(old.head.subjects, draft.head.subjects))
+    is_same &= (after.revision, draft.head.deleted) == (before.revision, old.head.deleted)
+    if is_same and old.head.deleted:
+        detail = replace(detail, deleted_ms=was.deleted_ms, stamp=was.stamp)
+    version, subjects = old.head.version if is_same else next_version, united(old.head.subjects, draft.head.subjects)
+    head = replace(old.head, version=version, subjects=subjects, deleted=draft.head.deleted)
     return revised(Item(head, after), chunks, detail)
 
 

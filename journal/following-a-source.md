@@ -1,0 +1,50 @@
+# Revisions, patches and deletions
+
+## The problem
+
+A help desk that mirrored its tickets into efface could not delete one, and a webhook that came late overwrote newer text.
+Changing a ticket's status meant sending all of its text again.
+
+## A deletion is an update, and not an erasure
+
+An erasure leaves a tombstone for ever and bars the id. Tickets are deleted by the million, and some come back. So a
+deletion stores an empty version of the record, the *marker*, by the ordinary write path.
+
+The marker has to stay alive to lineage. An artifact without a recipe keeps the deleted text, and the person's erasure
+must still reach it. It finds that artifact through the marker's subjects and number. Reads, parents and job inputs skip a marker.
+
+| Option | Why not |
+| --- | --- |
+| Drop the record at once | A late event brings it back, and its artifacts lose their lineage. |
+| Store a stub, as an erasure does | A stub's number is dead, so the door would take every artifact of it, and the id could not be written again. |
+| A new kind of item | Every test of a kind in moves, snapshots and verification would need a second case. A flag leaves them right. |
+
+A stale write and a patch are both turned into a whole draft before anything else looks at them
+(`shard/writes/drafts.py`). The fence, the two halves of a write that adds a person and the keeping of vectors
+therefore needed no case for either.
+
+The revision is a field of the body and not of the record's detail. A hit that is read from disk opens only the block of its
+chunk, which has no detail. A block's version became a pair where there is a revision, so older segments need no migration.
+
+## Forgetting a marker
+
+Without it, a tenant that expires its tickets grows for ever. `models/markers.py` checks the conditions. Three were missing
+from the first wording of the rule: logged subjects outlive the marker, a replica that is away can bring the record back,
+and a deletion that lists fewer subjects must not be logged, or no marker would ever go. Building it found four more.
+
+- **A drop must not wait for a purge.** Replication made each drop durable by a purge, which takes the slice's upkeep lock. The audit
+  holds that lock for up to a minute, and the shard's commits would have waited. These drops are made durable by the next sweep.
+  A crash may bring a marker back, which is harmless. A remote record is first overwritten by one with no subjects.
+- **A lease can outlive a marker** if `deleted_keep_s` is short. A build now remembers its records' numbers. A new record
+  counts as rewritten at the highest forgotten version, so that no embedding of the old text lands in it.
+- **The primary's view of the snapshots may lag.** It appends an empty entry to the log before it stamps, and then knows every snapshot that was begun.
+- **A record that is written again** would have kept its number, which the nightly job has passed. It gets a new one unless an artifact still names the old one.
+
+## Costs, and what is left
+
+- A marker takes about 150 bytes of memory more than a record's head, and is written twice: once when the record is deleted, and once when it is stamped.
+- After a marker is dropped, the next verification of its slice reads all of the slice's slots.
+- A patch queues no embedding, but the index still replaces the record's rows, as for any update. A row's postings hold the tags of its `meta`, and
+  its payload holds the place of its frame. Keeping the rows needs a change of the index.
+- A deleted artifact's stub stays for ever, as an erased one's does.
+- An artifact whose only other parents are markers counts as rebuilt in a certificate, though it then goes.

@@ -1,0 +1,150 @@
+"""Forgets the markers of deleted records, so that their memory and disk are used again (models/markers.py).
+
+    the first shard drops its remote record -> the marker is stamped -> older snapshots go -> the marker is dropped
+
+Afterwards the id is free for other people, so nothing may be left that ties it to those whom it had: no artifact, no
+remote record, no logged subject, and no snapshot or absent replica with an earlier version. Each step can be repeated.
+A write of the record voids its stamp, and so does any loss.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from efface.base.duties import keep_up
+from efface.base.items import Head, Item, Kind
+from efface.base.tasks import attempt, every, paced, paced_by
+from efface.engine.catalog import FORGOTTEN_KEY, Marker
+from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
+from efface.shard import calls
+from efface.shard.jobs import changes
+from efface.shard.jobs.watermarks import raise_mark
+from efface.shard.replication.primary import Primary
+from efface.shard.routing import ask_primary
+from efface.shard.writes.updates import with_detail
+
+LOOK_S = 1.0
+LONGEST_PAUSE_S = 600.0
+KEYS_A_CALL = 1024
+
+
+class ReleaseSources(calls.ToPrimary[list[bytes]]):
+    """To the tenant's first shard. The reply is those of the markers of which it keeps nothing any more."""
+
+    versions: dict[bytes, int]  # by key
+
+
+async def forget_markers(primary: Primary) -> None:
+    """Goes over all markers eight times in `deleted_keep_s`."""
+    env, last_period = primary.env, None
+
+    async def step() -> None:
+        nonlocal last_period
+        period = env.wall_ms() // max(1000 * min(env.settings.deleted_keep_s / 8, LONGEST_PAUSE_S), 1)
+        if period != last_period and primary.is_writable:
+            last_period = period
+            for slice_ in [each for each in primary.replica.slices() if each.catalog.markers]:
+                await attempt(env.pace.run(_Forgetting(primary, slice_).run()))
+
+    await keep_up(env, forgetting_markers=lambda: every(LOOK_S, step))
+
+
+def _has_no_absent_copy(primary: Primary) -> bool:
+    """Such a copy might be merged later, with a record or a remote record that nothing would then outrank."""
+    shard = primary.replica.shard
+    return set(shard.holders) == set(shard.trusted) and primary.replica.number not in primary.state.losses.unmerged
+
+
+class _Forgetting:
+    """One pass over a slice's markers."""
+
+    def __init__(self, primary: Primary, slice_: Slice) -> None:
+        self._primary, self._state, self._slice, self._catalog = primary, primary.state, slice_, slice_.catalog
+
+    async def run(self) -> None:
+        async for keys in paced(list(self._catalog.markers), KEYS_A_CALL):
+            if unstamped := await self._released(keys, lambda marker: not self._is_stamped(marker)):
+                await self._stamp(unstamped)
+            # The first shard is asked again, since a late answer about the living record may have reached it.
+            if due := self._unchanged(await self._released(keys, self._is_due)):
+                self._drop(due)
+                await self._primary.committed()
+
+    def _is_stamped(self, marker: Marker) -> bool:
+        return marker.stamp[0] > self._state.losses.latest_at
+
+    def _is_due(self, marker: Marker) -> bool:
+        env, oldest = self._primary.env, min(self._state.snapshots.kept, default=None)
+        is_old = env.wall_ms() >= marker.deleted_ms + 1000 * env.settings.deleted_keep_s
+        return is_old and self._is_stamped(marker) and (oldest is None or oldest > marker.stamp[1])
+
+    async def _released(self, keys: list[bytes], is_wanted: Callable[[Marker], bool]) -> list[Head]:
+        """Those of the wanted markers of which the first shard keeps nothing, as they were before it was asked."""
+        catalog, tenant = self._catalog, self._slice.tenant
+        wanted = [key for key in keys if (marker := catalog.markers.get(key)) and is_wanted(marker)]
+        if not (heads := self._unchanged([catalog.heads[key] for key in wanted])):
+            return []
+        await self._primary.writable()
+        await self._primary.committed()
+        first, versions = self._state.tenants[tenant].shards[0], {head.key: head.version for head in heads}
+        released = set(await ask_primary(self._primary.mirror, first, ReleaseSources, tenant, versions))
+        return [head for head in heads if head.key in released and is_wanted(catalog.markers.get(head.key, Marker()))]
+
+    def _unchanged(self, heads: list[Head]) -> list[Head]:
+        """Those that are still this shard's markers, with no subject in the log. It holds for this step."""
+        state, slice_, catalog = self._state, self._slice, self._catalog
+        logged, is_settled = slice_.context.door.logged, not (slice_.closed or slice_.is_hiding)
+        if not heads or not is_settled or slice_.tenant in state.spreading or state.upgrade.is_running:
+            return []
+        staying = logged.last_logged([head.key for head in heads], state.position)
+        return [
+            head
+            for head in (heads if _has_no_absent_copy(self._primary) else ())
+            if head.kind is Kind.RECORD
+            and head.key in catalog.markers
+            and catalog.heads[head.key].seqno == head.seqno
+            and not (head.key in staying or head.key in catalog.pending)
+        ]
+
+    async def _stamp(self, heads: list[Head]) -> None:
+        primary, slice_ = self._primary, self._slice
+        began_at = self._state.position
+        await primary.mirror.propose()  # so that the state has every snapshot that was begun before this
+        stamp = began_at, self._state.snapshots.taken
+
+        def weight_of(head: Head) -> int:
+            return STEP_BYTES // STEP_ITEMS + 64 * len(head.subjects)
+
+        async for some in paced_by(heads, STEP_BYTES, weight_of):
+            await primary.writable()
+            stamped = map(
+                partial(with_detail, stamp=stamp), (slice_.stored(each.key) for each in self._unchanged(some))
+            )
+            changes.store(primary, slice_, stamped)
+        await primary.committed()
+
+    def _drop(self, heads: list[Head]) -> None:
+        """The watermark goes first, so that no version is given out again."""
+        raise_mark(self._primary, self._slice, FORGOTTEN_KEY, max(head.version for head in heads))
+        self._primary.drop(self._slice, [head.key for head in heads])
+        self._primary.env.metrics["efface_markers_forgotten_total"] += len(heads)
+
+
+async def release_sources(primary: Primary, call: ReleaseSources) -> list[bytes]:
+    await primary.writable()
+    released: list[bytes] = []
+    async for keys in paced(call.versions if _has_no_absent_copy(primary) else (), STEP_ITEMS):
+        slice_ = primary.slice(call.tenant)
+        released += (free := [key for key in keys if _is_unused(slice_, key, call.versions[key])])
+        remote = [key for key in free if (head := slice_.catalog.heads.get(key)) and head.kind is Kind.REMOTE_RECORD]
+        if remote:  # a crash may undo the drop, and must then bring back no subject
+            changes.store(primary, slice_, [Item(Head(key, Kind.REMOTE_RECORD), None) for key in remote])
+            primary.drop(slice_, remote)
+    await primary.committed()
+    return released
+
+
+def _is_unused(slice_: Slice, key: bytes, version: int) -> bool:
+    catalog = slice_.catalog
+    if (head := catalog.heads.get(key)) is None or not head.number:
+        return True
+    return head.version <= version and not slice_.is_erased(head) and not catalog.ancestry.reached([head.number])
