@@ -27,7 +27,7 @@ def test_only_a_new_node_waits_until_the_load_is_even(command, words, last_await
         "_was_never_admitted": False,
     }.items():
         monkeypatch.setattr(membership, name, mock.Mock(return_value=result))
-    for name in "_bring_up_to_date", "layout":
+    for name in "_bring_up_to_date", "_tell_of_wait", "layout":
         monkeypatch.setattr(membership, name, mock.MagicMock())
     monkeypatch.setattr(membership, "remark", remarks.append)
     command.main([str(tmp_path), *words, "--wait"], standalone_mode=False)
