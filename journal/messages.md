@@ -1,6 +1,6 @@
 # What bounds each message
 
-A proposal must fit an entry of 1 MiB, and a call or its reply a frame of 128 MiB. One that does not is refused to its
+A proposal must fit an entry of 1 MiB, and a call or its reply a frame of 256 MiB. One that does not is refused to its
 sender, and ends no process. But a sender that makes the same message again never gets on, so whatever grows with a burst or
 a tenant must be cut. `base/parts.py` cuts by encoded bytes. The sizes below come from reading the code and the API's limits.
 
@@ -28,7 +28,7 @@ a tenant must be cut. `base/parts.py` cuts by encoded bytes. The sizes below com
 | --- | --- | --- |
 | `Follow`, `Forward` | The log | Pages of 1 MiB and one entry |
 | `GetState` | Tenants | Parts of 16 MiB. **It had none**, and no process could have started |
-| `Replicate`, `Fetch`, `Export`, `TakeRecords`, `Load` | Items | Batches of 1 MiB and one item, which is at most 70 MiB |
+| `Replicate`, `Fetch`, `Export`, `TakeRecords`, `Load` | Items | Batches of 1 MiB and one item, which is at most 95 MiB, or twice that while it holds the draft of a write that adds a subject |
 | `WriteRecords` | A batch | Parts of 4 MiB and one id's writes, which are at most 112 MiB. **It had none** |
 | `States`, `ListSeqnos`, `ListGoneArtifacts` | A slice's keys | Ranges of buckets with 100,000 to 200,000 keys |
 | `Fingerprints`, `Weigh`, `CountSearches`, `Report` | Tenants of one process | Under 50 bytes each, so millions |

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+from efface.base.errors import Unavailable
 from efface.base.net import wire
 from efface.base.net.handlers import Answer, Handlers
 from efface.base.net.roll import Roll
@@ -96,6 +97,9 @@ class Endpoint:
         reply, context = loop.create_future(), self.process.context
         delay_s = sum(tap(self.me, to, request) or 0 for tap in list(wires.taps)) if wires.taps else 0
         if self.process.dead:
+            return reply
+        if len(body) > wire.MAX_FRAME_BYTES:
+            reply.set_exception(Unavailable(f"{kind.__name__} is over {wire.MAX_FRAME_BYTES} bytes"))
             return reply
         wires.digest = zlib.crc32(body, zlib.crc32(loop.now_s.hex().encode(), wires.digest))
 

@@ -5,7 +5,9 @@ from unittest import mock
 
 import pytest
 
+from efface.api import limits
 from efface.api import schemas as s
+from efface.base.net import wire
 from efface.base.tasks import attempt
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
@@ -200,3 +202,20 @@ async def test_a_write_that_was_stored_before_a_failover_and_an_erasure_is_not_c
     need((await shop.certificate(erasure))["records"] == 1, "a write that was stored")
     [result] = (await writing).results
     assert (result.status, result.doubt) == ("unavailable", "unanswered")
+
+
+@simulated()
+async def test_the_largest_record_gains_a_subject_together_with_the_largest_new_content(shop, monkeypatch):
+    """Its first half holds both contents, and must fit a frame. The frame and the limits are scaled down alike."""
+    times = 64
+    monkeypatch.setattr(wire, "MAX_FRAME_BYTES", wire.MAX_FRAME_BYTES // times)
+    chunks, vector = limits.CHUNKS // times, [1.0] * limits.DIMENSIONS
+
+    def largest(letter: str) -> s.Record:
+        subjects = [str(n).rjust(limits.ID_BYTES, letter) for n in range(limits.SUBJECTS_IN_ALL // times // 2)]
+        chunk = s.Chunk(letter * (limits.RECORD_TEXT_BYTES // limits.CHUNKS), vector)
+        return s.Record("r", subjects, [chunk] * chunks, [letter * limits.PHRASE_BYTES] * (limits.PHRASES // times))
+
+    await shop.store(largest("a"))
+    assert await shop.is_stored(largest("b"))
+    assert await shop.other("neighbour").is_stored(s.Record("r", ["ann"]))

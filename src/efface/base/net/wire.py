@@ -23,7 +23,7 @@ _PEER = struct.Struct("4xI4x")  # the user in a struct ucred
 NONCE_BYTES = 16
 HANDSHAKE_S = 4.0
 MAX_HANDSHAKE_BYTES = 1024
-MAX_FRAME_BYTES = 128 << 20
+MAX_FRAME_BYTES = 256 << 20  # an item travels whole, and the first half of a write holds two of the largest records
 MAX_UNSENT_BYTES = 128 << 20  # a connection with more than this waiting takes no further call
 MAX_OPEN_CALLS = 65_536
 
