@@ -3,65 +3,30 @@
 Writing a record again changes nothing, so an import that was cut short is finished by running it again.
 """
 
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import asdict, dataclass, field
+from collections.abc import Iterable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import TextIO
 
 import click
-from msgspec.structs import replace
 
 from efface.api import limits
-from efface.api.schemas import Record
 from efface.base import spellings
-from efface.base.errors import Refused, Unavailable
 from efface.cli.exits import Exit, Stop
 from efface.cli.files import open_text
 from efface.cli.options import ID, encoding_option, json_option, tenant_argument, with_client
 from efface.cli.output import counted, print_json, progress_bar, remark, say, table
-from efface.client import Chunk, Client, HasErasedSubject
-from efface.client.encoding import batches as client_batches
+from efface.cli.uploading import Batch, Tally, compared, in_batches, upload, write_batch
+from efface.client import Client
 from efface.importing.ahead import Parsed
+from efface.importing.events import in_any_order
 from efface.importing.rounding import unrounded
-from efface.importing.sheet import BadFile
+from efface.importing.sheet import heading
 from efface.importing.tickets import Layout, Notes, read_csv, read_json_lines, read_records
 from efface.importing.vectors import of_one_size
 
 FORMATS = {".csv": "csv", ".tsv": "csv", ".jsonl": "jsonl", ".ndjson": "jsonl", ".json": "jsonl"}
-# So many bad rows with no good one mean that the options are wrong, not the rows.
-HOPELESS_AFTER = 100
-# Refusals that one record can cause, such as a vector of the wrong size.
-ROW_STATUSES = (400, 409, 413, 422)
 SAMPLE_ROWS = 5
-PROBLEMS = {
-    "unrelated": "the stored record with its id has another text and none of its people, so it was left as it is;"
-    " give this source's rows other ids, or pass --reassign if it is the same ticket",
-}
-
-Batch = list[tuple[int, Record]]
-
-
-@dataclass
-class Tally:
-    stored: int = 0
-    erased: int = 0
-    has_erased_subject: list[int] = field(default_factory=list)  # lines
-    bad_rows: list[dict[str, int | str]] = field(default_factory=list)
-
-    def add(self, line: int, outcome: str) -> None:
-        if outcome == "stored":
-            self.stored += 1
-        elif outcome == "erased":
-            self.erased += 1
-        elif outcome == "has_erased_subject":
-            self.has_erased_subject.append(line)
-            remark(f"line {line}: it would add an erased person to a stored record, which was left as it is")
-        else:
-            self.bad_rows.append({"line": line, "problem": PROBLEMS.get(outcome, outcome)})
-            remark(f"line {line}: {PROBLEMS.get(outcome, outcome)}")
 
 
 @click.command("import")
@@ -90,6 +55,11 @@ class Tally:
 @click.option("--text-meta-column", multiple=True, help="The same, but text even if it looks like numbers. Repeatable.")
 @click.option("--vector-column", help="The text's vector, as a JSON list or base64. The text is then not cut.")
 @click.option("--model", type=ID, help="The model that made the vectors, if the tenant's has a name.")
+@click.option(
+    "--revision-column",
+    help="The source's order, as a number or a time; '' for none.  [default: revision, if there is one]",
+)
+@click.option("--deleted-column", help="True in a row that deletes; '' for none.  [default: deleted, if there is one]")
 @click.option(
     "--chunk-chars",
     type=click.IntRange(20, limits.TEXT_BYTES // 4),
@@ -120,6 +90,8 @@ def import_file(
     text_meta_column: tuple[str, ...],
     vector_column: str | None,
     model: str | None,
+    revision_column: str | None,
+    deleted_column: str | None,
     chunk_chars: int,
     literal_ids: bool,
     literal_text: bool,
@@ -133,6 +105,13 @@ def import_file(
     file_format = file_format or FORMATS.get(path.suffix.lower())
     if file_format is None:
         raise click.UsageError("the file's name does not tell its format; pass --format")
+    # A column that an option names is what that option says, even if its heading is `revision` or `deleted`.
+    named = {*subject_column, *text_column, *suggest_column, *meta_column, *text_meta_column}
+    taken = set(map(heading, named | {id_column, vector_column or "", revision_column or "", deleted_column or ""}))
+    defaults = {"revision": revision_column, "deleted": deleted_column}
+    optional = {name for name, given in defaults.items() if given is None and name not in taken}
+    if (subject_column, text_column) == (("subjects",), ("text",)):
+        optional |= {"subjects", "text"}
     layout = Layout(
         id_column,
         subject_column,
@@ -145,6 +124,9 @@ def import_file(
         literal_ids,
         literal_text,
         text_meta_column,
+        "revision" if "revision" in optional else revision_column,
+        "deleted" if "deleted" in optional else deleted_column,
+        frozenset(optional),
     )
 
     def read(file: TextIO) -> Iterator[Parsed]:
@@ -159,7 +141,9 @@ def import_file(
     tally = Tally()
     if dry_run:
         with open_text(path, encoding) as file:
-            rows = _rehearse(_compared(client, tenant, _batches(read(file), tally), tally), tally, as_json)
+            rows = _rehearse(
+                compared(client, tenant, in_batches(in_any_order(read(file)), tally), tally), tally, as_json
+            )
         _show(layout.notes)
         _conclude(tally, rows, path)
         return
@@ -167,9 +151,9 @@ def import_file(
         with open_text(path, encoding) as file:
             seekable = file.seekable()
             with progress_bar("Importing", path.stat().st_size if seekable else 0) as advance:
-                batches = _batches(read(file), tally)
-                _upload(
-                    partial(_write, client, tenant, model=model),
+                batches = in_batches(in_any_order(read(file)), tally)
+                upload(
+                    partial(write_batch, client, tenant, model=model),
                     batches,
                     parallel,
                     tally,
@@ -178,11 +162,10 @@ def import_file(
     finally:
         _show(layout.notes)
         if as_json:
-            print_json(asdict(tally))
-        elif tally.stored or tally.erased:
-            refused = f" Left out {tally.erased:,} that an erasure covers." if tally.erased else ""
-            say(f"Stored {counted(tally.stored, 'record')}.{refused}")
-    _conclude(tally, tally.stored + tally.erased, path)
+            print_json(tally.as_json())
+        elif tally.good_rows:
+            say(tally.summary())
+    _conclude(tally, tally.good_rows, path)
 
 
 def _show(notes: Notes) -> None:
@@ -190,49 +173,23 @@ def _show(notes: Notes) -> None:
         remark(note)
 
 
-def _compared(client: Client, tenant: str, batches: Iterable[Batch], tally: Tally) -> Iterator[Batch]:
-    """Counts the rows that the cluster would refuse. Each is sent with a version that no record has, so none is stored.
-
-    A tenant that is unknown has nothing to compare with, and a write would create it.
-    """
-    rest = iter(batches)
-    for first in rest:
-        yield first
-        try:
-            if client.get_tenant(tenant):
-                _compare(client, tenant, first, tally)
-                for batch in rest:
-                    yield batch
-                    _compare(client, tenant, batch, tally)
-        except (Refused, Unavailable) as failure:
-            remark(f"The rows were not all compared with the stored records: {failure}")
-        yield from rest
-
-
-def _compare(client: Client, tenant: str, batch: Batch, tally: Tally) -> None:
-    def probe(record: Record) -> Record:
-        chunks = [Chunk(chunk.text) for chunk in record.chunks]  # a vector would fix the tenant's size
-        return replace(record, chunks=chunks, merge=False, if_version=limits.VERSION)
-
-    merging = {line for line, record in batch if record.merge}
-    for line, outcome in _write(client, tenant, [(line, probe(record)) for line, record in batch]):
-        if outcome != "conflict":
-            tally.add(line, "erased" if outcome == "has_erased_subject" and line in merging else outcome)
-
-
 def _rehearse(batches: Iterable[Batch], tally: Tally, as_json: bool) -> int:
-    count, people, sample = 0, set[str](), list[dict[str, object]]()
+    count, deletions, people, sample = 0, 0, set[str](), list[dict[str, object]]()
     for batch in batches:
         count += len(batch)
+        deletions += sum(record.deleted for _, record in batch)
         people.update(spellings.fold(subject) for _, record in batch for subject in record.subjects)
         for line, record in batch[: SAMPLE_ROWS - len(sample)]:
             sample.append({"line": line, "id": record.id, "subjects": record.subjects, "chunks": len(record.chunks)})
     if as_json:
-        print_json({"records": count, "people": len(people), "sample": sample} | asdict(tally))
+        print_json(
+            {"records": count, "people": len(people), "deletions": deletions, "sample": sample} | tally.as_json()
+        )
     elif count:
         rows = [[repr(value) if isinstance(value, list) else value for value in row.values()] for row in sample]
         click.echo(table(["LINE", "ID", "SUBJECTS", "CHUNKS"], rows))
         erased = f" An erasure covers {tally.erased:,}, which would be left out." if tally.erased else ""
+        erased += f" {counted(deletions, 'row')} would delete a record." if deletions else ""
         whose = counted(len(people), "person", "people")
         say(f"Read {counted(count, 'record')} of {whose}.{erased} Nothing was stored.")
     return count
@@ -262,81 +219,3 @@ def _read(file: TextIO, file_format: str, layout: Layout) -> Iterator[Parsed]:
     if file_format == "jsonl":
         return read_json_lines(file, layout)
     return read_csv(file, layout, escaped=file_format == "copy")
-
-
-def _batches(rows: Iterable[Parsed], tally: Tally) -> Iterator[Batch]:
-    first_lines: dict[str, int] = {}
-    batch: Batch = []
-    failure = None
-    try:
-        for line, record in rows:
-            if isinstance(record, str):
-                tally.add(line, record)
-                if not first_lines and len(tally.bad_rows) >= HOPELESS_AFTER:
-                    raise BadFile(f"its first {HOPELESS_AFTER} rows are all bad; check --format and the column options")
-            elif (first := first_lines.setdefault(record.id, line)) != line:
-                tally.add(line, f"line {first} has the id {record.id!r} too; each row needs its own")
-            else:
-                batch.append((line, record))
-                if len(batch) == limits.BATCH:
-                    yield batch
-                    batch = []
-    except BadFile as error:  # the rows before the fault are imported whatever the size of a batch
-        failure = error
-    if batch:
-        yield batch
-    if failure:
-        raise failure
-
-
-def _upload(
-    write: Callable[[Batch], list[tuple[int, str]]],
-    batches: Iterable[Batch],
-    parallel: int,
-    tally: Tally,
-    on_batch: Callable[[], object],
-) -> None:
-    in_flight: deque[Future[list[tuple[int, str]]]] = deque()
-
-    def collect(leave: int) -> None:
-        while len(in_flight) > leave:
-            for line, outcome in in_flight.popleft().result():
-                tally.add(line, outcome)
-            on_batch()
-
-    with ThreadPoolExecutor(parallel) as pool:
-        try:
-            for batch in batches:
-                in_flight.append(pool.submit(write, batch))
-                # The first batch goes alone: it may create the tenant and fix its vector size.
-                collect(parallel if tally.stored else 0)
-                if not tally.stored and not tally.erased and len(tally.bad_rows) >= HOPELESS_AFTER:
-                    raise BadFile("the cluster refused every row so far")
-        except (BadFile, UnicodeError):
-            collect(0)
-            raise
-        collect(0)
-
-
-def _write(client: Client, tenant: str, batch: Batch, model: str | None = None) -> list[tuple[int, str]]:
-    """Each call is one that the client sends whole, so a refusal means that none of its rows is stored."""
-    outcomes, parts = list[tuple[int, str]](), [batch]
-    while parts:
-        part = parts.pop()
-        records = [record for _, record in part]
-        try:
-            if (fitting := len(next(client_batches(records, limits.BATCH)))) < len(part):
-                parts += part[fitting:], part[:fitting]
-                continue
-            statuses: list[str] = [result.status for result in client.put_records(tenant, records, model=model)]
-        except HasErasedSubject as refusal:
-            statuses = [result.status for result in refusal.results]
-        except Refused as refusal:
-            if refusal.status not in ROW_STATUSES or refusal.code == "wrong_model":
-                raise
-            if len(part) > 1:  # One bad record gets its whole call refused; halving finds it and stores the others.
-                parts += part[len(part) // 2 :], part[: len(part) // 2]
-                continue
-            statuses = [refusal.message]
-        outcomes += zip((line for line, _ in part), statuses, strict=True)
-    return outcomes

@@ -22,6 +22,7 @@ COMMANDS = {
     "demo": "efface.cli.demo:demo",
     "import": "efface.cli.importing:import_file",
     "export": "efface.cli.exporting:export",
+    "expire": "efface.cli.expiring:expire",
     "tenants": "efface.cli.exporting:tenants",
     "search": "efface.cli.search:search",
     "erase": "efface.cli.erase:erase",

@@ -110,6 +110,7 @@ class Client:
     get_record = _call(AsyncClient.get_record)
     scan = _iterate(AsyncClient.scan)
     scan_page = _call(AsyncClient.scan_page)
+    expire = _call(AsyncClient.expire)
     tenants = _iterate(AsyncClient.tenants)
     put_artifacts = _call(AsyncClient.put_artifacts)
     get_artifact = _call(AsyncClient.get_artifact)

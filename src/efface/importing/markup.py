@@ -25,13 +25,12 @@ _BASE64 = re.compile(
     rf"(?:data:[\w.+/;=-]{{0,200}}base64,|(?<!{_DIGIT}))(?={_DIGIT}{{60}})"
     rf"((?:{_DIGIT}{{60,}}+{_LINE_END})++(?:{_DIGIT}*+=++|(?:{_DIGIT}{{4}})++(?![^\r\n\"')\\]))?|{_DIGIT}++=*+)"
 )
-_LONG_RUN = re.compile(rf"(?<!{_DIGIT}){_DIGIT}{{60}}")
 _LEAST_BARE = 4096  # characters of base64 that nothing announces. A key or a token, which someone may look for, is less
 _NOT_DIGITS = re.compile(r"\\[rn]|[\r\n=]")
 
 
 def readable(text: str, remark: Callable[[str], None]) -> str:
-    if _LONG_RUN.search(text) and (shorter := _BASE64.sub(_unless_text, text)) != text:
+    if max(map(len, text.split()), default=0) >= 60 and (shorter := _BASE64.sub(_unless_text, text)) != text:
         remark("held pictures or other files in base64, which were left out")
         text = shorter
     if is_html(text):

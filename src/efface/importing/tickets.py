@@ -20,6 +20,7 @@ from efface.base.mentions import count_marks
 from efface.base.strict_json import repeated_key
 from efface.importing import ids
 from efface.importing.ahead import Parsed
+from efface.importing.events import is_deletion, revision_in
 from efface.importing.markup import readable
 from efface.importing.sheet import SECOND_HEADER, BadFile, MissingHeading, Sheet
 from efface.importing.values import typed
@@ -65,11 +66,24 @@ class Layout:
     literal_ids: bool = False
     literal_text: bool = False
     text_meta: tuple[str, ...] = ()  # those of `meta` that stay text in a CSV file
+    revision: str | None = None
+    deleted: str | None = None
+    optional: frozenset[str] = frozenset()  # the columns that a file may lack, since nobody has named them
     notes: Notes = field(default_factory=Notes)
 
     @property
     def columns(self) -> list[str]:
-        return [self.id, *self.subjects, *self.text, *self.suggest, *self.meta, *filter(None, [self.vector])]
+        return [self.id, *self.subjects, *self.text, *self.suggest, *self.meta, *self.single]
+
+    @property
+    def single(self) -> list[str]:
+        """Those besides the id that hold one value."""
+        return [name for name in (self.vector, self.revision, self.deleted) if name]
+
+    def needed(self, has_deletions: bool) -> list[str]:
+        """A file of deletions needs no people and no text."""
+        spared = self.optional if has_deletions else self.optional - {*self.subjects, *self.text}
+        return [name for name in self.columns if name not in spared]
 
 
 def split_text(text: str, most_chars: int) -> list[str]:
@@ -98,8 +112,9 @@ def read_csv(lines: Iterable[str], layout: Layout, *, escaped: bool = False) -> 
     """An option that is repeatable reads every column under its heading."""
     try:
         sheet = Sheet(lines, layout.id, escaped=escaped)
-        indexes = {name: sheet.some_columns(name) for name in layout.columns}
-        indexes |= {name: [sheet.column(name)] for name in (layout.id, layout.vector) if name}
+        needed = layout.needed(has_deletions=bool(layout.deleted and sheet.columns(layout.deleted)))
+        indexes = {name: sheet.some_columns(name) for name in layout.columns if name in needed or sheet.columns(name)}
+        indexes |= {name: [sheet.column(name)] for name in (layout.id, *layout.single) if name in indexes}
     except MissingHeading as error:
         raise BadFile(*error.args, _NAME_THEM) from error
     rows = _read_sheet(sheet, indexes, layout, may_be_escaped=sheet.separator == "\t" and not escaped)
@@ -128,7 +143,9 @@ def _read_sheet(sheet: Sheet, indexes: dict[str, list[int]], layout: Layout, may
             raise ValueError(f"{record.id!r} looks like a spreadsheet's row of totals, not a ticket; {cure}")
         return record
 
-    parts = [[at for name in names for at in indexes[name]] for names in ((layout.id,), layout.subjects, layout.text)]
+    parts = [
+        [at for name in names for at in indexes.get(name, ())] for names in ((layout.id,), layout.subjects, layout.text)
+    ]
     for row in sheet.title:
         if _may_be_a_ticket(row.cells, parts):
             yield row.line, f"it looks like a ticket, but is above the header on line {sheet.header.line}"
@@ -163,32 +180,32 @@ def read_json_lines(file: TextIO, layout: Layout) -> Iterator[Parsed]:
         _refuse_repeats(line)
         found = {name: _field(fields, name, people if name in people else ()) for name in columns}
         values = {name: value for name, value in found.items() if value is not _MISSING}
-        if values.keys().isdisjoint(layout.text):
-            raise ValueError(f"it has no field {_either(layout.text)}; name the right one with --text-column")
         return _record(values, layout)
 
     # A mistyped field must be known before any ticket is stored without it. A pipe is read ahead into memory.
     ahead, lines = (file, file) if file.seekable() else itertools.tee(file)
-    has_fields = _find_fields(ahead, columns)
+    has_fields = _find_fields(ahead, layout)
     del ahead
     if file.seekable():
         file.seek(0)
     return _read_lines(lines, parse) if has_fields else read_records(lines, layout)
 
 
-def _find_fields(lines: Iterable[str], names: list[str]) -> bool:
+def _find_fields(lines: Iterable[str], layout: Layout) -> bool:
     """False if no column was named and the lines are records already, as an export's are."""
-    unseen, has_objects = set(names), False
+    unseen, has_objects, has_deletions = set(layout.needed(has_deletions=False)), False, False
+    may_be_records = unseen == {"id", "subjects", "text"}
     for _, fields in _read_lines(lines, _decode_object):
         if isinstance(fields, dict):
-            if not has_objects and names == ["id", "subjects", "text"] and "chunks" in fields and "text" not in fields:
-                return False
             has_objects = True
+            has_deletions |= bool(layout.deleted) and _field(fields, layout.deleted or "") is not _MISSING
             unseen -= {name for name in unseen if _field(fields, name) is not _MISSING}
+            if may_be_records and "chunks" in fields and "text" in unseen:
+                return False
         if not unseen:
             return True
-    if has_objects:
-        raise BadFile(f"no line has the field {_either(sorted(unseen))}, so nothing was imported", _NAME_THEM)
+    if has_objects and (lacking := unseen.intersection(layout.needed(has_deletions))):
+        raise BadFile(f"no line has the field {_either(sorted(lacking))}, so nothing was imported", _NAME_THEM)
     return True
 
 
@@ -273,10 +290,17 @@ def _record(values: dict[str, Any], layout: Layout) -> Record:
         raise ValueError(f"{layout.id!r} must hold the record's one id (--id-column)")
     _check_ids(names, layout)
     people = _texts(values, layout.subjects)
-    subjects = _people([cell for cell in people if layout.literal_ids or cell not in _NULLS] or people, layout)
+    named = [cell for cell in people if layout.literal_ids or cell not in _NULLS]
+    revision = revision_in(values.get(layout.revision), layout.revision) if layout.revision else None
+    if layout.deleted and is_deletion(values.get(layout.deleted), layout.deleted):
+        deletion = {"id": names[0], "subjects": _people(named, layout), "revision": revision, "deleted": True}
+        return msgspec.convert(deletion, Record)
+    if values.keys().isdisjoint(layout.text):
+        raise ValueError(f"it has no field {_either(layout.text)}; name the right one with --text-column")
+    subjects = _people(named or people, layout)
     if not subjects:
         raise ValueError(f"{_either(layout.subjects)} must name at least one person (--subject-column)")
-    remarks: set[str] = set()
+    remarks = {"named the person '0', which many programs write for nobody"} if "0" in subjects else set()
     texts = _texts(values, layout.text)
     text = "\n\n".join(texts if layout.literal_text else [readable(each, remarks.add) for each in texts])
     layout.notes.of_rows.update(remarks)
@@ -298,9 +322,11 @@ def _record(values: dict[str, Any], layout: Layout) -> Record:
         "id": names[0],
         "subjects": subjects,
         "chunks": chunks,
-        "suggest": _texts(values, layout.suggest),
+        "revision": revision,
         "meta": {name: values[name] for name in layout.meta if values.get(name) not in (None, "", [])},
     }
+    if phrases := _texts(values, layout.suggest):
+        fields["suggest"] = phrases
     return msgspec.convert(fields, Record)
 
 

@@ -1,0 +1,179 @@
+"""Sends an import's rows to the cluster in batches, and counts what becomes of each."""
+
+import itertools
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import asdict, dataclass, field
+
+from msgspec.structs import replace
+
+from efface.api import limits
+from efface.api.schemas import Record
+from efface.base.errors import Refused, Unavailable
+from efface.cli.output import counted, remark
+from efface.client import Chunk, Client, HasErasedSubject
+from efface.client.encoding import batches as client_batches
+from efface.importing.ahead import Parsed
+from efface.importing.sheet import BadFile
+
+# So many bad rows with no good one mean that the options are wrong, not the rows.
+HOPELESS_AFTER = 100
+# Refusals that one record can cause, such as a vector of the wrong size.
+ROW_STATUSES = (400, 409, 413, 422)
+PROBLEMS = {
+    "unrelated": "the stored record with its id has another text and none of its people, so it was left as it is;"
+    " give this source's rows other ids, or pass --reassign if it is the same ticket",
+    "unknown": "it is a patch of a record that is not stored",
+}
+
+Batch = list[tuple[int, Record]]
+
+
+@dataclass
+class Tally:
+    stored: int = 0
+    erased: int = 0
+    has_erased_subject: list[int] = field(default_factory=list)  # lines
+    bad_rows: list[dict[str, int | str]] = field(default_factory=list)
+    deleted: int = 0  # of those that are `stored`
+    stale: int = 0
+
+    @property
+    def good_rows(self) -> int:
+        return self.stored + self.erased + self.stale
+
+    def as_json(self) -> dict[str, object]:
+        return {name: value for name, value in asdict(self).items() if value or name not in ("deleted", "stale")}
+
+    def summary(self) -> str:
+        parts = {
+            f"Deleted {self.deleted:,}.": self.deleted,
+            f"Left out {self.erased:,} that an erasure covers: the id or one of the people was erased.": self.erased,
+            f"Left out {self.stale:,} as stale: a later revision is stored.": self.stale,
+        }
+        return " ".join([f"Stored {counted(self.stored - self.deleted, 'record')}.", *filter(parts.get, parts)])
+
+    def add(self, line: int, outcome: str) -> None:
+        if outcome in ("stored", "deleted"):
+            self.stored += 1
+            self.deleted += outcome == "deleted"
+        elif outcome == "stale":
+            self.stale += 1
+        elif outcome == "erased":
+            self.erased += 1
+        elif outcome == "has_erased_subject":
+            self.has_erased_subject.append(line)
+            remark(f"line {line}: it would add an erased person to a stored record, which was left as it is")
+        else:
+            self.bad_rows.append({"line": line, "problem": PROBLEMS.get(outcome, outcome)})
+            remark(f"line {line}: {PROBLEMS.get(outcome, outcome)}")
+
+
+def in_batches(rows: Iterable[Parsed], tally: Tally) -> Iterator[Batch]:
+    batch: Batch = []
+    failure, has_good_row = None, False
+    try:
+        for line, record in rows:
+            if isinstance(record, str):
+                tally.add(line, record)
+                if not has_good_row and len(tally.bad_rows) >= HOPELESS_AFTER:
+                    raise BadFile(f"its first {HOPELESS_AFTER} rows are all bad; check --format and the column options")
+            else:
+                has_good_row = True
+                batch.append((line, record))
+                if len(batch) == limits.BATCH:
+                    yield batch
+                    batch = []
+    except BadFile as error:  # the rows before the fault are imported whatever the size of a batch
+        failure = error
+    if batch:
+        yield batch
+    if failure:
+        raise failure
+
+
+def upload(
+    write: Callable[[Batch], list[tuple[int, str]]],
+    batches: Iterable[Batch],
+    parallel: int,
+    tally: Tally,
+    on_batch: Callable[[], object],
+) -> None:
+    in_flight: deque[Future[list[tuple[int, str]]]] = deque()
+
+    def collect(leave: int) -> None:
+        while len(in_flight) > leave:
+            for line, outcome in in_flight.popleft().result():
+                tally.add(line, outcome)
+            on_batch()
+
+    with ThreadPoolExecutor(parallel) as pool:
+        try:
+            for batch in batches:
+                in_flight.append(pool.submit(write, batch))
+                # The first batch goes alone: it may create the tenant and fix its vector size.
+                collect(parallel if tally.stored or tally.stale else 0)
+                if not tally.good_rows and len(tally.bad_rows) >= HOPELESS_AFTER:
+                    raise BadFile("the cluster refused every row so far")
+        except (BadFile, UnicodeError):
+            collect(0)
+            raise
+        collect(0)
+
+
+def write_batch(client: Client, tenant: str, batch: Batch, model: str | None = None) -> list[tuple[int, str]]:
+    """Each call is one that the client sends whole, so a refusal means that none of its rows is stored."""
+    # A call takes an id once. So the first rows of all ids go together, then the second, and so on.
+    turns = defaultdict[str, Iterator[int]](itertools.count)
+    outcomes, parts = list[tuple[int, str]](), [sorted(batch, key=lambda row: next(turns[row[1].id]))]
+    while parts:
+        part = parts.pop()
+        records = [record for _, record in part]
+        try:
+            if (fitting := len(next(client_batches(records, limits.BATCH)))) < len(part):
+                parts += part[fitting:], part[:fitting]
+                continue
+            statuses: list[str] = [result.status for result in client.put_records(tenant, records, model=model)]
+        except HasErasedSubject as refusal:
+            statuses = [result.status for result in refusal.results]
+        except Refused as refusal:
+            if refusal.status not in ROW_STATUSES or refusal.code == "wrong_model":
+                raise
+            if len(part) > 1:  # One bad record gets its whole call refused; halving finds it and stores the others.
+                parts += part[len(part) // 2 :], part[: len(part) // 2]
+                continue
+            statuses = [refusal.message]
+        for (line, record), status in zip(part, statuses, strict=True):
+            outcomes.append((line, "deleted" if record.deleted and status == "stored" else status))
+    return sorted(outcomes)
+
+
+def compared(client: Client, tenant: str, batches: Iterable[Batch], tally: Tally) -> Iterator[Batch]:
+    """Counts the rows that the cluster would refuse. Each is sent with a version that no record has, so none is stored.
+
+    A tenant that is unknown has nothing to compare with, and a write would create it.
+    """
+    rest = iter(batches)
+    for first in rest:
+        yield first
+        try:
+            if client.get_tenant(tenant):
+                _compare(client, tenant, first, tally)
+                for batch in rest:
+                    yield batch
+                    _compare(client, tenant, batch, tally)
+        except (Refused, Unavailable) as failure:
+            remark(f"The rows were not all compared with the stored records: {failure}")
+        yield from rest
+
+
+def _compare(client: Client, tenant: str, batch: Batch, tally: Tally) -> None:
+    def probe(record: Record) -> Record:
+        chunks = [Chunk(chunk.text) for chunk in record.chunks]  # a vector would fix the tenant's size
+        return replace(record, chunks=chunks, merge=False, if_version=limits.VERSION)
+
+    merging = {line for line, record in batch if record.merge}
+    for line, outcome in write_batch(client, tenant, [(line, probe(record)) for line, record in batch]):
+        if outcome != "conflict":
+            tally.add(line, "erased" if outcome == "has_erased_subject" and line in merging else outcome)
