@@ -143,3 +143,16 @@ async def test_a_lease_that_was_longer_before_is_waited_out(shop):
             assert await old.once("get_record", id="a")
             await shop.erase("ada")
             assert not await within(10, lambda: old.once("get_record", id="a"))
+
+
+@simulated(apart=True, bundle_lease_s=20.0)
+async def test_a_replaced_node_that_starts_with_an_empty_disk_gets_no_lease(shop):
+    taken, emptied = await snapshot_of_records(shop), shop.world.machines["n3"]
+    with bundle_away(shop.world), snapshots_away(shop):
+        old = await restore(shop, taken)
+        await shop.erase("ada")
+        assert not await within(10, lambda: old.once("get_record", id="a"))
+        emptied.kill()
+        emptied.swap_disk()
+        emptied.start()
+        assert not await within(30, lambda: old.once("get_record", id="a"))

@@ -150,11 +150,15 @@ class Lookout:
         self._keep_beating(tail, contained)
 
     def _await_bundle(self, began_s: float) -> None:
-        """The node runs for the operator, and so that no request fails at the moment when the nodes share one."""
-        self._lease.extend(began_s + LOOK_LASTS_S)
+        """The node runs for the operator. A new cluster has a lease too, which lasts until the first look.
+
+        Before its start is logged, a node with an empty disk may only have yet to learn of the bundle.
+        """
         self._admitted.set()
         if self._site.booted:
             self._serve_until(began_s + LOOK_LASTS_S)
+            if not self._state.tenants:
+                self._lease.extend(began_s + LOOK_LASTS_S)
 
     async def _show_stamps(self, bundle: Bundle, tail: Tail) -> None:
         env, place = self._env, bundle.store.place
