@@ -26,3 +26,6 @@ its problems, and Prometheus reports it as down. Each scrape of a node with no m
 
 **Left.** A bundle that the operator has abandoned, and that the cut-off node still sees, lacks later revocations. A cluster that has
 no bundle yet judges the token by the node's own log.
+
+**Found later,** by a model tester: the node took the word of any bundle that it could read. A founder that starts before the shared
+storage is mounted leaves an empty one under the mount point, and that one knows of no revocation. The bundle must now have the cluster's origin.

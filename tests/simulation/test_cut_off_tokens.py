@@ -6,6 +6,8 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
+from efface.bundle import succession
+from efface.bundle.tail import Bundle
 from tests.simulation.archive import SlowStore
 from tests.simulation.bundling import bundle_away
 from tests.simulation.scripted import reach, simulated
@@ -45,6 +47,17 @@ async def test_a_node_that_has_lost_the_bundle_too_takes_no_token(shop, unmounte
     assert await ask_as(shop.clients, kept, "cluster", node="n3")
     with bundle_away(shop.world, "n3", unmounted=unmounted):
         assert await refusal(ask_as(shop.clients, revoked, "cluster", node="n3")) == "unauthorized"
+
+
+@simulated()
+async def test_a_bundle_that_was_begun_under_the_mount_point_speaks_for_no_token(shop):
+    """A founder leaves one there if it starts before the shared storage is mounted."""
+    revoked, _ = await revoke_one_of_two_behind_n3(shop)
+    with bundle_away(shop.world, "n3", unmounted=True):
+        local = shop.world.machines["n3"].mounts[shop.bundle.place]
+        await succession.begin(Bundle.of(shop.world.config, local), None)
+        with pytest.raises(Unavailable, match=r"neither a majority .* nor the recovery bundle"):
+            await ask_as(shop.clients, revoked, "cluster", node="n3")
 
 
 @simulated()
