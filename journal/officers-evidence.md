@@ -51,7 +51,8 @@ The recovery key is an X25519 key, so it can decrypt and cannot sign.
 | A node makes a token and returns it sealed to the recovery key | Anyone who reaches a node could fill the log with tokens |
 | Open the operator's sealed signing key, and sign a request with it | `signing.key` alone would then give an admin token, and an upgraded cluster may have no such key |
 | A proof under the secret that all nodes share, so that any node takes it | A removed node's folder holds that secret |
-| **A proof under the node's own key, for one token's hash, sealed to the recovery key** | Chosen. It needs no state and no clock, and a replay adds nothing |
+| A proof under the node's own key | This was built first. A model tester then got an admin token on real nodes from a copy of a member's folder and the API's port alone, and the audit trail named the recovery key |
+| **A proof under a secret that lives only in the node's memory, for one token's hash, sealed to the recovery key** | Chosen. It needs no stored state and no clock, and a replay adds nothing |
 
-The cost is that both calls must reach one node. The first version answered 503 on any other, and the test that generates requests
+The cost is that both calls must reach one node, which must not restart between them. The first version answered 503 on any other, and the test that generates requests
 from the OpenAPI description then retried for ever. It is now a 409, on which the client tries the next node.

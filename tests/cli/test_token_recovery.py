@@ -11,6 +11,7 @@ from efface.base.config import pki, recovery_key
 from efface.base.config.settings import ConfigError
 from efface.cli.exits import Exit
 from efface.client import Client
+from tests.cluster.live import once, own_cluster
 from tests.http.live import Caller
 
 
@@ -52,3 +53,21 @@ def test_a_proof_admits_only_its_own_token_and_only_until_that_is_revoked(cluste
     assert api.ok(*recover(mine, proof)) == grant
     api.ok("DELETE", f"/v1/tokens/{grant['id']}")
     assert api.ask(*recover(mine, proof))[0] == 409
+
+
+def test_a_proof_ends_with_the_run_of_its_node_so_no_copy_of_its_folder_can_make_one(tmp_path):
+    token_hash = hashlib.sha256(b"a token of this test").digest()
+
+    def open_challenge():
+        sealed = once(nodes, "GET", f"/v1/recovery/challenge?token_hash={token_hash.hex()}")[1]["sealed"]
+        proof = recovery_key.open_proof(key, bytes.fromhex(sealed), token_hash)
+        return f"/v1/recovery/token?token_hash={token_hash.hex()}&node=n1&proof={proof.hex()}"
+
+    with own_cluster(tmp_path, 1, shards=1, workers=2) as (nodes, _):
+        key = recovery_key.read(nodes.folder / "recovery.key")
+        [earlier] = {open_challenge() for _ in range(20)}  # whichever serving process answers
+        nodes.kill(0)
+        nodes.start(0)
+        nodes.wait_ready()
+        assert once(nodes, "POST", earlier)[0] == 403
+        assert once(nodes, "POST", open_challenge())[0] == 200

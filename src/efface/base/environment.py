@@ -1,5 +1,6 @@
 """All that the rules of one process may touch. Production and the simulation each make their own."""
 
+import secrets
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
@@ -42,6 +43,8 @@ class Environment:
     keeps_ending: str = ""  # the process that has ended this node's last few boots early, if any
     is_short_of_memory: Callable[[], bool] = lambda: False
     presence: Presence = field(default_factory=Presence)
+    # All processes of this boot of the node have it, and it is on no disk.
+    boot_secret: bytes = field(default_factory=secrets.token_bytes, repr=False)
     settings: Settings = field(init=False)  # replaced whenever the cluster's change, so read it where it is used
     fits: bool = field(default=True, init=False)  # whether the node's file agrees on the fixed ones
 

@@ -1,7 +1,7 @@
 """What the supervisor hands to each child process."""
 
 import os
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from efface.base.config.settings import NodeConfig
 from efface.base.net.rpc import Address
@@ -24,3 +24,4 @@ class Context:
     folder: os.stat_result  # the data folder that the node has claimed
     keeps_ending: str  # the process that has ended several boots in a row soon after they began, if any
     presence: Presence  # like the board, it lasts until the last process of this boot has ended
+    boot_secret: bytes = field(repr=False)

@@ -59,6 +59,7 @@ async def run(context: Context) -> None:
         keeps_ending=context.keeps_ending,
         is_short_of_memory=Headroom().is_short,
         presence=context.presence,
+        boot_secret=context.boot_secret,
     )
     swap.keep_out(env.notices)
     # Millions of long-lived objects make a full collection a long pause, and little here forms a cycle.

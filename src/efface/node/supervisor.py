@@ -157,12 +157,12 @@ class _Supervisor:
         os.ftruncate(board, BOARD_BYTES)
         indexes = wal_indexes.create()
         inboxes = [Inbox.create() for _ in self._serving]
-        presence = open_presence(self._config.cluster_id)
+        presence, boot_secret = open_presence(self._config.cluster_id), secrets.token_bytes()
 
         def start(address: Address) -> None:
             context = Context(
                 self._config, address, board, arena, indexes, disk_is_current, boot, inboxes, self._folder,
-                keeps_ending, presence,
+                keeps_ending, presence, boot_secret,
             )  # fmt: skip
             self._start(address, lambda: self._run(context))
 

@@ -81,7 +81,7 @@ class Access(Front):
         return issued
 
     def challenge(self, request: recovery.NewChallenge) -> recovery.Challenge:
-        sealed = recovery_key.seal_proof(self.env.config, bytes.fromhex(request.token_hash))
+        sealed = recovery_key.seal_proof(self.env.config, self.env.boot_secret, bytes.fromhex(request.token_hash))
         return recovery.Challenge(self.env.node, sealed.hex())
 
     async def recover_token(self, request: recovery.RecoverToken) -> s.Grant:
@@ -91,8 +91,9 @@ class Access(Front):
             raise Refused(409, "other_node", "send the proof to the node that made the challenge")
         if not self.mirror.booted:
             raise Unavailable("this node is starting")
-        if not hmac.compare_digest(bytes.fromhex(request.proof), recovery_key.proof_for(self.env.config, token_hash)):
-            raise Refused(403, "bad_proof", "this is not the proof that was sealed to the recovery key")
+        expected = recovery_key.proof_for(self.env.boot_secret, token_hash)
+        if not hmac.compare_digest(bytes.fromhex(request.proof), expected):
+            raise Refused(403, "bad_proof", "this node has sealed no such proof since it last started; begin again")
         await self.mirror.bundled(self.state.position)  # as for any other token
         if token_hash in self.state.tokens:
             await self._announcer.announce(self.state.position)

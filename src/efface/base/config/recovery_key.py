@@ -29,14 +29,14 @@ def read(path: Path) -> X25519PrivateKey:
     return key
 
 
-def proof_for(config: NodeConfig, token_hash: bytes) -> bytes:
-    """Under the node's own key, since a removed node's folder holds every secret that the nodes share."""
-    return hmac.digest(config.node_signing_key, _PURPOSE + token_hash, "sha256")
+def proof_for(secret: bytes, token_hash: bytes) -> bytes:
+    """The secret must be only in the node's memory, or a copy of its folder would do in place of the recovery key."""
+    return hmac.digest(secret, _PURPOSE + token_hash, "sha256")
 
 
-def seal_proof(config: NodeConfig, token_hash: bytes) -> bytes:
+def seal_proof(config: NodeConfig, secret: bytes, token_hash: bytes) -> bytes:
     recipient = X25519PublicKey.from_public_bytes(config.recovery_public_key)
-    return SUITE.encrypt(proof_for(config, token_hash), recipient, _PURPOSE + token_hash)
+    return SUITE.encrypt(proof_for(secret, token_hash), recipient, _PURPOSE + token_hash)
 
 
 def open_proof(key: X25519PrivateKey, sealed: bytes, token_hash: bytes) -> bytes:
