@@ -44,6 +44,7 @@ def test_a_node_whose_place_is_made_later_starts_on_the_operators_word(tmp_path)
         assert "may now found" in efface("found", folder).output
         nodes.wait_ready()
         with Client(nodes.client_toml) as client:
+            client.put_tenant("acme")  # whose reply waits for the bundle, as that of a write need not
             client.put_records("acme", [ticket("r1", "ada")])
             assert "require_bundle" not in client.settings()
         assert "has run before" in efface("found", folder).output
