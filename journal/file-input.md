@@ -102,3 +102,12 @@ text must change, or the import must name it with `--text-meta-column`.
 **A stranger's ticket.** Reading each stored record before its row is written would need a token that may read, and would race with other writers. The
 primary has the old record in hand anyway, so the row carries `if_related`. The same text under a new person passes, since
 that is a change of requester or of column. A dry run sends its rows with a version that no record has, and so gets the same verdicts.
+
+These checks doubled the time to read a row of 500 bytes, from 25 to 53 us, of which the search for base64 was later made cheaper.
+
+## Rows as events
+
+Batches overtake each other, so one id was allowed only once in a file. With revisions the order no longer matters, and repeats are allowed.
+That met the guard for strangers: a later row with a new requester could land first, and its own earlier row was then refused. Exempting repeated ids
+would let them overwrite a stranger, so each such row carries the people of the earlier ones. The columns `revision` and `deleted` are used by default,
+since an export's deleted tickets would otherwise be served, unless another option names them.

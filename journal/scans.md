@@ -32,10 +32,24 @@ made the record's tags, with a hash for each byte of a value; the present one co
 
 ## Figures
 
-Three nodes, the command and a neighbour that searches and gets shared three cores of a busy machine. Records had four chunks of 130 bytes and 64 dimensions.
+Three nodes, the command, and a neighbour that searched and got records shared three cores of a busy machine. The tenant was on one shard,
+and a record had four chunks of 130 bytes. The aim was 20,000 records a second, with the neighbour's p99 under 50 ms. Exports ran twice.
 
-| `efface export` of 100,000 records, twice | records a second | the neighbour's p99 |
-| --- | --- | --- |
-| with vectors | 20,000 and 22,100 | 8 ms |
-| without | 28,700 and 28,700 | 7 ms |
-| without, under a range on `meta` | 24,800 and 28,600 | 9 ms |
+| `efface export`, records a second | with vectors | without | the neighbour's p99, at worst |
+| --- | --- | --- | --- |
+| one scan: 100,000 records of 64 dimensions | 20,000 and 22,100 | 28,700 and 28,700 | 8 ms |
+| one scan: 50,000 of 384 | 9,300 and 10,500 | 18,200 and 20,900 | 15 ms |
+| four parts: 100,000 of 64 | 43,400 and 44,500 | 56,200 and 61,300 | 17 ms |
+| four parts: 500,000 of 64 | 43,500 and 43,900 | 55,000 and 62,900 | 24 ms |
+| four parts: 50,000 of 384 | 16,800 and 17,100 | 30,600 and 31,500 | 28 ms |
+
+The first design fetched one page ahead and was thought enough. But the store and the client's decoding still took turns, so a scan
+gained `parts`. With vectors of 384 dimensions it misses the aim on these cores, at 140 MB of JSON a second. A range on `meta` costs about a tenth.
+
+| `efface expire`, one run each | `--dry-run` | deleting | the neighbour's p99 for a search and a get |
+| --- | --- | --- | --- |
+| 25,000 records | 48,400 | 5,100 | 19 and 41 ms |
+| 100,000 records | 46,700 | 4,700 | 20 and 68 ms |
+
+Expiry misses the aim by four times, and the scan is not the cause. For each record the primary's store spent 154 us of CPU and each follower's 65, so
+one shard cannot pass about 6,500 a second until a deletion is cheaper in the write path.
