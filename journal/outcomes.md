@@ -29,7 +29,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N9 | A restore forgets whose a new record was | Tried and failed | [Logging each first write](bugs/open/restore_forgets_first_subjects.md) fixes it, and pairs every record with its people for ever, on every node. Shown by `test_a_restore_does_not_part_a_new_record_from_its_person` |
 | N10 | `abandoned` custodians are not inspected | No fix possible | The cluster cannot reach them, and holds no key of theirs. The certificate says so |
 | N11 | `revoked` nodes are not inspected | No fix possible | A node that never returns cannot be inspected, and erasures must complete without it. Its key is destroyed, and the certificate says so |
-| N12 | A revoked node keeps its key in memory | Partly fixed | `test_no_erasure_completes_while_a_node_that_left_while_cut_off_has_its_key`, `test_a_child_that_cannot_be_killed_keeps_no_other_alive_and_no_index`. [Nothing can make a frozen process forget](bugs/removed_node_keeps_key.md), and a firewall can make a node look stopped. Shown by `test_no_erasure_completes_while_a_removed_node_behind_a_firewall_has_its_key` |
+| N12 | A revoked node keeps its key in memory | Partly fixed | `test_no_erasure_completes_while_a_node_that_left_while_cut_off_has_its_key`, `test_a_child_that_cannot_be_killed_keeps_no_other_alive_and_no_index`. [Nothing can make a frozen process forget](bugs/removed_node_keeps_key.md) |
 | N13 | A swapped disk stays readable | No fix possible | The disk is out of reach. With `encrypt=false` it has no key, and a lone voter must keep its whole key on it |
 | N14 | No erasure reaches a drill | No fix possible | It is a copy made with the recovery key, of which the cluster is never told |
 | N15 | Old copies of the bundle or of half the disks | No fix possible | They are out of reach, and hold all that a restore or a restart needed on their day |
