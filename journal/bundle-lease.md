@@ -44,7 +44,8 @@ to see at one instant that no process has one.
 | A shared lock on one byte of the folder `/dev/shm` | Chosen. It stores nothing, needs no rights, and one query covers all nodes |
 
 A *host* is the kernel's boot id with that folder's device and inode, so two processes have the same host only if each sees the
-other's locks. The lock belongs to a descriptor that all processes of one boot inherit, like the memory that holds the lease.
+other's locks. I had overlooked that virtual machines cloned from one memory image share all three, so the node's address is part of it too.
+Nodes in separate network namespaces of one machine therefore wait, and two such clones that both use loopback would still be confused. The lock belongs to a descriptor that all processes of one boot inherit, like the memory that holds the lease.
 The byte depends on the cluster and the generation. So the new nodes can ask, and go on asking, and a recovery needs no code of its own.
 
 The bundle must know where leases can be. Nodes log their host, and while all have the same, no lease is taken or borrowed elsewhere.

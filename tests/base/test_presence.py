@@ -33,6 +33,13 @@ def test_a_mark_lasts_until_the_last_process_that_shares_it_has_ended():
     stranger.close()
 
 
+def test_clones_of_one_kernel_are_told_apart_by_their_addresses():
+    one, other = open_presence("cluster", "192.0.2.1"), open_presence("cluster", "192.0.2.2")
+    assert one.host != other.host
+    one.close()
+    other.close()
+
+
 def test_processes_that_see_other_folders_are_on_other_hosts_and_with_none_nothing_is_proved(tmp_path, monkeypatch):
     here = open_presence("cluster")
     monkeypatch.setattr(presence, "FOLDER", tmp_path)

@@ -8,7 +8,7 @@ from tests.simulation.scripted import Tenant, simulated
 
 
 @known_bug("clocks_stood_still")
-@simulated(nodes=1)
+@simulated(nodes=1, bundle_lease_s=10.0)
 async def test_a_replaced_machine_whose_clocks_stood_still_serves_nobody_erased(shop):
     await shop.store(record("a", "canary", who="ada"), record("b", "text"))
     taken, loop, machine = await shop.snapshot(), shop.world.loop, shop.world.machines["n1"]

@@ -38,11 +38,13 @@ class Presence:
 
 
 class LockedPresence(Presence):
-    def __init__(self, cluster: str, folder: int) -> None:
+    def __init__(self, cluster: str, machine: str, folder: int) -> None:
         self._folder, found = folder, os.fstat(folder)
         self._first = int.from_bytes(hashlib.sha256(cluster.encode()).digest()[:5]) << _GENERATION_BITS
         # While any process has the folder open, the kernel gives its numbers to no other.
-        self.host = hashlib.sha256(f"{BOOT_ID.read_text()} {found.st_dev} {found.st_ino}".encode()).digest()[:16]
+        # Virtual machines that were cloned from one memory image differ in nothing but their addresses.
+        named = f"{BOOT_ID.read_text()} {found.st_dev} {found.st_ino} {machine}"
+        self.host = hashlib.sha256(named.encode()).digest()[:16]
 
     def hold(self, generation: int) -> None:
         self._ask(fcntl.F_OFD_SETLK, fcntl.F_RDLCK, generation, 1)
@@ -61,10 +63,10 @@ class LockedPresence(Presence):
         return int(_FLOCK.unpack(reply)[0])
 
 
-def open_presence(cluster: str) -> Presence:
+def open_presence(cluster: str, machine: str = "localhost") -> Presence:
     with contextlib.suppress(OSError), contextlib.ExitStack() as on_failure:
         on_failure.callback(os.close, folder := os.open(FOLDER, os.O_RDONLY | os.O_DIRECTORY))
-        presence = LockedPresence(cluster, folder)
+        presence = LockedPresence(cluster, machine, folder)
         presence.is_vacant(0)  # which fails where the kernel has no such locks
         on_failure.pop_all()
         return presence

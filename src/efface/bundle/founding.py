@@ -8,6 +8,7 @@ can tell the two apart.
 import asyncio
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from efface.base.config.settings import ConfigError, NodeConfig
 from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore
@@ -29,8 +30,17 @@ def _token(config: NodeConfig) -> str:
 def allow(config: NodeConfig) -> None:
     """Leaves the token, if this node needs one. It may be called from within an event loop."""
     if is_lone_founder(config):
+        _make_private_folders(config)
         with ThreadPoolExecutor(1) as thread:
             thread.submit(asyncio.run, _allow(config)).result()
+
+
+def _make_private_folders(config: NodeConfig) -> None:
+    """Those that lead to the place inside the cluster's own folder, as the node would have made them."""
+    for folder in reversed(Path(config.settings.bundle_path).parents):
+        if config.folder.parent in folder.parents:
+            with contextlib.suppress(OSError):  # it is there, or the store will say what is wrong
+                folder.mkdir(0o700)
 
 
 async def _allow(config: NodeConfig) -> None:

@@ -157,7 +157,7 @@ class _Supervisor:
         os.ftruncate(board, BOARD_BYTES)
         indexes = wal_indexes.create()
         inboxes = [Inbox.create() for _ in self._serving]
-        presence, boot_secret = open_presence(self._config.cluster_id), secrets.token_bytes()
+        presence, boot_secret = open_presence(self._config.cluster_id, self._config.me.machine), secrets.token_bytes()
 
         def start(address: Address) -> None:
             context = Context(
