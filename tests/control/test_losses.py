@@ -72,14 +72,3 @@ def test_a_doubted_disk_is_merged_with_each_other_holder():
     assert losses.unmerged == {0: ("n3",)}
     losses.merged(0, "n3")
     assert not losses.unmerged
-
-
-@pytest.mark.parametrize(
-    ("are_newest", "has_lost_saved"),
-    [([], False), ([True], False), ([True, True], False), ([False], True), ([False, True], True)],
-)
-def test_only_a_restore_of_an_older_snapshot_loses_records_that_a_snapshot_holds(are_newest, has_lost_saved):
-    losses = Losses()
-    for position, is_newest in enumerate(are_newest, 1):
-        losses.restore([0], position, is_newest)
-    assert (losses.has_lost_saved, losses.went_back_at(0)) == (has_lost_saved, len(are_newest))

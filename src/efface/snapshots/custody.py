@@ -229,7 +229,7 @@ def _parts(targets: Targets) -> Iterator[Targets]:
                 yield part
                 part, size = {}, 0
             gone, reached = whole.gone_artifacts[at : at + PART_BYTES], whole.reached[at : at + PART_BYTES]
-            part[tenant] = calls.Targets(b"" if at else whole.tombstones, gone + reached, b"", whole.signed)
+            part[tenant] = calls.Targets(b"" if at else whole.tombstones, gone, reached, whole.signed)
             size += len(gone) + len(reached)
     yield part
 

@@ -1,7 +1,8 @@
 """Finds out which records an erasure has reached, since a stored row may be older than the subject that was erased.
 
-The replicas know for the records that they hold, and the log for those that a restore or a lost shard has taken away.
-The purge and the verifier each ask for themselves.
+The log has every record that a replica's purge took (`Targets.reached`), and the subjects of those that a restore or a
+lost shard has taken away. The replicas say which tombstone took which record, for the certificates' counts. The purge
+and the verifier each ask for themselves.
 """
 
 from collections import defaultdict
@@ -28,6 +29,7 @@ from efface.snapshots.sites import Site
 ASK_S = 20.0
 TOMBSTONES_A_CALL = 1024
 SUBJECTS_A_STEP = 64
+RECORDS_A_STEP = 8192
 
 _Causes = defaultdict[bytes, list[bytes]]
 
@@ -35,7 +37,7 @@ _Causes = defaultdict[bytes, list[bytes]]
 @dataclass(frozen=True)
 class Erased:
     tombstones: frozenset[bytes]  # those of the tenant that the archive has not been purged of
-    records: Mapping[bytes, Sequence[bytes]]  # the keys that they have reached, each with the tombstones that did
+    records: Mapping[bytes, Sequence[bytes]]  # the keys that they have reached, with the tombstones known to have
     gone_artifacts: bytes  # the keys of the tenant's dead artifacts that will not be rebuilt
 
 
@@ -70,6 +72,8 @@ class Reach:
             async for subjects in paced(unpack(targets.tombstones), SUBJECTS_A_STEP):
                 for record, subject, _ in self._logged.records(subjects, lost_at):
                     causes[record].append(subject)
+        async for records in paced(unpack(targets.reached), RECORDS_A_STEP):
+            causes |= {record: [] for record in records if record not in causes}
         return Erased(frozenset(unpack(targets.tombstones)), causes, targets.gone_artifacts)
 
     def _lost_shards(self, shards: Sequence[int]) -> set[int]:

@@ -194,16 +194,6 @@ class Tombstones:
         )
         return list(rows)
 
-    def retractable(self, records: Sequence[bytes], after: int, seen: int) -> set[tuple[bytes, bytes]]:
-        """The records' subjects that were first logged after a position, and that a retraction with `seen` takes."""
-        if not records:
-            return set()
-        rows = self._db.execute(
-            "SELECT record, subject FROM carray(?) JOIN subjects ON record = value WHERE position > ? AND latest <= ?",
-            (apsw.carray(tuple(records)), after, seen),
-        )
-        return set(rows)
-
     def _among(self, table: str, digests: Sequence[bytes], through: int) -> set[bytes]:
         if not digests:
             return set()

@@ -1,8 +1,7 @@
 """What the cluster state knows of times at which replicas may have lost acknowledged writes.
 
 While none has, a record's own head is the whole truth about its subjects and its erasure. The log repeats both
-(`LogSubjects`, `LogReached`), and the door heeds what it said before a loss (models/subjects.py). So a change of
-subjects that was logged and then refused does nothing in a cluster that has lost nothing.
+(`LogSubjects`, `LogReached`), and the door heeds what it said before a loss (models/subjects.py).
 """
 
 from collections.abc import Iterable, Sequence
@@ -24,10 +23,8 @@ class TrustedStart(Struct, array_like=True):
 
 class Losses(Struct):
     latest_at: int = 0  # a position
-    unsaved_at: int = 0  # the same, while every loss was only of what no snapshot had
     trusted_at: int = 0  # the same, of the last start on the operator's word, or `rescue` since
     trusted_starts: list[TrustedStart] = []
-    restoring: list[int] = []  # the shards that have not been whole since the restore
     reloaded_at: dict[int, int] = {}  # by shard: the position at which it last began again from a snapshot
     unmerged: dict[int, tuple[str, ...]] = {}  # by shard: holders that may have writes which the members lack
     write_sets: dict[int, list[tuple[str, ...]]] = {}  # by shard: each write is on all of one set (regrouping.py)
@@ -36,11 +33,6 @@ class Losses(Struct):
     outdated: dict[int, tuple[str, ...]] = {}  # the same of those on an old disk
     stamps: dict[int, dict[str, int]] = {}  # by shard and holder: the last of the disk that it lost, until it is whole
     returned: dict[int, dict[str, int]] = {}  # the same of the disk that made way for the lost one, while that is back
-
-    @property
-    def has_lost_saved(self) -> bool:
-        """Whether a snapshot may hold a record that the replicas have lost, and whose id is therefore free."""
-        return self.unsaved_at != self.latest_at
 
     def went_back_at(self, shard: int) -> int:
         """The last position at which all of the shard's replicas may have gone back to older records, or 0."""
@@ -54,19 +46,6 @@ class Losses(Struct):
         """What a fork had logged comes in only here. Trusted folders may lack those writes, so it counts as earlier."""
         if self.trusted_at:
             self.latest_at = self.trusted_at = position
-
-    def restore(self, shards: Iterable[int], position: int, is_newest: bool) -> None:
-        """No record is ever deleted, so the newest snapshot has the ids of all earlier ones, unless it is damaged."""
-        if is_newest and not self.has_lost_saved:
-            self.unsaved_at = position
-        self.restoring = list(shards)
-        self.reload(self.restoring, position)
-
-    def salvage(self, shard: int, position: int) -> None:
-        """The replicas that a restore has just loaded are merged in this way too, which loses nothing."""
-        if shard in self.restoring and not self.lacking(shard) and not self.has_lost_saved:
-            self.unsaved_at = position
-        self.latest_at = position
 
     def lacking(self, shard: int) -> set[str]:
         """The holders that may lack something which they had synced."""
@@ -134,8 +113,6 @@ class Losses(Struct):
         _note(self.incomplete, shard, node, lacks_items)
 
     def filled(self, shard: int, nodes: Sequence[str]) -> None:
-        if nodes and shard in self.restoring:
-            self.restoring.remove(shard)
         for node in nodes:
             for by_shard in self.emptied, self.incomplete, self.outdated:
                 _note(by_shard, shard, node, False)

@@ -182,9 +182,7 @@ class ClusterState(Keyring, Struct):
                     self.leases.claim(self.bundle.generation, self.position, is_drill)
                 self.bundle.apply(command, self.position)
                 if isinstance(command, c.ClaimBundle) and self.snapshots.restored_at == self.position:
-                    restored = self.snapshots.by_id.get(self.snapshots.restoring)
-                    is_newest = restored is not None and restored.number == self.snapshots.taken
-                    self.losses.restore(range(len(self.shards)), self.position, is_newest)
+                    self.losses.reload(range(len(self.shards)), self.position)
             case c.LogSubjects() | c.LogReached() if command.is_rescued:
                 self.losses.rescue(self.position)
             case c.Uncompared():
@@ -193,15 +191,11 @@ class ClusterState(Keyring, Struct):
                 trusted = self.shards[command.shard].trusted
                 self.losses.outdate(command.shard, (node for node in command.nodes if node not in trusted))
             case c.Salvage():
-                self.losses.salvage(command.shard, self.position)
+                self.losses.latest_at = self.position
             case c.Merged() if command.term == self.shards[command.shard].term:
                 self.losses.merged(command.shard, command.node)
             case c.Restored():
                 self._restored(command)
-            case c.RestoreLoaded():
-                if (loaded := self.snapshots.by_id.get(self.snapshots.restoring)) and not loaded.is_whole:
-                    self.losses.unsaved_at = 0
-                self.snapshots.apply(command)
             case c.StartRebuild() if command.id not in self.snapshots.rebuilds:
                 self.snapshots.apply(command)
                 if any(len(shard.wanted) < REPLICAS for shard in self.shards):
