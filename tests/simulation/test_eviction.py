@@ -225,6 +225,7 @@ async def test_erasures_say_how_long_they_wait_for_a_stopped_node_that_is_remove
         [waiting] = (await shop.status_after(wait_s, erasure)).waiting_on
         assert waiting.name == node and left in waiting.reason
     assert (await shop.status_after(30, erasure)).state == "complete"
+    assert (node, "revoked") in await shop.outcomes(erasure)
 
 
 def sick(node: str):

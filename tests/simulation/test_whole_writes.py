@@ -13,6 +13,8 @@ from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
 from tests.set_up import need
 from tests.simulation.archive import words_in_snapshots
+from tests.simulation.bundling import Backup
+from tests.simulation.folders import remains_on_disks, restore_folders
 from tests.simulation.plain import record
 from tests.simulation.scenarios import NEVER_S, delay, is_a
 from tests.simulation.scripted import reach, simulated, within
@@ -219,3 +221,23 @@ async def test_the_largest_record_gains_a_subject_together_with_the_largest_new_
     await shop.store(largest("a"))
     assert await shop.is_stored(largest("b"))
     assert await shop.other("neighbour").is_stored(s.Record("r", ["ann"]))
+
+
+@pytest.mark.parametrize("source", ["a snapshot", "the folders"])
+@simulated(encrypt=False)
+async def test_no_read_shows_a_draft_and_a_restore_finishes_it_and_an_erasure_leaves_none_of_it(shop, source):
+    await shop.store(record("r", "plain", who="ann", embedded=False))
+    hold_subjects(shop)
+    await begin(shop, record("r", CANARY, who="bob", embedded=False, suggest=[CANARY], meta={"note": CANARY}))
+    reads = {"search": s.Search(text=CANARY), "scan": s.Scan(), "suggest": s.Suggest()}
+    shown = [await shop.ask(name, request) for name, request in reads.items()]
+    assert CANARY not in repr([shown, await shop.ask("get_record", id="r"), await reach("a job", shop.lease)])
+    snapshot, backup = await shop.snapshot(), Backup(shop.world)
+    need(CANARY in await words_in_snapshots(shop.world, unshown=True), "a snapshot of the first half")
+    shop.world.wires.taps.clear()
+    await (shop.restore(snapshot) if source == "a snapshot" else restore_folders(shop, backup))
+    assert await within(60, lambda: shop.has_text("r", CANARY))
+    assert (await shop.ask("get_record", id="r")).subjects == ["ann", "bob"]
+    await shop.certificate(await shop.erase("bob"))
+    assert not remains_on_disks(shop, CANARY)
+    assert CANARY not in await words_in_snapshots(shop.world, unshown=True)
