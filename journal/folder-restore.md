@@ -40,6 +40,9 @@ it against the code showed three ways to lose data:
 - A node that starts on an old disk fetches the log before it has caught up. Its old files then passed for today's.
 - One whole copy that lacked an item outvoted another of the same term that had it.
 
+A copy also testifies only against folders from the same side of the last loss, since a shard that was given up
+[lacks writes that were acknowledged](bugs/later_folders_hide_given_up_writes.md).
+
 The trial also let a write that failed on a range's former owner beat the new owner's record, since its version was higher.
 
 ## What else was decided

@@ -19,6 +19,7 @@ from tests.simulation.folders import but, only, remains_on_disks, restore_folder
 from tests.simulation.plain import record, summary
 from tests.simulation.scenarios import is_a
 from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.test_after_give_ups import lose_and_give_up
 
 EARLY, LATE = [f"early{n}" for n in range(8)], [f"late{n}" for n in range(8)]
 
@@ -157,6 +158,34 @@ async def test_what_a_former_primary_never_committed_stays_out(shop, spreads):
     await shop.spread(2 if spreads else 1)
     await restore_folders(shop, image, but(Backup(shop.world), *image.images))
     assert (await shop.found("ghost"), await shop.found("plain")) == ([], EARLY)
+
+
+@pytest.mark.parametrize("then", ["nothing", "spread", "reembed"])
+@pytest.mark.parametrize("encrypt", [True, False])
+def test_later_folders_take_nothing_from_those_of_a_shard_that_was_given_up(encrypt, then):
+    @simulated(nodes=7, shards=2, encrypt=encrypt)
+    async def run(shop):
+        await shop.ask("put_tenant", s.TenantSettings(1))
+        await shop.store(*(record(name, "old") for name in EARLY))
+        await shop.snapshot()
+        await shop.store(*(record(name, "new") for name in EARLY + LATE), record("hers", "secret", who="ada"))
+        await shop.store(summary("of late", LATE, "digest"), summary("of hers", ["hers"], "secret"))
+        before, lost = Backup(shop.world), shop.shards[0].members
+        await lose_and_give_up(shop)
+        await shop.store(record(EARLY[0], "newest"), record(LATE[0], "newest", who="bob"))
+        await shop.spread(2 if then == "spread" else 1)
+        if then == "reembed":  # which gives the old versions later seqnos
+            await shop.ask("reembed", s.Reembed())
+            shop.start_worker()
+            await asyncio.sleep(10)
+        await shop.erase("ada")
+        await restore_folders(shop, before, but(Backup(shop.world), *lost))
+        assert await shop.found("new old secret") == EARLY[1:] + LATE[1:]
+        assert await shop.found("newest") == [EARLY[0], LATE[0]]
+        await shop.certificate(await shop.erase(f"of {LATE[0]}"))
+        assert not await shop.found("digest") and not remains_on_disks(shop, "secret", "digest")
+
+    run()
 
 
 @pytest.mark.parametrize("shards", [1, 2])

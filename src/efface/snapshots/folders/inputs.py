@@ -32,6 +32,11 @@ class Folder:
                 state.apply(command)
         return state
 
+    @property
+    def lost_at(self) -> int:
+        """The position of the last loss of acknowledged writes that its data is known to be from after, or 0."""
+        return 0 if self.was_doubted else max(self.state.losses.latest_at, self.state.losses.trusted_at)
+
     @cached_property
     def logged_at_ms(self) -> int:
         """The time of its log's last entry, or 0 if that says nothing of its data."""

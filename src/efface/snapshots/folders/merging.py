@@ -1,6 +1,7 @@
 """Chooses, for each key of one tenant, the item that the restored cluster gets, and the shard that gets it.
 
-Within a shard the highest seqno wins, as between replicas. Between shards only versions can be compared.
+Within a shard the highest seqno wins, as between replicas. Between shards, and between the two sides of a loss such as
+a `give-up`, only a record's versions can be compared.
 """
 
 from collections import defaultdict
@@ -38,18 +39,20 @@ Choices = dict[bytes, Choice]
 
 async def merge(tenant: Tenant, sources: Sequence[Source], fresh: Iterator[int]) -> dict[int, Choices]:
     """By shard. `fresh` gives the seqnos, and so the numbers, of records that change their shard."""
-    shards = {shard: _Shard() for shard in tenant.shards}
-    for number, shard in shards.items():
-        await shard.read([source for source in sources if source.shard == number])
-    newest: Choices = {}
-    for number, shard in shards.items():
-        for key, found in shard.records.items():
-            owner = tenant.shard_of(key)
-            if number != owner and key in shard.handed_on and key in shards[owner].records:
+    histories = defaultdict[tuple[int, int | None], _History](_History)
+    for source in sorted(sources, key=lambda source: -source.term):
+        if source.shard in tenant.shards:
+            await histories[source.shard, source.lost_at].read(source)
+    chosen, newest = {shard: Choices() for shard in tenant.shards}, Choices()
+    for (shard, lost_at), history in histories.items():
+        for found in history.items.values():
+            _offer(chosen[shard], found)
+        for key, found in history.records.items():
+            at_owner = histories.get((owner := tenant.shard_of(key), lost_at))
+            if shard != owner and key in history.handed_on and at_owner and key in at_owner.records:
                 continue  # the owner got its last committed version, and this may be a later one that failed
             if key not in newest or _precedence(newest[key], owner) < _precedence(found, owner):
                 newest[key] = found
-    chosen = {number: shard.items for number, shard in shards.items()}
     for key, record in newest.items():
         if record.source.shard != (owner := tenant.shard_of(key)):
             number = next(fresh)
@@ -60,8 +63,8 @@ async def merge(tenant: Tenant, sources: Sequence[Source], fresh: Iterator[int])
     return chosen
 
 
-def _precedence(record: Choice, owner: int) -> tuple[int, bool, bool]:
-    return record.head.version, record.head.purged, record.source.shard == owner
+def _precedence(record: Choice, owner: int) -> tuple[int, bool, bool, int]:
+    return record.head.version, record.head.purged, record.source.shard == owner, record.head.seqno
 
 
 def _following(remote: Choice, record: Head) -> Choice:
@@ -72,29 +75,33 @@ def _following(remote: Choice, record: Head) -> Choice:
     return remote.with_head(replace(remote.head, subjects=subjects, purged=record.purged))
 
 
-class _Shard:
+class _History:
+    """What one shard held between two losses. Its copies say nothing of a write that the shard had lost before."""
+
     def __init__(self) -> None:
         self.items: Choices = {}
         self.records: Choices = {}  # the last that each key had, though a remote record has replaced it
         self.handed_on: set[bytes] = set()  # the keys of remote records in the newest whole copies
+        self._term, self._held = 0, dict[bytes, int]()  # of those copies, and the highest seqno of each key in them
 
-    async def read(self, sources: Sequence[Source]) -> None:
-        """An item of an earlier term was never committed if the newest whole copies all lack it."""
-        term, held = max((source.term for source in sources), default=0), defaultdict[bytes, int](int)
-        for source in sorted(sources, key=lambda source: -source.term):
-            async for item in source.scan():
-                head = item.head
-                if term and source.term == term:
-                    held[head.key] = max(held[head.key], head.seqno)
-                    if head.kind is Kind.REMOTE_RECORD:
-                        self.handed_on.add(head.key)
-                if source.is_committed or head.seqno >> TERM_SHIFT >= term or head.seqno <= held.get(head.key, 0):
-                    self._offer(Choice(_outline(item), source))
+    async def read(self, source: Source) -> None:
+        """The newest whole copies come first. An item of an earlier term was never committed if they all lack it."""
+        self._term = term = max(self._term, source.term)
+        async for item in source.scan():
+            head = item.head
+            if term and source.term == term:
+                self._held[head.key] = max(self._held.get(head.key, 0), head.seqno)
+                if head.kind is Kind.REMOTE_RECORD:
+                    self.handed_on.add(head.key)
+            if head.seqno >> TERM_SHIFT >= term or head.seqno <= self._held.get(head.key, 0):
+                _offer(self.items, found := Choice(_outline(item), source))
+                if head.kind is Kind.RECORD:
+                    _offer(self.records, found)
 
-    def _offer(self, found: Choice) -> None:
-        for best in (self.items, self.records) if found.head.kind is Kind.RECORD else (self.items,):
-            if (known := best.get(found.head.key)) is None or known.rank < found.rank:
-                best[found.head.key] = found
+
+def _offer(best: Choices, found: Choice) -> None:
+    if (known := best.get(found.head.key)) is None or known.rank < found.rank:
+        best[found.head.key] = found
 
 
 def _outline(item: Item) -> Item:

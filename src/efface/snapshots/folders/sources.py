@@ -14,7 +14,7 @@ from efface.snapshots.section import Section
 class Source(Protocol):
     shard: int
     term: int  # as in `Copy`
-    is_committed: bool  # all that it holds
+    lost_at: int | None  # as in `Folder`; None for a snapshot, which holds only what was committed
 
     def scan(self) -> AsyncIterator[Item]:
         """Comes first."""
@@ -27,10 +27,11 @@ def _changed(place: str) -> ConfigError:
 
 
 class InFolder:
-    is_committed = False
+    lost_at: int | None
 
     def __init__(self, copy: Copy, tenant: bytes) -> None:
         self.shard, self.term, self._copy, self._store = copy.shard, copy.term, copy, copy.files.open(tenant, copy.key)
+        self.lost_at = copy.folder.lost_at
 
     async def scan(self) -> AsyncIterator[Item]:
         for item in self._store.load():
@@ -47,7 +48,8 @@ class InFolder:
 
 
 class InSnapshot:
-    term, is_committed = 0, True
+    term = 0
+    lost_at: int | None = None
 
     def __init__(self, section: Section, tenant: bytes, number: int) -> None:
         self.shard, self._section, self._tenant, self._number = section.shard, section, tenant, number
