@@ -5,9 +5,10 @@ import pytest
 from efface.api import schemas as s
 from efface.snapshots.folders.sources import InSnapshot
 from efface.snapshots.remains import Remains
+from tests.set_up import need
 from tests.simulation.archive import SlowStore
 from tests.simulation.bundling import Backup
-from tests.simulation.folders import refusal_of, remains_on_disks, restore_folders
+from tests.simulation.folders import but, only, refusal_of, remains_on_disks, restore_folders
 from tests.simulation.plain import record, summary
 from tests.simulation.restoring import as_input, at_once, destroy, run_command
 from tests.simulation.scripted import reach, simulated
@@ -159,3 +160,40 @@ async def test_folders_are_refused_if_an_earlier_release_erased_somebody_after_t
     assert "erased records could come back" in await refusal_of(shop, backup)
     await restore_folders(shop, backup, later)
     assert await shop.found("secret plain") == ["other"]
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_folders_are_refused_if_an_earlier_release_ran_on_and_no_pass_has_logged_its_subjects(nodes):
+    @simulated(nodes=nodes)
+    async def run(shop):
+        with earlier_release():
+            await shop.store(record("r", "secret", who="bob"), record("other", "plain"))
+            backup = Backup(shop.world)
+            await shop.store(record("r", "secret", who="lin"))
+            await shop.other("neighbour").store(record("r", "plain"))
+        later = Backup(shop.world)
+        with no_purge():
+            await shop.erase("lin")
+            assert "erased records could come back" in await refusal_of(shop, backup)
+        await restore_folders(shop, backup, later)
+        assert await shop.found("secret plain") == ["other"]
+
+    run()
+
+
+@simulated(nodes=6, shards=2)
+async def test_a_later_folder_of_one_shard_does_not_answer_for_the_records_that_have_left_it(shop):
+    with earlier_release():
+        await shop.ask("put_tenant", s.TenantSettings(1))
+        await shop.store(*(record(name, "secret", who="bob") for name in HERS))
+        backup = Backup(shop.world)
+        await shop.spread(2)
+        await shop.store(*(record(name, "secret", who="lin") for name in HERS))
+        await shop.erase("lin")
+    first, second = (shard.members for shard in shop.shards)
+    need(set(first).isdisjoint(second), "shards apart")
+    later = Backup(shop.world)
+    await shop.erase("nobody")
+    assert "erased records could come back" in await refusal_of(shop, backup, only(later, *first))
+    await restore_folders(shop, backup, only(later, *first), but(later, *first))
+    assert not await shop.found("secret")

@@ -1,5 +1,6 @@
 """Finds out what the folders hold, or refuses them, before the restore has claimed or written anything."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -29,7 +30,7 @@ def examine(inputs: Inputs, remains: Remains, log: LocalLog) -> Examination:
     keys = Keys(inputs.folders, log.entries(0))
     copies = find_copies(inputs.folders, keys, state, log)
     given_up = _require_every_shard(inputs, state, copies)
-    _require_logged_erasures(copies, log)
+    _require_logged_subjects(copies, state, log)
     whole = [copy for copy in copies if not copy.flaw]
     times = (
         max(copy.folder.logged_at_ms for copy in whole if copy.shard == shard)
@@ -79,17 +80,22 @@ def _require_every_shard(inputs: Inputs, state: ClusterState, copies: Sequence[C
     return lost
 
 
-def _require_logged_erasures(copies: Sequence[Copy], log: LocalLog) -> None:
-    """Releases of version 1 logged neither whom a record gained nor which records an erasure reached."""
-    early = (entry for entry in log.entries(0) if entry.format == 1)
-    erased_at = {one.tenant: e.position for e in early for one in e.commands if isinstance(one, c.Erase)}
-    known_through: dict[int, int] = {}
+def _require_logged_subjects(copies: Sequence[Copy], state: ClusterState, log: LocalLog) -> None:
+    """Releases of version 1 logged neither whom a record gained nor which records an erasure reached.
+
+    The pass at the upgrade makes up for the first. Otherwise only later copies of all the tenant's shards can tell.
+    """
+    erased_at, ran_through = dict[bytes, int](), 0
+    for entry in (entry for entry in log.entries(0) if entry.format == 1):
+        erased_at |= {one.tenant: entry.position for one in entry.commands if isinstance(one, c.Erase)}
+        ran_through = 0 if state.upgrade.has_logged_subjects else entry.position
+    known_through = defaultdict[int, int](int)
     for copy in (copy for copy in copies if not copy.flaw):
-        known_through[copy.shard] = max(known_through.get(copy.shard, 0), copy.folder.state.position)
-    for copy in copies:
-        through = max(known_through.get(copy.shard, 0), copy.folder.state.position)
-        if any(erased_at.get(tenant, 0) > through for tenant in copy.tenants):
+        known_through[copy.shard] = max(known_through[copy.shard], copy.folder.state.position)
+    for folder, tenant in ((copy.folder, tenant) for copy in copies for tenant in copy.tenants):
+        through = max(folder.state.position, min(known_through[shard] for shard in state.tenants[tenant].shards))
+        if through < max(erased_at.get(tenant, 0), ran_through):
             raise ConfigError(
-                f"{copy.folder.path} is older than an erasure under a release that did not log which records it"
-                " reached, so erased records could come back. Give later folders too, or restore without --folder"
+                f"the release that wrote {folder.path} ran on afterwards, and did not log which people its records"
+                " gained, so erased records could come back. Give later folders too, or restore without --folder"
             )
