@@ -26,7 +26,8 @@ step logs its end, and `UpgradeEnded` closes the pass. After a crash each step s
 - **Moved records.** The tenant's shards hand over what they hold of each other's ranges, as they did after a trusted start. The owner
   confirms each record before the copy is dropped.
 - **Starts on the operator's word.** Each start of 1d888f0 that no peer vouched for counts as one, so the replicas regain their logged
-  subjects. The ledger's times say which erasures were complete by then, and those take nothing more.
+  subjects. The ledger's times say which erasures were complete by then, and those take nothing more. The subjects that
+  [a forked log got just after the start](bugs/pass_misses_rescued_subjects.md) count as logged before it.
 - **Swapped disks.** No erasure completes until the key is destroyed. After `evict_after_s`, or below three nodes, erasures go on and
   list the disk as `abandoned` for as long as the key lives.
 - **Plain files.** Only a cluster that encrypts deals keys, so the log shows whether every restored cluster did.

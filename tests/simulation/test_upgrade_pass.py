@@ -257,6 +257,34 @@ async def test_folders_that_an_earlier_release_trusted_regain_their_subjects(sho
     assert not await shop.found("secret") and await shop.has_text("other", "text")
 
 
+async def log_subject(shop, name: str, person: str) -> None:
+    digests = shop.world.digests
+    tenant = digests.tenant(shop.name)
+    gained = {digests.of(tenant, "record", name): digests.of(tenant, "subject", person)}
+    _, service = shop.world.machines["n1"].services[0]
+    await service.mirror.propose(c.LogSubjects(tenant, gained))
+
+
+@pytest.mark.parametrize("is_erased_before", [False, True])
+@founded_by(2)
+async def test_they_also_regain_the_subjects_that_a_forked_log_got_only_after_that_start(shop, is_erased_before):
+    """1d888f0 logged the start first, and then copied from the bundle what the folders' log lacked."""
+    await shop.store(record("r", "secret", who="bob"), record("other", "text", who="bob"))
+    for machine in shop.world.machines.values():
+        machine.kill()
+        machine.standing = Standing(unvouched=True)
+        machine.start()
+    await shop.settle()
+    await log_subject(shop, "r", "lin")
+    await shop.certificate(await shop.erase("lin" if is_erased_before else "nobody"))
+    need(await shop.found("secret"), "a record without the person")
+    await log_subject(shop, "other", "lou")  # of a write that failed, and the bundle had the start by then
+    await upgrade(shop)
+    for person in "lin", "lou":
+        await shop.certificate(await shop.erase(person))
+    assert not await shop.found("secret") and await shop.has_text("other", "text")
+
+
 # Sealed snapshots that counted as plain
 
 

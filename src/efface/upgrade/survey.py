@@ -19,17 +19,28 @@ def needs_pass(log: LocalLog) -> bool:
 
 
 async def survey(log: LocalLog, state: ClusterState, proven_by: Callable[[int, int], int], now_ms: int) -> c.Upgraded:
-    """`proven_by` gives the position through which all erasures were complete at an entry's position and time."""
+    """`proven_by` gives the position through which all erasures were complete at an entry's position and time.
+
+    A start on old folders forked the log, and what the bundle had beyond them was then logged again, with no mark.
+    So a start counts as made after all subjects that were logged until the bundle is known to have had it.
+    """
     then, swapped, starts = ClusterState(), dict[str, int](), list[tuple[int, int, int]]()
+    unbundled_start = 0
     async for entry in _entries_while(log, lambda entry: entry.format < LOGS_TRUST):
         then.position = entry.position
         for command in entry.commands:
             if isinstance(command, c.Restarted) and (node := then.nodes.get(command.node)) and node.boot:
                 if command.unvouched:
-                    starts.append((then.losses.latest_at, entry.position, proven_by(entry.position, entry.at_ms)))
+                    whole_since = max(then.losses.latest_at, starts[-1][1] if starts else 0)
+                    starts.append((whole_since, entry.position, proven_by(entry.position, entry.at_ms)))
+                    unbundled_start = entry.position
                 # The first release did not log that the node went on with its key on another disk.
                 if entry.format < LOGS_SUBJECTS and command.old_disk and not command.stray_key:
                     swapped[command.node] = node.incarnation
+            elif isinstance(command, c.Bundled) and command.position >= unbundled_start:
+                unbundled_start = 0
+            elif isinstance(command, c.LogSubjects | c.LogReached) and unbundled_start and then.bundle.shared:
+                starts[-1] = starts[-1][0], entry.position, starts[-1][2]
             then.apply(command)
     return c.Upgraded(
         at_ms=now_ms,

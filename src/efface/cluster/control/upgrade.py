@@ -67,7 +67,7 @@ def _begin(state: "ClusterState", command: c.Upgraded) -> None:
     starts = [TrustedStart(*start) for start in command.unvouched_starts if start[1] > covered]
     if starts:
         losses.trusted_starts += starts
-        losses.trusted_at = starts[-1].position
+        losses.trusted_at, losses.latest_at = starts[-1].position, max(losses.latest_at, starts[-1].position)
     reloaded = {shard for shard, position in losses.reloaded_at.items() if position <= command.strays_through}
     for key, tenant in state.tenants.items():
         if tenant.flipped_at and not tenant.gone and (starts or reloaded.intersection(tenant.shards)):
