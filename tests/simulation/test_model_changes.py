@@ -11,6 +11,7 @@ from efface.base.tasks import attempt
 from efface.chaos.models import LEAST_SCORE, vector
 from efface.engine.slice import Slice
 from efface.server.cache import STALE_S
+from efface.server.front import Front
 from tests.set_up import need
 from tests.simulation.scripted import reach, simulated, within
 
@@ -146,6 +147,36 @@ async def test_a_write_that_the_change_overtakes_loses_its_vectors_and_keeps_its
     assert await search(shop, model) == (set(), True)
     await finish(shop, model, [*NAMES, *SUMMARIES, "new"])
     assert await shop.found("edited") == ["new", "r0"]
+
+
+@pytest.mark.parametrize("call", ["write_records", "complete_jobs"])
+@simulated()
+async def test_vectors_that_a_change_of_size_overtakes_in_the_server_are_not_called_bad(shop, call):
+    await shop.store(*records(OLD))
+    await change(shop, SAME_SIZE)
+    jobs = await lease(shop, SAME_SIZE)
+    requests = {
+        "write_records": s.WriteRecords(records(SAME_SIZE, ["new"]), model=SAME_SIZE),
+        "complete_jobs": s.CompleteJobs(
+            [s.JobResult(job.token, [s.JobOutput(None, vector(SAME_SIZE))]) for job in jobs]
+        ),
+    }
+    ensure, changed = Front.ensure_tenant, asyncio.Event()
+
+    async def overtaken(*arguments):
+        if not changed.is_set():
+            changed.set()
+            await asyncio.sleep(2)
+        return await ensure(*arguments)
+
+    with patch.object(Front, "ensure_tenant", overtaken):
+        sending = shop.world.spawn(attempt(shop.once(call, requests[call])))
+        await asyncio.sleep(0.5)
+        need(changed.is_set(), "the call to be held")
+        await change(shop, LARGER)
+        reply = await sending
+    assert reply is None or "stored" not in {result.status for result in reply.results}
+    assert await search(shop, LARGER) == (set(), True)
 
 
 @simulated(nodes=1)

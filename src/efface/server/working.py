@@ -106,7 +106,8 @@ class Working(Front):
         results = [(t, self._outputs(t, result, dims)) for t, result in zip(tickets, request.results, strict=True)]
         if request.check:
             return s.JobOutcomes([])
-        for key, dim in dims.items():
+        # Only an open size is fixed here. If a change of model alters a known one meanwhile, the lease has ended.
+        for key, dim in [(key, 0 if self.state.tenants[key].dim else dim) for key, dim in dims.items()]:
             await self.ensure_tenant(key, self.state.tenants[key].sealed_name, dim)
         statuses = await self._ask_holders(calls.CompleteJobs, tickets, results)
         return s.JobOutcomes([s.JobOutcome(status or "unavailable") for status in statuses])

@@ -105,7 +105,9 @@ class Writing(Erasing):
         checked = units(vectors, known.dim if known else None)
         sealed_name = known.sealed_name if known else self.sealer.seal_name(tenant)
         if not request.check:
-            await self.ensure_tenant(key, sealed_name, len(checked[0]) // 4 if checked else 0)
+            # A known size has been checked. If a change of model alters it meanwhile, that is no fault of the vectors.
+            fixes_dim = checked and not (known and known.dim)
+            await self.ensure_tenant(key, sealed_name, len(checked[0]) // 4 if fixes_dim else 0)
         left = iter(checked)
         return key, lambda text, vector: Chunk(text, None if vector is None else next(left), model_at)
 
