@@ -7,7 +7,9 @@ from typing import Any
 
 from efface.api import schemas as s
 from efface.base.errors import Refused
+from efface.base.tasks import now_s
 from efface.chaos.models import LEAST_SCORE, vector
+from efface.server.cache import STALE_S
 from tests.simulation.loop import Violation
 from tests.simulation.world import World
 
@@ -17,7 +19,7 @@ TENANT = "changing"
 class Models:
     def __init__(self, world: World, rng: random.Random) -> None:
         self._world, self._random = world, rng
-        self._stored: set[str] = set()
+        self._stored_s: dict[str, float] = {}
         self._numbers = itertools.count()
 
     async def _ask(self, name: str, request: Any = None) -> Any:
@@ -47,7 +49,7 @@ class Models:
         names = [f"r{next(self._numbers)}" for _ in range(3)]
         records = [s.Record(name, [name], [s.Chunk("model", vector(model))]) for name in names]
         if reply := await self._ask("write_records", s.WriteRecords(records, model=model)):
-            self._stored.update(result.id for result in reply.results if result.status == "stored")
+            self._stored_s |= {result.id: now_s() for result in reply.results if result.status == "stored"}
 
     async def _work(self, model: str, late_s: float = 2.0) -> bool:
         jobs = (await self._ask("lease_jobs", s.Lease(["embed", "summary"], 24, 5, model=model))).jobs
@@ -59,12 +61,14 @@ class Models:
 
     async def _search(self, model: str) -> None:
         """A loss may take a record, so one is owed only if its words are found before and after."""
-        owed, state = self._stored & await self._by_words(), self._world.etcd.state
-        lost_at = state.losses.latest_at
+        owed, state = self._stored_s.keys() & await self._by_words(), self._world.etcd.state
+        lost_at, sent_s = state.losses.latest_at, now_s()
         if not (found := await self._ask("search", s.Search(vector(model), k=500, model=model))):
             return
         if mixed := [hit.record for hit in found.hits if hit.score < LEAST_SCORE]:
             raise Violation(f"model: a search by {model} scored the vectors of another model, of {mixed}")
+        if found.cached:  # which may hide a write for a moment
+            owed = {name for name in owed if self._stored_s[name] < sent_s - STALE_S}
         missing = set() if found.partial else owed.difference(hit.record for hit in found.hits)
         if missing and (missing := missing & await self._by_words()) and state.losses.latest_at == lost_at:
             raise Violation(f"model: a search by {model} is not partial, and lacks {sorted(missing)}")
