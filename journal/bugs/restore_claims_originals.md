@@ -22,3 +22,8 @@ path is relative or not mounted. A call to a place that hangs also left a thread
 
 **Cost.** After any restore from a copy of the snapshots, an old cluster that runs on with the originals and without the bundle
 serves people whom the new one erases. That is a known issue. It needs two faults, and this bug needed none.
+
+**Later,** a model tester gave `--take-over` copies of both places beside a running cluster, as someone might who moves to another site. The
+command succeeded, the new cluster acknowledged an erasure once the lease had passed, and the old one went on serving that person. A cluster that has
+lost its places looked just the same from outside. So `/healthz` now counts the writes to the bundle that the node has seen, and the command refuses
+if that count rises while the given bundle stands still. It still touches no original. An old cluster that it cannot reach is not noticed.

@@ -36,6 +36,9 @@ class Recorder:
     async def is_revoked(self, grant):
         return False
 
+    def liveness(self):
+        return b'{"ok":true}'
+
     def search_many(self, tenants, requests, at):
         return [b""] * len(requests)
 

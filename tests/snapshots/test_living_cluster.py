@@ -36,7 +36,6 @@ def served(client):
 
 def test_no_slip_harms_a_living_cluster(tmp_path, monkeypatch):
     old, new = tmp_path / "old", tmp_path / "new"
-    monkeypatch.setattr(liveness.succession, "WATCH_S", 4.0)
 
     def refusal(*arguments):
         result = efface("restore", new, "--node=127.0.0.1:24000", *arguments)
@@ -48,6 +47,8 @@ def test_no_slip_harms_a_living_cluster(tmp_path, monkeypatch):
 
     with living(old, builtin_workers=True) as (_, client):
         bundle, snapshots = copy_of(old / "recovery/bundle", tmp_path / "b"), copy_of(old / "snapshots", tmp_path / "s")
+        assert "n1 reads another bundle" in refusal(*sources(old, snapshots, bundle), "--take-over")
+        monkeypatch.setattr(liveness.succession, "WATCH_S", 4.0)
         assert "its node n1 answers" in refusal(*sources(old))
         assert "its node n1 answers" in refusal(*sources(old, snapshots, bundle))
         assert "is not HOST:PORT" in refusal(*sources(old), "--take-over", "--node=typo")

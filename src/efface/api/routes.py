@@ -328,7 +328,7 @@ SECTIONS: dict[str, list[Route]] = {
         Route("metrics", "GET /metrics", "This node's metrics, for Prometheus",
               ANY_ROLE, lambda v, c: v.metrics(), str, media=PROMETHEUS, cluster_wide=True, fresh=False),
         Route("healthz", "GET /healthz", "200 while the process runs",
-              None, lambda v, c: s.Health(ok=True), s.Health, fresh=False),
+              None, lambda v, c: v.liveness(), s.Liveness, fresh=False),
         Route("readyz", "GET /readyz", "200 once this node can serve",
               None, _ready, s.Health, fresh=False),
     ],

@@ -121,6 +121,13 @@ class Health(Reply):
     ok: bool
 
 
+class Liveness(Health):
+    """`beats` rises while the node sees its recovery bundle being written, and `bundle` is that bundle's random id."""
+
+    bundle: str = ""
+    beats: int = 0
+
+
 # Tenants and records
 
 

@@ -35,6 +35,8 @@ class Service(Protocol):
     async def is_revoked(self, grant: Grant) -> bool:
         """For a request whose round has failed. Raises Unavailable if the recovery bundle cannot say either."""
 
+    def liveness(self) -> s.Liveness: ...
+
     def ready(self) -> bool: ...
 
     def metrics(self) -> Answer[str]:

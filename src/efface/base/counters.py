@@ -9,6 +9,7 @@ _LEARNT_HEAD = 0
 _LOOK_ENDS = 1
 _WIDTH = 2
 _LEASE_ENDS = 3
+_BEATS_SEEN = 4
 _ANNOUNCED = 8  # one for each serving process
 _LOADS = 256  # three for each serving process
 _AT_WORK = 512  # one for each store process
@@ -62,6 +63,13 @@ class SharedCounters:
 
     def lease_until(self, at_s: float) -> None:
         self._cells[_LEASE_ENDS] = int(at_s * 1000)
+
+    def beats_seen(self) -> int:
+        """How often the node has found the tail of its recovery bundle rewritten."""
+        return self._cells[_BEATS_SEEN]
+
+    def see_beat(self) -> None:
+        self._cells[_BEATS_SEEN] += 1
 
     def announce(self, worker: int, position: int) -> None:
         if position > self._announced[worker]:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+from efface.api import schemas as s
 from efface.base.duties import keep_up
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, now_s
@@ -83,6 +84,9 @@ class NodeService(Access, Writing, Reading, Listing, Working, Backlog, Evidence,
 
     def _round_succeeded_within(self, age_s: float) -> bool:
         return self.rounds.succeeded_s is not None and now_s() - self.rounds.succeeded_s < age_s
+
+    def liveness(self) -> s.Liveness:
+        return s.Liveness(True, self.state.bundle.origin, self.env.board.beats_seen())
 
     def ready(self) -> bool:
         """Whether it reaches a majority, and has loaded and caught up, so that the next node may be restarted."""

@@ -255,8 +255,13 @@ async def _shut_out(root: Path, source: Source, take_over: bool) -> tuple[Tail, 
 async def _require_replaceable(remains: Remains, source: Source, take_over: bool) -> None:
     may_read_no_tail = remains.tail is None or bool(remains.catalog.log)
     if take_over and not may_read_no_tail:
-        if await liveness.writers(remains) == [remains.site.content]:
+        if (written := await liveness.writers(remains)) == [remains.site.content]:
             raise ConfigError(f"{source.bundle} is a copy: a cluster writes to {source.snapshots}, and not to it")
+        if not written and (node := await liveness.reader_of_original(remains)):
+            raise ConfigError(
+                f"{source.bundle} is a copy, and a claim of it would not shut the cluster out: {node} reads another"
+                " bundle, which is being written. Give the cluster's own bundle_path, or add --drill to practise"
+            )
     elif sign := await liveness.sign_of_life(remains):
         cure = (
             "its bundle is of an earlier release, whose nodes --take-over cannot shut out: stop them first"

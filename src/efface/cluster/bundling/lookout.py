@@ -171,6 +171,7 @@ class Lookout:
         me, control = self._env.node, self._state.control
         if tail.tag != self._unchanged[0]:
             self._unchanged = tail.tag, self._now_s()
+            self._env.board.see_beat()
             self._env.notices.clear(UNWRITABLE)
         if me in control and self._site.booted:
             others = [node for node in control if node != tail.writer]
