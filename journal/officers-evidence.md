@@ -54,5 +54,7 @@ The recovery key is an X25519 key, so it can decrypt and cannot sign.
 | A proof under the node's own key | This was built first. A model tester then got an admin token on real nodes from a copy of a member's folder and the API's port alone, and the audit trail named the recovery key |
 | **A proof under a secret that lives only in the node's memory, for one token's hash, sealed to the recovery key** | Chosen. It needs no stored state and no clock, and a replay adds nothing |
 
+The seal also names the node. Otherwise a drill's node could relay the real cluster's challenge, and then be sent a token that is valid there.
+
 The cost is that both calls must reach one node, which must not restart between them. The first version answered 503 on any other, and the test that generates requests
 from the OpenAPI description then retried for ever. It is now a 409, on which the client tries the next node.

@@ -36,13 +36,22 @@ def test_the_recovery_key_gives_a_new_client_toml(efface, cluster, tmp_path):
     efface("token", "revoke", grant.id, "--yes")
 
 
+def test_a_challenge_that_was_passed_on_from_another_cluster_is_not_answered(cluster):
+    with Client(cluster.client_toml) as client:
+        before = client.tokens()
+        with pytest.raises(ConfigError, match="not one of n65021"):
+            client.recover_token(cluster.folder / "recovery.key", ["n65021"])
+        assert client.tokens() == before
+
+
 def test_a_proof_admits_only_its_own_token_and_only_until_that_is_revoked(cluster):
     api, key = Caller(cluster), recovery_key.read(cluster.folder / "recovery.key")
     mine, other = (hashlib.sha256(token).digest() for token in (b"a token of this test", b"another"))
     challenge = api.ok("GET", f"/v1/recovery/challenge?token_hash={mine.hex()}")
-    with pytest.raises(ConfigError):
-        recovery_key.open_proof(key, bytes.fromhex(challenge["sealed"]), other)
-    proof = recovery_key.open_proof(key, bytes.fromhex(challenge["sealed"]), mine)
+    for wrong in (other, challenge["node"]), (mine, "n65021"):
+        with pytest.raises(ConfigError):
+            recovery_key.open_proof(key, bytes.fromhex(challenge["sealed"]), *wrong)
+    proof = recovery_key.open_proof(key, bytes.fromhex(challenge["sealed"]), mine, challenge["node"])
 
     def recover(token_hash, given):
         query = urlencode({"token_hash": token_hash.hex(), "node": challenge["node"], "proof": given.hex()})
@@ -60,7 +69,7 @@ def test_a_proof_ends_with_the_run_of_its_node_so_no_copy_of_its_folder_can_make
 
     def open_challenge():
         sealed = once(nodes, "GET", f"/v1/recovery/challenge?token_hash={token_hash.hex()}")[1]["sealed"]
-        proof = recovery_key.open_proof(key, bytes.fromhex(sealed), token_hash)
+        proof = recovery_key.open_proof(key, bytes.fromhex(sealed), token_hash, "n1")
         return f"/v1/recovery/token?token_hash={token_hash.hex()}&node=n1&proof={proof.hex()}"
 
     with own_cluster(tmp_path, 1, shards=1, workers=2) as (nodes, _):

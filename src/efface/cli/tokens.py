@@ -106,10 +106,11 @@ def recover(folder: Path, key: Path, urls: tuple[str, ...]) -> None:
     The nodes must be running. No other token is revoked.
     """
     with reading_input():
-        urls = urls or tuple(node.me.url(node.settings.tls) for node in layout.load_nodes(folder))
+        nodes = [] if urls else layout.load_nodes(folder)
+        urls = urls or tuple(node.me.url(node.settings.tls) for node in nodes)
         tls = {"ca": "ca.pem"} if any(url.startswith("https:") for url in urls) and (folder / "ca.pem").exists() else {}
         with connected(None, RETRY_S, list(urls), "lost", folder / "ca.pem" if tls else None) as client:
-            issued = client.recover_token(key)
+            issued = client.recover_token(key, [node.me.name for node in nodes])
     path = folder / layout.CLIENT_FILE
     try:
         write_file(path, msgspec.toml.encode({"urls": urls, "token": issued.token, **tls}), secret=True)

@@ -625,8 +625,11 @@ class AsyncClient:
         body = encode(schemas.NewToken(role, tenant))
         return await self._session.call(b"POST", "/v1/tokens", schemas.IssuedToken, body)
 
-    async def recover_token(self, key: StrPath) -> schemas.IssuedToken:
-        """Issues an admin token to whoever has the file recovery.key. This client's own token need not be valid."""
+    async def recover_token(self, key: StrPath, nodes: Sequence[str] = ()) -> schemas.IssuedToken:
+        """Issues an admin token to whoever has the file recovery.key. This client's own token need not be valid.
+
+        If `nodes` are named, it answers the challenge of no other, such as one that a drill has passed on.
+        """
         from efface.base.config import recovery_key  # loads the cryptography library, which no other call needs
 
         private_key, token = recovery_key.read(Path(key)), f"efface-{secrets.token_urlsafe(32)}"
@@ -634,7 +637,9 @@ class AsyncClient:
         challenge = await self._get(
             with_query("/v1/recovery/challenge", token_hash=token_hash.hex()), recovery.Challenge
         )
-        proof = recovery_key.open_proof(private_key, bytes.fromhex(challenge.sealed), token_hash)
+        if nodes and challenge.node not in nodes:
+            raise ConfigError(f"the challenge is from {challenge.node!r}, which is not one of {', '.join(nodes)}")
+        proof = recovery_key.open_proof(private_key, bytes.fromhex(challenge.sealed), token_hash, challenge.node)
         path = with_query("/v1/recovery/token", token_hash=token_hash.hex(), node=challenge.node, proof=proof.hex())
         for _ in range(RECOVERY_TRIES):
             try:

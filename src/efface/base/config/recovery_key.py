@@ -2,6 +2,7 @@
 
 The node seals a proof to that key. The proof admits one token, whose hash the operator gave, so it is worth nothing to
 whoever overhears it. The seal names the hash too, so nobody can have the operator open a proof for another token.
+And it names the node, so that a drill, which has the same key, cannot pass off the real cluster's challenge as its own.
 """
 
 import hmac
@@ -36,11 +37,11 @@ def proof_for(secret: bytes, token_hash: bytes) -> bytes:
 
 def seal_proof(config: NodeConfig, secret: bytes, token_hash: bytes) -> bytes:
     recipient = X25519PublicKey.from_public_bytes(config.recovery_public_key)
-    return SUITE.encrypt(proof_for(secret, token_hash), recipient, _PURPOSE + token_hash)
+    return SUITE.encrypt(proof_for(secret, token_hash), recipient, _PURPOSE + token_hash + config.me.name.encode())
 
 
-def open_proof(key: X25519PrivateKey, sealed: bytes, token_hash: bytes) -> bytes:
+def open_proof(key: X25519PrivateKey, sealed: bytes, token_hash: bytes, node: str) -> bytes:
     try:
-        return SUITE.decrypt(sealed, key, _PURPOSE + token_hash)
+        return SUITE.decrypt(sealed, key, _PURPOSE + token_hash + node.encode())
     except InvalidTag:
         raise ConfigError("this is not the cluster's recovery key") from None
