@@ -24,6 +24,11 @@ SPELLINGS = [
     ["+79123456789", "8 (912) 345-67-89"],
     ["+390612345678", "06 1234 5678"],
     ["+525512345678", "+52 1 55 1234 5678"],
+    [CALLER, "202-5550142", "(202) 555-0142", "2025550142"],
+    ["+6591234567", "9123-4567", "9123 4567"],
+    ["+919876543210", "91-9876543210"],
+    ["12-3456789", "123456789"],
+    ["001-01-1234", "001011234"],
     ["00123", "123", "0123"],
     ["CUST-0077", "cust-77"],
     ["1,234,567", "1234567"],
@@ -63,6 +68,9 @@ def test_the_forms_of_one_id_are_near_and_no_reference_may_hold_another(spelling
         ("+1 202 555 0142 x5", "+1 202 555 0142 x6"),
         ("10.1.11.123", "10.11.1.123"),
         ("1-23", "12-3"),
+        ("12-34567", "123-4567"),
+        ("1-1100000", "11-100000"),
+        ("001-01-1234", "011-11-1234"),
         ("a01b", "a1b"),
         ("100", "1"),
         ("reply+17@x.org", "reply+18@x.org"),
@@ -117,6 +125,12 @@ def test_what_is_no_number_gets_no_tag(text: str) -> None:
     assert not numbers(text)
 
 
+@pytest.mark.parametrize("cell", ["1 2 3 4 5 6;a", "12 345.6,", r"1\t2\t3\t4\t5\t6\t7,", "\u2460 \u2461 \u2462,"])
+def test_short_numbers_count_as_work_beside_a_long_one(cell: str) -> None:
+    """Or a table of megabytes would be read in one step of its store."""
+    assert count_numbers(f"call {CALLER}, " + cell * 7000) >= 3000
+
+
 def test_a_longer_number_is_somebody_elses() -> None:
     assert sought_in_text(CALLER) not in numbers("order 20255501421 and 92025550142")
 
@@ -129,6 +143,9 @@ def test_a_longer_number_is_somebody_elses() -> None:
         ("DSR12025550142", CALLER),
         ("DSR8052", "8052"),
         ("user 77", "77"),
+        ("DSR of 2027-01-08, customer 8052", "8052"),
+        ("DSR-2027-88213", "88213"),
+        ("DSR 12/345", "12-345"),
         ("user U1.", "u1"),
         ("ada at example dot com", "ada@example.com"),
         ("for \uff21\u200bda", "ada"),
@@ -142,3 +159,14 @@ def test_a_reference_holds_an_id_in_any_spelling(reference: str, id_: str) -> No
 def test_a_case_number_may_look_a_little_like_an_id(reference: str, id_: str) -> None:
     assert not ReferenceText(reference).holds(id_)
     assert not holds_contact(reference)
+
+
+@pytest.mark.parametrize("reference", ["CASE-2027-0001", "REQ-2027-01-08T14:05:02", "DSAR 2027/4417"])
+def test_a_case_number_in_parts_holds_no_customers_number(reference: str) -> None:
+    ids = [form for number in range(30_000) for form in (str(number), f"{number:04}")]
+    assert not list(filter(ReferenceText(reference).holds, ids))
+
+
+def test_a_list_may_have_the_case_number_among_its_customers_but_no_long_id() -> None:
+    reference = ReferenceText("DSAR 4417 by 202 555 0142", targets=5000)
+    assert not reference.holds("4417") and reference.holds(CALLER)

@@ -24,6 +24,8 @@ _AS_ID = re.compile(
     r"(?:[,;]? ?(?:x|ext[.=]?|#) ?(?P<extension>[0-9]{1,6})|@(?P<chat>s\.whatsapp\.net|c\.us))?"
 )
 _AS_FLOAT = re.compile(r"\A([0-9]+)\.0+\Z")
+_PAIR = re.compile(r"[1-9][0-9]*-[0-9]+")  # may be the number of a shop, and that of its customer
+_FIRST_GROUP = re.compile(r"[1-9][0-9]*(?=[^0-9])")
 _ABROAD = re.compile(r"\A(?:00|011|(?=1[0-9]{10}\Z))")
 _MOBILE_MARK = re.compile(r"(?<=\A\+52)1(?=[0-9]{10}\Z)|(?<=\A\+54)9(?=[0-9]{10}\Z)")  # Mexico's and Argentina's
 _OTHER_NUMBER = re.compile(  # dates, IPv4 addresses and fractions
@@ -56,36 +58,50 @@ def number_of(text: str) -> Number | None:
     is_punctuated = digits != found["number"]
     dialled = f"+{digits}" if found["chat"] else _ABROAD.sub("+", digits) if is_punctuated else digits
     bare = digits.lstrip("+0")
-    number = _international(dialled) or Number(bare, set(), bare)
+    national = Number(found["number"], {bare}, bare) if _PAIR.fullmatch(found["number"]) else Number(bare, set(), bare)
+    number = _international(dialled, is_guess="+" not in digits and not found["chat"]) or national
     if extension := found["extension"]:
         return Number(f"{number.whole}x{extension}", {number.whole, *number.shorter}, number.key)
     return number
 
 
-def _international(dialled: str) -> Number | None:
+def _international(dialled: str, is_guess: bool) -> Number | None:
     if not dialled.startswith("+"):
         return None
     try:
         parsed = phonenumbers.parse(_MOBILE_MARK.sub("", dialled))
     except phonenumbers.NumberParseException:
         return None
+    if is_guess and not phonenumbers.is_possible_number(parsed):  # such as a customer number with leading zeros
+        return None
     key = str(parsed.national_number)
-    national = phonenumbers.format_number(parsed, phonenumbers.PhoneNumberFormat.NATIONAL).translate(_NO_SIGNS)
-    shorter = {key, national.lstrip("0"), f"{parsed.country_code}{key}", dialled[1:]}
+    written = phonenumbers.format_number(parsed, phonenumbers.PhoneNumberFormat.NATIONAL)
+    national = written.translate(_NO_SIGNS).lstrip("0")
+    shorter = {key, national, f"{parsed.country_code}{key}", f"{parsed.country_code}-{key}", dialled[1:]}
+    if first := _FIRST_GROUP.search(written):
+        shorter.add(f"{first[0]}-{national.removeprefix(first[0])}")
     return Number(f"+{parsed.country_code}{key}", shorter, key)
 
 
 def count_numbers(text: str) -> int:
-    """About how many long numbers a text holds, and never 0 if it holds one. It is far cheaper than finding them."""
+    """0 if a text holds no long number, and else how many all its digits could make. Far cheaper than finding them.
+
+    The short numbers count too, since they must all be read to find a long one among them.
+    """
     if not text.isascii() and _FOREIGN_DIGIT.search(text):
         text = _in_ascii(text)
     if "&" in text or "\\" in text:
         text = text.replace("&nbsp;", "").replace("\\u00a0", "")
-    shape = text.encode(errors="ignore").translate(_ALL_ZEROS)
-    if b"0" not in shape:
+    if b"0" not in (shape := _shape(text)):
         return 0
     shape = shape.replace(b"0000-00-00T", b"T")  # nearly every record has a time
-    return shape.translate(None, _BETWEEN_DIGITS).count(b"0" * LEAST_DIGITS)
+    if b"0" * LEAST_DIGITS not in shape.translate(None, _BETWEEN_DIGITS):
+        return 0
+    return _shape(text if text.isascii() else legible(text)).count(b"0") // LEAST_DIGITS
+
+
+def _shape(text: str) -> bytes:
+    return text.encode(errors="ignore").translate(_ALL_ZEROS)
 
 
 def numbers_in(text: str) -> set[str]:

@@ -5,13 +5,17 @@ from itertools import accumulate
 
 from efface.base.mentions import decoded
 from efface.base.near import forms_of
+from efface.base.phones import LEAST_DIGITS
 from efface.base.text import caseless
 
 _PIECE = re.compile(r"[^\W\d_]+|\d+")
 _WORD = re.compile(r"[^\W_]+")
 _LEADING_ZEROS = re.compile(r"(?<!\d)0+(?=\d)")
 _SPELLED_SIGN = re.compile(r"\b(?:at|dot)\b")
+_SERIES = re.compile(r"\d+(?:[-/.:_+t]\d+)*")  # as in a date, a time or `CASE-2027-0001`
 _SHORT, _LONG = 3, 8  # letters and digits
+_YEAR_DIGITS = 4
+_FEW_TARGETS = 10
 
 
 class ReferenceText:
@@ -19,30 +23,46 @@ class ReferenceText:
 
     A long id counts anywhere, and a shorter one between the edges of words or numbers. One of one or two characters
     counts only between spaces, or no list of numbered customers could be filed as `BATCH-3`.
+
+    A case number is often some customer's number by chance. So a short number does not count in a long list of
+    targets, nor as a part of a series if it has no more digits than a year.
     """
 
-    def __init__(self, reference: str) -> None:
+    def __init__(self, reference: str, targets: int = 1) -> None:
+        self._is_list = targets > _FEW_TARGETS
         written = decoded(reference)
         text, words = caseless(written), _WORD.findall(written)
         self._words = {_joined(word) or word for word in f"{text} {_LEADING_ZEROS.sub('', text)}".split()}
         others = " ".join(form for word in words for form in forms_of(word).whole)
-        texts = {caseless(reference), text, others, _LEADING_ZEROS.sub("", text), _SPELLED_SIGN.sub(" ", text)}
+        texts = {caseless(reference), text, _LEADING_ZEROS.sub("", text), _SPELLED_SIGN.sub(" ", text)}
         self._readings = [
-            ("".join(pieces), {0, *accumulate(map(len, pieces))}) for pieces in map(_PIECE.findall, texts)
+            ("".join(pieces), {0, *accumulate(map(len, pieces))}) for pieces in map(_PIECE.findall, {*texts, others})
         ]
+        self._series = {_dashed(series) for each in texts for series in _SERIES.findall(each.replace(",", ""))}
 
     def holds(self, id_: str) -> bool:
         whole, shorter, _ = forms_of(id_)
-        return any(self._holds(_joined(form) or form) for form in {caseless(id_).strip(), *whole, *shorter})
+        return any(map(self._holds, {caseless(id_).strip(), *whole, *shorter}))
 
-    def _holds(self, sought: str) -> bool:
+    def _holds(self, form: str) -> bool:
+        sought = _joined(form) or form
+        is_short_number = sought.isdecimal() and len(sought) < LEAST_DIGITS
+        if is_short_number and self._is_list:
+            return False
         if len(sought) < _SHORT:
             return sought in self._words
+        if is_short_number:
+            number = _dashed(form)
+            return any(number in series if len(sought) > _YEAR_DIGITS else number == series for series in self._series)
         return any(
             len(sought) >= _LONG or any(text.startswith(sought, at) and at + len(sought) in edges for at in edges)
             for text, edges in self._readings
             if sought in text
         )
+
+
+def _dashed(series: str) -> str:
+    return "-".join(["", *filter(str.isdecimal, _PIECE.findall(series)), ""])
 
 
 def _joined(text: str) -> str:

@@ -207,7 +207,7 @@ class Erasing(Previewing, Noting):
 async def _check_reference(request: s.Erase) -> None:
     if not request.reference:
         return
-    reference = ReferenceText(request.reference)
+    reference = ReferenceText(request.reference, len(request.targets))
     async for some in paced(enumerate(request.targets), TARGETS_A_STEP):
         for at, target in some:
             if target.name and reference.holds(target.name):
