@@ -153,6 +153,12 @@ def lineage_of_the_erased(story, bad):
 
 
 @breaks("no_leak_after_blocked")
+def near_ids_of_the_erased(story, bad):
+    story.erase(ADA)
+    story.call(requests.near(T, ADA), {"near": [[ADA] * bad]})
+
+
+@breaks("no_leak_after_blocked")
 def job_input(story, bad):
     story.erase(ADA)
     story.call(requests.call("lease", "POST /"), {"jobs": [{"inputs": [chunk(R1 if bad else R2)]}]})

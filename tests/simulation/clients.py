@@ -284,6 +284,22 @@ class Clients:
         elif erasure.id:
             await self._saw_state(erasure, found.state, began)
 
+    async def near(self, subject: str, node: str = "") -> None:
+        """An id that looks like the subject's names it while it has a record, and never once it is blocked."""
+        history, began = self.history, self.history.tick()
+        is_address = subject in self.addressed
+        stored, other = (subject + DOMAIN, f"{subject}+tag{DOMAIN}") if is_address else (subject, subject.upper())
+        request = s.Preview([s.Target(subject=other)])
+        [found] = (await self.read("near", history.tenants[subject], request, node=node)).near
+        has_record = any(
+            record.acknowledged
+            and history.restored_at < record.subjects.get(subject, NEVER) < began
+            and not history.perhaps_erased(history.origins[name])
+            for name, record in history.records.items()
+        )
+        if found != [stored] and (found or has_record):
+            raise Violation(f"near: {other} is near {found}, and not just {stored}")
+
     def _check_count(self, erasure: Erasure, found: s.Erasure) -> None:
         """Only for a subject that the history knows all about: scripts write other records past it."""
         if (who := erasure.target.subject) in self.addressed:

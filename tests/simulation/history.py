@@ -58,7 +58,7 @@ class History:
         self._ticks, self._words = count(1), count()
         self.erasures: dict[str, Erasure] = {}  # by the id of the subject, record or tenant
         self.records: dict[str, Record] = {}
-        self._restored = 0
+        self.restored_at = 0
         self.posts: dict[str, list[Post]] = {}  # those that may be an artifact's last
         self.attempts: defaultdict[str, list[Post]] = defaultdict(list)  # all that may have been stored
         self.tenants: dict[str, str] = {}  # of each word
@@ -136,7 +136,7 @@ class History:
 
         A person's erasure must still reach the record, unless it was lost whole and had one list and no erasure.
         """
-        self._restored = self.tick()
+        self.restored_at = self.tick()
         self.posts.clear()
         for record in self.records.values():
             record.acknowledged = [(at, version) for at, version in record.acknowledged if at < snapshot_began]
@@ -175,7 +175,7 @@ class History:
         elif found.version < least:
             raise Violation(f"lost write: {name} is at version {found.version}, after {least}")
         elif lost := [
-            who for who, at in record.subjects.items() if self._restored < at < began and who not in found.subjects
+            who for who, at in record.subjects.items() if self.restored_at < at < began and who not in found.subjects
         ]:
             raise Violation(f"lost write: {name} lacks the subjects {lost}")
         else:

@@ -178,6 +178,8 @@ class Workload:
         self._beside(self._clients.search(tenant.name))
         erasure = await self._clients.erase(name)
         self._beside(self._clients.find(name))
+        if name in tenant.subjects:
+            self._beside(self._clients.near(name))
         await attempt_all(self._read(tenant, node) for node in self._world.machines)
         state = None
         for _ in range(6):
@@ -190,6 +192,7 @@ class Workload:
 
     async def _follow(self, tenant: Tenant) -> None:
         await self._clients.find(self._random.choice(tenant.records[-4:] + tenant.subjects[-4:]))
+        await attempt_all(map(self._clients.near, tenant.subjects[-2:]))
         if known := [erasure for erasure in self._history.erasures.values() if erasure.id]:
             erasure = self._random.choice(known[-4:])
             await self._clients.follow(erasure)

@@ -67,6 +67,13 @@ def find(tenant: str, names: list[str]) -> Request:
     return _post("find", tenant, "erasures/find", _targets(tenant, names))
 
 
+def near(tenant: str, subject: str) -> Request:
+    """Of another id that looks like the subject's, so the reply names the subject while it has a record."""
+    stored = canaries.subject_id(subject)
+    other = stored.replace("@", "+tag@") if "@" in stored else stored.upper()
+    return _post("near", tenant, "near", {"targets": [{"subject": other}]}, subject)
+
+
 def _targets(tenant: str, names: list[str]) -> Json:
     """Each name is a subject, a record or the tenant itself."""
     return {"targets": [{"everything": True} if name == tenant else {_kind(name): name} for name in names]}

@@ -341,7 +341,8 @@ class Writer:
         spelt = canaries.spelling(name, self._rng)
         probes = [requests.search_words(tenant, name), requests.suggest(tenant, name), requests.lineage(tenant, spelt)]
         if name.startswith(canaries.SUBJECT):
-            return [*probes, requests.search_vector(tenant, name, filter={"subject": spelt})]
+            narrowed = requests.search_vector(tenant, name, filter={"subject": spelt})
+            return [*probes, narrowed, requests.near(tenant, name)]
         word = self._words.get(name, name)
         return [
             *probes,

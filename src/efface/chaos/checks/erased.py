@@ -30,7 +30,7 @@ def _blocked(facts: Facts, canary: str) -> str:
 
 
 def no_leak_after_blocked(facts: Facts, call: Call) -> Iterator[str]:
-    if call.status != 200 or not (call.op in READS or call.op == "scan"):
+    if call.status != 200 or not (call.op in READS or call.op in ("scan", "near")):
         return
     if erased := facts.erased_in(call.reply, call.start):
         yield f"{_blocked(facts, erased[0])}: {call}"
