@@ -6,8 +6,7 @@ from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
 
 
-@simulated()
-async def test_an_erasure_says_that_the_snapshots_key_is_lost_and_completes_once_they_are_abandoned(shop):
+async def lose_the_snapshots_key(shop):
     await shop.store(record("a", "word", who="ada"))
     await shop.snapshot()
     await shop.settle()
@@ -18,6 +17,11 @@ async def test_an_erasure_says_that_the_snapshots_key_is_lost_and_completes_once
             machine.disk.remove(f"{FOLDER}/{share.hex()}")
     for machine in shop.world.machines.values():
         machine.start()
+
+
+@simulated()
+async def test_an_erasure_says_that_the_snapshots_key_is_lost_and_completes_once_they_are_abandoned(shop):
+    await lose_the_snapshots_key(shop)
     status = await shop.status_after(30, erasure := await shop.erase("ada"))
     assert "lost their shares" in str(status.waiting_on)
     await move(shop.world, abandon=True)
