@@ -7,7 +7,7 @@ from collections.abc import Callable
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from efface.chaos import canaries, models, probes, requests
+from efface.chaos import canaries, models, probes, requests, source
 from efface.chaos.checks import proof
 from efface.chaos.history import BEFORE_SNAPSHOTS
 from efface.chaos.judge import HISTORY_CHECKERS, REPLY_CHECKERS, Verdict, too_idle
@@ -868,6 +868,48 @@ def test_an_address_is_sent_in_several_spellings_that_all_hold_its_canary():
     spellings = {canaries.spelling(ADA, random.Random(seed)) for seed in range(100)}
     assert len(spellings) == 7
     assert set(map(canaries.named_by, spellings)) == {ADA}
+
+
+def source_event(story: Story, revision: int, status: str, is_deletion: bool = False) -> None:
+    story.call(source.event(T, "ticket", revision, is_deletion), {"results": [{"status": status}]})
+
+
+def source_get(story: Story, revision: int | None, text_of: int | None = None) -> None:
+    chunks = [{"text": source.text_of("ticket", text_of or revision)}]
+    story.call(source.get(T, "ticket"), {"revision": revision, "chunks": chunks}, 200 if revision else 404)
+
+
+@breaks("sources_are_followed")
+def a_late_event_is_stored(story, bad):
+    source_event(story, 2, "stored", is_deletion=True)
+    source_event(story, 1, "stored" if bad else "stale")
+
+
+@breaks("sources_are_followed")
+def the_newest_event_is_called_stale(story, bad):
+    source_event(story, 1 if bad else 3, "unavailable")
+    source_event(story, 2, "stale")
+
+
+@breaks("sources_are_followed")
+def a_deleted_record_is_back(story, bad):
+    source_event(story, 1, "stored")
+    source_event(story, 2, "stored" if bad else "unavailable", is_deletion=True)
+    source_get(story, 1)
+
+
+@breaks("sources_are_followed")
+def a_late_deletion_takes_a_newer_record(story, bad):
+    source_event(story, 2, "stored")
+    source_event(story, 1 if bad else 3, "unavailable", is_deletion=True)
+    source_get(story, None)
+
+
+@breaks("sources_are_followed")
+def a_revision_has_the_text_of_another(story, bad):
+    source_event(story, 1, "stored")
+    source_event(story, 2, "stored")
+    source_get(story, 2, 1 if bad else 2)
 
 
 @pytest.mark.parametrize("bad", [True, False], ids=["bad", "good"])

@@ -9,8 +9,8 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from efface.chaos import canaries, models
-from efface.chaos.checks import erased, kept, lasting, proof, running, scans, status, writes
+from efface.chaos import canaries, models, source
+from efface.chaos.checks import erased, kept, lasting, proof, running, scans, sources, status, writes
 from efface.chaos.facts import NEVER, Facts
 from efface.chaos.history import BULK, CALLS, FROM_FOLDERS, UNDECIDED, Block, Call, History
 
@@ -36,6 +36,7 @@ HISTORY_CHECKERS: list[Callable[[Facts], Iterator[str]]] = [
     kept.repeating_changes_nothing,
     kept.stale_parents_are_refused,
     scans.scans_are_whole,
+    sources.sources_are_followed,
     writes.no_late_write_lands,
     writes.refusals_are_truthful,
     status.status_is_monotonic,
@@ -154,6 +155,7 @@ def _evidence(facts: Facts) -> Counter[str]:
                 for subject in write.item["subjects"]
             ),
             "scans finished": len(scans.finished_scans(facts)),
+            "stale events": sum(b'"stale"' in call.reply for call in facts.answered(source.EVENT)),
             "job inputs": sum(len(job["inputs"]) for call in facts.answered("lease") for job in call.json()["jobs"]),
             "late writes": sum(
                 is_late(c.sent, c) for op in ("put_records", "put_artifacts") for c in facts.answered(op)

@@ -22,6 +22,7 @@ from efface.chaos.history import Recorder
 from efface.chaos.models import ModelChanger
 from efface.chaos.probes import Probes
 from efface.chaos.reader import Reader
+from efface.chaos.source import Source
 from efface.chaos.tokens import TokenUser
 from efface.chaos.wire import PATIENCE_S, Nodes, Target
 from efface.chaos.worker import Tenant
@@ -39,6 +40,7 @@ class Load:
 
     def __init__(self, target: Target, history: Path, seed: int, clients: int, rate_per_s: float) -> None:
         self.tenants: list[Tenant] = []
+        self._source_tenant = ""
         self.flooded = _FORK.RawValue("i", NO_NODE)
         self._stopping = _FORK.RawValue("b", False)
         self._successor = _FORK.Array(ctypes.c_char, _PATH_BYTES)
@@ -71,6 +73,8 @@ class Load:
         run = secrets.token_hex(4)
         with contextlib.closing(Nodes(self._target, None, random.Random(self._seed))) as nodes:
             self.tenants = [await worker.open_tenant(nodes, f"chaos-{run}-{n}", n) for n in _TENANT_SHARDS]
+            self._source_tenant = f"chaos-{run}-source"
+            await nodes.insist(requests.put_tenant(self._source_tenant, _TENANT_SHARDS[1]))
             self.probes = await Probes.open(nodes, f"chaos-{run}-probes")
             self._models = await ModelChanger.open(nodes, f"chaos-{run}-models")
 
@@ -136,6 +140,7 @@ class Load:
                 self._repeat(writer.rewrite, 0.2),
                 self._repeat(writer.merge, 1.5),
                 self._repeat(writer.erase_a_namesake, 3),
+                self._repeat(Source(self._source_tenant, number, nodes, rng).step, 0.2),
                 self._repeat(tokens.step, 1),
                 *([self._repeat(lambda: self._models.step(nodes, rng), 0.2)] if number == 0 else []),
                 self._repeat(lambda: reader.poll_erasures(rng.choice(self.tenants).name), 0.05),

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from efface.chaos import models, probes
+from efface.chaos import models, probes, source
 from efface.chaos.facts import NEVER, SERVED_S, UNHEALTHY_S, Facts
 from efface.chaos.history import UNDECIDED, Call, Event
 
@@ -17,6 +17,7 @@ _ALSO_FINE = {
     "use_token": {401},
     probes.GET: {404},
     **{op: {409} for op in (models.CHANGE, models.WRITE, models.SEARCH)},
+    source.GET: {404},
 }
 
 
