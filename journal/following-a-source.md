@@ -42,6 +42,18 @@ and a deletion that lists fewer subjects must not be logged, or no marker would 
 
 ## Costs, and what is left
 
+Three nodes shared three cores of a busy machine. One client wrote 5,000 records of two chunks and 384 dimensions, three times over.
+
+| Write | Seconds |
+| --- | --- |
+| An update | 1.61 to 1.71 |
+| A patch of `meta` | 1.18 to 1.26 |
+| A deletion | 0.80 to 0.90 |
+| A stale write | 0.68 to 0.71 |
+
+With `deleted_keep_s=8`, the client then wrote and deleted 300 records a second for four minutes. After the first sweeps, the three
+nodes' segments went up and down between 65 and 230 MB. Memory was not measured, and neither was a million records or an hour.
+
 - A marker takes about 150 bytes of memory more than a record's head, and is written twice: once when the record is deleted, and once when it is stamped.
 - After a marker is dropped, the next verification of its slice reads all of the slice's slots.
 - A patch queues no embedding, but the index still replaces the record's rows, as for any update. A row's postings hold the tags of its `meta`, and
