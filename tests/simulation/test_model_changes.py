@@ -13,7 +13,10 @@ from efface.engine.slice import Slice
 from efface.server.cache import STALE_S
 from efface.server.front import Front
 from tests.set_up import need
+from tests.simulation.bundling import Backup
+from tests.simulation.folders import restore_folders
 from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.test_after_give_ups import lose_and_give_up
 
 OLD, SAME_SIZE, LARGER = "m.0", "m.1", "m.2"
 NAMES = [f"r{number}" for number in range(40)]
@@ -345,3 +348,36 @@ def test_a_snapshot_from_before_a_change_that_has_ended_brings_no_old_vector_bac
         await finish(shop, model)
 
     run()
+
+
+@each_size
+@pytest.mark.parametrize("ages", [["before"], ["during"], ["before", "during"]], ids="+".join)
+@simulated(shards=2)
+async def test_folders_from_before_the_end_of_a_change_bring_no_old_vector_back(shop, ages, model):
+    await shop.spread(2)
+    await fill(shop)
+    backups = {"before": Backup(shop.world)}
+    await change(shop, model)
+    await complete(shop, model, await lease(shop, model))
+    backups["during"] = Backup(shop.world)
+    await finish(shop, model)
+    await shop.erase("of r39")
+    await restore_folders(shop, *(backups[age] for age in ages))
+    await finish(shop, model, [*NAMES[:-1], *SUMMARIES])
+
+
+@each_size
+@pytest.mark.parametrize("lost", [0, 1])
+@simulated(nodes=7, shards=2, evict_after_s=5.0)
+async def test_a_change_ends_though_a_shard_is_given_up_in_a_spread(shop, lost, model):
+    await shop.ask("put_tenant", s.TenantSettings(1))
+    await shop.store(*records(OLD))
+    await shop.snapshot()
+    await change(shop, model)
+    await complete(shop, model, await lease(shop, model))
+    shop.world.spawn(attempt(shop.once("put_tenant", s.TenantSettings(2))))
+    etcd, key = shop.world.etcd, shop.world.digests.tenant(shop.name)
+    await reach("a range to move", lambda: etcd.state.tenants[key].move, 0.001)
+    await lose_and_give_up(shop, lost)
+    await reach("the spread to end", lambda: not etcd.state.spreading)
+    await finish(shop, model, NAMES)
