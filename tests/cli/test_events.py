@@ -132,3 +132,11 @@ def test_expire_refuses_an_empty_filter(efface, client):
         assert "--filter" in efface("expire", "acme", *options, code=Exit.BAD_INPUT)
     with pytest.raises(ValueError, match="filter"):
         client.expire("acme")
+
+
+def test_a_person_whose_records_are_all_deleted_can_still_be_erased(efface, client):
+    client.put_records(tenant := uuid.uuid4().hex, [Record("r", ["ada"], [Chunk("x")])])
+    client.expire(tenant, subject="ada")
+    said = efface("erase", tenant, "ada", "--yes")
+    assert "1 deleted record" in said and "matches nothing" not in said
+    assert client.put_records(tenant, [Record("r", ["ben"])])[0].status == "erased"

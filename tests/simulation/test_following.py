@@ -229,6 +229,22 @@ async def test_a_deleted_record_is_gone_from_every_read_also_after_a_restart(sho
     assert await told(shop, record(name, "again", who="bob")) == ["erased"]
 
 
+@pytest.mark.parametrize("shards", [1, 2])
+@simulated(shards=2)
+async def test_a_preview_knows_the_people_of_deleted_records_and_their_spellings(shop, shards):
+    name = await on_last_shard(shop, shards)
+    await shop.store(record(name, "word", who="ann"), record("second", "text", who="Ann"))
+    await shop.store(deletion(name), deletion("second"))
+    targets = [s.Target("ann"), s.Target("Ann"), s.Target(record=name), s.Target("bob")]
+    preview = await shop.ask("preview", s.Preview(targets))
+    assert [(each.records, each.deleted_records) for each in preview.results] == [(0, 1), (0, 1), (0, 1), (0, 0)]
+    assert (preview.total.records, preview.total.deleted_records) == (0, 2)
+    assert [each.near for each in preview.results] == [["Ann"], ["ann"], [], []]
+    await shop.erase("ann")
+    after = (await shop.ask("preview", s.Preview(targets))).results
+    assert [(each.deleted_records, each.near) for each in after[:2]] == [(0, ["Ann"]), (1, [])]
+
+
 @simulated()
 async def test_a_marker_keeps_the_revision_and_the_subjects_also_of_an_unknown_id(shop):
     await shop.store(record("r", "text", who="ann", revision=3))
@@ -277,6 +293,21 @@ async def test_summaries_are_rebuilt_without_a_deleted_record_or_go_with_their_l
     assert (await shop.ask("lineage", s.LineageQuery(subject="ann"))).artifacts == ["kept"]
     await shop.certificate(await shop.erase("ann"))
     assert [await shop.text(each) for each in ("both", "kept")] == ["plain", None]
+
+
+@simulated()
+async def test_a_lease_that_read_a_deleted_record_is_not_extended(shop):
+    await shop.store(s.Record("gone", ["ann"], [s.Chunk("secret")]))
+    [embedding] = await reach("an embedding", lambda: shop.lease("embed"))
+    await shop.store(record("parent", "secret"), record("other", "plain"))
+    await shop.store(summary("s", ["parent", "other"]))
+    [build] = await reach("a build", lambda: shop.lease("summary"))
+    extend = s.ExtendLeases([embedding.token, build.token])
+    assert [each.status for each in (await shop.ask("extend_leases", extend)).results] == ["extended"] * 2
+    await shop.store(deletion("gone"), deletion("parent"))
+    assert [each.status for each in (await shop.ask("extend_leases", extend)).results] == ["expired"] * 2
+    shop.start_worker()
+    assert await within(30, lambda: shop.has_text("s", "plain"))
 
 
 @pytest.mark.parametrize("shards", [1, 2])

@@ -60,6 +60,16 @@ def test_a_backup_and_later_folders_give_every_record_but_the_erased(tmp_path):
     assert all(before[path] == data for folder in (backup, old / "n2") for path, data in contents(folder))
 
 
+def test_a_check_counts_no_deleted_record(tmp_path):
+    old = tmp_path / "old"
+    with LocalCluster(old, 1, **QUICK) as cluster, Client(cluster.client_toml) as client:
+        client.put_records("acme", [ticket("kept", "kept"), {"id": "deleted", "deleted": True}])
+        client.create_snapshot()
+    places = ["--snapshots", old / "snapshots", "--bundle", old / "recovery/bundle", "--key", old / "recovery.key"]
+    for folders in [], ["--folder", old / "n1/data"]:
+        assert "holds 1 tenant, 1 record, 1 chunk" in efface("restore", "--check", *places, *folders).output
+
+
 def test_the_option_that_started_old_folders_says_what_to_do_instead(tmp_path):
     refused = efface("node", tmp_path, "--trust-disk")
     assert refused.exit_code and "efface restore --folder" in refused.output

@@ -724,6 +724,8 @@ class Reach(Reply, omit_defaults=True, kw_only=True):
     rebuilt if all the targets are erased, and the other artifacts will. `lost_shared_artifacts` are the lost ones that
     were also made from records that stay.
 
+    `deleted_records` are not among `records`. Markers, snapshots and artifacts may still hold some of them.
+
     `other_subjects` are on its records and are not targets. `near` are stored subjects that look like the target and
     would stay. `mentions` are records that would stay and hold its e-mail address or long number, and
     `named_artifacts` have that in their ids or text. Each list stops at 1,000, and the audit role gets only the
@@ -736,6 +738,7 @@ class Reach(Reply, omit_defaults=True, kw_only=True):
     shared_records: int
     lost_artifacts: int
     lost_shared_artifacts: int
+    deleted_records: int = 0
     erased: bool
     found: bool | None = None
     near: list[str] | None = None
@@ -759,6 +762,7 @@ class ReachTotals(Reply):
     shared_records: int = 0
     lost_artifacts: int = 0
     lost_shared_artifacts: int = 0
+    deleted_records: int = 0
 
 
 class Reaches(Reply):

@@ -31,7 +31,7 @@ class Item:
 
 
 def is_known(reach: Reach) -> bool:
-    return bool(reach.erased or reach.records or reach.artifacts)
+    return bool(reach.erased or reach.records or reach.deleted_records or reach.artifacts)
 
 
 class Preview:
@@ -147,7 +147,7 @@ class Preview:
         elif unmatched := self.unmatched:
             yield (
                 f"Nothing matches {counted(len(unmatched), 'target')}."
-                " The id may be mistyped, or its records may have gone with someone else's erasure:"
+                " The id may be mistyped, or its records were deleted or may have gone with someone else's erasure:"
             )
             for item in unmatched:
                 hint = "  (if this is a hash, give the id itself)" if _HASH.fullmatch(item.target.name) else ""
@@ -190,4 +190,6 @@ def _spelled_out(name: str) -> str:
 def _note(reach: Reach) -> str:
     if reach.found is False:
         return "blocked already, and matched nothing"
+    if reach.deleted_records:
+        return f"and what is left of {counted(reach.deleted_records, 'deleted record')}"
     return "erased already" if reach.erased else "" if is_known(reach) else "matches nothing"

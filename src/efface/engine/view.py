@@ -3,7 +3,7 @@
 import asyncio
 
 from efface.base.errors import Unavailable
-from efface.base.items import Body, Chunk, Item
+from efface.base.items import Body, Chunk, Item, record_detail
 from efface.engine.phrases import Phrases
 from efface.engine.slice import STEP_ITEMS, Slice
 from efface.engine.traces import near_tag
@@ -71,6 +71,11 @@ class View(PeerView):
     def get_chunks(self, key: bytes) -> list[Chunk]:
         """Cheaper than `get`. There are none for what may not be shown."""
         return self._slice.stored_chunks(key) if self.catalog.readable(key) else []
+
+    def get_subjects(self, record: bytes) -> list[str]:
+        """Also of one that is deleted, since its people can still be erased."""
+        body = self._slice.stored(record).body if self.catalog.alive(record) else None
+        return record_detail(body.detail).subjects if body else []
 
     def get_id(self, key: bytes) -> str:
         """Of an item that is alive or will be rebuilt."""

@@ -85,7 +85,8 @@ class Previewing(Front):
         whole = _sum([part.together for part in by_shard], all_others, False, False)
         taken = whole.records, whole.chunks, whole.artifacts, whole.other_subjects
         losses = whole.shared_records, whole.lost_artifacts, whole.lost_shared_artifacts
-        total = s.ReachTotals(len(set(targets)), *taken, whole.mentions_count, whole.named_artifacts_count, *losses)
+        left = whole.mentions_count, whole.named_artifacts_count
+        total = s.ReachTotals(len(set(targets)), *taken, *left, *losses, whole.deleted_records)
         return s.Reaches(
             results,
             total,
@@ -201,6 +202,7 @@ def _sum(parts: Sequence[calls.Reached], other_subjects: int, erased: bool, list
     near = {name for part in parts for name in part.near}
     return s.Reach(
         records=sum(part.records for part in parts),
+        deleted_records=sum(part.deleted for part in parts),
         chunks=sum(part.chunks for part in parts),
         artifacts=sum(part.artifacts for part in parts),
         other_subjects=other_subjects,

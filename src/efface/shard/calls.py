@@ -281,6 +281,7 @@ class Reached(Struct, array_like=True):
     shared: int = 0  # records that name someone who stays
     lost: int = 0  # artifacts that would not be rebuilt
     lost_shared: int = 0  # those of them that were also made from records that stay
+    deleted: int = 0  # markers
 
 
 class Previewed(Struct, array_like=True):

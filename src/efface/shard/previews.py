@@ -4,7 +4,7 @@ import heapq
 from collections.abc import AsyncIterator, Iterable
 
 from efface.base.digests import DIGEST_BYTES, unpack
-from efface.base.items import Head, Kind, record_detail
+from efface.base.items import Head, Kind
 from efface.base.near import near_forms
 from efface.base.tasks import paced, paced_by
 from efface.engine.traces import UNPARSED, Traces, mention_tag, name_tag, subject_tag
@@ -12,7 +12,6 @@ from efface.engine.view import View
 from efface.shard import calls
 from efface.shard.forecast import Lost, lost_with
 from efface.shard.listed import ListedSize
-from efface.shard.writes.updates import body_of
 
 TARGETS_A_STEP = 8
 HEADS_A_STEP = 1024
@@ -21,20 +20,24 @@ CROWD_BYTES = 32 * DIGEST_BYTES  # a record with more subjects is gone through o
 _A_PLACE_BYTES = 5  # of a group, on the wire
 
 
-def _own_record(view: View, key: bytes) -> Head | None:
-    """The head of a living record that this shard answers for."""
-    head, tenant = view.catalog.readable(key), view.context.state.tenants[view.tenant]
+def _own_or_deleted(view: View, key: bytes) -> Head | None:
+    """The head of a record or marker that this shard answers for, unless an erasure has reached it."""
+    head, tenant = view.catalog.alive(key), view.context.state.tenants[view.tenant]
     return head if head and head.kind is Kind.RECORD and tenant.shard_of(key) == view.shard else None
 
 
+def _own_record(view: View, key: bytes) -> bool:
+    return (head := _own_or_deleted(view, key)) is not None and not head.deleted
+
+
 async def _reach(view: View, target: bytes) -> AsyncIterator[tuple[list[Head], list[bytes]]]:
-    """Step by step, the living records and artifacts that a digest reaches. An artifact may come more than once."""
+    """Step by step, the records, markers and artifacts that a digest reaches. An artifact may come more than once."""
     catalog, tenant = view.catalog, view.context.state.tenants[view.tenant]
     covered = filter(None, map(catalog.heads.get, catalog.heads.covered(target, False)))
     async for some in paced_by(covered, HEADS_A_STEP, lambda head: 1 + len(head.subjects) // (4 * DIGEST_BYTES)):
         if not (heads := [head for head in some if not catalog.is_dead(head)]):
             continue
-        records = (head for head in heads if head.kind is Kind.RECORD and not head.deleted)
+        records = (head for head in heads if head.kind is Kind.RECORD)
         yield [head for head in records if tenant.shard_of(head.key) == view.shard], []
         is_artifact, numbers = heads[0].kind is Kind.ARTIFACT, [head.number for head in heads]
         reached = catalog.descendants(target) if is_artifact else catalog.ancestry.reached(numbers)
@@ -56,7 +59,7 @@ async def list_reached(view: View, call: calls.ListReached) -> list[calls.Reache
     lost, shared = await lost_with(view, targets)
     async for records, artifacts in _reach(view, call.target):
         shared.update(head.key for head in records if _is_shared(head, targets))
-        for key in filter(call.after.__lt__, [head.key for head in records] + artifacts):
+        for key in filter(call.after.__lt__, [head.key for head in records if not head.deleted] + artifacts):
             heapq.heappush(keys, key)
     async for some in paced((heapq.heappop(keys) for _ in range(len(keys))), HEADS_A_STEP):
         for key in some:
@@ -106,6 +109,7 @@ async def preview(view: View, call: calls.Preview) -> calls.Previewed:
         return calls.Previewed(each, whole, tally.groups)
     groups = list(range(len(tally.groups)))
     together = calls.Reached(len(tally.records), tally.chunks, len(tally.artifacts), groups)
+    together.deleted = len(tally.deleted)
     tally.count_losses(together, tally.shared, tally.artifacts)
     together.mentions_count, together.named_count = await _add_what_stays(view, call, answer.each, tally)
     losses = tally.shared, tally.lost.artifacts, tally.lost.shared
@@ -126,13 +130,17 @@ class _Tally:
     def __init__(self, targets: set[bytes], lost: Lost) -> None:
         self.targets, self.lost, self.shared = targets, lost, set[bytes]()
         self.records, self.chunks, self.artifacts = set[bytes](), 0, set[bytes]()
+        self.deleted: set[bytes] = set()
         self.groups: list[bytes] = []
         self.listed = ListedSize()
         self._crowds: dict[bytes, int] = {}  # by record, the place of its group
 
     async def add(self, view: View, target: bytes, reached: calls.Reached) -> None:
         artifacts, others, shared = set[bytes](), set[bytes](), set[bytes]()
-        async for heads, made in _reach(view, target):
+        async for covered, made in _reach(view, target):
+            heads = [head for head in covered if not head.deleted]
+            reached.deleted += len(covered) - len(heads)
+            self.deleted.update(head.key for head in covered if head.deleted)
             artifacts.update(made)
             self.artifacts.update(made)
             reached.records += len(heads)
@@ -237,10 +245,10 @@ async def _near(view: View, question: calls.Question, crowds: dict[bytes, dict[s
     near, seen = [], {question.target}
     for form in question.forms:
         if digest(form) != question.target and any(
-            _own_record(view, key) for key in view.catalog.heads.covered(digest(form), False)
+            _own_or_deleted(view, key) for key in view.catalog.heads.covered(digest(form), False)
         ):
             near.append(form)
-        heads = filter(None, (_own_record(view, key) for key in view.tagged_near(form)))
+        heads = filter(None, (_own_or_deleted(view, key) for key in view.tagged_near(form)))
         async for some in paced_by(heads, 4 * READS_A_STEP, lambda head: 1 + len(head.subjects) // CROWD_BYTES):
             for head in some:
                 if len(head.subjects) > CROWD_BYTES:
@@ -256,7 +264,7 @@ async def _near(view: View, question: calls.Question, crowds: dict[bytes, dict[s
 
 def _by_near_form(view: View, record: bytes) -> dict[str, list[str]]:
     found: dict[str, list[str]] = {}
-    for name in record_detail(body_of(item).detail).subjects if (item := view.get(record)) else ():
+    for name in view.get_subjects(record):
         for form in near_forms(name):
             found.setdefault(form, []).append(name)
     return found

@@ -26,7 +26,7 @@ async def check(remains: Remains, snapshot: str) -> Findings:
         for file, _ in slices.files_in(keys, known.number):
             seen.add(file.name)
             async for items in slices.read(section, tenant, keys, file, known.number, not section.losses):
-                bodies = [(item.head.kind, item.body) for item in items if item.body]
+                bodies = [(item.head.kind, item.body) for item in items if item.body and not item.head.deleted]
                 counts["records"] += sum(kind is Kind.RECORD for kind, _ in bodies)
                 counts["chunks"] += sum(len(body.chunks) for kind, body in bodies if kind is Kind.RECORD)
                 counts["artifacts"] += sum(kind is Kind.ARTIFACT for kind, _ in bodies)

@@ -546,6 +546,10 @@ class Jobs:
         lease = self._find(ticket)
         if lease is None or lease.outcome or now_s() > lease.expires_s:
             return "erased" if (lease.outcome if lease else self._outcome(ticket)[0]) == "erased" else "expired"
+        slice_ = self.primary.replica.find(ticket.tenant)
+        if slice_ and slice_.catalog.deleted_among(lease.draft.records if lease.draft else [lease.job[1]]):
+            self._end(lease, "expired")
+            return "expired"
         if lease_s is None:
             self._end(lease, "expired", min(self._blame(lease, is_said=True), lease.lease_s))
             self._finish(ticket.lease)

@@ -58,7 +58,7 @@ class MergedSlice:
         self._chosen[outline.head.key] = self._chosen[outline.head.key]._replace(outline=outline)
 
     def counts(self) -> Counter[str]:
-        living = [choice.head for choice in self._chosen.values() if not choice.head.purged]
+        living = [choice.head for choice in self._chosen.values() if not (choice.head.purged or choice.head.deleted)]
         chunks = [head.chunks for head in living if head.kind is Kind.RECORD and self.owns(head.key)]
         artifacts = sum(head.kind is Kind.ARTIFACT for head in living)
         return Counter(records=len(chunks), chunks=sum(chunks), artifacts=artifacts)

@@ -80,13 +80,14 @@ function focusHeading(region) {
   Object.assign(region.querySelector("h2"), { tabIndex: -1 }).focus();
 }
 
-const isMiss = (reach) => !reach.erased && !reach.records && !reach.artifacts;
+const isMiss = (reach) => !reach.erased && !reach.records && !reach.deleted_records && !reach.artifacts;
 
 function remark(id, reach) {
   if (reach.found === false) return badge("already blocked, no match", "warn");
   if (reach.erased) return badge(reach.found ? "already blocked, had records" : "already blocked", "plain");
   if (isMiss(reach)) return badge(id === id.trim() ? "no match" : "no match: note its spaces", "warn");
   return [
+    reach.deleted_records > 0 && badge(count(reach.deleted_records, "deleted record"), "plain"),
     reach.shared_records > 0 && badge(`${number(reach.shared_records)} shared`, "warn"),
     reach.lost_artifacts > 0 && badge(`${count(reach.lost_artifacts, "summary", "summaries")} lost`, "bad"),
   ];

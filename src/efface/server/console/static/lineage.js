@@ -46,7 +46,7 @@ function reach(target, lineage) {
     const link = el("a", { href: `#erasure?id=${erasure.id}` }, "See its erasure");
     return notice("plain", `${what} has been blocked since ${time(erasure.blocked_at)}. `, link);
   }
-  if (!totals) return notice("warn", "Nothing matches. The id or the tenant may be mistyped, or the records may have gone with someone else's erasure.");
+  if (!totals) return notice("warn", "Nothing matches. The id or the tenant may be mistyped, or the records were deleted or may have gone with someone else's erasure.");
   const whose =
     target.kind === "record"
       ? `It belongs to ${count(others, "person", "people")}.`

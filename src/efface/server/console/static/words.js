@@ -9,7 +9,7 @@ export const STATES = {
 
 export const TARGETS = { subject: "Person", record: "Record", everything: "Whole tenant" };
 
-export const NO_MATCH = "The id may be mistyped, or its records may have gone with someone else's erasure.";
+export const NO_MATCH = "The id may be mistyped, or its records were deleted or may have gone with someone else's erasure.";
 
 /** Shows what tells two ids apart that look the same: spaces at the ends, invisible characters and loose accents. */
 export const spelledOut = (id) =>
