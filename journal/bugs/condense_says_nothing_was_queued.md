@@ -13,6 +13,12 @@ Found by a tester (a model).
 **Options.** Counting what waits at the end misses what workers have finished. Pages would keep each call short, and still lose the count of
 a page whose reply is lost. A stored tally would survive a failover, at the cost of one more replicated item for each summary.
 
+**A second fault.** With the count mended, the script failed on a crowded machine with "no node could answer": the work took more than
+the client's `retry_s`, which is 20 s on the command line. So a tenant that was large enough always got an error from a healthy cluster.
+The client now asks in pages of about 3 s, each with its own `retry_s`, and a primary ends its stint at the watermark. The tally still
+covers a page whose reply is lost. A client that simply waits longer could not tell a busy node from one that hangs, and a proxy would cut it off.
+After a loss, a shard's recheck has no watermark, so it is not cut into stints.
+
 **Left.** The tally is in memory, so a failover during the call makes the count too low. The manual says so.
 
 **Tests.** `tests/simulation/test_queued_counts.py`.

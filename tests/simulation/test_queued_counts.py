@@ -6,6 +6,7 @@ import contextlib
 import pytest
 
 from efface.api import schemas as s
+from efface.client.session import WRITE_PATIENCE_S
 from tests.set_up import need
 from tests.simulation.plain import record, summary
 from tests.simulation.scenarios import is_a
@@ -41,3 +42,29 @@ async def test_a_retry_of_jobs_that_is_sent_again_gives_the_same_count(shop):
     await shop.serve(refuses="bad")
     counts = [(await shop.ask("retry_jobs", s.RetryJobs(request_id=name))).queued for name in ("one", "one", "two")]
     assert counts == [1, 1, 0]
+
+
+async def slow_to_condense(shop):
+    """Its ten summaries take longer than any one call may, and those of a tenant's only shard do too."""
+    await shop.store(*(record(f"r{number}", "text") for number in range(2000)))
+    shop.world.wires.taps.append(lambda _, __, call: 1.5 if is_a(call, "WriteArtifacts") else None)
+
+
+@simulated(nodes=1)
+async def test_condense_outlasts_the_time_limit_of_a_call_to_a_shard(shop):
+    await slow_to_condense(shop)
+    assert await shop.once("condense", s.Condense()) == s.Condensed(10, None)
+
+
+@pytest.mark.parametrize("shards", [1, 2])
+@simulated(shards=2)
+async def test_a_paged_condense_answers_soon_and_goes_on_from_its_cursor(shop, shards):
+    if shards > 1:
+        await shop.spread(shards)
+    await slow_to_condense(shop)
+    pages = []
+    while not pages or pages[-1].next:
+        async with asyncio.timeout(WRITE_PATIENCE_S):
+            pages.append(await shop.once("condense", s.Condense("mine", True, pages[-1].next if pages else None)))
+    assert len(pages) > 2
+    assert 10 <= pages[-1].queued == await waiting(shop) < 10 + shards

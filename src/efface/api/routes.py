@@ -198,7 +198,7 @@ SECTIONS: dict[str, list[Route]] = {
               ("read",), lambda v, c: v.get_artifact(c.tenant, c.request.id, c.at), s.StoredArtifact, s.Lookup,
               reads_only=True),
         Route("condense", "POST /v1/tenants/{tenant}/condense", "Queue summaries of new and edited records now",
-              ("write",), lambda v, c: v.condense(c.tenant, c.request), s.Queued, s.Condense),
+              ("write",), lambda v, c: v.condense(c.tenant, c.request), s.Condensed, s.Condense),
         Route("lease_jobs", "POST /v1/jobs/lease", "Lease waiting jobs, with their inputs",
               ("worker",), lambda v, c: v.lease_jobs(c.grant, c.request), s.Jobs, s.Lease),
         Route("complete_jobs", "POST /v1/jobs/complete", "Hand in the results of leased jobs",

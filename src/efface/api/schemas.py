@@ -499,9 +499,24 @@ class Queued(Reply):
 
 
 class Condense(Request):
-    """`request_id`: any name that all tries of this request share, so that the reply counts what all have queued."""
+    """`request_id`: any name that all tries of this request share, so that the reply counts what all have queued.
+
+    `paged`: the reply comes within seconds, and its `next` is the `cursor` that goes on. It needs a `request_id`."""
 
     request_id: Label | None = None
+    paged: bool = False
+    cursor: Cursor | None = None
+
+    def __post_init__(self) -> None:
+        if self.paged and self.request_id is None:
+            raise ValueError("`paged` needs a `request_id`")
+
+
+class Condensed(Reply):
+    """`queued` counts all pages so far. The tenant is condensed once `next` is null."""
+
+    queued: int
+    next: str | None
 
 
 class Reembed(Request):

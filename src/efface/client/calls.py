@@ -176,8 +176,10 @@ class AsyncClient:
 
     async def condense(self, tenant: str) -> int:
         """Queues summaries of the tenant's new records and rebuilds for its edited ones now. Returns how many."""
-        body = encode(schemas.Condense(secrets.token_hex(16)))
-        return (await self._session.call(b"POST", tenant_path(tenant, "/condense"), schemas.Queued, body)).queued
+        path, request = tenant_path(tenant, "/condense"), schemas.Condense(secrets.token_hex(16), paged=True)
+        while (page := await self._session.call(b"POST", path, schemas.Condensed, encode(request))).next:
+            request.cursor = page.next
+        return page.queued
 
     # Reads
 

@@ -10,7 +10,7 @@ from typing import TypeVar
 from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Call
-from efface.base.tasks import attempt_for_client
+from efface.base.tasks import attempt_for_client, now_s
 from efface.cluster.control import commands as c
 from efface.erasure.cursors import bad_cursor
 from efface.server.front import Front, not_found
@@ -20,6 +20,8 @@ from efface.shard.routing import ask_primary
 T = TypeVar("T")
 
 COUNT_S = 2.0
+CONDENSE_STINT_S = 3.0
+_CONDENSE_CURSOR = re.compile(r"([0-9]{1,4})-([0-9]{1,18})")  # the shards that are done, and what they have queued
 _LIST_CURSOR = re.compile("[0-9a-f]{64}")
 
 
@@ -65,14 +67,23 @@ class Backlog(Front):
             keys += [self.names.digest(key, "artifact", name) for name in request.artifacts or ()]
         return s.Queued(sum(await self._ask_shards(request.tenant, calls.RetryJobs, keys, request_id(request))))
 
-    async def condense(self, tenant: str, request: s.Condense) -> s.Queued:
+    async def condense(self, tenant: str, request: s.Condense) -> s.Condensed:
         """The first shard comes last, since it counts the rebuilds that the others call for."""
         key, name = self.tenant_key(tenant), request_id(request)
         shards = (*known.shards[1:], known.shards[0]) if (known := self.living(key)) else ()
-        counts = [await attempt_for_client(ask_primary(self.mirror, one, calls.Condense, key, name)) for one in shards]
-        if None in counts:
+        if not (cursor := _CONDENSE_CURSOR.fullmatch(request.cursor or "0-0")):
+            raise bad_cursor()
+        done, queued = map(int, cursor.groups())
+        ends_s, begun, is_whole = now_s() + CONDENSE_STINT_S, 0, True
+        while done < len(shards) and not (request.paged and now_s() > ends_s):
+            asking = ask_primary(self.mirror, shards[done], calls.Condense, key, name, CONDENSE_STINT_S)
+            is_whole &= (stint := await attempt_for_client(asking)) is not None
+            begun, is_done = stint or (0, True)
+            if is_done:
+                done, queued, begun = done + 1, queued + begun, 0
+        if not is_whole:
             raise Unavailable("not all of the tenant's records are condensed yet; ask again to go on")
-        return s.Queued(sum(filter(None, counts)))
+        return s.Condensed(queued + begun, f"{done}-{queued}" if done < len(shards) else None)
 
     def _shards_of(self, tenant: str | None) -> tuple[bytes, tuple[int, ...]]:
         if tenant is None:

@@ -79,10 +79,12 @@ class FindSummarised(ToPrimary[list[bytes]]):
     records: list[bytes]
 
 
-class Condense(ToPrimary[int]):
-    """The reply counts what this shard has queued for all tries of the request, as that of `RetryJobs` does."""
+class Condense(ToPrimary[tuple[int, bool]]):
+    """The reply counts what this shard has queued for all tries of the request, as that of `RetryJobs` does, and says
+    whether it is done."""
 
     request: str
+    stint_s: float
 
 
 class QueueRefresh(ToPrimary[None]):

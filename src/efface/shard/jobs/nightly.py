@@ -5,6 +5,7 @@ the cluster has had one, that shard is asked which records it has summarised, an
 """
 
 import asyncio
+import math
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import suppress
 from itertools import islice
@@ -15,7 +16,7 @@ import numpy as np
 from efface.api.limits import PROBE_TENANT
 from efface.base.errors import Refused, Unavailable
 from efface.base.items import Head, Kind
-from efface.base.tasks import paced
+from efface.base.tasks import now_s, paced
 from efface.cluster.control import commands as c
 from efface.engine.catalog import RECHECKED_KEY, SUMMARISED, WATERMARK_KEY
 from efface.engine.lineage.encoding import decode
@@ -33,16 +34,22 @@ DAY_MS = 86_400_000
 CHECK_S = 5.0
 
 
-async def condense(primary: Primary, tenant: bytes, count: Callable[[int], object] = lambda _: None) -> None:
-    """`count` is told of each summary that is queued. After a failure, the next run posts the same ids again."""
+async def condense(
+    primary: Primary, tenant: bytes, count: Callable[[int], object] = lambda _: None, stint_s: float = math.inf
+) -> bool:
+    """Returns False if it has stopped after `stint_s`, and the next run goes on from there.
+
+    `count` is told of each summary that is queued. After a failure, the next run posts the same ids again.
+    """
     await primary.writable()
     if not primary.replica.find(tenant) or primary.state.tenants[tenant].gone:
-        return
+        return True
     slice_, known = primary.slice(tenant), primary.state.tenants[tenant]
     catalog, seen = slice_.catalog, 0
     async with slice_.condensing:
         lost_at = primary.state.losses.latest_at
         rechecks = mark_of(slice_, RECHECKED_KEY) < lost_at
+        ends_s = math.inf if rechecks else now_s() + stint_s  # a recheck would begin again from the first record
         keys = catalog.numbered_after(0 if rechecks else mark_of(slice_, WATERMARK_KEY), summarised_too=rechecks)
         records = (head for head in map(catalog.readable, keys) if head and head.kind is Kind.RECORD)
         async for group in _groups(primary, tenant, records):
@@ -63,8 +70,12 @@ async def condense(primary: Primary, tenant: bytes, count: Callable[[int], objec
                     raise Unavailable("the new records could not all be read")
             own = (head.number for head in group if head.number < SUMMARISED)
             raise_mark(primary, slice_, WATERMARK_KEY, max(own, default=0))
+            if now_s() > ends_s:
+                await primary.committed()
+                return False
         raise_mark(primary, slice_, RECHECKED_KEY, lost_at)
         await primary.committed()
+    return True
 
 
 async def _groups(primary: Primary, tenant: bytes, records: Iterator[Head]) -> AsyncIterator[list[Head]]:

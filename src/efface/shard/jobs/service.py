@@ -110,12 +110,12 @@ class JobService:
             raise Unavailable(f"shard {primary.replica.number} has a new primary")
         return jobs
 
-    async def _condense(self, primary: Primary, call: calls.Condense) -> int:
+    async def _condense(self, primary: Primary, call: calls.Condense) -> tuple[int, bool]:
         """Rebuilds count at the tenant's first shard, whichever shard has called for them."""
         count = partial(self._of(primary).tallies.add, call.request)
         await refresh.report(primary, call.tenant, call.request)
-        await nightly.condense(primary, call.tenant, count)
-        return count()
+        is_done = await nightly.condense(primary, call.tenant, count, call.stint_s)
+        return count(), is_done
 
     async def _count(self, primary: Primary, call: calls.CountJobs) -> list[RecipeBacklog]:
         return calls.by_recipe(census.of_slices(self._of(primary), backlog.slices_of(primary, call.tenant)))
