@@ -38,3 +38,6 @@ the soak is not optional.
 ## A failure by chance that the measurement found
 
 `Path.rglob` raises if a folder is deleted while it walks. Tests that search a running node's folders now use `os.walk`.
+
+A restore refuses to run while anything answers at a lost node's address. A test that had stopped its cluster gave up those ports, and
+another worker's node took one. A test now keeps its ports reserved until it ends.

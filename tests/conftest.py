@@ -1,11 +1,16 @@
 """Fixtures that tests of several packages share."""
 
+import contextlib
 import shutil
+import socket
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
+from unittest import mock
 
 import pytest
+
+from efface.node import ports
 
 if TYPE_CHECKING:
     from efface.node.local import LocalCluster
@@ -38,6 +43,20 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
             item.add_marker(pytest.mark.xdist_group(file.stem))
         ranks[item] = str(file) not in LONG, file.parts[0] not in ("cluster", "chaos", "bench", "snapshots", "upgrade")
     items.sort(key=ranks.__getitem__)
+
+
+@pytest.fixture(autouse=True)
+def ports_stay_reserved() -> Iterator[None]:
+    """Until the test ends. Another test's node on a stopped cluster's port would make a restore take that for alive."""
+    reserve = ports.reserve_block
+
+    def reserve_for_longer() -> tuple[int, socket.socket]:
+        port, marker = reserve()
+        markers.enter_context(marker.dup())
+        return port, marker
+
+    with contextlib.ExitStack() as markers, mock.patch.object(ports, "reserve_block", reserve_for_longer):
+        yield
 
 
 @pytest.fixture(scope="session")

@@ -53,6 +53,10 @@ def test_a_lost_control_store_is_made_anew_although_the_node_that_was_asked_rest
         cluster.wait_healthy()
 
 
+def is_away(client, name) -> bool:
+    return any(node.name == name and node.state == "away" for node in client.cluster().nodes)
+
+
 def test_the_operator_is_told_how_long_erasures_wait_for_a_removed_node(tmp_path):
     with LocalCluster(tmp_path, nodes=4, shards=1, **SMALL) as cluster:
         cluster.wait_healthy()
@@ -60,7 +64,10 @@ def test_the_operator_is_told_how_long_erasures_wait_for_a_removed_node(tmp_path
             client.put_records("a", [record(1)])
             name = [node.name for node in client.cluster().nodes if node.wanted][-1]
             cluster.signal(int(name[1:]) - 1, signal.SIGSTOP)
-            wait_for(lambda: "away" in [node.state for node in client.cluster().nodes], "it to be missed")
+            for url in cluster.urls:  # the command may ask any node
+                if url != cluster.urls[int(name[1:]) - 1]:
+                    with Client(cluster.client_toml, urls=[url]) as other:
+                        wait_for(lambda other=other: is_away(other, name), "it to be missed")
             assert "has been away for 60 minutes" in command(cluster, "remove", name, "--yes")
             [erasure] = client.erase("a", "u1").ids
             wait_for(lambda: name not in [node.name for node in client.cluster().nodes], "the removal to end")

@@ -12,8 +12,8 @@ from efface import Client
 from efface.bundle import succession
 from efface.cli.main import main
 from efface.cluster.etcd.notes import memory_path
+from efface.node import ports
 from efface.node.local import LocalCluster, NodeGroup
-from efface.node.ports import reserve_block
 from tests.snapshots.living import QUICK, checked, copy_of, erase, summary, ticket, until
 
 
@@ -24,7 +24,7 @@ def efface(*arguments):
 @contextlib.contextmanager
 def restored(folder, *arguments, says="", size=3):
     with contextlib.ExitStack() as stack:
-        blocks = [reserve_block() for _ in range(size)]
+        blocks = [ports.reserve_block() for _ in range(size)]
         nodes = [f"--node=127.0.0.1:{port}" for port, marker in blocks if stack.enter_context(marker)]
         settings = ["--set=workers=1", "--set=stores=2", "--set=purge_interval_s=0.2"]
         short_waits = mock.patch.multiple(succession, WATCH_S=0.5, LOOK_LASTS_S=0.5)  # for one that is surely gone
