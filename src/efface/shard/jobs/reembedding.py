@@ -26,7 +26,8 @@ class _Owed:
         self._pages, self._keys = pages, list(catalog.waiting.by_key)
 
     async def is_left(self) -> bool:
-        slice_, catalog = self._slice, self._slice.catalog
+        slice_ = self._slice
+        catalog = slice_.catalog
         while True:
             if self._keys:
                 key = self._keys[-1]

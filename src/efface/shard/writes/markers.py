@@ -79,7 +79,8 @@ class _Forgetting:
 
     async def _released(self, keys: list[bytes], is_wanted: Callable[[Marker], bool]) -> list[Head]:
         """Those of the wanted markers of which the first shard keeps nothing, as they were before it was asked."""
-        catalog, tenant = self._catalog, self._slice.tenant
+        slice_ = self._slice
+        catalog, tenant = slice_.catalog, slice_.tenant
         wanted = [key for key in keys if (marker := catalog.markers.get(key)) and is_wanted(marker)]
         if not (heads := self._unchanged([catalog.heads[key] for key in wanted])):
             return []
