@@ -136,3 +136,45 @@ another machine of one kind, and gives the ratio of the medians. [The manual](..
 | fda6879 | 0.69 | 1.32 | 0.62 |
 
 The last two commits differ in nothing that this job runs often, so a tenth between rows is the machines' doing. The loss was not traced to single fixes.
+
+## What the fixes of e656f5a cost
+
+`efface bench --scale 0.1 --rate 20000 --calm-s 5 --burst-s 20`, a tenth of the reference size, three runs each, alternating. All six
+were valid. The loss has not been traced to single fixes.
+
+| | fda6879 | 1d888f0 |
+| --- | --- | --- |
+| **Searches a CPU-second, in the burst** | **4,265; 3,882; 3,929** | 5,174; 5,656; 5,667 |
+| The same, with no erasures | 7,336; 6,608; 6,531 | 10,448; 12,124; 11,168 |
+| p99 of the burst's worst 10 s, ms | 14.5 to 15.6 | 13.1 to 14.4 |
+| Recall@10, large and small tenants, at least | 0.990, 0.996 | 0.976, 0.983 |
+| Request to `blocked`, p99 ms | 27 to 29 | 26 to 28 |
+| Write p99, ms | 118 to 142 | 64 to 95 |
+| End of the burst to the last certificate, s | 3 | 2 to 3 |
+| Ingest, thousand chunks a second | 64 to 70 | 98 to 126 |
+| CPU for the whole run, with its load generator, s | 409 to 421 | 315 to 362 |
+
+## What the changes to recovery cost
+
+`efface bench --dim 384 --rate 45000`, with one benchmark for both sides, three runs each, alternating on an idle machine of 32
+cores. Before is bf676fb, which is e656f5a with the [recall target](vector-index.md#a-recall-target-above-1) mended. After is 305adea,
+with the changes to recovery, revisions and deletions, changes of model, and the wider search for near ids and mentions.
+All six runs were valid, and no search failed.
+
+| | Before | After |
+| --- | --- | --- |
+| Searches a CPU-second | 3,822; 3,497; 3,708 | 3,231; 3,336; 3,374 |
+| The same, with no erasures | 6,312; 5,745; 6,054 | 5,559; 6,918; 6,262 |
+| The burst above calm, CPU-s | 418; 453; 423 | 525; 629; 554 |
+| Of that in the stores; the servers | not reported | 387, 393, 379; 31, 131, 69 |
+| `blocked` p99, ms | 58; 64; 59 | 61; 63; 63 |
+| Write p99 in the burst, ms | 1,547; 1,159; 1,251 | 1,388; 1,901; 2,246 |
+| Ingest, thousand chunks a second | 45; 49; 63 | 44; 58; 50 |
+| Idle cores; a write, ms | 0.42, 0.41, 0.99; 16, 20, 5 | 0.76, 0.70, 0.94; 11, 11, 7 |
+
+The main figure fell by a tenth, and the burst accounts for that: it costs about 130 CPU-seconds more by the medians. The cause has not been
+traced. The first suspect is the count of summaries that will be rebuilt, which now reads each reached summary on every replica. The second
+is the purge of snapshots by the records that the log says were reached.
+
+The idle step varied from 0.4 to 1.0 cores on both sides, while idle and writes together stayed at 1.2 to 1.4. So `write_cpu_ms` is too noisy
+to judge a change by. Some periodic work falls into the 10 s of nothing; it has not been identified.
