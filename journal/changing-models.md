@@ -23,6 +23,31 @@ notes which vectors it has lost, and each primary goes once through its waiting 
 **Names.** Fencing the leases is not enough for two models of one size: a worker of the old model that still runs simply takes the new
 jobs. So a model may have a name, which workers, writers and searches must then give.
 
+**A change with no new name is still open.** If `reembed` keeps the size and the name, the old model's workers and writers can still store
+vectors, and searches then mix two models. Three cures were [built as trials](../experiments/unnamed_models), and none was kept.
+Each ran once on real nodes against three reproductions of earlier bugs, which call `reembed` with no name as the released versions allow, and which hold today.
+Each fence also met four simulated sources of old vectors: a worker that was busy before the change, one that was idle, one that restarts after it, and a writer.
+
+| Trial | Old vectors that still get in | Reproductions that still hold |
+| --- | --- | --- |
+| Refuse a change that gives neither a name nor another size | Not run. A refused change starts no second model. | 0 of 3. Each stops at the refusal. |
+| Give no job to a worker that had asked for one before the change | 2 of 4: the restarted worker's and the writer's | 1 of 3. A sound worker that runs on gets no more jobs, so an edited summary keeps its old text. |
+| Give no job to a worker that had embedded for this tenant before the change | 3 of 4: the idle worker's too | 3 of 3 |
+
+The last trial holds only because it misses the workers of those reproductions. It would still starve a sound worker that had embedded for the tenant.
+
+No better fence exists. Take two histories in which a worker runs, `reembed` is called with no name, and that worker asks for a job.
+In the first the worker has the wanted model, as when the operator replaces vectors that came with writes, and it must be served.
+In the second it has the old model, and it must not be. The cluster has received the same requests in both, so it answers both alike.
+Tokens and connections are the same in both too. A writer gives no name of its own, and a worker draws a new one at each start.
+
+Two more ideas were weighed and not built. The cluster could tell models apart by their vectors for a fixed text, but it cannot ask a writer for one.
+It could name the new model by itself, but that starves every running worker as the first fence does, and refuses every search that gives no name.
+
+So the caller has to supply the missing fact, and the refusal is the only sound cure. It would need a way to say that the model is the same one, and an upgrade step.
+It was left out because the released `efface reembed TENANT` and `Client.reembed(tenant)` had to keep working. The price is this wrong answer, for an operator who
+gives no name and leaves the old model running. The command's warning does not prevent it, and the client and HTTP give none.
+
 **Wrong guesses.**
 
 - That a worker with no name could still build summaries for any tenant. The 19th random schedule had one return its own model's vector.
