@@ -50,3 +50,31 @@ async def test_an_artifact_that_goes_for_its_id_does_not_count_as_rebuilt(shop):
     await post_notes(shop)
     removed = (await shop.certificate(await shop.erase(ADA)))["removed"]
     assert (removed["summaries_removed"], removed["summaries_rebuilt"]) == (3, 2)
+
+
+@pytest.mark.parametrize("since", ["no purge", "a purge", "a failover", "a deletion"])
+@simulated()
+async def test_an_id_that_went_for_its_address_cannot_be_posted_again(shop, since):
+    await post_notes(shop)
+    purge = (lambda *_: asyncio.sleep(3600)) if since == "no purge" else ReplicaCustodian.purge
+    with patch.object(ReplicaCustodian, "purge", purge):
+        erasure = await shop.erase(ADA)
+        if since != "no purge":
+            await shop.certificate(erasure)
+        if since == "a failover":
+            await shop.fail_over(0)
+        if since == "a deletion":
+            await shop.store(s.Artifact(NAMED, deleted=True))
+        posts = summary(NAMED, ["his"], "kept"), summary(NAMED, ["his"])
+        assert [(await shop.put(post)).results[0].status for post in posts] == ["erased", "erased"]
+        await shop.store(summary("notes", ["his"], "kept"), summary("notes on cy@example.com", ["his"], "kept"))
+        await shop.serve()
+        assert await shop.found("kept") == ["his", "notes", "notes on cy@example.com", "roll-up"]
+
+
+@simulated(nodes=1)
+async def test_an_artifact_that_the_erasure_has_left_can_still_be_replaced(shop):
+    await shop.store(record("hers", "secret", who=ADA), record("his", "kept"))
+    await shop.store(summary(NAMED, ["his"], "old"))
+    await shop.certificate(await shop.erase(ADA))
+    await shop.store(summary(NAMED, ["his"], "new"))

@@ -142,6 +142,8 @@ def _refusal(slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -
     unseen = [Head(key, Kind.RECORD) for key in draft.records] if "unknown_parent" in found else []
     if slice_.context.door.tombstones(slice_.tenant, unseen):  # erased before it ever came
         found.add("erased")
+    if (own := catalog.heads.get(draft.key)) and catalog.is_dead(own) and slice_.holds_erased_address(draft.id):
+        found.add("erased")  # as for a rebuild: every hit would show the address again
     below = catalog.descendants(draft.key)
     for key, version in draft.artifacts:
         head = catalog.heads.get(key)
