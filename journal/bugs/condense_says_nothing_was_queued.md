@@ -21,4 +21,9 @@ After a loss, a shard's recheck has no watermark, so it is not cut into stints.
 
 **Left.** The tally is in memory, so a failover during the call makes the count too low. The manual says so.
 
+**What a cure would take.** The count must be stored in the same replicated write as the work, or a failover between the two loses or doubles it.
+`condense` posts its summaries at the tenant's first shard, and keeps its watermark and tally at the records' shard, so a tally beside the
+watermark would miss a summary whose parents are erased before the repeat. The first shard would have to keep an item for each request, changed with
+each summary or batch of retried jobs, and drop it some minutes later. That is a new stored item, which snapshots, moves and restores must all know. It was not tried.
+
 **Tests.** `tests/simulation/test_queued_counts.py`.

@@ -1,11 +1,45 @@
-"""Foretells which of the artifacts that an erasure has reached will be rebuilt, by the rule that the purge goes by."""
+"""Foretells which of the artifacts that an erasure has reached will be rebuilt.
 
-from collections.abc import Generator
+The purge queues a build by the door's rule. That build then removes an artifact whose other parents are all deleted.
+"""
+
+from collections.abc import Callable, Generator
 from contextlib import suppress
 
+import numpy as np
+
 from efface.base.errors import Unavailable
-from efface.engine.door import can_rebuild
+from efface.base.items import Item, artifact_detail
+from efface.engine.catalog import Catalog, DeadNumbers
+from efface.engine.door import Surroundings, can_rebuild
+from efface.engine.lineage.encoding import Numbers, decode
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
+
+_RECORDS_A_LOOK = 256  # the first few mostly settle it
+
+
+def will_rebuild(inside: Surroundings, catalog: Catalog, artifact: Item, has_future: Callable[[bytes], bool]) -> bool:
+    if artifact.body is None or not can_rebuild(inside, artifact, has_future):
+        return False
+    if not catalog.markers:
+        return True
+    detail = artifact_detail(artifact.body.detail)
+    records = artifact.head.sources if detail.records is None else detail.records
+    return any(has_future(key) for key, _ in detail.artifacts) or any_stays(
+        catalog, inside.dead_numbers, decode(records)
+    )
+
+
+def any_stays(catalog: Catalog, dead: DeadNumbers, records: Numbers) -> bool:
+    """Whether one of the records is neither dead nor deleted."""
+    if dead.issuperset(records):
+        return False
+    for at in range(0, len(records), _RECORDS_A_LOOK):
+        some = records[at : at + _RECORDS_A_LOOK]
+        deleted = catalog.living(catalog.deleted_among(catalog.keys_of(some)))[1]
+        if not dead.issuperset(np.setdiff1d(some, deleted)):
+            return True
+    return False
 
 
 def count_rebuilt(slice_: Slice, built: list[bytes], reached: set[bytes]) -> Generator[None, None, int]:
@@ -21,7 +55,7 @@ def count_rebuilt(slice_: Slice, built: list[bytes], reached: set[bytes]) -> Gen
     with suppress(Unavailable):  # the slice has been closed, and the count is a lower bound
         for key in catalog.parents_first(built, along=reached):
             if key in catalog.recipes:
-                if can_rebuild(slice_, slice_.stored(key), has_future):
+                if will_rebuild(slice_, catalog, slice_.stored(key), has_future):
                     returning.add(key)
                 read_bytes += max(STEP_BYTES // STEP_ITEMS, slice_.stored_bytes(key))
             if read_bytes >= STEP_BYTES:

@@ -1,4 +1,4 @@
-"""Which artifacts an erasure would take for good. The door's own rule decides, on the slice as it would be then."""
+"""Which artifacts an erasure would take for good. The certificate's rule decides, on the slice as it would be."""
 
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -8,8 +8,8 @@ from numpy.typing import NDArray
 
 from efface.base.tasks import paced, paced_by
 from efface.engine.catalog import Catalog, DeadNumbers
-from efface.engine.door import can_rebuild
 from efface.engine.lineage.encoding import Numbers, decode
+from efface.engine.rebuilds import any_stays, will_rebuild
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS
 from efface.engine.traces import Traces
 from efface.engine.view import View
@@ -67,11 +67,13 @@ async def lost_with(view: View, targets: set[bytes]) -> Lost:
     in_order = filter(catalog.artifact_keys.__contains__, await _parents_first(catalog, reached))
     async for keys in paced_by(in_order, STEP_BYTES, lambda key: STEP_BYTES // STEP_ITEMS + view.stored_bytes(key)):
         for key in keys:
-            if (artifact := view.outline(key)) and not can_rebuild(afterwards, artifact, afterwards.has_future):
+            if (artifact := view.outline(key)) and not will_rebuild(
+                afterwards, catalog, artifact, afterwards.has_future
+            ):
                 afterwards.gone.add(key)
                 if not catalog.is_dead(artifact.head):
                     lost.artifacts.add(key)
-                    if not afterwards.dead_numbers.issuperset(decode(artifact.head.sources)):
+                    if any_stays(catalog, afterwards.dead_numbers, decode(artifact.head.sources)):
                         lost.shared.add(key)
     return lost
 

@@ -1,0 +1,60 @@
+"""A deleted parent is none to rebuild from. A preview and a certificate both say what then comes back."""
+
+import asyncio
+
+import pytest
+
+from efface.api import schemas as s
+from tests.simulation.plain import record, summary
+from tests.simulation.scripted import simulated
+from tests.simulation.test_following import as_parent, deletion, on_last_shard
+
+
+async def foretold_counted_and_rebuilt(shop, *artifacts: str) -> tuple[int, int, list[str]]:
+    """Erases Ada. The count is that of one replica."""
+    total = (await shop.ask("preview", s.Preview([s.Target(subject="ada")]))).total
+    removed = (await shop.certificate(await shop.erase("ada")))["removed"]
+    assert total.artifacts == removed["summaries_removed"] == len(artifacts)
+    await shop.serve()
+    rebuilt = [name for name in artifacts if await shop.text(name)]
+    return total.artifacts - total.lost_artifacts, removed["summaries_rebuilt"], rebuilt
+
+
+@pytest.mark.parametrize(("shards", "after_s"), [(1, 0), (3, 6)])
+def test_a_summary_whose_other_parents_are_deleted_is_lost_and_not_rebuilt(shards, after_s):
+    """Another shard reports a deletion within half of `refresh_after_s`."""
+
+    @simulated(nodes=1, shards=shards)
+    async def run(shop):
+        await shop.ask("put_settings", s.Settings(refresh_after_s=6 if after_s else 600))
+        gone = await on_last_shard(shop, shards)
+        await shop.store(record("hers", "secret", who="ada"), record(gone, "gone"), record("his", "kept"))
+        await shop.store(summary("lost", ["hers", gone], "text"), summary("back", ["hers", gone, "his"], "text"))
+        for parent in "lost", "back":
+            await shop.store(summary(f"over {parent}", [gone], "text", await as_parent(shop, parent)))
+        await shop.store(deletion(gone))
+        await asyncio.sleep(after_s)
+        reaches = await shop.ask("preview", s.Preview([s.Target(subject="ada")]))
+        assert (reaches.lost_artifacts, reaches.lost_shared_artifacts) == (["lost", "over lost"], [])
+        outcome = await foretold_counted_and_rebuilt(shop, "lost", "over lost", "back", "over back")
+        assert outcome == (2, 2, ["back", "over back"])
+
+    run()
+
+
+@simulated(nodes=1)
+async def test_a_deleted_artifact_is_no_parent_to_rebuild_from(shop):
+    await shop.store(record("hers", "secret", who="ada"), record("his", "kept"))
+    await shop.store(summary("day", ["his"], "text"))
+    await shop.store(summary("month", ["hers"], "text", await as_parent(shop, "day")))
+    await shop.store(s.Artifact("day", deleted=True))
+    assert await foretold_counted_and_rebuilt(shop, "month") == (0, 0, [])
+
+
+@simulated(nodes=1)
+async def test_a_record_that_is_written_again_after_its_deletion_is_a_parent_again(shop):
+    await shop.store(record("hers", "secret", who="ada"), record("his", "kept"))
+    await shop.store(summary("both", ["hers", "his"], "text"))
+    await shop.store(deletion("his"), deletion("hers"))
+    await shop.store(record("his", "kept"))
+    assert await foretold_counted_and_rebuilt(shop, "both") == (1, 1, ["both"])
