@@ -20,6 +20,8 @@ and figures as they were when it was written. [The manual](../README.md#document
 ## The gate and the control log
 
 - [Freshness](freshness.md)
+- [Two checks of restores, moves and counts](lives-and-instants.md)
+- [A real failed `fdatasync`](failed-syncs.md)
 - [One log for everything](control-log.md)
 - [A proposal lands in the control log once](proposals-land-once.md)
 - [What bounds each message](messages.md)
