@@ -2,8 +2,9 @@
 
 import asyncio
 
+from efface.bundle.stores.objects import ArchiveError
 from tests.simulation.plain import record
-from tests.simulation.scripted import simulated, within
+from tests.simulation.scripted import reach, simulated, within
 
 RECORDS = [record("a", "text", who="ada"), record("b", "text")]
 
@@ -24,3 +25,26 @@ async def test_snapshots_that_were_deleted_do_not_use_up_the_first_automatic_one
         await shop.ask("delete_snapshot", id=await shop.snapshot())
     await asyncio.sleep(120)
     assert (await shop.ask("list_snapshots")).snapshots
+
+
+@simulated(nodes=1)
+async def test_a_step_that_fails_after_its_snapshot_has_ended_leaves_no_trouble_behind(shop):
+    await shop.store(*RECORDS)
+    await shop.snapshot()
+    await shop.store(record("c", "text"))
+    writing, ended = asyncio.Event(), asyncio.Event()
+
+    async def fail_late(*_):
+        del shop.archive.put
+        writing.set()
+        await ended.wait()
+        raise ArchiveError("Read-only file system")
+
+    shop.archive.put = fail_late
+    taken = await shop.ask("create_snapshot")
+    await reach("a step to write", writing.is_set)
+    await shop.ask("delete_snapshot", id=taken.id)
+    await asyncio.sleep(1)
+    ended.set()
+    await asyncio.sleep(120)
+    assert not shop.world.etcd.state.snapshots.trouble

@@ -131,6 +131,8 @@ class Leadership:
                 # A step may be long, so the erased keys go first, short of letting the snapshot fail.
                 if not (all(went_well) and self._custodian.has_relapsed(shard) and taking.idle_s < YIELD_S):
                     went_well.append(await self._try(shard, "save", taking.step(shard)))
+                    if taking is not self._follow_taking():  # it has ended meanwhile, so no later step would succeed
+                        self._troubles.pop((shard, "save"), None)
             elif not debt and self._is_scrub_due(shard):
                 went_well.append(await self._try(shard, "scrub", self._scrub(shard)))
         if not all(went_well):
