@@ -103,3 +103,29 @@ async def test_a_living_cluster_mends_it_and_can_be_restored_whole(shop, place, 
     await asyncio.sleep(5)
     assert await shop.try_to_restore(taken)
     assert not await lacking(shop) and not await shop.found("private")
+
+
+@pytest.mark.parametrize("encrypt", [True, False])
+@pytest.mark.parametrize("older_one_needs_it", [False, True])
+def test_a_lost_file_of_which_the_newest_snapshot_shows_only_erased_rows_holds_up_no_erasure(
+    encrypt, older_one_needs_it
+):
+    @simulated(encrypt=encrypt)
+    async def script(shop):
+        await shop.store(*(record(f"hers{n}", "secret", who="ada") for n in range(3)))
+        if older_one_needs_it:
+            await shop.store(record("edited", "old"))
+        await shop.snapshot()
+        [lost] = [name for name in shop.archive.objects if name.startswith("content-")]
+        await shop.store(*KEPT, record("edited", "new"), record("his", "private", who="bob"))
+        taken = await shop.snapshot()
+        await shop.certificate(await shop.erase("ada"))
+        del shop.archive.objects[lost]
+
+        assert (await shop.status_after(PATIENCE_S, await shop.erase("bob"))).state == "complete"
+        assert not shop.archive.holds("private")
+        assert await shop.try_to_restore(taken)
+        assert not await lacking(shop) and not await shop.found("private")
+        assert await shop.text("edited") == "new"
+
+    script()

@@ -4,7 +4,8 @@ A row goes when a tombstone names its key or one of its subjects; when its recor
 (reach.py); or when it is a version of an artifact with a source that has no row left, whoever that was about.
 
 Nobody can tell whose rows are in a file whose index is lost, so the whole file goes, once a whole snapshot does without
-it. Until then its keys may open the last copies of its rows, in some copy of the snapshots.
+it. Until then its keys may open the last copies of its rows, in some copy of the snapshots. A snapshot that shows only
+erased rows of the file does without it already: it has lost nothing, so no new one would be taken to repair it.
 """
 
 from collections import Counter
@@ -44,8 +45,8 @@ async def purge(
         try:
             index = await content.read_index(site.content, file)
         except Damaged as failure:
-            slices.note_losses(section, tenant, before, file)
-            if whole and not any(file.name in view.rows and last >= whole for view, last in before.spans()):
+            losses = slices.note_losses(section, tenant, before, file)
+            if whole and all(loss.last < whole for loss in losses):
                 del files[file.name]
             elif is_outdated:
                 damage = failure

@@ -160,13 +160,16 @@ async def inspect(section: Section, tenant: bytes, keys: KeyFile, file: ContentF
 
 def note_losses(
     section: Section, tenant: bytes, keys: KeyFile, file: ContentFile, damaged: NDArray[np.bool_] | None = None
-) -> None:
-    """Of the damaged rows, or else of all."""
+) -> list[Loss]:
+    """Of the damaged rows, or else of all. Returns what it has noted."""
+    losses = []
     for view, last in keys.spans():
         if file.name in view.rows:
             rows = _unpack_rows(view.rows[file.name], file)
             if items := _items_in(rows if damaged is None else rows & damaged, file):
-                section.losses.append(Loss(file.name, tenant, items, view.since, last))
+                losses.append(Loss(file.name, tenant, items, view.since, last))
+    section.losses += losses
+    return losses
 
 
 def _items_in(rows: NDArray[np.bool_], file: ContentFile) -> int:
