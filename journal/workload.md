@@ -86,3 +86,8 @@ The scan was checked against three engines, on 30,000 chunks in 150 tenants (lar
 Both indexes round a chunk's length, and Tantivy more coarsely, which is the likely cause of their keyword misses. Those figures allowed
 cosines an error of 0.0001, as the manual does for scores. That was a mistake: in a narrow cone the tenth and the eleventh neighbour
 are often closer, and a test that dropped the best hit still passed. The judge now allows 0.000001.
+
+One run at full size, at a sixth of the workload's rate (`--rate 500`) on twelve cores of a crowded machine, checked the judge with the
+tighter allowance. Recall was 0.999 or more by vector and for hybrid searches, 0.987 by words, and 0.996 or more with a filter. Nothing leaked or
+was lost. The run was not valid on latency (171 ms for searches, 152 for `blocked`), so its costs are only a guide: 4.6 ms a search, 14 ms a
+write, and 62 searches a CPU-second. The stores took 4 cores for the 300 writes a second, more than the servers took for the searches.
