@@ -15,6 +15,12 @@ also stand apart from other numbers. A number with one hyphen keeps it in its wh
 **Options.** Never looking for short numbers would let `customer 8052` into the certificate of that very customer. So `DSAR 4417` is still refused
 when `4417` is one of a few targets.
 
-**What it costs.** `DSR-2027-8052` passes for the customer `8052`. An international phone number as a subject has two more tags.
+**A leak that the fix made.** `DSR-2027-8052` then passed for the customer `8052`, and so did any id of six digits in a call of eleven targets.
+The fixed limits gave way to the odds: a number counts if the targets are at most a hundredth of the numbers of its length, or if a word such as
+`customer` stands before it. Only years, dates, times and serial numbers under 100 are still excused inside a series.
+
+**What it costs.** At most about one call in a hundred for each number in its reference is refused by chance, if the tenant numbers its people with that many
+digits, and must be sent again with another reference. In a longer list an unlabelled short number passes, and tells a reader little, since chance
+explains it. An international phone number as a subject has two more tags.
 
 **Tests.** `tests/base/test_near.py`.

@@ -145,6 +145,9 @@ def test_a_longer_number_is_somebody_elses() -> None:
         ("user 77", "77"),
         ("DSR of 2027-01-08, customer 8052", "8052"),
         ("DSR-2027-88213", "88213"),
+        ("DSR-2027-8052", "8052"),
+        ("DSR-2027-00805", "805"),
+        ("8052/2027-01-08", "8052"),
         ("DSR 12/345", "12-345"),
         ("user U1.", "u1"),
         ("ada at example dot com", "ada@example.com"),
@@ -161,10 +164,27 @@ def test_a_case_number_may_look_a_little_like_an_id(reference: str, id_: str) ->
     assert not holds_contact(reference)
 
 
-@pytest.mark.parametrize("reference", ["CASE-2027-0001", "REQ-2027-01-08T14:05:02", "DSAR 2027/4417"])
-def test_a_case_number_in_parts_holds_no_customers_number(reference: str) -> None:
+@pytest.mark.parametrize(
+    ("reference", "held"), [("CASE-2027-0001", set()), ("REQ-2027-01-08T14:05:02", set()), ("DSAR 2027/4417", {"4417"})]
+)
+def test_years_times_and_early_case_numbers_are_no_customers_number(reference: str, held: set[str]) -> None:
     ids = [form for number in range(30_000) for form in (str(number), f"{number:04}")]
-    assert not list(filter(ReferenceText(reference).holds, ids))
+    assert set(filter(ReferenceText(reference).holds, ids)) == held
+    assert not any(map(ReferenceText(reference, targets=101).holds, ids))
+
+
+@pytest.mark.parametrize(
+    ("reference", "id_", "targets"),
+    [
+        ("DSR-2027-8052", "8052", 100),
+        ("DSR 88213", "88213", 1000),
+        ("DSR 882134", "882134", 10_000),
+        ("customer 8052 and others", "8052", 10_000),
+        ("user ids: 771, 8052 and 9140", "9140", 10_000),
+    ],
+)
+def test_a_short_number_counts_in_a_list_where_chance_does_not_explain_it(reference, id_, targets) -> None:
+    assert ReferenceText(reference, targets).holds(id_)
 
 
 def test_a_list_may_have_the_case_number_among_its_customers_but_no_long_id() -> None:
