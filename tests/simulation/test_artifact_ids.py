@@ -78,3 +78,14 @@ async def test_an_artifact_that_the_erasure_has_left_can_still_be_replaced(shop)
     await shop.store(summary(NAMED, ["his"], "old"))
     await shop.certificate(await shop.erase(ADA))
     await shop.store(summary(NAMED, ["his"], "new"))
+
+
+@simulated(nodes=1)
+async def test_a_new_id_may_not_hold_an_erased_address_but_may_hold_a_longer_one_of_somebody_else(shop):
+    await shop.store(record("hers", "secret", who=ADA), record("marys", "kept", who=f"mary.{ADA}"))
+    await shop.erase(ADA)
+    for name in NAMED, f"notes-{ADA.upper()}", f"mary.{ADA}".replace("mary", "nobody"):
+        assert (await shop.put(summary(name, ["marys"], "kept"))).results[0].status == "erased"
+    await shop.store(summary(f"notes on Mary.{ADA}", ["marys"], "kept"))
+    assert await shop.found("kept") == ["marys", f"notes on Mary.{ADA}"]
+    assert (await shop.put(summary(f"mary.{ADA}/{ADA}", ["marys"], "kept"))).results[0].status == "erased"

@@ -4,7 +4,7 @@ A mention's tag is made from the digest of an address or a number, so a report c
 longer knows either (journal/spellings.md).
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import msgspec
 
@@ -111,6 +111,13 @@ class Traces:
         """The digests of the addresses and international phone numbers in an id, which can mean nothing else."""
         phones = sorted(number for number in _numbers(id_) if number.startswith("+"))
         return [*self.addresses(id_, is_id=True), *map(self._digest, phones)]
+
+    def parts_of_longer(self, id_: str, is_somebodys: Callable[[bytes], bool]) -> set[bytes]:
+        """Those of an id's `contacts` that are only a part of somebody's address, as in `mary.ada@x.org`."""
+        found = {each for written in addresses_in(id_, is_id=True) for each in (written, lower_case(written))}
+        known = [lower_case(address) for address in found if is_somebodys(self._digest(address))]
+        inside = (part for part in found for whole in known if lower_case(part) in whole != lower_case(part))
+        return set(map(self._digest, inside)) if count_marks(id_) == 1 else set()
 
     def addresses(self, text: str, *, is_id: bool = False) -> list[bytes]:
         """The digest that each address has as a subject: folded, or as it is written in an `exact` tenant."""

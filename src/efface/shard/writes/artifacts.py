@@ -136,14 +136,25 @@ def _sources_of(slice_: Slice, artifacts: Iterable[bytes]) -> Iterator[bytes]:
     return (slice_.stored(key).head.sources if key in slice_.catalog.heads else b"" for key in artifacts)
 
 
+def _would_show_erased_address(slice_: Slice, draft: calls.ArtifactDraft) -> bool:
+    """Every hit shows the id. An artifact that the erasure has left shows it already, and may be replaced."""
+    catalog, context = slice_.catalog, slice_.context
+    if own := catalog.heads.get(draft.key):
+        return catalog.is_dead(own) and slice_.holds_erased_address(draft.id)
+    if not slice_.holds_erased_address(draft.id):
+        return False
+    parts = slice_.traces.parts_of_longer(draft.id, lambda subject: bool(catalog.heads.covered(subject, False)))
+    return not context.door.logged.among(slice_.traces.contacts(draft.id), context.state.position) <= parts
+
+
 def _refusal(slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -> WriteStatus | None:
     catalog = slice_.catalog
     found = set(remote.refusals(slice_, draft.records).values())
     unseen = [Head(key, Kind.RECORD) for key in draft.records] if "unknown_parent" in found else []
     if slice_.context.door.tombstones(slice_.tenant, unseen):  # erased before it ever came
         found.add("erased")
-    if (own := catalog.heads.get(draft.key)) and catalog.is_dead(own) and slice_.holds_erased_address(draft.id):
-        found.add("erased")  # as for a rebuild: every hit would show the address again
+    if _would_show_erased_address(slice_, draft):
+        found.add("erased")
     below = catalog.descendants(draft.key)
     for key, version in draft.artifacts:
         head = catalog.heads.get(key)
