@@ -533,6 +533,8 @@ class RunsOn(Base):
 
     node: str
     host: bytes
+    trace: bytes = b""  # that this start of the node has left there
+    has_moved: bool = False  # the host lacks the trace of the node's last start, so it may be a clone of that one
 
 
 class LeasesLapsed(Base):
