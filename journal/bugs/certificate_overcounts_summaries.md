@@ -20,11 +20,15 @@ all markers, and that build removes it. The certificate and the preview both cal
 which also looks the parents up in the catalog's markers and reads no record. A deleted parent artifact was counted right already.
 The purge's rule stays as it is: replicas purge at different times, and a marker can be written again between them, so they could disagree.
 
-**Still open.** The first shard learns of another shard's deletion at that shard's next report, up to half of `refresh_after_s` later.
-Until then it counts that record as a parent. Every replica counts from its own memory, so a cure must have the deletion reach the first
-shard before it is acknowledged, which would cost each deletion a second replicated write and tie it to that shard.
+**Another shard's deletions.** The first shard learnt of them only at that shard's next report, up to half of `refresh_after_s` later,
+and until then counted the record as a parent. Asking the other shards at each count was the first idea. But every replica counts by itself
+in the step of the tombstone, so that would cost each erasure a call from every replica to every shard. A deletion now reaches the first shard before
+it is acknowledged (`shard/spread/deletions.py`), as a new subject does. That showed the opposite fault: a write that undoes a deletion must be told
+too, or a summary that does come back is foretold as lost. It costs a write with deletions one more call, in tenants on several shards only, and a second
+commit only if an artifact was made from the record. While the first shard cannot be reached, such a deletion is answered `unavailable`.
+If a write that undid a deletion got that answer, and the client sends other content in place of a retry, the first shard learns of it at the next report.
 
-**Test.** `tests/simulation/test_deleted_parents.py`, `tests/known_bugs/test_fresh_deletions.py`, `test_a_summary_with_no_parent_left_does_not_count_as_rebuilt`, `test_a_summary_that_an_earlier_erasure_has_purged_is_not_counted_again`,
+**Test.** `tests/simulation/test_deleted_parents.py`, `test_a_summary_with_no_parent_left_does_not_count_as_rebuilt`, `test_a_summary_that_an_earlier_erasure_has_purged_is_not_counted_again`,
 `test_a_report_does_not_say_that_a_persons_own_summary_drew_on_other_data`
 
 **Cost.** A summary that another erasure's purge takes just before it is counted is left out. The counts are lower bounds.

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from efface.api import schemas as s
+from efface.shard.spread.deletions import NoteDeletions
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import simulated
 from tests.simulation.test_following import as_parent, deletion, on_last_shard
@@ -20,7 +21,7 @@ async def foretold_counted_and_rebuilt(shop, *artifacts: str) -> tuple[int, int,
     return total.artifacts - total.lost_artifacts, removed["summaries_rebuilt"], rebuilt
 
 
-@pytest.mark.parametrize(("shards", "after_s"), [(1, 0), (3, 6)])
+@pytest.mark.parametrize(("shards", "after_s"), [(1, 0), (3, 0), (3, 6)])
 def test_a_summary_whose_other_parents_are_deleted_is_lost_and_not_rebuilt(shards, after_s):
     """Another shard reports a deletion within half of `refresh_after_s`."""
 
@@ -58,3 +59,30 @@ async def test_a_record_that_is_written_again_after_its_deletion_is_a_parent_aga
     await shop.store(deletion("his"), deletion("hers"))
     await shop.store(record("his", "kept"))
     assert await foretold_counted_and_rebuilt(shop, "both") == (1, 1, ["both"])
+
+
+@simulated(nodes=1, shards=3)
+async def test_a_parent_that_another_shard_has_just_deleted_is_none_to_rebuild_from(shop):
+    gone = await on_last_shard(shop, 3)
+    await shop.store(record("hers", "secret", who="ada"), record(gone, "gone"))
+    await shop.store(summary("both", ["hers", gone], "text"))
+    await shop.store(deletion(gone))
+    assert await foretold_counted_and_rebuilt(shop, "both") == (0, 0, [])
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+@pytest.mark.parametrize("is_undone", [False, True])
+@simulated(nodes=1, shards=3)
+async def test_no_deletion_is_made_or_undone_without_the_first_shard(shop, is_cut_off, is_undone):
+    gone = await on_last_shard(shop, 3)
+    await shop.store(record("hers", "secret", who="ada"), record(gone, "kept"))
+    await shop.store(summary("both", ["hers", gone], "text"))
+    if is_undone:
+        await shop.store(deletion(gone))
+    last = record(gone, "kept") if is_undone else deletion(gone)
+    if is_cut_off:
+        shop.world.wires.taps.append(lambda _, __, call: 1e6 if isinstance(call, NoteDeletions) else None)
+        assert not await shop.is_stored(last)
+        shop.world.wires.taps.pop()
+    await shop.store(last)
+    assert await foretold_counted_and_rebuilt(shop, "both") == ((1, 1, ["both"]) if is_undone else (0, 0, []))

@@ -34,7 +34,7 @@ from efface.shard.replication import mending, succession, vouching
 from efface.shard.replication.primary import WRITABLE_S, Primary
 from efface.shard.replication.steering import heirs
 from efface.shard.routing import moved
-from efface.shard.spread import describing, linking
+from efface.shard.spread import deletions, describing, linking
 from efface.shard.writes import artifacts, markers, pending, records, subjects
 from efface.shard.writes.refusals import once_bundled
 
@@ -98,6 +98,7 @@ class Store:
         self.as_primary(calls.Describe, describing.describe)
         self.as_primary(calls.WriteArtifacts, once_bundled(artifacts.write_artifacts))
         self.as_primary(calls.SettleLinks, linking.settle_links)
+        self.as_primary(deletions.NoteDeletions, deletions.note_deletions)
         self.as_reader(calls.GetRecord, reads.get_record, lambda _: None)
         self.as_reader(scanning.ScanRange, scanning.scan_range, scanning.nothing_scanned)
         self.as_reader(scanning.CountRecords, scanning.count_records, lambda _: (0, 0))

@@ -90,6 +90,17 @@ class Plan:
         return [k for k in taken if k in self._narrowed and len(self._narrowed[k][0].head.subjects) > DIGEST_BYTES]
 
     @property
+    def deletions(self) -> list[bytes]:
+        """The stored records that it deletes or brings back, and those for which an earlier try may have done so."""
+        versions = ((old.head, self.changed.get(key, old).head) for key, (old, _) in self._narrowed.items())
+        unreported = self.slice.catalog.unreported
+        return [
+            old.key
+            for old, new in versions
+            if old.deleted or new.deleted or (old.version == new.version and old.key in unreported)
+        ]
+
+    @property
     def widens_uncommitted(self) -> bool:
         return bool(self.gained) and self._primary.is_uncommitted(self.gained)
 

@@ -24,6 +24,7 @@ from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.replication.turns import Turn
 from efface.shard.routing import settle_links
+from efface.shard.spread.deletions import untold_deletions
 from efface.shard.writes import pending
 from efface.shard.writes.drafts import Draft
 from efface.shard.writes.fence import Fence
@@ -79,6 +80,7 @@ class _Write:
         self._bundling = Bundling(primary, call.tenant)
         self._outcomes: list[calls.Outcome | None] = []
         self._linked: dict[int, calls.Outcome | None] = {}  # by place: as planned when its record was linked
+        self._deletions: list[bytes] = []
         self._stuck: set[bytes] = set()  # records with a write that cannot be finished now, since the log is away
 
     async def store(self) -> None:
@@ -97,6 +99,7 @@ class _Write:
                 plan = await self._store_step(drafts, lost)
                 await self._finish_own(plan)
             self._outcomes += plan.outcomes
+            self._deletions += plan.deletions
             self._bundling.note(plan.relisted, plan.shared)
             stint.spend(sum(map(parsing_us, plan.changed.values())))
             if stint.is_over or self._stuck:
@@ -161,7 +164,8 @@ class _Write:
             for at, planned in refused.items():
                 outcomes[at] = self._purge_if_struck(self._call.drafts[at].head, planned) or outcomes[at]
             await primary.committed()
-        if doubted := self._stuck | await self._bundling.lacking(but=self._stuck):
+        untold = await untold_deletions(primary, self._tenant, self._deletions)
+        if doubted := self._stuck.union(untold, await self._bundling.lacking(but=self._stuck)):
             for at, outcome in enumerate(outcomes):
                 if is_taken(outcome) and self._keys[at] in doubted:
                     outcomes[at] = "unavailable", None

@@ -90,13 +90,14 @@ def _over(old: Item, draft: Item, next_version: int, may_have_descendants: bool)
     outdated, set_aside = set(was.outdated), set(was.set_aside)
     is_rewritten = [chunk.text for chunk in chunks[: len(before.chunks)]] != [chunk.text for chunk in before.chunks]
     is_rewritten |= draft.head.deleted and not old.head.deleted
+    is_revived = old.head.deleted and not draft.head.deleted
     detail = RecordDetail(
         list(dict.fromkeys(was.subjects + now.subjects)),
         now.suggest,
         now.meta,
         loss=was.loss,
         rewritten=next_version if is_rewritten else was.rewritten,
-        unreported=was.unreported or (is_rewritten and may_have_descendants),
+        unreported=was.unreported or ((is_rewritten or is_revived) and may_have_descendants),
         outdated=tuple(at for at, earlier in kept.items() if earlier in outdated),
         set_aside=tuple(at for at, earlier in kept.items() if earlier in set_aside),
         writes=was.writes,
