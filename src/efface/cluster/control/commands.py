@@ -749,6 +749,13 @@ class ShardUpgraded(Base):
     shard: int
 
 
+class SnapshotsUpgraded(Base):
+    """The shard's snapshots have been purged of every erasure again, since the pass ended."""
+
+    since: ClassVar[int] = 4
+    shard: int
+
+
 class AbandonSwappedDisks(Base):
     """Erasures stop waiting for those disks' keys, and list the disks as abandoned for as long as the keys live."""
 
@@ -759,7 +766,7 @@ class UpgradeEnded(Base):
     since: ClassVar[int] = 4
 
 
-UpgradeCommand = Upgraded | ShardUpgraded | AbandonSwappedDisks | UpgradeEnded
+UpgradeCommand = Upgraded | ShardUpgraded | SnapshotsUpgraded | AbandonSwappedDisks | UpgradeEnded
 KeyCommand = OpenDealing | ConfirmDealing | SharesLost | Swept | Deal
 
 SnapshotCommand = (
