@@ -1,4 +1,4 @@
-"""Compiles the native modules whenever the package is built or installed."""
+"""Compiles the kernel whenever the package is built or installed."""
 
 import runpy
 import sysconfig
@@ -17,4 +17,4 @@ class KernelHook(BuildHookInterface):
     def initialize(self, version: str, build_data: dict[str, Any]) -> None:
         build_data["artifacts"] += [str(path.relative_to(self.root)) for path in _kernel["build"]()]
         build_data["pure_python"] = False
-        build_data["tag"] = "cp311-abi3-" + sysconfig.get_platform().replace("-", "_")
+        build_data["tag"] = "py3-none-" + sysconfig.get_platform().replace("-", "_")

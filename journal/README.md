@@ -43,7 +43,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Silent machines](failover.md)
 - [Old and empty disks](old-disks.md)
 - [Storage: overwrite in place](storage.md)
-- [Heads in native rows](catalog.md)
+- [The catalog's table](catalog.md)
 - [A crowd of writers on one shard](crowds.md)
 
 ## Search

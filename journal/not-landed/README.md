@@ -3,11 +3,9 @@
 Commit 9481f4a was mostly speed work. It failed CI, and the next commit took it out again, so these entries do not describe
 the product. Fixes that were taken from it have their own entries in [the journal](../README.md).
 
-- [Deep backlogs](backlogs.md)
 - [The baseline](baseline.md)
 - [One full-size shard](big-shard.md)
 - [Bugs found by testing](bugs.md)
-- [The catalog's table](catalog.md)
 - [Cells](cells.md)
 - [Checking from outside](chaos.md)
 - [The Python client](client.md)

@@ -5,7 +5,6 @@ Its *state* is its seqno and whether it is dead: replicas that have the same sta
 """
 
 import sys
-from array import array
 from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
@@ -14,9 +13,10 @@ from msgspec.structs import replace
 
 from efface.base.items import SET_ASIDE, Head, Item, Kind, artifact_detail, record_detail
 from efface.cluster.control.model import Move
+from efface.engine.heads import keys_in
 from efface.engine.lineage.ancestry import Ancestry
 from efface.engine.lineage.encoding import Numbers
-from efface.engine.native.columns.table import Table
+from efface.engine.table import Table
 from efface.engine.waiting import Waiting
 from efface.engine.withheld import Withheld
 
@@ -44,8 +44,8 @@ def is_given_up(state: int) -> bool:
     return bool(state & 2)
 
 
-def _packed(numbers: Numbers | Sequence[int]) -> bytes:
-    return (numbers if isinstance(numbers, np.ndarray) else array("Q", numbers)).tobytes()
+def _packed(numbers: Numbers | Sequence[int]) -> Numbers:
+    return np.asarray(numbers, np.uint64)
 
 
 class Marker(Struct, frozen=True, gc=False):
@@ -130,9 +130,7 @@ class Catalog:
 
     def living(self, keys: Iterable[bytes]) -> tuple[Numbers, Numbers]:
         """Their versions, and the numbers of records and remote records. Zeros for a key that is unknown or dead."""
-        versions, numbers, dead = np.frombuffer(self.heads.look_up(b"".join(keys)), np.uint64).reshape(-1, 3).T
-        alive = dead == 0
-        return versions * alive, numbers * alive
+        return self.heads.living(list(keys))
 
     def has_future(self, artifact: bytes) -> bool:
         if artifact in self.recipes:
@@ -146,13 +144,13 @@ class Catalog:
     @property
     def fingerprints(self) -> list[int]:
         """One for each bucket."""
-        return array("Q", self.heads.fingerprints()).tolist()
+        return self.heads.fingerprints()
 
     def fingerprint(self) -> int:
         return sum(self.fingerprints) & _WORD
 
     def knows_all(self, numbers: Numbers) -> bool:
-        return sum(self.heads.tally(numbers.tobytes())) == len(numbers)
+        return sum(self.heads.tally(numbers)) == len(numbers)
 
     def an_unknown(self, numbers: Numbers) -> int | None:
         """The highest of the numbers that no item here has, since that one tends to come last."""
@@ -312,7 +310,7 @@ class Catalog:
 
         A purged artifact that waits for a rebuild can be hidden again, since its last parent may have gone.
         """
-        numbers = np.frombuffer(self.heads.hide(b"".join(keys)), np.uint64)
+        numbers = self.heads.hide_rows(self.heads.find(keys_in(b"".join(keys))))
         self.hidden |= dict.fromkeys(keys)
         for key in self.waiting.among(keys):
             self._forget_work(key)

@@ -11,16 +11,14 @@ from efface.engine.catalog import Catalog
 from efface.engine.storage.layout import SLOT_BYTES
 
 _POINTER = _NUMBER_ON_DISK = 8
-_IN_A_ROW = 8  # where to find its number and its subjects
 _SOURCE_FRAME = 72  # a sealed block, less the record's id
 
 
 def lineage_memory_bytes(catalog: Catalog) -> int:
     heads = catalog.heads
-    in_rows = heads.row_capacity * _IN_A_ROW
-    sources = (heads.row_bytes - in_rows) * heads.sources // max(len(heads), 1)
+    sources = heads.row_bytes * heads.sources // max(len(heads), 1)
     terms = getsizeof(catalog.last_numbers) + len(catalog.last_numbers) * 2 * getsizeof(catalog.last_number)
-    return in_rows + heads.link_bytes + terms + sources + catalog.ancestry.nbytes + _edges_bytes(catalog)
+    return heads.link_bytes + terms + sources + catalog.ancestry.nbytes + _edges_bytes(catalog)
 
 
 def _edges_bytes(catalog: Catalog) -> int:

@@ -3,10 +3,9 @@
 from array import array
 from collections.abc import Iterable, Sequence
 
-import numpy as np
-
 from efface.base.items import EMBED, Head, Kind
-from efface.engine.native.columns.table import Table
+from efface.engine.heads import keys_in
+from efface.engine.table import Table
 
 PAGE = 1024  # numbers
 SIZE_CLASSES = 6  # of writes: 1 record, 2 or 3, 4 to 7, and so on
@@ -43,7 +42,7 @@ class Waiting:
         """Those of the keys that wait. Cheaper than asking for each."""
         if not self.records:
             return list(filter(self.by_key.__contains__, keys)) if self.by_key else []
-        pages = (np.frombuffer(self._heads.look_up(b"".join(keys)), np.uint64)[1::3] // PAGE).tolist()
+        pages = (self._heads.numbers_at(self._heads.find(keys_in(b"".join(keys)))) // PAGE).tolist()
         pairs = zip(keys, pages, strict=True)
         return [key for key, page in pairs if key in self.by_key or (page in self.pages and key in self)]
 

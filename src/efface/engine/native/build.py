@@ -1,4 +1,4 @@
-"""Compiles the kernel in place, once for each processor level, and `columns`.
+"""Compiles the kernel in place, once for each processor level.
 
 It needs no Python headers, and uses the `ziglang` package where there is no C compiler. The package's build hook runs
 this file before any dependency is installed, so it imports only the standard library.
@@ -15,7 +15,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 FOLDER = Path(__file__).parent
-_COLUMNS = FOLDER / "columns" / "table.abi3.so"
 _FLAGS = ["-O3", "-std=gnu11", "-D_GNU_SOURCE", "-shared", "-fPIC", "-fvisibility=hidden", "-fno-strict-aliasing"]
 # Sums may be reordered, so that they vectorise. NaN and infinity keep their meaning.
 _MATH = ["-fassociative-math", "-fno-signed-zeros", "-fno-trapping-math", "-fno-math-errno"]
@@ -45,7 +44,6 @@ def kernel_flags(level: int) -> list[str]:
 
 def build() -> list[Path]:
     flags = {library_path(level): kernel_flags(level) for level in range(len(_FLAGS_BY_LEVEL))}
-    flags[_COLUMNS] = []
     with ThreadPoolExecutor() as pool:
         return list(pool.map(compile_folder, flags, flags.values()))
 

@@ -13,7 +13,6 @@ from itertools import chain
 from efface.base.digests import DIGEST_BYTES
 from efface.base.disk import Disk
 from efface.base.items import Chunk, Item
-from efface.engine.native.columns.table import Table
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.frames import Locators, pack_frame, unpack_chunks, unpack_frame, unpack_id
@@ -21,6 +20,7 @@ from efface.engine.storage.layout import SLOT_BYTES, Extent, pack_slots, slot_of
 from efface.engine.storage.manifest import Listing
 from efface.engine.storage.notes import Notes
 from efface.engine.storage.segment import Place, Recovery, Segment
+from efface.engine.table import Table
 
 SEGMENT_BYTES = 32 << 20
 _MIN_SLOTS, _MAX_SLOTS = 64, 8192

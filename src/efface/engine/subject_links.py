@@ -1,0 +1,147 @@
+"""The subjects of each row of the table, and the rows of each subject.
+
+A subject's digest is kept once, and a row has its 32-bit id. The way back is a scan of those ids: a millisecond for a
+full shard, and no upkeep for any write (journal/catalog.md).
+"""
+
+from array import array
+from sys import getsizeof
+
+import numpy as np
+
+from efface.base.digests import DIGEST_BYTES
+from efface.engine.digest_index import DigestIndex, column, lengthen
+from efface.engine.heads import Keys, Rows, distinct, keys_in, spans
+
+_SEVERAL = 1 << 31
+_FEW_SUBJECTS = 8  # a scan for each of these is cheaper than one for all
+_LEAST_HOLES = 1024
+
+
+class SubjectLinks:
+    """A row with several subjects points at a list in `_ids` and `_rows`, which begins with a zero and its length."""
+
+    __slots__ = ("_holes", "_ids", "_own", "_rows", "_subjects", "count")
+
+    def __init__(self) -> None:
+        self._subjects = DigestIndex(DIGEST_BYTES)
+        self._own = array("I", [0])  # by row: 0, the id of its one subject, or _SEVERAL and where its list is
+        self._ids, self._rows = array("I"), array("I")
+        self.count = self._holes = 0
+
+    @property
+    def nbytes(self) -> int:
+        return self._subjects.nbytes + sum(map(getsizeof, (self, self._own, self._ids, self._rows)))
+
+    def make_room(self, rows: int) -> None:
+        lengthen(self._own, rows)
+
+    def of(self, row: int) -> bytes:
+        """Concatenated."""
+        own = self._own[row]
+        if own < _SEVERAL:
+            return bytes(self._subjects.entries[own * DIGEST_BYTES : (own + 1) * DIGEST_BYTES]) if own else b""
+        at = own - _SEVERAL
+        return self._subjects.digests(column(self._ids[at + 1 : at + 1 + self._rows[at]])).tobytes()
+
+    def counts(self, rows: Rows) -> Rows:
+        own = column(self._own).take(rows)
+        counts: Rows = (own != 0).astype(np.intp)
+        several = own >= _SEVERAL
+        counts[several] = column(self._rows).take(own[several] - _SEVERAL)
+        return counts
+
+    def of_all(self, rows: Rows) -> tuple[Rows, Keys]:
+        """How many each has, and all of them in turn."""
+        own, counts = column(self._own).take(rows), self.counts(rows)
+        several = np.flatnonzero(own >= _SEVERAL)
+        if not len(several):
+            return counts, self._subjects.digests(own.compress(own))
+        lists, ids = own[several] - _SEVERAL, own.repeat(counts)
+        ids[ids >= _SEVERAL] = column(self._ids).take(spans(lists + 1, counts[several]))
+        return counts, self._subjects.digests(ids)
+
+    def set(self, row: int, subjects: bytes) -> None:
+        if (own := self._own[row]) >= _SEVERAL:
+            if self.of(row) == subjects:
+                return
+            self._clear(np.array([row]))
+        elif own:
+            self.count -= 1
+        count = len(subjects) // DIGEST_BYTES
+        self.count += count
+        if count <= 1:
+            self._own[row] = self._subjects.add(subjects) if subjects else 0
+        else:
+            self._own[row] = _SEVERAL | len(self._ids)
+            self._ids.extend([0, *self._subjects.add_all(keys_in(subjects)).tolist()])
+            self._rows.extend([count] + [row] * count)
+
+    def set_all(self, rows: Rows, counts: Rows, subjects: Keys) -> None:
+        self._clear(rows)
+        self.count += len(subjects)
+        ids, each = self._subjects.add_all(subjects), counts.repeat(counts)
+        column(self._own)[rows[counts == 1]] = ids[each == 1]
+        if (several := counts > 1).any():
+            self._add_lists(rows[several], counts[several].astype(np.intp), ids[each > 1])
+
+    def rows_of_one(self, subject: bytes) -> Rows:
+        if not (wanted := self._subjects.find(subject)):
+            return np.empty(0, np.intp)
+        rows: Rows = (column(self._own) == wanted).nonzero()[0]
+        if self._ids and len(places := (column(self._ids) == wanted).nonzero()[0]):
+            return distinct(np.append(rows, column(self._rows).take(places)))
+        return rows
+
+    def rows_of(self, subjects: Keys) -> tuple[Rows, Rows]:
+        """Pairs of a subject's place among these and a row that has it, in that order."""
+        ids = self._subjects.find_all(subjects)
+        wanted = ids.compress(ids)
+        if not len(wanted):
+            return wanted, wanted
+        own = column(self._own)
+        rows = self._places_of(wanted, own)
+        pairs = own.take(rows).astype(np.int64) << 32 | rows
+        if self._ids and len(places := self._places_of(wanted, listed := column(self._ids))):
+            more = listed.take(places).astype(np.int64) << 32 | column(self._rows).take(places)
+            pairs = distinct(np.append(pairs, more))
+        if len(ids) == 1:
+            return np.zeros(len(pairs), np.intp), pairs & 0xFFFFFFFF
+        pairs.sort()
+        firsts = pairs.searchsorted(ids << 32)
+        sizes = pairs.searchsorted(ids + 1 << 32) - firsts
+        return np.arange(len(ids)).repeat(sizes), pairs.take(spans(firsts, sizes)) & 0xFFFFFFFF
+
+    def _places_of(self, wanted: Rows, ids: Rows) -> Rows:
+        if len(wanted) > _FEW_SUBJECTS:
+            is_wanted = np.zeros(self._subjects.end + 1, bool)  # the last is for the rows that have several
+            is_wanted[wanted] = True
+            return is_wanted.take(ids, mode="clip").nonzero()[0]
+        return np.concatenate([(ids == one).nonzero()[0] for one in dict.fromkeys(wanted.tolist())])
+
+    def _add_lists(self, rows: Rows, counts: Rows, ids: Rows) -> None:
+        lists = len(self._ids) + (counts + 1).cumsum() - counts - 1
+        for values in self._ids, self._rows:
+            lengthen(values, len(values) + len(ids) + len(rows))
+        places = spans(lists + 1, counts)
+        column(self._ids)[places], column(self._rows)[places] = ids, rows.repeat(counts)
+        column(self._own)[rows], column(self._rows)[lists] = lists | _SEVERAL, counts
+
+    def _clear(self, rows: Rows) -> None:
+        own = column(self._own).take(rows)
+        column(self._own)[rows] = 0
+        self.count -= int(np.count_nonzero(own))
+        if len(lists := own[own >= _SEVERAL] - _SEVERAL):
+            places = spans(lists + 1, column(self._rows).take(lists))
+            column(self._ids)[places] = 0
+            self.count, self._holes = self.count + len(lists) - len(places), self._holes + len(lists) + len(places)
+            if self._holes > max(_LEAST_HOLES, len(self._ids) // 2):
+                self._close_holes()
+
+    def _close_holes(self) -> None:
+        rows = np.flatnonzero(column(self._own) >= _SEVERAL)
+        lists = column(self._own).take(rows) - _SEVERAL
+        counts = column(self._rows).take(lists).astype(np.intp)
+        ids = column(self._ids).take(spans(lists + 1, counts))
+        self._ids, self._rows, self._holes = array("I"), array("I"), 0
+        self._add_lists(rows, counts, ids)
