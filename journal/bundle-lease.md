@@ -45,7 +45,7 @@ to see at one instant that no process has one.
 
 A *host* is the kernel's boot id with that folder's device and inode, so two processes have the same host only if each sees the
 other's locks. I had overlooked that virtual machines cloned from one memory image share all three, so the node's address is part of it too.
-Nodes in separate network namespaces of one machine therefore wait, and two such clones that both use loopback would still be confused. The lock belongs to a descriptor that all processes of one boot inherit, like the memory that holds the lease.
+Nodes in separate network namespaces of one machine therefore wait. The lock belongs to a descriptor that all processes of one boot inherit, like the memory that holds the lease.
 The byte depends on the cluster and the generation. So the new nodes can ask, and go on asking, and a recovery needs no code of its own.
 
 The bundle must know where leases can be. Nodes log their host, and while all have the same, no lease is taken or borrowed elsewhere.
@@ -55,6 +55,26 @@ peer's answer had come, and a look that was paused for long still gave a lease. 
 My first version took the whole lease only at the second or third look after a founding, and a test that took the bundle away at
 once lost its searches after ten seconds. A node now writes new terms to the bundle and looks again without waiting for its turn.
 
+## Clones that both use loopback
+
+The address does not tell two clones apart if both use loopback. A simulation showed the leak: the old nodes ran on without their
+bundle, a restore on a clone saw no lock, and an erased record was still served after the acknowledgement.
+
+| Option | Why not |
+| --- | --- |
+| No proof on loopback | That is where nearly every trial of a restore runs, and each would wait for 15 minutes |
+| The machine's other addresses, or its hardware's ids | Clones behind address translation have the same ones, and a laptop's change |
+| The hypervisor's generation id | Linux does not show it to programs |
+| One random number for each machine or cluster, in `/dev/shm` | An image that was made after any earlier run carries it into every clone |
+| A random trace of each start, in `/dev/shm` and in the log | Chosen. A clone has only the traces of starts from before its image was made |
+
+A node takes a whole lease on the common host only once the bundle has the trace of its start, and the proof needs all of those traces.
+A node that does not find the trace of its own last start says so, and earlier leases are then in doubt, as after a move to another host.
+Deleting the traces only makes a restore wait.
+
+This leaves an image of a machine *while its nodes run*, resumed twice. Nothing inside one copy can show that the other exists, and
+the two would also share each node's key and its vote in etcd. The manual names that among the assumptions.
+
 ## What it costs
 
 - An outage of the bundle alone stops tenants after 15 minutes. Before, it never did while the snapshots' place answered, or if there
@@ -62,4 +82,4 @@ once lost its searches after ten seconds. A node now writes new terms to the bun
 - On several machines or containers, and on one that has rebooted since the old nodes ran, erasures get 503 for the first 15 minutes
   after a restore or a recovery. They hide at once.
 - While there are snapshots and their place is away, erasures, changes of subjects, tokens and settings get 503, as they do without the bundle.
-- Each node adds one small entry to the log when its host changes.
+- Each node adds one small entry to the log when its host changes, and at each start if all nodes have one host. Each start adds 16 bytes to a file in `/dev/shm`.

@@ -40,6 +40,29 @@ def test_clones_of_one_kernel_are_told_apart_by_their_addresses():
     other.close()
 
 
+def test_a_clone_on_loopback_lacks_the_traces_of_later_starts(tmp_path, monkeypatch):
+    monkeypatch.setattr(presence, "FOLDER", tmp_path)
+    earlier = open_presence("cluster")
+    image = {path: path.read_bytes() for path in tmp_path.iterdir()}
+    later = open_presence("cluster")
+    assert earlier.has_trace(later.trace) and not earlier.has_trace(b"")
+    for path, content in image.items():
+        path.write_bytes(content)
+    clone = open_presence("cluster")
+    assert clone.host == later.host and clone.has_trace(earlier.trace) and not clone.has_trace(later.trace)
+    for each in earlier, later, clone:
+        each.close()
+
+
+def test_no_trace_is_written_through_a_link(tmp_path, monkeypatch):
+    monkeypatch.setattr(presence, "FOLDER", tmp_path)
+    (other := tmp_path / "other").touch()
+    (tmp_path / f"efface-starts-{os.geteuid()}").symlink_to(other)
+    node = open_presence("cluster")
+    assert node.host and not node.has_trace(node.trace) and not other.read_bytes()
+    node.close()
+
+
 def test_processes_that_see_other_folders_are_on_other_hosts_and_with_none_nothing_is_proved(tmp_path, monkeypatch):
     here = open_presence("cluster")
     monkeypatch.setattr(presence, "FOLDER", tmp_path)

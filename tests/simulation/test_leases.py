@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from efface.api import schemas as s
+from efface.base.config.settings import Member
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt, now_s
 from tests.simulation import restoring
@@ -113,6 +114,33 @@ async def test_a_host_is_a_proof_only_once_the_leases_on_the_former_one_have_end
     restoring.destroy(shop.world)
     await restore(shop, taken)
     assert bool(await attempt(shop.try_to_erase("ada"))) == has_passed
+
+
+def start_new_nodes_on(monkeypatch, host):
+    monkeypatch.setattr(Member, "machine", host)
+
+
+@simulated(bundle_lease_s=LEASE_S)
+async def test_a_restore_on_a_clone_of_the_old_machine_waits_for_the_nodes_that_run_on_there(shop, monkeypatch):
+    taken = await snapshot_of_records(shop)
+    start_new_nodes_on(monkeypatch, "clone of localhost")
+    with bundle_away(shop.world), snapshots_away(shop):
+        old = await restore(shop, taken)
+        await shop.erase("ada")
+        assert not await within(10, lambda: old.once("get_record", id="a"))
+
+
+@pytest.mark.parametrize("host", ["localhost", "clone of localhost"])
+@simulated(bundle_lease_s=LEASE_S)
+async def test_a_restart_puts_earlier_leases_in_doubt_only_if_it_is_on_a_clone(shop, monkeypatch, host):
+    taken = await snapshot_of_records(shop)
+    for machine in shop.world.machines.values():
+        restart(machine, host.encode())
+    await asyncio.sleep(8)
+    restoring.destroy(shop.world)
+    start_new_nodes_on(monkeypatch, host)
+    await restore(shop, taken)
+    assert bool(await attempt(shop.try_to_erase("ada"))) == (host == "localhost")
 
 
 @simulated(apart=True, bundle_lease_s=20.0)

@@ -39,7 +39,7 @@ class Lease:
         """A look that began then has found the bundle ours, with the log through this position."""
         env, terms = self._env, self._state.leases
         self.extend(began_s + LOOK_LASTS_S)
-        if terms.hosts and terms.changed_at <= position and self._may_hold(terms.host):
+        if terms.knows(env.node, env.presence.trace) and terms.changed_at <= position and self._may_hold(terms.host):
             self.announce()
             if env.uptime_s() < began_s + LOOK_LASTS_S:  # else a claim may have found the host vacant meanwhile
                 self.extend(began_s + min(env.settings.bundle_lease_s, terms.longest_s), terms.host)
@@ -91,10 +91,11 @@ class Outwaiting:
             await (asyncio.sleep(TICK_S) if self._log.booted else self._log.grown.wait(TICK_S))
 
     async def _step(self) -> None:
-        env, leases = self._env, self._state.leases
-        if leases.hosts.get(env.node) != env.presence.host:
-            await self._decide(c.RunsOn(env.node, env.presence.host))
-        if (old := self._neighbour) and env.presence.is_vacant(old.generation):
+        me, presence, leases = self._env.node, self._env.presence, self._state.leases
+        if leases.hosts.get(me) != presence.host or not leases.knows(me, presence.trace):
+            has_moved = me in leases.traces and not presence.has_trace(leases.traces[me])
+            await self._decide(c.RunsOn(me, presence.host, presence.trace, has_moved))
+        if (old := self._neighbour) and presence.is_vacant(old.generation):
             await self._decide(c.LeasesLapsed(old.claimed_at))
         if leases.doubted_at and self._left_s() <= 0:
             await self._decide(c.LeasesLapsed(leases.doubted_at))
@@ -102,8 +103,8 @@ class Outwaiting:
     @property
     def _neighbour(self) -> Predecessor | None:
         """The predecessor, if it could hold leases only on this node's host."""
-        old = self._state.leases.predecessor
-        return old if old and old.host and old.host == self._env.presence.host else None
+        old, here = self._state.leases.predecessor, self._env.presence
+        return old if old and old.host and old.host == here.host and all(map(here.has_trace, old.traces)) else None
 
     async def _decide(self, command: c.Command) -> None:
         await self._log.reach(await self._log.propose([command]))

@@ -71,7 +71,8 @@ class Lookout:
     def _lacks_terms(self) -> bool:
         """Whether the bundle has yet to get the terms of a whole lease."""
         terms = self._state.leases
-        return bool(self.seen and (not terms.hosts or self.seen[1].position < terms.changed_at))
+        is_known = terms.knows(self._env.node, self._env.presence.trace)
+        return bool(self.seen and (not is_known or self.seen[1].position < terms.changed_at))
 
     async def run(self) -> None:
         await together(self._keep_looking(), self._keep_asking(), self._heed_snapshots())

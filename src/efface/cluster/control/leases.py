@@ -22,11 +22,13 @@ class Predecessor(Struct):
     claimed_at: int  # the position of the last
     generation: int  # that it has ended
     host: bytes  # on which all their leases are held, if there is one
+    traces: list[bytes]  # of their nodes' last starts, which tell that host from its clones
 
 
 class Leases(Struct):
     longest_s: float = 0  # ever logged. A claim itself waits out the short leases of earlier releases
     hosts: dict[str, bytes] = {}  # by node: where it last started
+    traces: dict[str, bytes] = {}  # by node: of its last start, while they all have one host
     host: bytes = b""  # that all nodes have in common, if any
     changed_at: int = 0  # the position at which the terms last changed
     doubted_at: int = 0  # leases from before this position may last, and not keep to today's terms
@@ -36,6 +38,10 @@ class Leases(Struct):
         """Whether a replaced cluster may still serve what was erased at this position."""
         return self.predecessor is not None and position > self.predecessor.since
 
+    def knows(self, node: str, trace: bytes) -> bool:
+        """Whether the terms say all that they must of this start of the node."""
+        return bool(self.hosts) and (not self.host or self.traces.get(node) == trace)
+
     def settings_change(self, values: Mapping[str, Value], position: int) -> None:
         if (lease_s := float(bounded(values).get(SETTING, 0))) > self.longest_s:
             self.longest_s, self.changed_at = lease_s, position
@@ -44,11 +50,12 @@ class Leases(Struct):
         is_first = not self.hosts
         self.hosts = {name: host for name, host in self.hosts.items() if nodes[name].state != "removed"}
         self.hosts[command.node] = command.host
+        self.traces = {name: command.trace if name == command.node else self.traces[name] for name in self.hosts}
         host = command.host if len(set(self.hosts.values())) == 1 else b""
-        if is_first or host != self.host:
+        if host and not is_first and (host != self.host or command.has_moved):
+            self.doubted_at = position
+        if is_first or host or self.host:
             self.host, self.changed_at = host, position
-            if host and not is_first:
-                self.doubted_at = position
 
     def claim(self, generation: int, position: int, is_drill: bool) -> None:
         """`generation` is the one that has ended. A drill replaces nobody."""
@@ -59,9 +66,10 @@ class Leases(Struct):
             is_confined = earlier.host == self.host if earlier else True
             is_confined &= self.doubted_at == (earlier.claimed_at if earlier else 0)
             host = self.host if is_confined else b""
-            self.predecessor = Predecessor(earlier.since if earlier else position, position, generation, host)
+            traces = [*self.traces.values(), *(earlier.traces if earlier else ())]
+            self.predecessor = Predecessor(earlier.since if earlier else position, position, generation, host, traces)
             self.doubted_at = position
-        self.hosts, self.host, self.changed_at = {}, b"", position
+        self.hosts, self.traces, self.host, self.changed_at = {}, {}, b"", position
 
     def lapse(self, command: c.LeasesLapsed) -> None:
         if self.predecessor and command.position >= self.predecessor.claimed_at:
