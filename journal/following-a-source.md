@@ -34,7 +34,8 @@ and a deletion that lists fewer subjects must not be logged, or no marker would 
 
 - **A drop must not wait for a purge.** Replication made each drop durable by a purge, which takes the slice's upkeep lock. The audit
   holds that lock for up to a minute, and the shard's commits would have waited. These drops are made durable by the next sweep.
-  A crash may bring a marker back, which is harmless. A remote record is first overwritten by one with no subjects.
+  A crash may therefore bring a marker back. That was first thought harmless, but the id's next record then inherited the old subjects,
+  or was refused as stale. So a marker, like a remote record, is first overwritten by one with no id, subjects or revision.
 - **A lease can outlive a marker** if `deleted_keep_s` is short. A build now remembers its records' numbers. A new record
   counts as rewritten at the highest forgotten version, so that no embedding of the old text lands in it.
 - **The primary's view of the snapshots may lag.** It appends an empty entry to the log before it stamps, and then knows every snapshot that was begun.

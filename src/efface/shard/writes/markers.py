@@ -10,8 +10,10 @@ A write of the record voids its stamp, and so does any loss.
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from efface.base.duties import keep_up
-from efface.base.items import Head, Item, Kind
+from efface.base.items import Body, Head, Item, Kind, RecordDetail, encode_detail
 from efface.base.tasks import attempt, every, paced, paced_by
 from efface.engine.catalog import FORGOTTEN_KEY, Marker
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
@@ -65,9 +67,8 @@ class _Forgetting:
             if unstamped := await self._released(keys, lambda marker: not self._is_stamped(marker)):
                 await self._stamp(unstamped)
             # The first shard is asked again, since a late answer about the living record may have reached it.
-            if due := self._unchanged(await self._released(keys, self._is_due)):
-                self._drop(due)
-                await self._primary.committed()
+            if due := await self._released(keys, self._is_due):
+                await self._forget(due)
 
     def _is_stamped(self, marker: Marker) -> bool:
         return marker.stamp[0] > self._state.losses.latest_at
@@ -111,11 +112,7 @@ class _Forgetting:
         began_at = self._state.position
         await primary.mirror.propose()  # so that the state has every snapshot that was begun before this
         stamp = began_at, self._state.snapshots.taken
-
-        def weight_of(head: Head) -> int:
-            return STEP_BYTES // STEP_ITEMS + 64 * len(head.subjects)
-
-        async for some in paced_by(heads, STEP_BYTES, weight_of):
+        async for some in paced_by(heads, STEP_BYTES, _weight_of):
             await primary.writable()
             stamped = map(
                 partial(with_detail, stamp=stamp), (slice_.stored(each.key) for each in self._unchanged(some))
@@ -123,11 +120,28 @@ class _Forgetting:
             changes.store(primary, slice_, stamped)
         await primary.committed()
 
+    async def _forget(self, heads: list[Head]) -> None:
+        async for some in paced_by(heads, STEP_BYTES, _weight_of):
+            if unchanged := [head for head in self._unchanged(some) if self._is_due(self._catalog.markers[head.key])]:
+                self._drop(unchanged)
+        await self._primary.committed()
+
     def _drop(self, heads: list[Head]) -> None:
         """The watermark goes first, so that no version is given out again."""
         raise_mark(self._primary, self._slice, FORGOTTEN_KEY, max(head.version for head in heads))
+        changes.store(self._primary, self._slice, [_blank(head, self._catalog.markers[head.key]) for head in heads])
         self._primary.drop(self._slice, [head.key for head in heads])
         self._primary.env.metrics["efface_markers_forgotten_total"] += len(heads)
+
+
+def _weight_of(head: Head) -> int:
+    return STEP_BYTES // STEP_ITEMS + 64 * len(head.subjects)
+
+
+def _blank(head: Head, marker: Marker) -> Item:
+    """What a crash may bring back of a dropped marker. The id's next record can inherit nothing from it."""
+    detail = RecordDetail([], [], b"{}", rewritten=head.version, deleted_ms=marker.deleted_ms, stamp=marker.stamp)
+    return Item(replace(head, subjects=b""), Body("", "chunk", [], encode_detail(detail)))
 
 
 async def release_sources(primary: Primary, call: ReleaseSources) -> list[bytes]:
