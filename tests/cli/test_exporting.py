@@ -57,6 +57,15 @@ def test_an_export_is_imported_as_the_same_records(efface, export, client, tenan
     assert sorted(export(tenant).splitlines()) == sorted(line for line in lines.splitlines() if '"p3"' not in line)
 
 
+def test_a_record_that_has_gathered_subjects_over_many_writes_is_imported_whole(efface, export, client):
+    tenant, copy = uuid.uuid4().hex, uuid.uuid4().hex
+    for group in range(3):
+        client.put_records(tenant, [Record("list", [f"p{group}-{n}" for n in range(1000)])])
+    Path("all.jsonl").write_text(export(tenant))
+    assert efface("import", copy, "all.jsonl", "--json")["stored"] == 1
+    assert contents(client, copy) == contents(client, tenant)
+
+
 def test_an_export_can_be_of_one_person_and_is_in_the_audit_trail(export, client, tenant):
     def ids(*options):
         return sorted(json.loads(line)["id"] for line in export(tenant, *options).splitlines())

@@ -70,7 +70,7 @@ async def test_a_repeated_write_of_records_that_embedding_has_made_large_goes_in
 @scenario()
 async def test_a_record_with_all_the_subjects_it_can_hold_gets_no_more_and_holds_up_no_other(clients):
     names = [f"u{n}" for n in range(limits.SUBJECTS_IN_ALL)]
-    full = [s.Record("full", names[at : at + limits.SUBJECTS]) for at in range(0, len(names), limits.SUBJECTS)]
+    full = [s.Record("full", names[at : at + 1000]) for at in range(0, len(names), 1000)]
     assert set(await put(clients, full)) == {"stored"}
     last = [s.Record("full", ["one more"]), s.Record("other", ["u0"]), s.Record("full", ["u0"], [s.Chunk("new")])]
     assert await put(clients, last) == ["too_many_subjects", "stored", "stored"]

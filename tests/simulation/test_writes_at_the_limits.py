@@ -3,14 +3,18 @@
 import asyncio
 from collections import Counter
 
+import pytest
+
 from efface.api import limits
 from efface.api import schemas as s
+from efface.base.errors import Refused
 from efface.engine.index import terms
 from tests.simulation import world
 from tests.simulation.loop import current
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
 from tests.simulation.steps import calls_by_step
+from tests.simulation.test_following import on_last_shard
 from tests.simulation.test_heavy_writes import chinese
 
 A_LETTER_S = 1.1e-6  # a record with 4 MiB of Chinese takes a real core 1.5 s
@@ -72,3 +76,15 @@ async def test_a_thousand_updates_of_a_record_with_the_most_subjects_take_the_wo
     assert (failovers(shop), shop.shards[0].term) == (0, term)
     assert many < 5 * one, (one, many)
     assert await shop.text("list") == "1000 999"
+
+
+@simulated(shards=2)
+async def test_one_write_can_give_a_new_or_a_stored_record_all_the_subjects_that_it_can_hold(shop):
+    everyone = [f"member{n}" for n in range(limits.SUBJECTS_IN_ALL)]
+    await shop.store(record(stored := await on_last_shard(shop, 2), "text", who=everyone[0]))
+    for name in "new", stored:
+        await shop.store(s.Record(name, everyone))
+        assert (await shop.ask("get_record", id=name)).subjects == everyone
+    too_many = [s.Record(f"r{n}", everyone) for n in range(limits.BATCH_SUBJECTS // len(everyone) + 1)]
+    with pytest.raises(Refused, match="subjects"):
+        await shop.world.ask("write_records", shop.name, s.WriteRecords(too_many))

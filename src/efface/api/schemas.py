@@ -174,7 +174,7 @@ class Record(Request):
     removes one. Only these two need no `subjects`."""
 
     id: Id
-    subjects: Annotated[list[Id], Meta(max_length=limits.SUBJECTS)] = []
+    subjects: Annotated[list[Id], Meta(max_length=limits.SUBJECTS_IN_ALL)] = []
     chunks: Annotated[Sequence[Chunk], Meta(max_length=limits.CHUNKS)] = LEFT_OUT
     suggest: Annotated[Sequence[Annotated[str, Meta(min_length=1)]], Meta(max_length=limits.PHRASES)] = LEFT_OUT
     meta: dict[str, Any] = {}

@@ -15,6 +15,7 @@ from efface.importing.ahead import Parsed
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _EMPTY = ("", "null", "\\n")
 _YES, _NO = ("true", "t", "yes", "y", "1"), ("false", "f", "no", "n", "0", "none", *_EMPTY)
+_PEOPLE_REPEATED = 1000  # or an id with many rows would cost the square of their number
 _DATE = re.compile(r"\d{4}-\d\d-\d\d.*", re.ASCII)
 
 
@@ -75,7 +76,7 @@ def in_any_order(rows: Iterable[Parsed]) -> Iterator[Parsed]:
             continue
         known = list(dict.fromkeys(people.get(record.id, []) + record.subjects))
         people[record.id] = known
-        if record.if_related and record.subjects and len(known) <= limits.SUBJECTS:
+        if record.if_related and record.subjects and len(known) <= _PEOPLE_REPEATED:
             record.subjects = known
         yield line, record
 

@@ -8,7 +8,7 @@ import msgspec
 from msgspec import UNSET
 
 from efface.api import schemas as s
-from efface.api.limits import JOB_INPUT_BYTES, WRITTEN_BYTES
+from efface.api.limits import BATCH_SUBJECTS, JOB_INPUT_BYTES, WRITTEN_BYTES
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.items import EMBED, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.base.net.rpc import Call
@@ -124,6 +124,8 @@ class Writing(Erasing):
         seen = self._seen_by(tenant, request.seen)
         if not records:
             return s.WriteResults([], request.seen or "")
+        if sum([len(record.subjects) for record in records]) > BATCH_SUBJECTS:
+            raise Refused(413, "too_large", f"the records list over {BATCH_SUBJECTS} subjects; send smaller batches")
         async for some in paced_by(enumerate(records), STEP_WEIGHT, lambda pair: _weight(pair[1])):
             for at, record in some:
                 await _check_record(record, f"`records[{at}]`")
