@@ -29,6 +29,8 @@ LEAST_SHARD_CHUNKS = 2_000_000
 IDLE_CORES_PER_NODE = 0.25
 SETTLE_READING_S = 2.0
 SETTLE_WITHIN_S = 600
+SCRUBBED_WITHIN_S = 30
+DEAR_SCRUB_CHUNKS = 100_000  # A smaller snapshot is read back in too little time to show in the figures.
 
 
 async def load(plan: Plan, crew: Crew) -> Load:
@@ -62,8 +64,17 @@ async def take_snapshot(plan: Plan) -> float:
         if (snapshot := await client.create_snapshot()).state != "ready":
             raise Unavailable(f"the snapshot failed: {snapshot.detail}")
     taken_s = time.monotonic() - began
-    await settle(plan)  # It is read back at once.
+    if plan.workload.chunks >= DEAR_SCRUB_CHUNKS:
+        await _until_scrubbed(plan)
+    await settle(plan)
     return taken_s
+
+
+async def _until_scrubbed(plan: Plan) -> None:
+    """All shards first read the snapshot back together, after a pause in which the cluster looks settled."""
+    deadline = time.monotonic() + SCRUBBED_WITHIN_S
+    while time.monotonic() < deadline and not meters.total(await meters.read(plan.client_toml), meters.SCRUBBED_BYTES):
+        await asyncio.sleep(SETTLE_READING_S)
 
 
 async def settle(plan: Plan) -> bool:

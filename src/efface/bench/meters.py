@@ -11,6 +11,7 @@ from efface.client.transport import AsyncioTransport
 CPU_S = "efface_node_cpu_seconds_total"
 CPU_S_BY_KIND = 'efface_process_cpu_seconds_total{kind="'
 JOBS_WAITING = "efface_jobs_waiting"
+SCRUBBED_BYTES = "efface_snapshot_bytes_scrubbed_total"
 PATIENCE_S = 2.0
 
 
