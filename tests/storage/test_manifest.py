@@ -102,3 +102,15 @@ def test_a_load_does_not_wipe_out_the_signs_of_damage():
             await store.sync()
 
     asyncio.run(scenario())
+
+
+def test_the_thread_of_a_cancelled_sync_neither_lowers_a_count_nor_brings_a_segment_back():
+    async def scenario() -> None:
+        manifest = Manifest(disk := MemoryDisk(), MANIFEST)
+        await manifest.note(TENANT, {1: 5, 2: 5, 3: 5})
+        await manifest.strike(TENANT, [1])
+        manifest.raise_listed(TENANT, {1: 6, 2: 4, 3: 6})
+        disk.power_loss()
+        assert Manifest(disk, MANIFEST).slots(TENANT) == {2: 5, 3: 6}
+
+    asyncio.run(scenario())

@@ -5,7 +5,7 @@ leaves the files behind their manifest, and files that are behind it are an old 
 An entry that is itself damaged only says nothing, until the next load writes it again.
 """
 
-import asyncio
+import threading
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from struct import Struct
@@ -18,14 +18,15 @@ _ENTRY_BYTES = 32  # it never crosses a sector, so it is never torn
 
 
 class Manifest:
-    """Used from one event loop. The slices of a replica share it, and so share its syncs."""
+    """Used from one event loop, but for `raise_listed`. The slices of a replica share it, and so share its syncs."""
 
     def __init__(self, disk: Disk, path: str) -> None:
         self._disk, self._path = disk, path
         self._entries: dict[bytes, dict[int, tuple[int, int]]] = {}  # by tenant and segment: its place and its slots
         self._free: list[int] = []
         self._unsynced: dict[int, bytes] = {}  # by place
-        self._syncing = asyncio.Lock()
+        self._changing = threading.Lock()  # over the entries; never held for a call to the disk
+        self._flushing = threading.Lock()  # only threads take it
         raw = None
         with suppress(OSError):
             raw = disk.read_file(path)
@@ -47,23 +48,45 @@ class Manifest:
         return {segment: slots for segment, (_, slots) in self._entries.get(tenant, {}).items()}
 
     async def note(self, tenant: bytes, synced: Mapping[int, int]) -> None:
+        with self._changing:
+            is_due = self._raise(tenant, synced)
+        if is_due:
+            await self._disk.run(self._flush)
+
+    def raise_listed(self, tenant: bytes, synced: Mapping[int, int]) -> None:
+        """For the thread that has synced the segments, which spares `note` a call of its own unless one is new.
+
+        It adds no segment: the thread of a cancelled caller goes on, and must not bring back one that was struck out.
+        """
+        with self._changing:
+            listed = self._entries.get(tenant, {})
+            is_due = self._raise(tenant, {segment: slots for segment, slots in synced.items() if segment in listed})
+        if is_due:
+            self._flush()
+
+    def _raise(self, tenant: bytes, synced: Mapping[int, int]) -> bool:
+        """Whether any of these segments' entries has yet to become durable."""
+        is_due = False
         for segment, slots in synced.items():
             place, noted = self._entries.get(tenant, {}).get(segment, (None, 0))
             if slots > noted:
                 place = self._take_place() if place is None else place
                 self._entries.setdefault(tenant, {})[segment] = place, slots
                 self._unsynced[place] = with_checksum(_FIELDS.pack(tenant, segment, slots))
-        await self._sync()
+            is_due |= place in self._unsynced
+        return is_due
 
     async def strike(self, tenant: bytes, segments: Iterable[int]) -> None:
-        entries = self._entries.get(tenant, {})
-        for segment in filter(entries.__contains__, segments):
-            place, _ = entries.pop(segment)
-            self._unsynced[place] = bytes(_ENTRY_BYTES)
-            self._free.append(place)
-        if not entries:
-            self._entries.pop(tenant, None)
-        await self._sync()
+        with self._changing:
+            entries = self._entries.get(tenant, {})
+            for segment in filter(entries.__contains__, segments):
+                place, _ = entries.pop(segment)
+                self._unsynced[place] = bytes(_ENTRY_BYTES)
+                self._free.append(place)
+            if not entries:
+                self._entries.pop(tenant, None)
+        if self._unsynced:
+            await self._disk.run(self._flush)
 
     async def clear(self) -> None:
         for tenant in self.tenants():
@@ -75,24 +98,24 @@ class Manifest:
         self._places += 1
         return self._places - 1
 
-    async def _sync(self) -> None:
-        async with self._syncing:
-            if not (entries := dict(self._unsynced)):
+    def _flush(self) -> None:
+        """Writes the entries as they are now, so a late thread never writes over later ones."""
+        with self._flushing:
+            with self._changing:
+                entries = dict(self._unsynced)
+            if not entries:
                 return
-            # On the loop: the thread of a cancelled caller goes on, and must not write over later entries.
             if not self._exists:
                 self._disk.create(self._path)
                 self._exists = True
             for place, entry in entries.items():
                 self._disk.write(self._path, place * _ENTRY_BYTES, entry)
-            await self._disk.run(self._flush)
-            self._is_named = True
-            self._unsynced = {at: entry for at, entry in self._unsynced.items() if entries.get(at) != entry}
-
-    def _flush(self) -> None:
-        self._disk.sync(self._path)
-        if not self._is_named:
-            self._disk.sync_folder(parent(self._path))
+            self._disk.sync(self._path)
+            if not self._is_named:
+                self._disk.sync_folder(parent(self._path))
+                self._is_named = True
+            with self._changing:
+                self._unsynced = {at: entry for at, entry in self._unsynced.items() if entries.get(at) != entry}
 
 
 class Listing:
@@ -106,6 +129,9 @@ class Listing:
 
     async def note(self, synced: Mapping[int, int]) -> None:
         await self._manifest.note(self._tenant, synced)
+
+    def raise_listed(self, synced: Mapping[int, int]) -> None:
+        self._manifest.raise_listed(self._tenant, synced)
 
     async def strike(self, segments: Iterable[int]) -> None:
         await self._manifest.strike(self._tenant, segments)

@@ -366,7 +366,7 @@ class SegmentStore:
         slots = {segment.id: segment.slots for segment in segments.values()}
         by_path = {segment.path: segment.slots for segment in segments.values()}
         try:
-            await self._disk.run(partial(self._flush, by_path, self._names_changed_at > self._synced_changes))
+            await self._disk.run(partial(self._flush, by_path, slots, self._names_changed_at > self._synced_changes))
             if self._listing:
                 await self._listing.note(slots)
         except BaseException:
@@ -374,7 +374,7 @@ class SegmentStore:
             raise
         self._synced_changes = changes
 
-    def _flush(self, slots: dict[str, int], names_changed: bool) -> None:
+    def _flush(self, slots: dict[str, int], by_segment: dict[int, int], names_changed: bool) -> None:
         for path in slots:
             self._durably(self._disk.sync, path)
         if names_changed:
@@ -383,6 +383,8 @@ class SegmentStore:
         for path, count in slots.items():
             if count:
                 self._disk.write(path, 0, layout.pack_header(self._cipher, count))
+        if self._listing:
+            self._listing.raise_listed(by_segment)
 
     async def _shred_places(self, replaced: Iterable[Place], dropped: Iterable[Place]) -> int:
         older, newest = await _by_segment(replaced), await _by_segment(dropped)
