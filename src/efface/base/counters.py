@@ -116,6 +116,9 @@ class SharedCounters:
     def set_applied(self, store: int, position: int) -> None:
         self._cells[_APPLIED + store] = position
 
+    def is_hiding_any(self, shard: int) -> bool:
+        return self._cells[_HIDING + shard] > 0
+
     def is_hiding(self, shard: int, tenant: bytes) -> bool:
         """Whether the tenant with this sealed name may have dead bits yet to be set. Ask after `applied`."""
         count = self._cells[_HIDING + shard]
