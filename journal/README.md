@@ -71,6 +71,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 
 - [Snapshots that an erasure can reach](snapshots.md)
 - [Old folders are input to a restore, and never run](folder-restore.md)
+- [A snapshot's row takes its subjects with it](snapshot-subjects.md)
 - [Damage in a snapshot](snapshot-damage.md)
 - [Knowing that the snapshots' places are the right ones](snapshot-places.md)
 - [A compare-and-swap in a folder, and buckets as they are](object-stores.md)

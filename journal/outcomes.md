@@ -37,7 +37,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N17 | Old blocks below the file system | No fix possible | No call on a file reaches them. The shares of any key lie on the same kind of disk |
 | N18 | Freed memory and socket buffers | No fix possible | A process cannot wipe what the kernel, or Python's allocator, has taken back |
 | N19 | What was read out earlier | No fix possible | It is in the callers' hands |
-| N20 | The log links records' digests to people's | Tried and failed | A restore needs the pairs to hide people, and tombstones need the audit key unchanged. [Masking the snapshots' pairs](bugs/open/snapshot_pairs_digests.md) blinded verification, and made a purge's search 50 times slower. Sealing the log was not tried |
+| N20 | The log links records' digests to people's | Tried and failed | A restore needs the pairs to hide people, and tombstones need the audit key unchanged. The snapshots' pairs [are masked now](snapshot-subjects.md). Sealing the log was not tried |
 | N21 | A stub names its person for 90 s | Partly fixed | `test_no_stub_names_a_person_whose_erasure_is_complete`, `test_no_stub_names_an_erased_person_after_the_newest_snapshot_is_restored`. [Not where the log cannot answer](bugs/stub_names_person_after_complete.md) for the snapshots. Shown by `test_no_stub_in_a_restored_cluster_names_a_person_whose_erasure_is_complete` |
 | N22 | Artifact ids, references and tenants' names stay | Not reached | The caller chooses them, and the preview lists such ids. A call that deletes an artifact would be a new feature |
 | N23 | Other people's records quote the person | No fix possible | The cluster was never told that they are the person's, and to delete them would lose others' writes |

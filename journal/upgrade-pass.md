@@ -30,6 +30,8 @@ step logs its end, and `UpgradeEnded` closes the pass. After a crash each step s
   [a forked log got just after the start](bugs/pass_misses_rescued_subjects.md) count as logged before it.
 - **Swapped disks.** No erasure completes until the key is destroyed. After `evict_after_s`, or below three nodes, erasures go on and
   list the disk as `abandoned` for as long as the key lives.
+- **Snapshots.** The steps above can find a record of a person whose erasure was complete already, and snapshots that were taken in between
+  kept its text. So once the pass has ended, each shard's snapshots are purged of every erasure again, as they are after an old head has come back.
 - **Plain files.** Only a cluster that encrypts deals keys, so the log shows whether every restored cluster did.
 
 ## What was tried for the subjects
@@ -56,12 +58,12 @@ version in the bucket. The log can.
 - A spread tenant that had a `give-up`, a restore or an unvouched start under those releases is not served during its hand-over. If one
   of its shards is lost, that lasts until the shard is back or given up.
 - A start of 1d888f0 with a bare majority cannot be told from one on the operator's word. So a change of subjects that failed before
-  such a start counts as made, and that person's erasure takes the record.
+  such a start counts as made, and that person's erasure takes the record. That release logged both starts with the same
+  fields, and a record does not say when it was written, so no evidence is left to tell them apart. The other guess would let an erasure miss a
+  record. `tests/known_bugs/test_upgraded_subjects.py` shows it.
 
 ## What is left
 
 - A cluster that is lost before its pass has ended still relies on the restore's comparison of snapshots (`snapshots/unlogged.py`).
-- Where the pass finds a record of a person whose erasure was complete already, it removes the record from the replicas, and no restore
-  serves it. Snapshots that were taken in between keep its bytes until they are deleted, as the changelog's steps for e656f5a say.
 
 The tests are `tests/simulation/test_upgrade_pass.py`, and `tests/upgrade` on what each of the four releases stored.

@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from efface.engine.lineage.encoding import decode, encode
+from efface.engine.lineage.encoding import decode, decode_many, encode
 
 gaps = st.sampled_from([0, 1, 2, 255, 256, 257, 65535, 65536, 65537, 2**32 - 1, 2**32, 2**32 + 1]) | st.integers(0, 900)
 spaced = st.lists(gaps, max_size=60).map(lambda steps: np.cumsum(steps, dtype=np.uint64).tolist())
@@ -51,3 +51,15 @@ def test_cut_or_padded_bytes_are_refused(numbers: list[int], data: st.DataObject
 def test_bad_headers_are_refused(encoded: str, message: str) -> None:
     with pytest.raises(ValueError, match=message):
         decode(bytes.fromhex(encoded))
+
+
+def test_many_sets_decode_together_as_they_do_alone():
+    rng = np.random.default_rng(1)
+    spans = [(span, count) for span in (3, 100, 10**4, 10**7, 2**40, 2**63) for count in (0, 1, 7, 8, 90, 20_000)]
+    sets = [encode(rng.integers(0, span, count, np.uint64)) for span, count in spans * 3]
+    found = {
+        place: numbers.tolist()
+        for places, starts, in_a_row in decode_many(sets)
+        for place, numbers in zip(places, np.split(in_a_row, starts[1:]), strict=True)
+    }
+    assert found == {place: decode(encoded).tolist() for place, encoded in enumerate(sets) if encoded}

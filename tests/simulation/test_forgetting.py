@@ -1,11 +1,15 @@
 """Once an erasure is complete, no stub says whose record it was."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
 from efface.api import schemas as s
+from efface.erasure.custodian import NodeCustodian
 from efface.snapshots.custody import ArchiveCustodian
+from efface.snapshots.format import content
+from tests.set_up import need
 from tests.simulation import inspection
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.plain import record
@@ -35,6 +39,21 @@ async def test_no_stub_names_a_person_whose_erasure_is_complete(shop, has_snapsh
     certificate = await shop.certificate(await shop.erase("ada"))
     assert named(shop, "a") == {b""}
     assert certificate["records"] == 1
+
+
+@simulated()
+async def test_a_snapshot_from_a_replica_that_has_yet_to_purge_names_nobody_whom_the_archive_has_signed_for(shop):
+    def owed(custodian, owed=NodeCustodian._owed):
+        return ([0], []) if custodian._env.node == shop.shards[0].trusted[0] else owed(custodian)
+
+    await shop.store(record("b", "text"))
+    await shop.snapshot()
+    await shop.store(record("a", "text", who="ada"))
+    with patch.object(NodeCustodian, "_owed", owed), patch.object(content, "pack", wraps=content.pack) as pack:
+        status = await shop.status_after(10, await shop.erase("ada"))
+        need([each.name for each in status.waiting_on] == [shop.shards[0].trusted[0]], "one late node")
+        await shop.snapshot()
+    assert [item.head.subjects for call in pack.call_args_list for item in call.args[1] if item.head.purged] == [b""]
 
 
 @simulated()

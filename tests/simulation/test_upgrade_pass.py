@@ -18,6 +18,7 @@ from efface.snapshots import restore
 from efface.upgrade import replicas
 from tests.set_up import need
 from tests.simulation import inspection
+from tests.simulation.archive import words_in_snapshots
 from tests.simulation.archive_faults import flip
 from tests.simulation.bundling import Backup
 from tests.simulation.earlier import founded_by, start_this_release, upgrade
@@ -179,6 +180,26 @@ async def test_an_erasure_reaches_the_moved_records_that_an_earlier_release_has_
     assert await shop.found("canary") == sorted(held_by(shop, 0) + held_by(shop, 1))
 
 
+@founded_by(2, nodes=9, shards=3, evict_after_s=5.0)
+async def test_the_snapshots_lose_such_records_of_a_person_who_was_erased_before_the_upgrade(shop):
+    words = {name: make_word("c", number) for number, name in enumerate(NAMES)}
+    await shop.store(*(record(name, words[name]) for name in NAMES))
+    await shop.spread(2)
+    earlier = await shop.snapshot()
+    await shop.spread(3)
+    shop.lose(*shop.shards[1].holders)
+    await give_up(shop, 1)
+    await rebuild_as_an_earlier_release(shop, earlier)
+    await shop.store(*(record(name, words[name], who="lin") for name in held_by(shop, 2)))
+    await shop.certificate(await shop.erase("lin"))
+    await shop.snapshot()
+    hers = {words[name] for name in held_by(shop, 2)}
+    need(hers & await words_in_snapshots(shop.world), "her records in a snapshot")
+    await upgrade(shop)
+    await reach("the snapshots to be purged", lambda: not shop.world.etcd.state.upgrade.unpurged_shards)
+    assert (await words_in_snapshots(shop.world, unshown=True)) & {*words.values()} == {*words.values()} - hers
+
+
 # Disks that were swapped
 
 
@@ -283,6 +304,24 @@ async def test_they_also_regain_the_subjects_that_a_forked_log_got_only_after_th
     for person in "lin", "lou":
         await shop.certificate(await shop.erase(person))
     assert not await shop.found("secret") and await shop.has_text("other", "text")
+
+
+@founded_by(2)
+async def test_the_snapshots_lose_a_record_that_the_pass_finds_to_be_of_an_erased_person(shop):
+    await shop.store(record("r", secret := make_word("c", 1), who="bob"), record("other", kept := make_word("c", 2)))
+    backup = Backup(shop.world)
+    await shop.store(record("r", secret, who="lin"))
+    for name, machine in shop.world.machines.items():
+        machine.kill()
+        machine.disk, machine.standing = backup.images[name][0], Standing(unvouched=True)
+        machine.start()
+    await shop.settle()
+    await shop.certificate(await shop.erase("lin"))
+    await shop.snapshot()
+    need(secret in await words_in_snapshots(shop.world), "her record in a snapshot")
+    await upgrade(shop)
+    await reach("the snapshots to be purged", lambda: not shop.world.etcd.state.upgrade.unpurged_shards)
+    assert (await words_in_snapshots(shop.world, unshown=True)) & {secret, kept} == {kept}
 
 
 # Sealed snapshots that counted as plain

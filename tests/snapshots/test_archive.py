@@ -1,8 +1,9 @@
 import itertools
+from unittest.mock import patch
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from efface.base.items import Head, Item, Kind
 from efface.bundle.stores.objects import ArchiveError
@@ -10,6 +11,8 @@ from efface.engine.catalog import WATERMARK_KEY
 from efface.snapshots import slices
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import content_folder, last_part, write
+from efface.snapshots.format.keytree import KeyTree
+from tests.snapshots.test_keytree import earlier_tree
 from tests.snapshots.world import OPERATOR, SECRET, SLICE, World, subject
 
 both_modes = pytest.mark.parametrize("plain", [False, True], ids=["encrypted", "plain"])
@@ -139,11 +142,9 @@ async def test_every_key_and_subject_is_found_in_many_files_of_any_age(plain, mo
 
 @both_modes
 async def test_no_file_of_an_earlier_release_outlasts_that_releases_snapshots(plain):
-    world = await filled(plain)
-    async with world.task() as section:
-        keys, ref = await section.key_file(SLICE.tenant), section.slices[SLICE.tenant]
-        del world.site.bundle.objects[ref.name]
-        await write(world.site.bundle, ref, ([astuple(file)[:10] for file in keys.files], keys.views))
+    with patch.object(KeyTree, "new", earlier_tree):
+        world = await filled(plain)
+    keys = await world.key_file()
     await world.take(2)
     await world.retain(2)
     assert not world.site.content.objects.keys() & set(keys.objects) and len(await world.texts(2)) == 42

@@ -1,13 +1,20 @@
+import secrets
+
+import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from efface.snapshots.format.keytree import KeyTree
 
 
+def earlier_tree(rows):
+    return KeyTree(rows, {1: secrets.token_bytes(32)})
+
+
 @settings(deadline=None)
-@given(st.integers(1, 300), st.data())
-def test_puncturing_takes_exactly_the_named_keys(rows, data):
-    tree = KeyTree.new(rows)
+@given(st.sampled_from([KeyTree.new, earlier_tree]), st.integers(1, 300), st.data())
+def test_puncturing_takes_exactly_the_named_keys(new, rows, data):
+    tree = new(rows)
     expected = tree.keys()
     assert len(set(expected)) == rows
     for gone in data.draw(st.lists(st.lists(st.integers(0, rows - 1), max_size=20), max_size=4)):
@@ -22,3 +29,10 @@ def test_no_node_above_a_punctured_row_is_kept():
     assert len(tree.nodes) == 10
     assert not tree.nodes.keys() & {(1024 + 700) >> up for up in range(11)}
     assert tree.without(range(1024)).nodes == {}
+
+
+def test_each_mask_is_its_own_and_goes_with_its_row():
+    tree, rows = KeyTree.new(5), np.array([0, 0, 1, 1, 4])
+    before, after = tree.masks(rows), tree.without([1]).masks(rows)
+    assert len({*map(bytes, before), *(key[:16] for key in tree.keys())}) == 10  # noqa: SIM118
+    assert (before == after).all(axis=1).tolist() == [True, True, False, False, True]

@@ -87,7 +87,7 @@ class World:
 
     async def retain(self, *numbers):
         async with self.task() as section:
-            await section.retain(list(numbers))
+            await purge.retain(section, list(numbers))
 
     def record(self, name, *subjects, text=None):
         key = DIGESTS.of(TENANT, "record", name)

@@ -50,6 +50,7 @@ class ArchiveCustodian:
         self._logged = local_log.Tombstones(self._env.open_database(local_log.DATABASE))
         self._reckoned_s = float("-inf")
         self._unrepeated = dict.fromkeys(range(len(self._state.shards)), ledger.book.size)  # erasures, by shard
+        self._upgrading: set[int] = set()  # the shards that it has begun to purge again since the upgrade's pass
 
     def debts(self, shards: Iterable[int]) -> dict[int, Debt]:
         """For those of the shards that have a replica which has signed further than the archive."""
@@ -84,22 +85,34 @@ class ArchiveCustodian:
             raise Waiting(str(failure)) from failure
 
     def has_relapsed(self, shard: int) -> bool:
-        """Whether an old head may have brought back keys of erasures that the archive is no longer asked for."""
+        """Whether it may have keys of erasures that it is no longer asked for: from an old head, or an old release."""
         snapshots = self._state.snapshots
-        return bool(self._unrepeated.get(shard) and snapshots.has_outdated and not snapshots.restoring)
+        is_outdated = bool(self._unrepeated.get(shard) and snapshots.has_outdated)
+        return (is_outdated or self._follows_upgrade(shard)) and not snapshots.restoring
+
+    def _follows_upgrade(self, shard: int) -> bool:
+        """Once the pass has ended, the replicas and the log know all records that earlier erasures have missed."""
+        return bool(self._state.upgrade.ended_at) and shard in self._state.upgrade.unpurged_shards
 
     async def purge_again(self, shard: int) -> None:
         """One step, the newest erasures first. The caller holds the shard's turn. The open ones are owed again."""
+        if self._follows_upgrade(shard) and shard not in self._upgrading:
+            self._upgrading.add(shard)
+            self._unrepeated[shard] = self._ledger.book.size
         through, tenants, erased = self._unrepeated[shard], self._state.tenants, dict[bytes, list[bytes]]()
         after = max(through - ERASURES_AGAIN, 0)
-        owed = {batch.id for batches in self._ledger.tally.open.values() for batch in batches}
+        signed = self._ledger.signed_through(CUSTODIAN, shard)
+        owed = {batch.id for some in self._ledger.tally.open.values() for batch in some if batch.position > signed}
         for batch, tenant, digest in self._ledger.book.between(after, through):
             if batch not in owed and tenant in tenants and shard in tenants[tenant].shards:
                 erased.setdefault(tenant, []).append(digest)
         if erased:
-            with contextlib.suppress(AwaitsRepair):  # the other slices are purged, and a new snapshot is on its way
+            # After an old head the other slices are purged, and a new snapshot is about to replace all the rest.
+            with contextlib.suppress(*[AwaitsRepair] if self._state.snapshots.has_outdated else ()):
                 await self._purge(debt_of(self._state, shard, 0, {t: b"".join(some) for t, some in erased.items()}))
         self._unrepeated[shard] = after
+        if not after and shard in self._upgrading and self._follows_upgrade(shard):
+            await self._mirror.propose(self._archive.committed(), c.SnapshotsUpgraded(shard))
 
     async def close(self, position: int, taken: int) -> None:
         """Gives up custody. No snapshot was left at this position."""

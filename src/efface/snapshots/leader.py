@@ -67,7 +67,7 @@ class SnapshotLeader:
         self._outlook, self._mover = Outlook(mirror, self._election), ArchiveMover(mirror, self._sites, self._election)
         self._disowning = Disowning(self._snapshots, self._sites)
         self._shedding = Shedding(mirror, self._sites, self._secret)
-        SnapshotWorker(mirror, self._sites, self._election)
+        SnapshotWorker(mirror, ledger, self._sites, self._election)
         self._founded_ms, self._since_scheduled = 0, Age()
         self._leadership: Leadership | None = None
         self._progress_s, self._patience_s = now_s(), SILENT_S

@@ -1,4 +1,4 @@
-"""Takes the keys of erased items out of every snapshot of a slice. Content is rewritten only when it is plain.
+"""Takes the keys of erased and deleted items out of a slice's snapshots. Content is rewritten only when it is plain.
 
 A row goes when a tombstone names its key or one of its subjects; when its record was reached in a later version
 (reach.py); or when it is a version of an artifact with a source that has no row left, whoever that was about.
@@ -8,9 +8,10 @@ it. Until then its keys may open the last copies of its rows, in some copy of th
 erased rows of the file does without it already: it has lost nothing, so no new one would be taken to repair it.
 """
 
+import contextlib
 from collections import Counter
-from collections.abc import Container, Sequence
-from functools import cached_property
+from collections.abc import AsyncIterator, Container, Sequence
+from functools import cached_property, partial
 from itertools import chain
 
 import numpy as np
@@ -20,14 +21,16 @@ from numpy.typing import NDArray
 from efface.base.digests import DIGEST_BYTES
 from efface.bundle.copies import Damaged
 from efface.bundle.stores.objects import fetch
-from efface.engine.lineage.encoding import decode
+from efface.engine.lineage.encoding import decode_many
 from efface.snapshots import slices
 from efface.snapshots.bundle import KeyFile, View
 from efface.snapshots.format import content
-from efface.snapshots.format.content import ContentFile, Index
+from efface.snapshots.format.content import ContentFile, Index, NumberSet
 from efface.snapshots.reach import Erased
-from efface.snapshots.section import Section
+from efface.snapshots.section import Section, views_shown
 from efface.snapshots.sites import Site
+
+FEW_DIGESTS = 1024  # a search for more is prepared in a thread
 
 
 async def purge(
@@ -39,7 +42,8 @@ async def purge(
     """
     await section.site.require_no_history(section.folder_of(tenant))  # or what it replaces would stay as a version
     site, before = section.site, await section.key_file(tenant)
-    files, search = {file.name: file for file in before.files}, await site.offload(lambda: _Search(erased))
+    files = {file.name: file for file in before.files}
+    search = _Search(erased) if erased.size < FEW_DIGESTS else await site.offload(partial(_Search, erased))
     damage: Damaged | None = None
     for file in before.records_first:
         try:
@@ -53,7 +57,8 @@ async def purge(
             else:
                 raise
             continue
-        files[file.name] = await _purge_file(site, file, index, search)
+        condemned = await site.search(file, partial(search.condemned, file, index))
+        files[file.name] = await _purge_file(site, file, index, condemned)
     views = [_only(view, files) for view in before.views]
     if (after := KeyFile(list(files.values()), views)) != before:
         await section.stage(tenant, before, after)
@@ -64,22 +69,77 @@ async def purge(
     return search.removed
 
 
+async def retain(section: Section, snapshots: list[int], outdated_through: int = 0) -> None:
+    """Keeps only these snapshots. A view that none of them shows goes, with the files that only it used."""
+
+    async def thin(tenant: bytes) -> None:
+        since = section.slices[tenant].views_since
+        if not (needed := views_shown(since, snapshots, outdated_through)):
+            await section.drop_slice(tenant)
+        elif len(needed) < len(since):
+            before = await section.key_file(tenant)
+            after = KeyFile(before.files, [view for view in before.views if view.since in needed])
+            await section.stage(tenant, before, await _without_deleted(section.site, after))
+
+    await section.for_each(list(section.slices), thin)
+
+
+async def _without_deleted(site: Site, keys: KeyFile) -> KeyFile:
+    """Takes the rows that no snapshot shows, if they are of a deleted item or were made from one.
+
+    Their file may be shared by snapshots for years. Other old versions keep their keys, or the trees of a tenant with
+    many updates would wear out, and each snapshot would write all its files anew.
+    """
+    shown = slices.rows_shown(keys)
+    files = [file for file in keys.records_first if file.name in shown]
+    unshown = {file.name: file.tree.held() & ~shown[file.name] for file in files}
+    gone, after = set[bytes](), dict[str, ContentFile]()
+    async for file, index in _readable(site, [file for file in files if unshown[file.name].any()]):
+        gone.update(_keys_of(index, unshown[file.name]))
+    async for file, index in _readable(site, files if gone else []):
+        shown[file.name][index.deleted] = False
+        gone.difference_update(_keys_of(index, shown[file.name]))
+    if not gone:
+        return keys
+    search = await site.offload(partial(_Search, Erased(frozenset(), dict.fromkeys(gone, ()), b"")))
+    async for file, index in _readable(site, files):
+        condemned = await site.search(file, partial(search.condemned, file, index))
+        if rows := [row for row in condemned if unshown[file.name][row]]:
+            after[file.name] = await _purge_file(site, file, index, rows)
+    return KeyFile([after.get(file.name, file) for file in keys.files], keys.views)
+
+
+async def _readable(site: Site, files: list[ContentFile]) -> AsyncIterator[tuple[ContentFile, Index]]:
+    """A scrub reports the others, and no snapshot reuses them."""
+    for file in files:
+        with contextlib.suppress(Damaged):
+            yield file, await content.read_index(site.content, file)
+
+
+def _keys_of(index: Index, rows: NDArray[np.bool_]) -> list[bytes]:
+    return content.digests(content.column(index.keys).reshape(-1, 2)[rows].tobytes())
+
+
 def _only(view: View, files: Container[str]) -> View:
     rows = {name: rows for name, rows in view.rows.items() if name in files}
     return view if len(rows) == len(view.rows) else View(view.since, rows, is_partial=True)
 
 
-async def _purge_file(site: Site, file: ContentFile, index: Index, search: "_Search") -> ContentFile:
-    if not (condemned := await site.offload(lambda: search.condemned(file, index))):
-        return file
-    is_open = _open_rows(file, index)
-    rows = [row for row in condemned if is_open[row]]
-    tree = await site.offload(lambda: file.tree.without(rows)) if rows else file.tree
-    if file.plain:  # before the commit, so that a crash between the two leaves rows that the next purge still finds
+async def _purge_file(site: Site, file: ContentFile, index: Index, condemned: list[int]) -> ContentFile:
+    if condemned:
+        is_open = _open_rows(file, index)
+        is_telling = is_open | (file.tree.held() & (index.subject_counts() > 0) & file.is_masked)
+        if rows := [row for row in condemned if is_telling[row]]:
+            bodies = {row for row in rows if is_open[row]}.difference(index.outlines)
+            tree = await site.search(file, partial(file.tree.without, rows))
+            file = replace(file, tree=tree, items=file.items - len(bodies))
+    # Before the commit, so that a crash between the two leaves rows that the next purge still finds. An old copy may
+    # have brought back the frames of rows that are nobody's any more, so every purge looks at all of those.
+    if file.plain and not file.tree.held().all():
         stored = await fetch(site.content, file.name)
-        if (data := content.zeroed(stored.data, index, ~tree.held())) != stored.data:
+        if (data := await site.offload(partial(content.zeroed, stored.data, index, ~file.tree.held()))) != stored.data:
             await site.content.replace(file.name, data, stored.tag)
-    return replace(file, tree=tree, items=file.items - len(set(rows).difference(index.outlines)))
+    return file
 
 
 def _open_rows(file: ContentFile, index: Index) -> NDArray[np.bool_]:
@@ -103,10 +163,10 @@ class _Search:
         self._subjects = _Sieve(content.prefixes(b"".join(erased.tombstones)))
 
     def condemned(self, file: ContentFile, index: Index) -> list[int]:
-        """Also those that have lost their keys already. It must be given the files of records first."""
+        """Some may have lost their keys already. It must be given the files of records first."""
         causes, is_open = self._named(index), _open_rows(file, index)
         if file.artifacts:
-            self._add_derived(index, causes)
+            self._add_derived(file, index, causes)
         else:
             numbers = content.column(index.numbers)
             for number, tombstones in zip(numbers[list(causes)].tolist(), causes.values(), strict=True):
@@ -117,9 +177,9 @@ class _Search:
         return list(causes)
 
     @cached_property
-    def _living(self) -> NDArray[np.uint64]:
-        numbers = np.sort(np.concatenate(self._open))
-        return numbers[~content.among(numbers, np.sort(np.fromiter(self._by_number, np.uint64)))]
+    def _living(self) -> NumberSet:
+        numbers = np.concatenate(self._open)
+        return NumberSet(numbers[~content.among(numbers, np.sort(np.fromiter(self._by_number, np.uint64)))])
 
     def _named(self, index: Index) -> dict[int, set[bytes]]:
         causes = {}
@@ -133,11 +193,13 @@ class _Search:
                 causes.setdefault(row, set()).add(subject)
         return causes
 
-    def _add_derived(self, index: Index, causes: dict[int, set[bytes]]) -> None:
-        for row, encoded in index.sources.items():
-            sources = decode(encoded)
-            if not content.among(sources, self._living).all():
-                causes.setdefault(row, set()).update(*filter(None, map(self._by_number.get, sources.tolist())))
+    def _add_derived(self, file: ContentFile, index: Index, causes: dict[int, set[bytes]]) -> None:
+        is_held = file.tree.held().tolist()
+        rows = [row for row in index.sources if is_held[row]]
+        for places, starts, sources in decode_many([index.sources[row] for row in rows]):
+            dead = self._living.lacking(sources)
+            for at, number in zip(starts.searchsorted(dead, "right").tolist(), sources[dead].tolist(), strict=True):
+                causes.setdefault(rows[places[at - 1]], set()).update(self._by_number.get(number, ()))
 
 
 class _Sieve:

@@ -40,11 +40,15 @@ class Erased:
     records: Mapping[bytes, Sequence[bytes]]  # the keys that they have reached, with the tombstones known to have
     gone_artifacts: bytes  # the keys of the tenant's dead artifacts that will not be rebuilt
 
+    @property
+    def size(self) -> int:
+        return len(self.tombstones) + len(self.records) + len(self.gone_artifacts) // DIGEST_BYTES
+
 
 class Reach:
     def __init__(self, mirror: StateFollower) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
-        self._logged = local_log.Tombstones(self._env.open_database(local_log.DATABASE))
+        self.logged = local_log.Tombstones(self._env.open_database(local_log.DATABASE))
 
     async def of(self, site: Site, brief: calls.Brief, tenant: bytes, targets: calls.Targets) -> Erased:
         known, own = self._state.tenants[tenant], brief.ticket.shard
@@ -70,7 +74,7 @@ class Reach:
             raise Unavailable("the tenant has been erased meanwhile, so its replicas know no records")
         if lost_at := self._state.position if lost else self._state.losses.latest_at:
             async for subjects in paced(unpack(targets.tombstones), SUBJECTS_A_STEP):
-                for record, subject, _ in self._logged.records(subjects, lost_at):
+                for record, subject, _ in self.logged.records(subjects, lost_at):
                     causes[record].append(subject)
         async for records in paced(unpack(targets.reached), RECORDS_A_STEP):
             causes |= {record: [] for record in records if record not in causes}

@@ -142,17 +142,3 @@ class Section:
             return 0
         self._dropped_keys.append(ref.name)
         return ref.items
-
-    async def retain(self, snapshots: list[int], outdated_through: int = 0) -> None:
-        """Keeps only these snapshots. A view that none of them shows goes, with the files that only it used."""
-
-        async def thin(tenant: bytes) -> None:
-            since = self.slices[tenant].views_since
-            if not (needed := views_shown(since, snapshots, outdated_through)):
-                await self.drop_slice(tenant)
-            elif len(needed) < len(since):
-                before = await self.key_file(tenant)
-                views = [view for view in before.views if view.since in needed]
-                await self.stage(tenant, before, KeyFile(before.files, views))
-
-        await self.for_each(list(self.slices), thin)

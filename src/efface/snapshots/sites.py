@@ -13,6 +13,7 @@ from efface.base.config.settings import PLACE_KEYS
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
 from efface.cluster.control.follower import StateFollower
 from efface.snapshots.bundle import HEAD, Head, last_part
+from efface.snapshots.format.content import ContentFile
 
 PARALLEL_SLICES = 8
 MARKERS = "markers"
@@ -49,6 +50,10 @@ class Site:
     @property
     def stores(self) -> tuple[ObjectStore, ObjectStore]:
         return self.bundle, self.content
+
+    async def search(self, file: ContentFile, work: Callable[[], T]) -> T:
+        """Runs work on a file's index."""
+        return work() if file.is_small else await self.offload(work)
 
     async def head(self) -> tuple[Head | None, str | None]:
         """The bundle's head and its tag, if there is one."""

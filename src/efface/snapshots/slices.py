@@ -121,6 +121,15 @@ def files_in(keys: KeyFile, number: int) -> list[tuple[ContentFile, bytes]]:
     return [(file, rows[file.name]) for file in keys.records_first if file.name in rows]
 
 
+def rows_shown(keys: KeyFile) -> dict[str, NDArray[np.bool_]]:
+    """By any snapshot, for each file that one uses."""
+    shown = {}
+    for file in keys.files:
+        if views := [_unpack_rows(view.rows[file.name], file) for view in keys.views if file.name in view.rows]:
+            shown[file.name] = np.logical_or.reduce(views)
+    return shown
+
+
 async def read(
     section: Section, tenant: bytes, keys: KeyFile, file: ContentFile, number: int, whole: bool = True
 ) -> AsyncIterator[list[Item]]:
@@ -219,7 +228,7 @@ async def _reuse(
     rows = {}
     for file in files:
         worn = len(file.tree.nodes) > 32 + file.tree.rows * TREE_NODES_A_ROW_MAX
-        if worn or file.name in merged or file.plain != site.plain or not file.is_reusable:
+        if worn or file.name in merged or file.plain != site.plain or not file.is_masked:
             continue
         try:
             found = await inspect(section, tenant, keys, file)

@@ -3,11 +3,14 @@
 Everything is read again from the stores, starting at the bundle's head: every row of every file that has keys.
 """
 
-from bisect import bisect_right
 from collections.abc import Awaitable, Callable, Iterable
+from functools import cached_property, partial
 
-from efface.bundle.stores.objects import OWN_NAME, ArchiveError, TakenOver, fetch
-from efface.engine.lineage.encoding import decode
+import numpy as np
+from numpy.typing import NDArray
+
+from efface.bundle.stores.objects import OWN_NAME, ArchiveError, TakenOver
+from efface.engine.lineage.encoding import decode_many
 from efface.snapshots.bundle import (
     Catalog,
     KeyFile,
@@ -19,7 +22,7 @@ from efface.snapshots.bundle import (
     read_manifest,
 )
 from efface.snapshots.format import content
-from efface.snapshots.format.content import ContentFile, Index
+from efface.snapshots.format.content import ContentFile, Index, NumberSet
 from efface.snapshots.reach import Erased
 from efface.snapshots.section import Ticket
 from efface.snapshots.sites import Site, for_each
@@ -82,40 +85,52 @@ async def _in_slice(site: Site, folder: str, ref: KeyFileRef | None, erased: Era
     found = len(set(listed).difference(keys.objects))
     if erased is None:
         return found + len(keys.files)
-    banned = erased.tombstones.union(erased.records, content.digests(erased.gone_artifacts))
-    living, dead = set[int](), set[int]()
+    audit = _Audit(erased)
     for file in keys.records_first:
-        found += await _in_file(site, file, banned, living, dead)
+        index = await content.read_index(site.content, file)
+        found += await site.search(file, partial(audit.readable, file, index))
+        if file.plain and not file.tree.held().all():
+            found += await site.offload(partial(_unzeroed, file, index, await content.read(site.content, file)))
     return found
 
 
-async def _in_file(site: Site, file: ContentFile, banned: frozenset[bytes], living: set[int], dead: set[int]) -> int:
-    index = await content.read_index(site.content, file)
-    rows = await site.offload(lambda: _erased_rows(file, index, banned, living, dead))
-    if not rows:
-        return 0
-    held, (starts, ends) = file.tree.held(), index.frames()
-    data = (await fetch(site.content, file.name)).data if file.plain else b""
-    frames = ((row, int(starts[row]), int(ends[row])) for row in rows)
-    return sum(start < end and bool(held[row] or not content.is_blank(data[start:end])) for row, start, end in frames)
+def _unzeroed(file: ContentFile, index: Index, data: bytes) -> int:
+    """Nobody can tell whose a row was that has lost its key, so none may have its plain frame."""
+    starts, ends = (bounds[~file.tree.held()].tolist() for bounds in index.frames())
+    return sum(not content.is_blank(data[start:end]) for start, end in zip(starts, ends, strict=True))
 
 
-def _erased_rows(
-    file: ContentFile, index: Index, banned: frozenset[bytes], living: set[int], dead: set[int]
-) -> set[int]:
-    """Adds the numbers of its records to `living` and `dead`. A source that is not known to live counts as erased."""
-    subject_ends = content.column(index.subject_ends).tolist()
-    rows = {row for row, key in enumerate(content.digests(index.keys)) if key in banned}
-    rows.update(
-        bisect_right(subject_ends, at)
-        for at, subject in enumerate(content.digests(index.subjects))
-        if subject in banned
-    )
-    if not file.artifacts:
-        numbers, (starts, ends) = content.column(index.numbers), index.frames()
-        living.update(numbers[file.tree.held() & (starts < ends)].tolist())
-        dead.update(numbers[list(rows)].tolist())
-    for row, encoded in index.sources.items():
-        if not (living.issuperset(sources := decode(encoded).tolist()) and dead.isdisjoint(sources)):
-            rows.add(row)
-    return rows
+class _Audit:
+    """It must be given the files of records first. A source that is not known to live counts as erased."""
+
+    def __init__(self, erased: Erased) -> None:
+        self._banned = erased.tombstones.union(erased.records, content.digests(erased.gone_artifacts))
+        self._prefixes = np.sort(content.prefixes(b"".join(self._banned)))
+        self._open, self._dead = [np.zeros(0, np.uint64)], [np.zeros(0, np.uint64)]  # the numbers of records
+
+    def readable(self, file: ContentFile, index: Index) -> int:
+        """How many erased rows still have the key to their body or to their subjects."""
+        held, (starts, ends) = file.tree.held(), index.frames()
+        is_erased, naming = np.zeros(file.tree.rows, np.bool_), self._banned_places(index.subjects)
+        is_erased[self._banned_places(index.keys)] = True
+        is_erased[content.column(index.subject_ends).searchsorted(naming.astype(np.uint64), "right")] = True
+        if file.artifacts:
+            rows = np.intersect1d(np.flatnonzero(held), np.fromiter(index.sources, np.intp), assume_unique=True)
+            for places, firsts, sources in decode_many([index.sources[row] for row in rows.tolist()]):
+                is_erased[rows[places][firsts.searchsorted(self._living.lacking(sources), "right") - 1]] = True
+        else:
+            self._open.append(content.column(index.numbers)[held & (starts < ends)])
+            self._dead.append(content.column(index.numbers)[is_erased])
+        if not (is_erased := is_erased & held).any():
+            return 0
+        return int((is_erased & ((starts < ends) | ((index.subject_counts() > 0) & file.is_masked))).sum())
+
+    @cached_property
+    def _living(self) -> NumberSet:
+        numbers = np.concatenate(self._open)
+        return NumberSet(numbers[~content.among(numbers, np.sort(np.concatenate(self._dead)))])
+
+    def _banned_places(self, digests: bytes) -> NDArray[np.intp]:
+        places = np.flatnonzero(content.among(content.prefixes(digests), self._prefixes))
+        found = content.digests(content.column(digests).reshape(-1, 2)[places].tobytes())
+        return places[np.fromiter(map(self._banned.__contains__, found), np.bool_, len(found))]

@@ -10,6 +10,9 @@ from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
+from efface.base.digests import unpack
 from efface.base.errors import Refused, Unavailable
 from efface.base.items import Item, Kind
 from efface.base.net.rpc import Call
@@ -17,14 +20,17 @@ from efface.base.tasks import Signal, now_s
 from efface.bundle.copies import Damaged
 from efface.bundle.stores.objects import ArchiveError, Full, ObjectStore, TakenOver
 from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.local_log import Tombstones
+from efface.cluster.control.snapshots import CUSTODIAN
 from efface.engine.slice import steps
+from efface.erasure.ledger import Ledger
 from efface.shard.routing import ask_primary, settle_links
 from efface.shard.spread.taking import TakeMoved
 from efface.snapshots import calls, pulse, slices, verify
 from efface.snapshots.bundle import Turn
 from efface.snapshots.dispatch import FULL, WAITING, Waiting
 from efface.snapshots.election import Election
-from efface.snapshots.purge import purge
+from efface.snapshots.purge import purge, retain
 from efface.snapshots.reach import Erased, Reach
 from efface.snapshots.scrub import scrub
 from efface.snapshots.section import Section, Ticket
@@ -51,7 +57,8 @@ async def _require_answer(store: ObjectStore) -> None:
 
 
 class SnapshotWorker:
-    def __init__(self, mirror: StateFollower, sites: Sites, election: Election) -> None:
+    def __init__(self, mirror: StateFollower, ledger: Ledger, sites: Sites, election: Election) -> None:
+        self._ledger = ledger
         self._mirror, self._env, self._state, self._site = mirror, mirror.env, mirror.state, sites.at
         self._running: dict[Turn, int | None] = {}  # with the shard that it may write to
         self._ended, self._reach, self._election = Signal(), Reach(mirror), election
@@ -131,6 +138,7 @@ class SnapshotWorker:
         # An outdated snapshot's files may hold erased rows again, and those of one that is not kept may be shed.
         base = 0 if snapshots.has_outdated else max((kept for kept in snapshots.kept if kept < number), default=0)
         deadline_s, saved, obstacles = now_s() + STEP_S, list[bytes](), list[str]()
+        signed = max(self._ledger.signed_through(CUSTODIAN, section.shard), self._ledger.proven_through)
 
         def due() -> Iterator[bytes]:
             return (tenant for tenant in call.tenants if now_s() < deadline_s)
@@ -139,7 +147,8 @@ class SnapshotWorker:
             try:
                 if not self._state.tenants[tenant].gone:
                     await self._settle_links(section.shard, tenant)
-                    await slices.save(section, number, tenant, _LiveSlice(self._mirror, brief, tenant), base)
+                    live = _LiveSlice(self._mirror, brief, tenant, self._reach.logged, signed)
+                    await slices.save(section, number, tenant, live, base)
                 saved.append(tenant)
             except ArchiveError:
                 raise
@@ -158,7 +167,7 @@ class SnapshotWorker:
 
     async def _thin(self, call: calls.ThinSlices) -> calls.Changed:
         section = await self._claim(call.brief.ticket)
-        await section.retain(call.snapshots, call.outdated_through)
+        await retain(section, call.snapshots, call.outdated_through)
         return calls.Changed(section.losses, await section.finish())
 
     async def _scrub(self, call: calls.ScrubSlices) -> calls.Scrubbed:
@@ -249,8 +258,11 @@ class SnapshotWorker:
 
 
 class _LiveSlice:
-    def __init__(self, mirror: StateFollower, brief: calls.Brief, tenant: bytes) -> None:
-        self._mirror, self._brief, self._tenant = mirror, brief, tenant
+    def __init__(
+        self, mirror: StateFollower, brief: calls.Brief, tenant: bytes, logged: Tombstones, signed: int
+    ) -> None:
+        """No purge of the archive is to come for the erasures through the position `signed`."""
+        self._mirror, self._brief, self._tenant, self._logged, self._signed = mirror, brief, tenant, logged, signed
         self._known = mirror.state.tenants[tenant]
 
     async def states(self) -> dict[bytes, int]:
@@ -267,7 +279,12 @@ class _LiveSlice:
             items, used = await _ask(self._mirror, self._brief, calls.Export, self._tenant, keys[at : at + EXPORT_KEYS])
             at += used
             self._mirror.env.metrics["efface_snapshot_items_saved_total"] += len(items)
-            yield items
+            yield [self._nameless(item) if item.head.purged and item.head.subjects else item for item in items]
+
+    def _nameless(self, stub: Item) -> Item:
+        """This replica may purge later than the one that the archive has followed, and so still name the person."""
+        gone = self._logged.among(named := list(unpack(stub.head.subjects)), self._signed)
+        return Item(replace(stub.head, subjects=b"".join(each for each in named if each not in gone)), stub.body)
 
     def owns(self, record: bytes) -> bool:
         return self._known.shard_of(record) == self._brief.ticket.shard

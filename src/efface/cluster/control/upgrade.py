@@ -18,6 +18,7 @@ class Upgrade(Struct):
     unlogged_shards: list[int] = []  # whose records may have gained subjects that the log lacks
     swapped: dict[str, int] = {}  # by node: the incarnation whose key also opens a disk that was taken out
     waits_for_keys: bool = False  # no erasure completes while one of those keys lives
+    unpurged_shards: list[int] = []  # whose snapshots may hold records that the pass finds to be of erased people
 
     @property
     def is_running(self) -> bool:
@@ -50,6 +51,8 @@ def apply(state: "ClusterState", command: c.UpgradeCommand) -> None:
             _begin(state, command)
         case c.ShardUpgraded() if command.shard in upgrade.unlogged_shards:
             upgrade.unlogged_shards.remove(command.shard)
+        case c.SnapshotsUpgraded() if command.shard in upgrade.unpurged_shards:
+            upgrade.unpurged_shards.remove(command.shard)
         case c.AbandonSwappedDisks():
             upgrade.waits_for_keys = False
         case c.UpgradeEnded() if upgrade.is_running:
@@ -72,3 +75,5 @@ def _begin(state: "ClusterState", command: c.Upgraded) -> None:
     for key, tenant in state.tenants.items():
         if tenant.flipped_at and not tenant.gone and (starts or reloaded.intersection(tenant.shards)):
             tenant.handing_over, state.spreading[key] = tenant.shards, None
+    if state.snapshots.kept and (starts or reloaded or command.lacks_subjects):
+        upgrade.unpurged_shards = list(range(len(state.shards)))

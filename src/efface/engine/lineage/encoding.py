@@ -4,7 +4,7 @@ The gaps between the sorted numbers are stored at one width, whichever comes out
 marked with the width's largest value and stored in full at the end. Both directions are a few array operations.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from struct import Struct
 
 import numpy as np
@@ -17,6 +17,7 @@ _HEADER = Struct("<BBI")  # format version, bits a gap, how many numbers
 _WIDTHS = (1, 8, 16, 32)
 _TYPES: dict[int, np.dtype[np.unsignedinteger]] = {bits: np.dtype(f"<u{max(1, bits // 8)}") for bits in _WIDTHS}
 _WIDE = np.dtype("<u8")
+_MANY_STEP = 1 << 15  # numbers, which then stay in the processor's cache
 _UNION_STEP = 1 << 21  # numbers gathered before their repeats are dropped
 
 
@@ -64,6 +65,37 @@ def decode(encoded: bytes) -> Numbers:
     steps[marked] = np.frombuffer(encoded[wide_at:], _WIDE)
     steps[1:] += 1
     return steps.cumsum(out=steps)
+
+
+def decode_many(sets: Sequence[bytes]) -> Iterator[tuple[list[int], NDArray[np.intp], Numbers]]:
+    """Sound sets, a step at a time: their places in `sets`, where each starts, and the numbers of all in a row."""
+    waiting, sizes = {bits: list[int]() for bits in _WIDTHS}, dict.fromkeys(_WIDTHS, 0)
+    for place, encoded in enumerate(sets):
+        if encoded:
+            _, bits, count = _HEADER.unpack_from(encoded)
+            waiting[bits].append(place)
+            sizes[bits] += count
+            if sizes[bits] >= _MANY_STEP:
+                yield waiting[bits], *_decode_alike([sets[at] for at in waiting[bits]], bits)
+                waiting[bits], sizes[bits] = [], 0
+    for bits, places in waiting.items():
+        if places:
+            yield places, *_decode_alike([sets[at] for at in places], bits)
+
+
+def _decode_alike(sets: list[bytes], bits: int) -> tuple[NDArray[np.intp], Numbers]:
+    counts = np.array(list(map(count_of, sets)))
+    parts = list(zip(sets, (_HEADER.size + (counts * bits + 7) // 8).tolist(), strict=True))
+    narrow = np.frombuffer(b"".join([encoded[_HEADER.size : end] for encoded, end in parts]), _TYPES[bits])
+    if bits == 1:  # each set is padded to a whole byte
+        is_gap = np.tile([True, False], len(sets)).repeat(np.column_stack([counts, -counts % 8]).ravel())
+        narrow = np.unpackbits(narrow.view(np.uint8))[is_gap]
+    steps, starts = narrow.astype(np.uint64), counts.cumsum() - counts
+    steps[narrow == (1 << bits) - 1] = np.frombuffer(b"".join([encoded[end:] for encoded, end in parts]), _WIDE)
+    steps += 1
+    steps[starts] -= 1
+    steps[starts[1:]] -= np.add.reduceat(steps, starts)[:-1]  # so that one running sum starts anew with each set
+    return starts, steps.cumsum(out=steps)
 
 
 def count_of(encoded: bytes) -> int:

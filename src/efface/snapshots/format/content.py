@@ -1,9 +1,9 @@
 """A content file: a frame for each item's body under that row's own key, then all heads, then an index.
 
-Heads and index hold no personal data and share one key. The index is in columns, so that a purge finds its rows
-without decoding any item. With encryption off a frame is the plain body and a checksum, and a purge zeroes it
-and marks it as erased. Every row needs the heads and the index, so a spare copy of both ends the file, and damage
-costs only its own rows.
+Heads and index hold digests and share one key. The index is in columns, so that a purge finds its rows without
+decoding any item. It alone has the subjects, each masked under its row's key, so a row that has lost its key is
+nobody's. With encryption off a frame is the plain body and a checksum, and a purge zeroes it and marks it as erased.
+Every row needs the heads and the index, so a spare copy of both ends the file, and damage costs only its own rows.
 
 An artifact that can be rebuilt takes two rows: itself, and its outline (id, recipe and parents, but no content). An
 erased parent takes the first and leaves the second, so that a restored cluster can build it again for the bystanders.
@@ -32,9 +32,10 @@ from efface.snapshots.format.keytree import KeyTree
 
 T = TypeVar("T")
 
-_FORMAT = b"efface-content-1\n"
+_FORMAT = b"efface-content-2\n"
 _NONCE = bytes(12)  # a row's key seals one frame, once
 _CHECKSUM_BYTES = 4
+_SMALL_INDEX_BYTES = 128 << 10
 _ERASED = b"gone"  # in place of a zeroed frame's checksum, since damage makes zeros too
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -54,7 +55,16 @@ class ContentFile(Struct, array_like=True, frozen=True):
     index_key: bytes
     tree: KeyTree
     has_spare: bool = False
-    is_reusable: bool = False  # not those of earlier releases, whose erasures may have missed a row
+
+    @property
+    def is_masked(self) -> bool:
+        """Earlier releases masked no subject."""
+        return bool(self.tree.salt)
+
+    @property
+    def is_small(self) -> bool:
+        """Then a search of its index takes about as long as handing that to a thread."""
+        return self.size - self.index_at < _SMALL_INDEX_BYTES
 
     @property
     def copies(self) -> tuple[int, ...]:
@@ -72,18 +82,22 @@ class Inspection:
 
 class Index(Struct, array_like=True, frozen=True):
     keys: bytes  # a digest for each row
-    seqnos: bytes  # like the three below, little-endian uint64 for each row
-    numbers: bytes
+    unused: bytes  # earlier releases had the seqnos here
+    numbers: bytes  # like the two below, little-endian uint64 for each row
     frame_ends: bytes
     subject_ends: bytes  # counted in digests
-    subjects: bytes
+    subjects: bytes  # once they are unmasked, zeros for a row without a key
     sources: dict[int, bytes]  # by row, for artifacts with content
     outlines: list[int]  # each follows its artifact's row
+    deleted: list[int] = []  # the rows that stand for what a client has deleted
 
     def frames(self) -> tuple[NDArray[np.uint64], NDArray[np.uint64]]:
         """Where each row's frame starts and ends. A row without a body has an empty one."""
         ends = column(self.frame_ends)
         return np.concatenate([np.array([len(_FORMAT)], np.uint64), ends[:-1]]), ends
+
+    def subject_counts(self) -> NDArray[np.int64]:
+        return np.diff(np.frombuffer(bytes(8) + self.subject_ends, "<i8"))
 
 
 def column(packed: bytes) -> NDArray[np.uint64]:
@@ -105,6 +119,27 @@ def among(values: NDArray[np.uint64], ordered: NDArray[np.uint64]) -> NDArray[np
     return np.equal(ordered.take(ordered.searchsorted(values), mode="clip"), values)
 
 
+class NumberSet:
+    """Says which of millions of numbers it holds, most of them with one look at a table and no search."""
+
+    def __init__(self, numbers: NDArray[np.uint64]) -> None:
+        # Numbers rise by one within a term, and each term starts at a power of two. An odd size keeps the terms apart.
+        self._size = np.uint64(2 * len(numbers) + 3)
+        self._table = np.zeros(self._size, np.uint64)
+        self._table[0] = 1  # which belongs in another slot, as zero does for all the rest
+        slots = self._slots(numbers)
+        self._table[slots] = numbers
+        self._displaced = np.sort(numbers[self._table.take(slots) != numbers])
+
+    def lacking(self, numbers: NDArray[np.uint64]) -> NDArray[np.intp]:
+        """The places of those that it does not hold."""
+        places = np.flatnonzero(self._table.take(self._slots(numbers)) != numbers)
+        return places[~among(numbers[places], self._displaced)]
+
+    def _slots(self, numbers: NDArray[np.uint64]) -> NDArray[np.int64]:
+        return (numbers - numbers // self._size * self._size).view(np.int64)  # numpy's `%` takes four times as long
+
+
 def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, bytes]:
     rows: list[Item] = []
     sources, outlines = {}, []
@@ -123,20 +158,22 @@ def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, by
     heads = [row.head for row in rows]
     index = Index(
         keys=b"".join([head.key for head in heads]),
-        seqnos=_packed([head.seqno for head in heads]),
+        unused=b"",
         numbers=_packed([head.number for head in heads]),
         frame_ends=_packed(len(_FORMAT) + np.cumsum([len(frame) for frame in frames])),
         subject_ends=_packed(np.cumsum([len(head.subjects) // DIGEST_BYTES for head in heads])),
         subjects=b"".join([head.subjects for head in heads]),
         sources=sources,
         outlines=outlines,
+        deleted=[row for row, head in enumerate(heads) if head.deleted],
     )
+    heads, index = [replace(head, subjects=b"") for head in heads], _with_masks_flipped(index, tree)
     sealed_heads, sealed_index = seal(index_key, f"heads of {name}", heads), seal(index_key, name, index)
     data = b"".join([_FORMAT, *frames, *[sealed_heads, sealed_index] * 2])
     size = len(data) - len(sealed_heads) - len(sealed_index)
     index_at, bodies = size - len(sealed_index), sum(item.body is not None for item in items)
     heads_at, artifacts = index_at - len(sealed_heads), heads[0].kind is Kind.ARTIFACT
-    return ContentFile(name, plain, artifacts, bodies, heads_at, index_at, size, index_key, tree, True, True), data
+    return ContentFile(name, plain, artifacts, bodies, heads_at, index_at, size, index_key, tree, True), data
 
 
 async def read(store: ObjectStore, file: ContentFile) -> bytes:
@@ -149,15 +186,17 @@ async def read(store: ObjectStore, file: ContentFile) -> bytes:
 
 async def read_index(store: ObjectStore, file: ContentFile) -> Index:
     with contextlib.suppress(ArchiveError):
-        return unseal(file.index_key, file.name, await store.get_range(file.name, file.index_at, file.size), Index)
+        sealed = await store.get_range(file.name, file.index_at, file.size)
+        return _with_masks_flipped(unseal(file.index_key, file.name, sealed, Index), file.tree)
     return _index(file, await read(store, file))[0]
 
 
 async def read_heads(store: ObjectStore, file: ContentFile) -> list[Head]:
+    index = await read_index(store, file)
     with contextlib.suppress(ArchiveError):
         sealed = await store.get_range(file.name, file.heads_at, file.index_at)
-        return unseal(file.index_key, f"heads of {file.name}", sealed, list[Head])
-    return _heads(file, await read(store, file))[0]
+        return _with_subjects(file, unseal(file.index_key, f"heads of {file.name}", sealed, list[Head]), index)
+    return _heads(file, await read(store, file), index)[0]
 
 
 def zeroed(data: bytes, index: Index, rows: NDArray[np.bool_]) -> bytes:
@@ -176,7 +215,8 @@ def is_blank(frame: bytes) -> bool:
 
 def inspect(file: ContentFile, data: bytes) -> Inspection:
     """Authenticates every byte that a restore would use, and decodes no item."""
-    (heads, sound_heads), (index, sound_index) = _heads(file, data), _index(file, data)
+    index, sound_index = _index(file, data)
+    heads, sound_heads = _heads(file, data, index)
     starts, ends = (bounds.tolist() for bounds in index.frames())
     damaged = np.zeros(file.tree.rows, np.bool_)
     for row, key in enumerate(file.tree.keys()):
@@ -193,7 +233,7 @@ def unpack(file: ContentFile, data: bytes, wanted: NDArray[np.bool_]) -> Iterato
 
     Of an erased one comes its outline if that is left, or else its purged head. A damaged one's outline comes too.
     """
-    heads, index = _heads(file, data)[0], _index(file, data)[0]
+    heads = _heads(file, data, index := _index(file, data)[0])[0]
     starts, ends = (bounds.tolist() for bounds in index.frames())
     keys, outlines = file.tree.keys(), set(index.outlines)
 
@@ -221,12 +261,36 @@ def to_rebuild(head: Head, body: Body) -> Item:
     return Item(replace(head, purged=True, job=artifact_detail(body.detail).recipe), replace(body, chunks=[]))
 
 
-def _heads(file: ContentFile, data: bytes) -> tuple[list[Head], bytes]:
-    return _either(file, data, f"heads of {file.name}", file.heads_at, file.index_at, list[Head])
+def _heads(file: ContentFile, data: bytes, index: Index) -> tuple[list[Head], bytes]:
+    heads, sealed = _either(file, data, f"heads of {file.name}", file.heads_at, file.index_at, list[Head])
+    return _with_subjects(file, heads, index), sealed
 
 
 def _index(file: ContentFile, data: bytes) -> tuple[Index, bytes]:
-    return _either(file, data, file.name, file.index_at, file.size, Index)
+    index, sealed = _either(file, data, file.name, file.index_at, file.size, Index)
+    return _with_masks_flipped(index, file.tree), sealed
+
+
+def _with_masks_flipped(index: Index, tree: KeyTree) -> Index:
+    """Masks the subjects, or unmasks them."""
+    if not (tree.salt and index.subjects):
+        return index
+    rows = np.arange(tree.rows).repeat(index.subject_counts())
+    subjects = tree.masks(rows)
+    subjects ^= column(index.subjects).reshape(-1, 2)
+    subjects[np.flatnonzero(~tree.held()[rows])] = 0
+    return replace(index, subjects=subjects.tobytes())
+
+
+def _with_subjects(file: ContentFile, heads: list[Head], index: Index) -> list[Head]:
+    """A head whose subjects have gone with its key is that of a stub."""
+    if not (file.is_masked and index.subjects):
+        return heads
+    subjects, ends = index.subjects, (column(index.subject_ends) * DIGEST_BYTES).tolist()
+    return [
+        head if start == end else replace(head, subjects=subjects[start:end]) if is_held else replace(head, purged=True)
+        for head, is_held, start, end in zip(heads, file.tree.held().tolist(), [0, *ends], ends, strict=False)
+    ]
 
 
 def _either(file: ContentFile, data: bytes, name: str, start: int, end: int, kind: type[T]) -> tuple[T, bytes]:
