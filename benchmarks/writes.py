@@ -55,51 +55,71 @@ def call_of(workload: Workload, records: Records) -> Call:
     return records.tenant, msgspec.json.encode(request), records.numbers.tolist()
 
 
-async def measure(cluster: LocalCluster, workload: Workload, calls: int, seconds: float, at_once: int) -> None:
-    nodes, transport = find_nodes(cluster.client_toml, None, None, None), AsyncioTransport()
-    written: dict[int, set[int]] = {}
+class Writer:
+    def __init__(self, cluster: LocalCluster) -> None:
+        self._cluster, self._nodes = cluster, find_nodes(cluster.client_toml, None, None, None)
+        self._transport = AsyncioTransport()
+        self._written: dict[int, set[int]] = {}
 
-    async def send(call: Call) -> None:
+    async def _send(self, call: Call) -> None:
         tenant, body, numbers = call
-        node, path = nodes[numbers[0] % len(nodes)], f"/v1/tenants/{tenant_name(tenant)}/records".encode()
+        node, path = self._nodes[numbers[0] % len(self._nodes)], f"/v1/tenants/{tenant_name(tenant)}/records".encode()
         head = b"POST %b HTTP/1.1\r\n%bContent-Length: %d\r\n\r\n" % (path, node.headers, len(body))
-        reply = await transport.exchange(node, head + body, 30)
+        reply = await self._transport.exchange(node, head + body, 30)
         assert reply.status == 200, reply.body
         statuses = [result.status for result in msgspec.json.decode(reply.body, type=WriteResults).results]
         assert statuses == ["stored"] * len(numbers)
-        written.setdefault(tenant, set()).update(numbers)
+        self._written.setdefault(tenant, set()).update(numbers)
 
-    bulk = [call_of(workload, block) for tenant in range(workload.tenants) for block in workload.blocks(tenant)]
-    small = [call_of(workload, workload.written(call)) for call in range(calls)]
+    async def in_bulk(self, calls: list[Call], at_once: int) -> None:
+        before, began_s = cpu_s(self._cluster), time.monotonic()
+        await each(calls, self._send, at_once)
+        chunks = CHUNKS_PER_RECORD * sum(len(numbers) for _, _, numbers in calls)
+        rate, last = chunks / (time.monotonic() - began_s), before
+        while ((now := cpu_s(self._cluster)) - last)["store"] > IDLE_CORES:
+            last = now
+            await asyncio.sleep(1)
+        self._show(f"bulk, at {rate:,.0f} chunks a second", now - before, chunks / 1e6, "us a chunk")
 
-    print("bulk begins", flush=True)
-    before, began_s = cpu_s(cluster), time.monotonic()
-    await each([bulk[at] for at in np.random.default_rng(0).permutation(len(bulk))], send, at_once)
-    rate, last = workload.chunks / (time.monotonic() - began_s), before
-    while ((now := cpu_s(cluster)) - last)["store"] > IDLE_CORES:
-        last = now
-        await asyncio.sleep(1)
-    show(f"bulk, at {rate:,.0f} chunks a second", now - before, workload.chunks / 1e6, "us a chunk")
+    async def steadily(self, calls: list[Call], seconds: float) -> None:
+        async def timed(call: Call, due_s: float) -> float:
+            await self._send(call)
+            return 1000 * (time.monotonic() - due_s)
 
-    async def timed(call: Call, due_s: float) -> float:
-        await send(call)
-        return 1000 * (time.monotonic() - due_s)
+        before, began_s, sent = cpu_s(self._cluster), time.monotonic(), []
+        for place, call in enumerate(calls):
+            await asyncio.sleep((due_s := began_s + place * seconds / len(calls)) - time.monotonic())
+            sent.append(asyncio.create_task(timed(call, due_s)))
+        p50, p99 = np.percentile(await asyncio.gather(*sent), [50, 99])
+        took_s, after = time.monotonic() - began_s, cpu_s(self._cluster)
+        await asyncio.sleep(took_s)
+        idle, name = cpu_s(self._cluster) - after, f"small calls, p50 {p50:.1f} ms, p99 {p99:.0f} ms"
+        self._show(name, after - before - idle, len(calls) / 1000, "ms a call")
+        self._show("idle", idle, took_s, "cores")
 
-    before, began_s, sent = cpu_s(cluster), time.monotonic(), []
-    for place, call in enumerate(small):
-        await asyncio.sleep((due_s := began_s + place * seconds / calls) - time.monotonic())
-        sent.append(asyncio.create_task(timed(call, due_s)))
-    p50, p99 = np.percentile(await asyncio.gather(*sent), [50, 99])
-    took_s, after = time.monotonic() - began_s, cpu_s(cluster)
-    await asyncio.sleep(took_s / 2)
-    idle = cpu_s(cluster) - after
-    show(f"small calls, p50 {p50:.1f} ms, p99 {p99:.0f} ms", after - before - idle - idle, calls / 1000, "ms a call")
-    show("idle", idle, took_s / 2, "cores")
-    transport.close()
-    with Client(cluster.client_toml) as client:
-        for tenant, numbers in written.items():
-            [reach] = client.preview(tenant_name(tenant), Target(everything=True))
-            assert (reach.records, reach.chunks) == (len(numbers), len(numbers) * CHUNKS_PER_RECORD)
+    def _show(self, name: str, spent: Counter[str], divisor: float, unit: str) -> None:
+        parts = ", ".join(f"{kind} {spent[kind] / divisor:.3g}" for kind in KINDS)
+        print(f"{name}: {spent.total() / divisor:.3g} {unit} ({parts})", flush=True)
+
+    def check(self) -> None:
+        self._transport.close()
+        with Client(self._cluster.client_toml) as client:
+            for tenant, numbers in self._written.items():
+                [reach] = client.preview(tenant_name(tenant), Target(everything=True))
+                assert (reach.records, reach.chunks) == (len(numbers), len(numbers) * CHUNKS_PER_RECORD)
+
+
+def bulk_calls(workload: Workload) -> list[Call]:
+    """Shuffled, so that all shards are written to at once."""
+    calls = [call_of(workload, block) for tenant in range(workload.tenants) for block in workload.blocks(tenant)]
+    return [calls[at] for at in np.random.default_rng(0).permutation(len(calls))]
+
+
+async def measure(cluster: LocalCluster, workload: Workload, calls: int, seconds: float, at_once: int) -> None:
+    writer = Writer(cluster)
+    await writer.in_bulk(bulk_calls(workload), at_once)
+    await writer.steadily([call_of(workload, workload.written(call)) for call in range(calls)], seconds)
+    writer.check()
 
 
 def main() -> None:

@@ -14,7 +14,7 @@ from efface.base.net import wire
 from efface.client.session import WRITE_PATIENCE_S
 from efface.engine.index import terms
 from efface.engine.purge import compact
-from efface.server import writing
+from efface.server import record_drafts, writing
 from efface.shard.replica import Replica
 from efface.shard.replication.primary import Primary
 from efface.shard.writes import stint
@@ -192,7 +192,7 @@ async def test_a_large_batch_goes_in_parts_and_a_lost_part_is_in_doubt(clients):
 
 
 def test_a_batch_that_grows_past_a_frame_is_refused_whole(monkeypatch):
-    monkeypatch.setattr(writing, "WRITTEN_BYTES", 1 << 20)
+    monkeypatch.setattr(record_drafts, "WRITTEN_BYTES", 1 << 20)
 
     @scenario(nodes=1)
     async def script(clients):

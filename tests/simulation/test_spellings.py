@@ -160,7 +160,7 @@ def test_a_list_that_an_earlier_release_stored_as_one_person_is_near_and_can_be_
         world, both = clients.world, f"p1@example.com{mark}p2@example.com"
         await world.ask("put_tenant", "old", s.TenantSettings(subject_match=match))
         with monkeypatch.context() as earlier:
-            earlier.setattr("efface.server.writing.names_several", lambda _: False)
+            earlier.setattr("efface.server.record_drafts.names_several", lambda _: False)
             await world.ask("write_records", "old", s.WriteRecords([record("T-2", "ticket", who=both)]))
         [reach] = (await world.ask("preview", "old", s.Preview(subjects("p1@example.com")))).results
         assert reach.near == [both]

@@ -15,6 +15,7 @@ MOST_RESERVE_BYTES = 4 << 30
 LEAST_OWN_SHARE = 0.25  # a node that has less is not what fills the machine, and refusing writes would free nothing
 ADDRESS_RESERVE_BYTES = 128 << 20
 FRESH_S, STALEST_S = 0.25, 2.0
+FASTEST_GROWTH_BYTES_S = 2 << 30
 PAUSE_A_LOOK = 50  # times what it took: finding the node's processes is slow where there are many others
 
 
@@ -29,15 +30,21 @@ class Headroom:
         with contextlib.suppress(OSError, ValueError, LookupError, psutil.Error):
             if (now_s := time.monotonic()) >= self._due_s:
                 self._is_short, self._due_s = False, now_s + FRESH_S
-                self._is_short = any(_fills(*each) for each in resources.memory_left())
-                self._due_s += min(PAUSE_A_LOOK * (time.monotonic() - now_s), STALEST_S)
+                self._is_short, pause_s = _look()
+                self._due_s += min(max(pause_s, PAUSE_A_LOOK * (time.monotonic() - now_s)), STALEST_S)
             return self._is_short or _lacks_addresses()
         return False
 
 
-def _fills(left_bytes: int, limit_bytes: int) -> bool:
-    reserve_bytes = min(RESERVE_SHARE * limit_bytes, MOST_RESERVE_BYTES)
-    return left_bytes < reserve_bytes and _node_bytes() >= LEAST_OWN_SHARE * limit_bytes
+def _look() -> tuple[bool, float]:
+    """Whether the node is short, and for how long it cannot become so."""
+    pause_s = math.inf
+    for left_bytes, limit_bytes in resources.memory_left():
+        spare_bytes = left_bytes - min(RESERVE_SHARE * limit_bytes, MOST_RESERVE_BYTES)
+        if spare_bytes < 0 and _node_bytes() >= LEAST_OWN_SHARE * limit_bytes:
+            return True, 0.0
+        pause_s = min(pause_s, spare_bytes / FASTEST_GROWTH_BYTES_S)
+    return False, pause_s
 
 
 def _node_bytes() -> int:

@@ -25,15 +25,16 @@ class Signal:
         for waiter in self._waiters:
             _wake(waiter)
 
-    async def wait(self, timeout_s: float) -> None:
+    async def wait(self, timeout_s: float | None = None) -> None:
         loop = asyncio.get_running_loop()
         waiter = loop.create_future()
         self._waiters[waiter] = None
-        timer = loop.call_later(timeout_s, _wake, waiter)
+        timer = None if timeout_s is None else loop.call_later(timeout_s, _wake, waiter)
         try:
             await waiter
         finally:
-            timer.cancel()
+            if timer:
+                timer.cancel()
             del self._waiters[waiter]
 
     async def until(self, holds: Callable[[], object], timeout_s: float, otherwise: str) -> None:

@@ -52,6 +52,9 @@ def units(vectors: Sequence[Vector], dim: int | None = None) -> list[bytes]:
     size = 4 * dim
     packed = [vector for vector in vectors if isinstance(vector, bytes) and len(vector) == size]
     if len(packed) == len(vectors):
+        # Most models give vectors of length 1. The margin is for the sum, which is here made in float32.
+        if all(abs(squared_length(vector, size) - 1) < _UNIT_TOLERANCE / 2 for vector in packed):
+            return packed
         rows = np.frombuffer(b"".join(packed), _FLOAT32).reshape(-1, dim).astype(np.float64)
     else:
         rows = np.empty((len(vectors), dim))

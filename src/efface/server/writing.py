@@ -8,12 +8,10 @@ import msgspec
 from msgspec import UNSET
 
 from efface.api import schemas as s
-from efface.api.limits import BATCH_SUBJECTS, JOB_INPUT_BYTES, WRITTEN_BYTES
+from efface.api.limits import JOB_INPUT_BYTES
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
-from efface.base.items import EMBED, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
+from efface.base.items import Chunk
 from efface.base.net.rpc import Call
-from efface.base.parts import encoded_size
-from efface.base.spellings import names_several
 from efface.base.tasks import attempt_all, attempt_for_client, now_s, paced, paced_by
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
@@ -22,14 +20,12 @@ from efface.server.erasing import Erasing
 from efface.server.fence import Seqnos, decode_seen, encode_seen
 from efface.server.front import group, not_found
 from efface.server.growth import check_growth
-from efface.server.naming import several_people
+from efface.server.record_drafts import STEP_WEIGHT, Chunker, RecordDrafts, check_records
 from efface.server.vectors import check_model, dimensions, units
 from efface.shard import calls
 from efface.shard.routing import MOVED_S, ask_primary
 from efface.shard.writes.updates import body_of
 
-STEP_WEIGHT = 1 << 20  # in characters of text
-NAMES_A_STEP = 128
 CALL_BYTES = 4 << 20  # of records, and the rest of the last one's writes
 REPLY_S = 7.0  # after which a client that retries gets what has been stored, before it gives up and begins anew
 SEEN_S = (
@@ -37,12 +33,9 @@ SEEN_S = (
 )
 
 Outcome = calls.Outcome | tuple[Literal["replaced"], None]
-Chunker = Callable[[str, s.Vector | None], Chunk]  # for each of a request's texts and vectors, in order
 UNANSWERED: Outcome = "unavailable", None
 REPLACED: Outcome = "replaced", None  # fenced, and perhaps because an earlier try of this write was stored
 _MAY_BE_OWN_DOING = ("replaced", "conflict", "erased")  # a try in an earlier term may have been stored all the same
-
-_encode_meta = msgspec.json.Encoder(order="sorted").encode
 
 
 class Writing(Erasing):
@@ -124,25 +117,12 @@ class Writing(Erasing):
         seen = self._seen_by(tenant, request.seen)
         if not records:
             return s.WriteResults([], request.seen or "")
-        if sum([len(record.subjects) for record in records]) > BATCH_SUBJECTS:
-            raise Refused(413, "too_large", f"the records list over {BATCH_SUBJECTS} subjects; send smaller batches")
-        async for some in paced_by(enumerate(records), STEP_WEIGHT, lambda pair: _weight(pair[1])):
-            for at, record in some:
-                await _check_record(record, f"`records[{at}]`")
+        await check_records(records)
         given = [chunk.vector for record in records for chunk in record.chunks if chunk.vector is not None]
         key, chunker = await self._prepare(tenant, given, request)
-        drafts: list[Item] = []
-        terms, sizes, mark = list[calls.Terms](), list[int](), self._marker(request.seen)
-        async for next_records in paced_by(records, STEP_WEIGHT, _weight):
-            for record in next_records:
-                drafts.append(await self._draft(key, record, chunker))
-                terms.append(
-                    calls.Terms(record.if_version, record.merge, mark(record), record.if_related, _patch(record))
-                )
-                sizes.append(encoded_size(drafts[-1]))
-        if sum(sizes) > WRITTEN_BYTES:
-            problem = f"the records take more than {WRITTEN_BYTES} bytes with their numbers written out"
-            raise Refused(413, "too_large", f"{problem}; send smaller batches")
+        made = RecordDrafts(self.names, key, chunker, self._marker(request.seen))
+        await made.add(records)
+        drafts = made.items
         if request.check:
             return _checked(given, request.seen)
         known = self.state.tenants[key]
@@ -157,8 +137,8 @@ class Writing(Erasing):
             lambda at: known.writer_of(drafts[at].head.key),
             [draft.head.key for draft in drafts],
             drafts,
-            terms,
-            sizes=sizes,
+            made.terms,
+            sizes=made.sizes,
         )
         _require_model(known, (chunk for draft in drafts for chunk in body_of(draft).chunks))
         results = list(map(_result, (record.id for record in records), outcomes))
@@ -262,23 +242,6 @@ class Writing(Erasing):
             raise next((failure for failure in failures if isinstance(failure, Overloaded)), failures[0])
         return outcomes
 
-    async def _draft(self, tenant: bytes, record: s.Record, chunker: Chunker) -> Item:
-        digest, subjects = self.names.digest, dict[str, bytes]()
-        async for some in paced(record.subjects, NAMES_A_STEP):
-            for name in (self.names.spelling(tenant, subject) for subject in some):
-                subjects[name] = digest(tenant, "subject", name)
-        chunks = [chunker(chunk.text, chunk.vector) for chunk in record.chunks]
-        detail = RecordDetail(list(subjects), list(record.suggest), _encode_meta(record.meta))
-        head = Head(
-            digest(tenant, "record", record.id),
-            Kind.RECORD,
-            subjects=b"".join(subjects.values()),
-            chunks=len(chunks),
-            job=EMBED if any(chunk.vector is None for chunk in chunks) else "",
-            deleted=record.deleted,
-        )
-        return Item(head, Body(record.id, "chunk", chunks, encode_detail(detail), record.revision))
-
     async def write_artifacts(self, grant: s.Grant, tenant: str, request: s.WriteArtifacts) -> s.WriteResults:
         return await self.note_erased(grant, "write_artifacts", tenant, await self._write_artifacts(tenant, request))
 
@@ -348,23 +311,6 @@ def _require_model(tenant: Tenant, sent: Iterable[Chunk]) -> None:
     """
     if tenant.model and any(chunk.vector and chunk.model != tenant.model_at for chunk in sent):
         raise Unavailable("the tenant's model has changed during this write")
-
-
-def _patch(record: s.Record) -> calls.Patch | None:
-    return calls.Patch(record.chunks == s.LEFT_OUT, record.suggest == s.LEFT_OUT) if record.patch else None
-
-
-def _weight(record: s.Record) -> int:
-    """A step takes 128 plain records, or fewer with many subjects, phrases or keys, or much text."""
-    pieces = 128 * len(record.subjects) + 8 * (len(record.suggest) + len(record.meta) + len(record.chunks))
-    return max(STEP_WEIGHT // 128, 8 * pieces + sum([len(chunk.text) for chunk in record.chunks]))
-
-
-async def _check_record(record: s.Record, place: str) -> None:
-    await check_growth([*record.subjects, *record.suggest, *(chunk.text for chunk in record.chunks)], place)
-    async for some in paced(record.subjects, NAMES_A_STEP):
-        if any(map(names_several, some)):
-            raise several_people(f"a subject of {place}")
 
 
 def _first_part(places: list[int], keys: list[bytes], sizes: Sequence[int]) -> list[int]:

@@ -367,19 +367,13 @@ class Primary:
         if self._uncommitted_bytes > UNCOMMITTED_BYTES:
             raise Overloaded(f"too many writes wait for the replicas of shard {self.replica.number}")
 
-    def nearly_full(self) -> list[str]:
+    def _nearly_full(self, rooms: dict[str, Room]) -> list[str]:
         """The members on whose disks a write would come out of the reserve."""
-        return sorted(node for node, room in self._rooms().items() if room.spare_bytes <= self._uncommitted_bytes)
-
-    def short_of_memory(self) -> list[str]:
-        """The members that are, if they are too many."""
-        rooms = self._rooms()
-        short = sorted(node for node, room in rooms.items() if room.is_short_of_memory)
-        return short if too_many_short(len(short), len(rooms)) else []
+        return sorted([node for node, room in rooms.items() if room.spare_bytes <= self._uncommitted_bytes])
 
     @property
     def may_grow(self) -> bool:
-        return not self.nearly_full() and not self.short_of_memory()
+        return not self._nearly_full(rooms := self._rooms()) and not _short_of_memory(rooms)
 
     @property
     def is_full(self) -> bool:
@@ -388,10 +382,10 @@ class Primary:
 
     def require_room(self) -> None:
         """Before a client's write adds anything. Deletions, purges and catching up do not ask."""
-        if full := self.nearly_full():
+        if full := self._nearly_full(rooms := self._rooms()):
             problem = f"the disk of {', '.join(full)} is nearly full, so shard {self.replica.number} takes no writes"
             raise Refused(503, "disk_full", f"{problem} until there is room; searches and erasures go on")
-        if short := self.short_of_memory():
+        if short := _short_of_memory(rooms):
             problem = f"the memory of {', '.join(short)} is nearly full, so shard {self.replica.number} takes no writes"
             raise Refused(503, "memory_full", f"{problem} until there is room; searches and erasures go on")
 
@@ -453,7 +447,7 @@ class Primary:
     async def _sync_own_disk(self) -> NoReturn:
         while True:
             if not self._unsynced:
-                await self._written.wait(60)
+                await self._written.wait()
             ticket, touched, self._unsynced = self._ticket, self._unsynced, {}
             await insist(partial(self.replica.sync, touched))
             if self.current:  # a failed sync has closed the replica
@@ -477,7 +471,7 @@ class Primary:
         ticket = 0
         while True:
             while ticket == self._confirmable:
-                await self._newly_committed.wait(60)
+                await self._newly_committed.wait()
             await insist(partial(show, ticket := self._confirmable))
             self._progress.notify()
 
@@ -514,3 +508,9 @@ class Primary:
         if nodes := tuple(node for node in self.state.losses.may_return(self.replica.number) if node not in trusted):
             await self.mirror.published(await self.mirror.propose(c.Outdated(self.replica.number, nodes)))
             self.check()
+
+
+def _short_of_memory(rooms: dict[str, Room]) -> list[str]:
+    """The members that are, if they are too many."""
+    short = sorted([node for node, room in rooms.items() if room.is_short_of_memory])
+    return short if too_many_short(len(short), len(rooms)) else []

@@ -56,7 +56,7 @@ async def write_records(primary: Primary, call: calls.WriteRecords) -> calls.Wri
     size_bytes, is_heavy = sum(map(size_of, call.drafts)), sum(map(parsing_us, call.drafts)) >= HEAVY_US
     async with primary.turns.turn(call.tenant, call.drafts[0].head.key, size_bytes, is_heavy) as turn:
         await primary.writable()
-        if primary.is_full or not all(draft.head.deleted for draft in call.drafts):  # deletions make room
+        if not all(draft.head.deleted for draft in call.drafts) or primary.is_full:  # deletions make room
             primary.require_room()
         write = _Write(primary, call, turn)
         await write.store()

@@ -1,0 +1,92 @@
+"""From a client's records to the drafts that a primary takes, in steps that are each short."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+import msgspec
+
+from efface.api import schemas as s
+from efface.api.limits import BATCH_SUBJECTS, WRITTEN_BYTES
+from efface.base.errors import Refused
+from efface.base.items import EMBED, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
+from efface.base.parts import encoded_size
+from efface.base.spellings import names_several
+from efface.base.tasks import paced_by
+from efface.server.growth import check_growth
+from efface.server.naming import Names, several_people
+from efface.shard import calls
+
+STEP_WEIGHT = 1 << 20  # in characters of text
+NAMES_A_STEP = 128
+
+Chunker = Callable[[str, s.Vector | None], Chunk]  # for each of a request's texts and vectors, in order
+
+_encode_meta = msgspec.json.Encoder(order="sorted").encode
+
+
+async def check_records(records: Sequence[s.Record]) -> None:
+    if sum([len(record.subjects) for record in records]) > BATCH_SUBJECTS:
+        raise Refused(413, "too_large", f"the records list over {BATCH_SUBJECTS} subjects; send smaller batches")
+    async for some in paced_by(enumerate(records), STEP_WEIGHT, lambda pair: _weight(pair[1])):
+        for at, record in some:
+            place, subjects = f"`records[{at}]`", record.subjects
+            await check_growth([*subjects, *record.suggest, *[chunk.text for chunk in record.chunks]], place)
+            for first in range(0, len(subjects), NAMES_A_STEP):
+                if first:
+                    await asyncio.sleep(0)
+                if any(map(names_several, subjects[first : first + NAMES_A_STEP])):
+                    raise several_people(f"a subject of {place}")
+
+
+class RecordDrafts:
+    """Of one request. Each list has a value for each record."""
+
+    def __init__(self, names: Names, tenant: bytes, chunker: Chunker, mark: Callable[[s.Record], bytes]) -> None:
+        self._names, self._tenant, self._chunker, self._mark = names, tenant, chunker, mark
+        self.items: list[Item] = []
+        self.terms: list[calls.Terms] = []
+        self.sizes: list[int] = []
+
+    async def add(self, records: Sequence[s.Record]) -> None:
+        async for some in paced_by(records, STEP_WEIGHT, _weight):
+            for record in some:
+                self.items.append(draft := self._draft(record, await self._subjects(record.subjects)))
+                mark, patch = self._mark(record), _patch(record)
+                self.terms.append(calls.Terms(record.if_version, record.merge, mark, record.if_related, patch))
+                self.sizes.append(encoded_size(draft))
+        if sum(self.sizes) > WRITTEN_BYTES:
+            problem = f"the records take more than {WRITTEN_BYTES} bytes with their numbers written out"
+            raise Refused(413, "too_large", f"{problem}; send smaller batches")
+
+    async def _subjects(self, given: list[str]) -> dict[str, bytes]:
+        """The digest of each, by the spelling that is stored."""
+        names, tenant, subjects = self._names, self._tenant, dict[str, bytes]()
+        for count, subject in enumerate(given, 1):
+            name = names.spelling(tenant, subject)
+            subjects[name] = names.digest(tenant, "subject", name)
+            if not count % NAMES_A_STEP:
+                await asyncio.sleep(0)
+        return subjects
+
+    def _draft(self, record: s.Record, subjects: dict[str, bytes]) -> Item:
+        chunks = [self._chunker(chunk.text, chunk.vector) for chunk in record.chunks]
+        detail = RecordDetail(list(subjects), list(record.suggest), _encode_meta(record.meta))
+        head = Head(
+            self._names.digest(self._tenant, "record", record.id),
+            Kind.RECORD,
+            subjects=b"".join(subjects.values()),
+            chunks=len(chunks),
+            job="" if all(chunk.vector for chunk in chunks) else EMBED,
+            deleted=record.deleted,
+        )
+        return Item(head, Body(record.id, "chunk", chunks, encode_detail(detail), record.revision))
+
+
+def _patch(record: s.Record) -> calls.Patch | None:
+    return calls.Patch(record.chunks == s.LEFT_OUT, record.suggest == s.LEFT_OUT) if record.patch else None
+
+
+def _weight(record: s.Record) -> int:
+    """A step takes 128 plain records, or fewer with many subjects, phrases or keys, or much text."""
+    pieces = 128 * len(record.subjects) + 8 * (len(record.suggest) + len(record.meta) + len(record.chunks))
+    return max(STEP_WEIGHT // 128, 8 * pieces + sum([len(chunk.text) for chunk in record.chunks]))

@@ -1,0 +1,46 @@
+"""The work of one small write on three replicas, counted so that no later change adds to it unseen."""
+
+from collections import Counter
+
+import pytest
+
+from efface.shard import calls
+from tests.fakes.disk import MemoryDisk
+from tests.simulation.loop import current
+from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
+from tests.simulation.steps import calls_by_step
+
+COUNTED = {MemoryDisk.sync.__code__: "syncs"}
+
+
+async def work_of(shop, monkeypatch, *records) -> Counter[str]:
+    """Heartbeats aside."""
+    counts, run = Counter[str](), MemoryDisk.run
+
+    def counted_run(disk, work):
+        counts["thread calls"] += "store" in current().name
+        return run(disk, work)
+
+    def note_message(_, __, call):
+        is_own = isinstance(call, calls.WriteRecords | calls.Confirm)
+        counts["messages"] += is_own or (isinstance(call, calls.Replicate) and bool(call.changes))
+
+    def note_call(frame):
+        if (name := COUNTED.get(frame.f_code)) and (name != "syncs" or "store" in current().name):
+            counts[name] += 1
+        return False
+
+    monkeypatch.setattr(MemoryDisk, "run", counted_run)
+    shop.world.wires.taps.append(note_message)
+    await calls_by_step(shop.world, shop.store(*records), note_call)
+    return counts
+
+
+@pytest.mark.parametrize(("names", "messages"), [(["old"], 3), (["new"], 5), (list("0123456789"), 5)])
+@simulated(builtin_workers=False)
+async def test_a_small_write_takes_each_replica_one_thread_call_and_two_syncs(shop, monkeypatch, names, messages):
+    shop = shop.through("n1")
+    await shop.store(record("old", "text"))
+    work = await work_of(shop, monkeypatch, *(record(name, "other words") for name in names))
+    assert work == {"thread calls": 3, "syncs": 6, "messages": messages}
