@@ -85,3 +85,24 @@ The code that let a node take the bundle's log, replace an entry in etcd, and op
 `tests/simulation/test_folder_merges.py` (with seeded random histories), `test_folder_erasures.py` and `test_folder_inputs.py`;
 `tests/snapshots/test_folders.py` and `tests/upgrade/test_folders.py` on real nodes; `loss_but_for_folders` in the random
 schedules, and `restore_folders` in `efface chaos`, both of which may lose no acknowledged write.
+
+## Records that were deleted, and shards of different ages
+
+Three wrong answers were left. `tests/simulation/test_folders_of_two_ages.py` has each of them.
+
+| What happened | Cause | Cure |
+| --- | --- | --- |
+| An old folder brought back a deleted record | Its marker had been forgotten, so nothing outranked it | A whole copy or snapshot that owns the key, lacks it, and has forgotten a marker of at least that version shows that it was deleted |
+| The erasure of an id's former person took the summaries of its new one | The merge united the subjects of the record and of the remote record, which were of two lives | Subjects only grow within a life, so the older of the two is left out if it has a subject that the newer lacks |
+| A summary told of an edit that the restored record did not have | After a reload, only records whose own history shows an edit were followed | The first shard queues a record's descendants before it lets its remote record go back to a lower version |
+
+The first cure rested on a wrong belief: that every record which is written after a marker was forgotten gets a higher version.
+The test for the opposite case lost three of eight records. A shard's note of the highest forgotten version did not move with a
+range, so after a spread an id could even get a version that it had had. The note now goes to the target before the range is frozen.
+
+Keeping markers for ever would have needed no rule, but a marker holds an id and its people. Logging each forgotten key would
+have worked across losses too, at 16 bytes on every node for each deletion, for ever.
+
+The rules do not reach across a loss, such as a `give-up`, because a record that is absent afterwards may have been lost and must
+then come back. For the same reason, a cluster that has ever had a loss or a restore keeps an old folder's remote record. If its
+id was used again, the former person's erasure then still takes the new summaries, which errs on the side of erasing.

@@ -3,6 +3,7 @@
 import pytest
 
 from efface.api import schemas as s
+from efface.cluster.control.snapshots import Snapshot
 from efface.snapshots.folders.sources import InSnapshot
 from efface.snapshots.remains import Remains
 from tests.set_up import need
@@ -64,7 +65,7 @@ async def saved_items(shop) -> list:
     remains.state, items = world.etcd.state, []
 
     async def read(section, tenant):
-        source = InSnapshot(section, tenant, world.etcd.state.snapshots.taken)
+        source = InSnapshot(section, tenant, Snapshot(world.etcd.state.snapshots.taken, 0, False), world.etcd.state)
         items.extend([item async for item in source.scan()])
 
     await remains.each_slice(read)

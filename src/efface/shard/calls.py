@@ -154,6 +154,7 @@ class TakeRecords(ToPrimary[None]):
     move: Move
     items: list[Item]
     summarised: list[bool]  # whether the nightly job has taken each
+    forgotten: int = 0  # the highest version of a marker that the sender has forgotten
 
 
 class ArtifactDraft(Struct, array_like=True, gc=False):

@@ -21,10 +21,11 @@ from efface.base.tasks import Signal, attempt, now_s, paced
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges
 from efface.cluster.control.model import Move, Tenant
-from efface.engine.catalog import WATERMARK_KEY
+from efface.engine.catalog import FORGOTTEN_KEY, WATERMARK_KEY
 from efface.engine.slice import STEP_ITEMS, Slice
 from efface.gate.witness import Announcer
 from efface.shard import calls
+from efface.shard.jobs.watermarks import mark_of
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary, by_shard
 from efface.shard.spread import taking
@@ -90,7 +91,8 @@ class Mover:
         async with slice_.condensing:  # the nightly watermark must stand still while it is compared with numbers
             if tenant.move is None:
                 # Nothing is frozen until the target has shown that it can take records.
-                await ask_primary(self._mirror, move.target, calls.TakeRecords, key, move, [], [])
+                forgotten = mark_of(slice_, FORGOTTEN_KEY)  # which stands still while the tenant is being spread
+                await ask_primary(self._mirror, move.target, calls.TakeRecords, key, move, [], [], forgotten)
                 move = _narrowed(move, tenant, slice_)
                 await self._mirror.propose(c.BeginMove(key, shaped_at, move))
             if tenant.move != move:

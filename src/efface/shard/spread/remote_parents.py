@@ -16,6 +16,7 @@ from efface.base.items import Item, Kind
 from efface.base.tasks import attempt_all, paced
 from efface.engine.slice import STEP_ITEMS, Slice
 from efface.shard import calls
+from efface.shard.jobs import changes, states
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import MOVED, ask_primary, by_shard, learn_of_move
 from efface.shard.spread.strays import is_dropped
@@ -75,6 +76,9 @@ class RemoteParents:
         answer = await describer(shard, keys, versions.tolist())
         self.absent |= dict.fromkeys(answer.unknown, "unknown_parent")
         self.absent |= dict.fromkeys(answer.erased, "erased")
+        known = dict(zip(keys, versions.tolist(), strict=True)) if answer.changed else {}
+        if older := [each.head.key for each in answer.changed if each.head.version < known.get(each.head.key, 0)]:
+            await _refresh_descendants(primary, self._tenant, older)
         async for sources in paced(answer.changed, 2 * STEP_ITEMS):
             _merge_sources(primary, primary.slice(self._tenant), sources, dead)
         return answer.used
@@ -90,6 +94,17 @@ class RemoteParents:
         for key in catalog.deleted_among(records):
             found.setdefault(key, "unknown_parent")
         return found
+
+
+async def _refresh_descendants(primary: Primary, tenant: bytes, records: list[bytes]) -> None:
+    """The records have gone back in a loss, so their artifacts may tell of versions that no longer exist.
+
+    This is committed before the remote records go back too, after which nothing would show it.
+    """
+    catalog = primary.slice(tenant).catalog
+    numbers = catalog.living(records)[1]
+    reached = catalog.parents_first(sorted(catalog.ancestry.reached(numbers[numbers != 0])))
+    await changes.change_all(primary, tenant, reached, states.to_refresh)
 
 
 def _merge_sources(primary: Primary, slice_: Slice, sources: Iterable[Item], dead: Mapping[bytes, int]) -> None:

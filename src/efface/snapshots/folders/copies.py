@@ -23,7 +23,8 @@ class Copy:
     tenants: set[bytes] = field(default_factory=set)  # whose slices can be read
     damage: str = ""
     doubt: str = ""  # why it may lack writes, though its files are sound
-    term: int = 0  # if it is whole by itself: its shard's term then, in the history that is being restored
+    testifies: bool = False  # it is whole by itself, and of the history that is being restored
+    term: int = 0  # if so, its shard's term then
 
     @property
     def name(self) -> str:
@@ -49,7 +50,7 @@ def find_copies(folders: Sequence[Folder], keys: Keys, state: ClusterState, log:
         copy.doubt = _doubt(copy, state) or copy.doubt
         is_same_history = copy.folder.log and copy.folder.log.tip().link == log.link(own.position)
         if is_same_history and not (copy.flaw or owed or copy.folder.was_doubted):
-            copy.term = own.shards[copy.shard].term
+            copy.testifies, copy.term = True, own.shards[copy.shard].term
     return copies
 
 

@@ -35,7 +35,8 @@ class Gathering:
     ) -> None:
         """The snapshot `base`, if there is one, is merged with the folders. `log` is a scratch copy of the log."""
         self._copies, self._remains, self._state = examined.copies, remains, remains.state
-        self._base = self._state.snapshots.by_id[base].number if base else 0
+        self._snapshot = self._state.snapshots.by_id[base] if base else None
+        self._base = self._snapshot.number if self._snapshot else 0
         self._restored = _as_restored(remains.state, LocalLog(log), unlogged)
         self._door, self._digests = Door(self._restored, Tombstones(log)), Digests(remains.site.credentials.audit_key)
 
@@ -94,7 +95,8 @@ class Gathering:
             if tenant.gone:
                 continue
             sources: list[Source] = [InFolder(copy, key) for copy in self._copies if key in copy.tenants]
-            sources += [InSnapshot(section, key, self._base) for section in earlier if key in section.slices]
+            if base := self._snapshot:
+                sources += [InSnapshot(section, key, base, state) for section in earlier if key in section.slices]
             own = Counter[str]()
             for shard, chosen in (await merge(tenant, sources, fresh)).items():
                 merged = MergedSlice(self._restored, self._door, self._digests, key, shard, chosen)

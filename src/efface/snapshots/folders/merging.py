@@ -5,21 +5,23 @@ a `give-up`, only a record's versions can be compared.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from efface.base.digests import united
-from efface.base.items import Head, Item, Kind
+from efface.base.items import Head, Item, Kind, record_detail
 from efface.cluster.control.model import Tenant
 from efface.engine.catalog import TERM_SHIFT
+from efface.snapshots.folders.lives import Absences, is_former_life
 from efface.snapshots.folders.sources import Source
 
 
 class Choice(NamedTuple):
     outline: Item  # its head as it will be saved. Only an artifact has a body here, and that has no chunks
     source: Source
+    is_cut: bool = False  # a record that holds half of a write, whose subjects may never have been committed
 
     @property
     def head(self) -> Head:
@@ -31,7 +33,11 @@ class Choice(NamedTuple):
         return self.head.seqno, self.head.purged, self.head.purged and self.outline.body is None
 
     def with_head(self, head: Head) -> "Choice":
-        return Choice(Item(head, self.outline.body), self.source)
+        return self._replace(outline=Item(head, self.outline.body))
+
+    def came_before(self, other: "Choice") -> bool:
+        """Whether it was deleted and forgotten before the other got its id."""
+        return not self.is_cut and is_former_life(self.head, self.source, other.head, other.source)
 
 
 Choices = dict[bytes, Choice]
@@ -40,14 +46,22 @@ Choices = dict[bytes, Choice]
 async def merge(tenant: Tenant, sources: Sequence[Source], fresh: Iterator[int]) -> dict[int, Choices]:
     """By shard. `fresh` gives the seqnos, and so the numbers, of records that change their shard."""
     histories = defaultdict[tuple[int, int | None], _History](_History)
+    absences = Absences()
     for source in sorted(sources, key=lambda source: -source.term):
         if source.shard in tenant.shards:
-            await histories[source.shard, source.lost_at].read(source)
+            absences.note(source, await histories[source.shard, source.lost_at].read(source))
     chosen, newest = {shard: Choices() for shard in tenant.shards}, Choices()
-    for (shard, lost_at), history in histories.items():
+    first = chosen[tenant.shards[0]] if tenant.shards else Choices()
+    for (shard, _), history in histories.items():
+        history.leave_out(lambda found: absences.has_ended(found.head, found.source))
         for found in history.items.values():
             _offer(chosen[shard], found)
+    for (shard, lost_at), history in histories.items():
         for key, found in history.records.items():
+            if key in first and found.came_before(first[key]):
+                if chosen[shard].get(key) is found:
+                    del chosen[shard][key]
+                continue
             at_owner = histories.get((owner := tenant.shard_of(key), lost_at))
             if shard != owner and key in history.handed_on and at_owner and key in at_owner.records:
                 continue  # the owner got its last committed version, and this may be a later one that failed
@@ -58,8 +72,8 @@ async def merge(tenant: Tenant, sources: Sequence[Source], fresh: Iterator[int])
             number = next(fresh)
             record = record.with_head(replace(record.head, seqno=number, number=number))
         chosen[owner][key] = record
-        if owner != tenant.shards[0] and (remote := chosen[tenant.shards[0]].get(key)):
-            chosen[tenant.shards[0]][key] = _following(remote, record.head)
+        if owner != tenant.shards[0] and (remote := first.pop(key, None)) and not remote.came_before(record):
+            first[key] = _following(remote, record.head)
     return chosen
 
 
@@ -84,19 +98,36 @@ class _History:
         self.handed_on: set[bytes] = set()  # the keys of remote records in the newest whole copies
         self._term, self._held = 0, dict[bytes, int]()  # of those copies, and the highest seqno of each key in them
 
-    async def read(self, source: Source) -> None:
-        """The newest whole copies come first. An item of an earlier term was never committed if they all lack it."""
+    async def read(self, source: Source) -> list[Head]:
+        """Returns all that the source has.
+
+        The newest whole copies come first. An item of an earlier term was never committed if they all lack it.
+        """
+        heads = []
         self._term = term = max(self._term, source.term)
         async for item in source.scan():
-            head = item.head
+            heads.append(head := item.head)
             if term and source.term == term:
                 self._held[head.key] = max(self._held.get(head.key, 0), head.seqno)
                 if head.kind is Kind.REMOTE_RECORD:
                     self.handed_on.add(head.key)
             if head.seqno >> TERM_SHIFT >= term or head.seqno <= self._held.get(head.key, 0):
-                _offer(self.items, found := Choice(_outline(item), source))
+                _offer(self.items, found := Choice(_outline(item), source, _is_cut(item)))
                 if head.kind is Kind.RECORD:
                     _offer(self.records, found)
+        return heads
+
+    def leave_out(self, has_ended: Callable[[Choice], bool]) -> None:
+        for choices in self.items, self.records:
+            for key in [key for key, found in choices.items() if has_ended(found)]:
+                del choices[key]
+
+
+def _is_cut(item: Item) -> bool:
+    if item.head.kind is not Kind.RECORD or item.body is None:
+        return False
+    detail = record_detail(item.body.detail)
+    return bool(detail.pending or detail.begun)
 
 
 def _offer(best: Choices, found: Choice) -> None:
