@@ -30,7 +30,7 @@ children that lacked it too: `test_a_build_that_lacked_a_parents_vector_is_done_
 | Option | Why not, or why |
 | --- | --- |
 | A setting that says that an embedder exists | The default would be wrong for one kind of tenant, and nobody would know to change it. |
-| Always wait | A tenant that supplies its records' vectors and has summaries of text alone would never get a roll-up. |
+| Always wait | A tenant that supplies its records' vectors and has summaries of text alone would never get a roll-up. Tried for tenants that have a vector size: the test of the very first embedder then passed, and ten cases of `test_first_vectors.py` failed, which expect a roll-up with no embedder. Until an embedder calls, the two kinds of tenant have sent the same requests. |
 | Log any worker that asks for `embed` jobs | One trial with the admin's token would stall such tenants for good. |
 | Log, once for each tenant, that a worker has leased one of its `embed` jobs | Chosen. That tenant's records wait for the embedder without a limit already. |
 

@@ -34,7 +34,7 @@ class ScriptedNode(ThreadingHTTPServer):
         self.answer = answer
         self.requests: list[Request] = []
         self.connections = self.probes = 0
-        self.frozen = False
+        self.frozen, self.ready = False, True
         self.url = f"http://127.0.0.1:{self.server_port}"
         threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
 
@@ -59,9 +59,9 @@ class Handler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         body = self.rfile.read(int(self.headers["content-length"]))
         request = Request(self.command, self.path, json.loads(body or "null"))
-        if self.path == "/healthz":
+        if self.path == "/readyz":
             self.server.probes += 1
-            answer = None if self.server.frozen else (200, {})
+            answer = None if self.server.frozen else (200 if self.server.ready else 503, {})
         else:
             self.server.requests.append(request)
             answer = None if self.server.frozen else self.server.answer(request)

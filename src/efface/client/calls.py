@@ -18,12 +18,13 @@ from efface.base.config.settings import ConfigError
 from efface.base.errors import Refused, Unavailable
 from efface.base.spellings import SubjectMatch
 from efface.client.access import StrPath, find_nodes
+from efface.client.attempts import READ_PATIENCE_S
 from efface.client.encoding import batches, encode, erasure_path, segment, tenant_path, with_query
 from efface.client.erasing import AsyncErasing, Near
 from efface.client.expiring import Expired, deletions
 from efface.client.halving import change_in_parts, send_in_parts
 from efface.client.merging import HasErasedSubject
-from efface.client.session import READ_PATIENCE_S, Session
+from efface.client.session import Session
 from efface.client.transport import AsyncioTransport, Transport
 from efface.client.writing import Writer
 
@@ -218,7 +219,7 @@ class AsyncClient:
             tenant=tenant,
             patience_s=READ_PATIENCE_S,
             is_partial=lambda found: found.partial and not found.reembedding,
-            is_read=True,
+            lane="read",
         )
 
     async def suggest(self, tenant: str, prefix: str, *, k: int = 10) -> schemas.Suggestions:
@@ -231,7 +232,7 @@ class AsyncClient:
             tenant=tenant,
             patience_s=READ_PATIENCE_S,
             is_partial=_is_partial,
-            is_read=True,
+            lane="read",
         )
 
     async def lineage(
@@ -312,7 +313,9 @@ class AsyncClient:
 
         async def ask(batch: list[bytes], more: bytes = b"") -> schemas.Blocked:
             body = b'{"targets":[%b],%b%b' % (b",".join(batch), more, options[1:])
-            return await self._session.call(b"POST", path, schemas.Blocked, body, is_read=bool(more), may_overlap=True)
+            return await self._session.call(
+                b"POST", path, schemas.Blocked, body, lane="erasure", is_read=bool(more), may_overlap=True
+            )
 
         async def check(batch: list[bytes]) -> None:
             await ask(batch, b'"check":true,')
@@ -687,7 +690,7 @@ class AsyncClient:
             method, path, body = b"POST", tenant_path(tenant, f"/lookup/{what}"), encode({"id": name})
         try:
             return await self._session.call(
-                method, path, reply, body, tenant=tenant, patience_s=READ_PATIENCE_S, is_read=True
+                method, path, reply, body, tenant=tenant, patience_s=READ_PATIENCE_S, lane="read"
             )
         except Refused as refusal:
             if refusal.code == f"unknown_{what}":

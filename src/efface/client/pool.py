@@ -7,6 +7,7 @@ reply has come, and then used again.
 
 import asyncio
 import math
+import time
 from collections import deque
 from contextlib import suppress
 from typing import cast
@@ -17,6 +18,8 @@ from efface.client.response import Response
 
 CONNECT_TIMEOUT_S = 3.0
 FEWEST_DIALS, MOST_DIALS = 2, 16  # at once: each that succeeds allows one more, and a failure only the fewest
+# A handshake costs the client too, and one that is behind for lack of CPU would only fall further behind by dialling.
+IDLE_S_A_DIAL, LONGEST_DIAL_GAP_S, SAVED_DIALS = 0.005, 0.05, 4
 UNHEEDED = 128  # connections that wait for a reply which nobody wants
 UNHEEDED_S = 10.0
 
@@ -70,9 +73,28 @@ class Connection(asyncio.Protocol):
         self.stream.abort()
 
 
+class DialPace:
+    """Shared by the pools of one event loop. A further connection is paid for with time that the loop had to spare."""
+
+    def __init__(self) -> None:
+        self._saved = float(SAVED_DIALS)
+        self._at_s, self._cpu_s = time.monotonic(), time.thread_time()
+
+    def allows_one(self) -> bool:
+        at_s, cpu_s = time.monotonic(), time.thread_time()
+        passed_s = at_s - self._at_s
+        earned = max((passed_s - cpu_s + self._cpu_s) / IDLE_S_A_DIAL, passed_s / LONGEST_DIAL_GAP_S)
+        self._saved, self._at_s, self._cpu_s = min(self._saved + earned, SAVED_DIALS), at_s, cpu_s
+        if allows := self._saved >= 1:
+            self._saved -= 1
+        return allows
+
+
 class Pool:
-    def __init__(self, node: Node) -> None:
-        self._node = node
+    def __init__(self, node: Node, pace: DialPace) -> None:
+        self._node, self._pace = node, pace
+        self._busy = 0  # connections with a call whose caller waits
+        self._next_dial: asyncio.TimerHandle | None = None
         self._idle: deque[tuple[Connection, float]] = deque()  # and since when
         self._waiting: deque[asyncio.Future[Connection]] = deque()
         self._unheeded: dict[Connection, None] = {}
@@ -102,6 +124,7 @@ class Pool:
 
     async def exchange(self, connection: Connection, request: bytes) -> Response:
         answered: asyncio.Future[Response] = asyncio.get_running_loop().create_future()
+        self._busy += 1
         try:
             connection.send(request, answered)
             response = await answered
@@ -111,6 +134,8 @@ class Pool:
         except BaseException:
             connection.reset()
             raise
+        finally:
+            self._busy -= 1
         self._end(connection, response)
         return response
 
@@ -163,8 +188,16 @@ class Pool:
 
     def _dial_more(self) -> None:
         while len(self._dials) < min(self._most_dials, len(self._waiting)):
+            is_first = not (self._busy or self._dials)
+            if self._node.tls and not is_first and not self._pace.allows_one():
+                self._next_dial = self._next_dial or asyncio.get_running_loop().call_later(IDLE_S_A_DIAL, self._go_on)
+                return
             self._dials.add(dial := asyncio.create_task(self._dial()))
             dial.add_done_callback(self._dial_ended)
+
+    def _go_on(self) -> None:
+        self._next_dial = None
+        self._dial_more()
 
     def _dial_ended(self, dial: asyncio.Task[None]) -> None:
         self._dials.remove(dial)

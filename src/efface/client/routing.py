@@ -1,4 +1,4 @@
-"""Chooses the node for each attempt: a replica of the tenant if one is known, in turn, of those that are there.
+"""Chooses the node for each attempt: a replica of the tenant if one is known, in turn, of those that are quick.
 
 Only configured URLs are ever used, so the token goes nowhere else and a client behind a load balancer stays behind it.
 A wrong or stale route costs one hop inside the cluster and nothing more: any node answers any call.
@@ -8,14 +8,18 @@ import random
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import get_args
 
+from efface.base.latency import Latencies
 from efface.client.access import Node
 from efface.client.lookout import Lookout
+from efface.client.turns import AT_ONCE, Lane
 
 ROUTE_S = 60.0
 ROUTES = 100_000
 # Asking for a route costs a call and saves a hop, so it pays only for tenants that are in use.
 CALLS_BEFORE_LOOKUP = 8
+CROWDED = AT_ONCE // 4  # a node with so many calls of one lane under way gets another only if no node has fewer
 
 
 @dataclass(slots=True)
@@ -30,24 +34,49 @@ class Router:
         self.nodes, self._lookout = nodes, lookout
         self._routes: dict[str, _Route] = {}
         self._turn = random.randrange(len(nodes))
+        # Sets and not counts, since threads may share them.
+        self.under_way = {lane: {node: set[object]() for node in nodes} for lane in get_args(Lane)}
 
-    async def choose(self, tenant: str | None, tried: Sequence[Node]) -> Node:
+    async def choose(self, tenant: str | None, tried: Sequence[Node], lane: Lane) -> Node:
         """`tried` are the nodes that this call has asked already. One that seems gone is asked only if all do."""
         if len(self.nodes) == 1:
             return self.nodes[0]
         self._turn += 1
-        lookout, turn = self._lookout, self._turn
-        route = self._routes.get(tenant) if tenant else None
-        for nodes in (route.nodes if route else (), self.nodes):
-            if untried := [node for node in nodes if node not in tried] if tried else nodes:
-                if lookout.is_present(its_turn := untried[turn % len(untried)]):
-                    return its_turn
-                lookout.probe(its_turn)
-                if present := list(filter(lookout.is_present, untried)):
-                    return random.choice(present)
+        lookout, turn, under_way = self._lookout, self._turn, self.under_way[lane]
+        for nodes in (self._route(tenant), self.nodes):
+            untried = [node for node in nodes if node not in tried] if tried else nodes
+            if untried and (node := self._in_turn(untried[turn % len(untried)], untried, lane == "read")):
+                if len(under_way[node]) < CROWDED:
+                    return node
+                return min([node, *filter(lookout.is_prompt, untried)], key=lambda each: len(under_way[each]))
         if untried and (found := await lookout.find([*untried[turn % len(untried) :], *untried])):
             return found
         return min(self.nodes, key=lambda node: (not lookout.is_present(node), tried.count(node)))
+
+    def _in_turn(self, its_turn: Node, nodes: Sequence[Node], is_hedged: bool) -> Node | None:
+        """Only a call that will be hedged tries out a node that has been slow. For the others, a probe does."""
+        lookout = self._lookout
+        latencies = lookout.reads if is_hedged else lookout.probes
+        if not lookout.is_ready(its_turn):
+            lookout.look_again(its_turn)
+        elif latencies.takes_turn(its_turn, filter(lookout.is_ready, nodes)):
+            return its_turn
+        elif latencies.is_due_a_trial(its_turn):
+            if is_hedged:
+                return its_turn
+            lookout.probe(its_turn)
+        return _quick_one(list(filter(lookout.is_ready, nodes)), latencies)
+
+    def stand_in(self, tenant: str | None, asked: Sequence[Node]) -> Node | None:
+        """For a further copy of a read."""
+        for nodes in (self._route(tenant), self.nodes):
+            if ready := [node for node in nodes if node not in asked and self._lookout.is_ready(node)]:
+                return _quick_one(ready, self._lookout.reads)
+        return None
+
+    def _route(self, tenant: str | None) -> Sequence[Node]:
+        route = self._routes.get(tenant) if tenant else None
+        return route.nodes if route else ()
 
     def wants_route(self, tenant: str) -> bool:
         """Counts a call. True, for one caller only, when it is time to ask where the tenant lives."""
@@ -69,3 +98,10 @@ class Router:
 
     def learn(self, tenant: str, urls: Sequence[str]) -> None:
         self._routes[tenant] = _Route([node for node in self.nodes if node.url in urls], time.monotonic() + ROUTE_S)
+
+
+def _quick_one(nodes: list[Node], latencies: Latencies[Node]) -> Node | None:
+    """Not always the quickest, which would then get all that the others are spared."""
+    random.shuffle(nodes)
+    quick = next((node for node in nodes if latencies.takes_turn(node, nodes)), None)
+    return quick or min(nodes, key=latencies.rank, default=None)

@@ -17,20 +17,21 @@ import msgspec
 
 from efface.api.schemas import Failure, TenantInfo
 from efface.base.errors import Overloaded, Refused, Unavailable
+from efface.base.latency import Budget
 from efface.client.access import Node
+from efface.client.attempts import READ_PATIENCE_S, SAVED_TRIES, SILENCE_S, Attempts, Call
 from efface.client.encoding import tenant_path
 from efface.client.halving import after_some
 from efface.client.lookout import Lookout
 from efface.client.response import Response
 from efface.client.routing import Router
 from efface.client.transport import KeptConnectionLost, Transport, is_interruption
+from efface.client.turns import Lane, Turn
 
 # How long the first attempt waits for its reply. Each time-out doubles it, so a slow call still gets through.
-READ_PATIENCE_S = 2.0
 WRITE_PATIENCE_S = 15.0
-# How long it waits for a node that answers no probe either, if a late copy of the call can do no harm. `seen` makes
-# that true of a write, but two copies would do its work twice, so it waits until the cluster too gives the node up.
-SILENCE_S = 0.4
+# A call leaves a silent node early only if a late copy of it can do no harm. `seen` makes that true of a write,
+# but two copies would do its work twice, so it waits until the cluster too gives the node up.
 WRITE_SILENCE_S = 2.0
 FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 2.0
@@ -47,8 +48,10 @@ T = TypeVar("T")
 class Session:
     def __init__(self, nodes: Sequence[Node], transport: Transport, retry_s: float) -> None:
         self.transport = transport
-        self._lookout = Lookout(nodes, transport)
-        self._router = Router(nodes, self._lookout)
+        lookout = Lookout(nodes, transport)
+        self._router = Router(nodes, lookout)
+        self._attempts = Attempts(self._router, lookout, transport)
+        self._failovers = Budget(SAVED_TRIES)
         self.retry_s = retry_s
 
     async def call(
@@ -59,6 +62,7 @@ class Session:
         body: bytes = b"",
         *,
         tenant: str | None = None,
+        lane: Lane = "other",
         patience_s: float = WRITE_PATIENCE_S,
         is_partial: Callable[[T], bool] | None = None,
         is_read: bool = False,
@@ -71,34 +75,41 @@ class Session:
 
         `is_read` says that the call changes nothing, as no GET does. `may_overlap` says that two copies of it may run
         at once or out of order, as those of any read may. `is_fenced` says that it carries `seen`. `after_doubt` comes
-        between a try that may have taken effect and the next.
+        between a try that may have taken effect and the next. Calls of the lane `read` are hedged.
         """
         if tenant is not None and self._router.wants_route(tenant):
             await self._look_up(tenant)
+        call, ailing = Call(method, path, body, tenant, lane), self._attempts.ailing
         # Before a node is chosen, or calls would queue for one that has since gone. The wait is no part of `retry_s`.
-        await (turn := self.transport.turn()).take()
+        turn = await self._take_turn(call)
         deadline = time.monotonic() + self.retry_s
         ends = callers_deadline.get()
         last_deadline = deadline + (CROWDED_RETRIES - 1) * self.retry_s * outlasts_crowds
-        tried: list[Node] = []
+        tried = call.tried
+        self._failovers.earn()
         untrusted: set[Node] = set()
         partial: T | None = None
-        maybe_done, may_redial, rounds, is_read = False, True, 0, is_read or method == b"GET"
+        maybe_done, may_redial, rounds, pauses = False, True, 0, 0
+        is_read = is_read or lane == "read" or method == b"GET"
         silence_s = SILENCE_S if may_overlap or is_read else WRITE_SILENCE_S if is_fenced else math.inf
         try:
-            node = await self._router.choose(tenant, tried)
+            node = await self._router.choose(tenant, tried, lane)
             while True:
-                tried.append(node)
                 failure: Exception | None = None
                 wait_s = min(patience_s, max(ends - time.monotonic(), LAST_TRY_S))
                 try:
-                    answer = await self._attempt(node, node.request(method, path, body), reply, wait_s, silence_s)
+                    response = await self._attempts.make(call, node, wait_s, silence_s)
+                    if response.status < 500:
+                        ailing.discard(call)
+                    answer = _decode(response, reply)
                 except Refused as refusal:
                     raise after_some(refusal) if refusal.status == 401 and maybe_done else refusal from None
                 except Unavailable as error:
                     failure, cause = error, str(error)
                     if isinstance(error, Overloaded):
                         deadline = min(time.monotonic() + self.retry_s, last_deadline)
+                    elif len(tried) > 1:
+                        ailing.add(call)
                 except OSError as error:
                     if is_interruption(error):
                         raise
@@ -120,44 +131,38 @@ class Session:
                     may_redial = False
                     tried.pop()
                     continue
-                node = await self._router.choose(tenant, tried)
+                node = await self._router.choose(tenant, tried, lane)
                 out_of_time = time.monotonic() >= min(deadline, ends) and node in tried
                 if partial is not None and (out_of_time or len(tried) >= PARTIAL_ATTEMPTS):
                     return partial
                 if out_of_time or len(untrusted) == len(self._router.nodes):
                     raise Unavailable(f"no node could answer; the last one tried was {tried[-1].url}: {cause}")
-                if tried.count(node) > rounds:
-                    rounds += 1
+                if (is_new_round := tried.count(node) > rounds) or not self._failovers.spend():
+                    rounds, pauses = rounds + is_new_round, pauses + 1
                     turn.end()
-                    await self.pause(rounds)
-                    await turn.take()
-                    node = await self._router.choose(tenant, tried)
+                    await self.pause(pauses)
+                    turn = await self._take_turn(call)
+                    node = await self._router.choose(tenant, tried, lane)
+                elif call in ailing:
+                    turn.end()
+                    turn = await self._take_turn(call)
         finally:
             turn.end()
 
-    async def _attempt(self, node: Node, request: bytes, reply: type[T], wait_s: float, silence_s: float) -> T:
-        vigil = self._lookout.vigil(node, silence_s) if len(self._router.nodes) > 1 else _wait_on
-        began = time.monotonic()
-        try:
-            response = await self.transport.exchange(node, request, wait_s, vigil)
-        except OSError as error:
-            if not is_interruption(error) and not isinstance(error, KeptConnectionLost):
-                self._lookout.shun(node, time.monotonic() - began)
-            raise
-        self._lookout.heard(node)
-        if not 200 <= response.status < 300:
-            raise _failure(response)
-        try:
-            return _decoder(reply).decode(response.body or b"{}")
-        except msgspec.DecodeError as error:
-            raise Unavailable(f"the reply is not efface's: {error}") from error
+    async def _take_turn(self, call: Call) -> Turn:
+        is_ailing = call in self._attempts.ailing
+        await (turn := self.transport.turn(call.lane, is_ailing)).take()
+        if not is_ailing and call in self._attempts.ailing:  # it was found out while this call waited
+            turn.end()
+            await (turn := self.transport.turn(call.lane, True)).take()
+        return turn
 
     async def _look_up(self, tenant: str) -> None:
+        call = Call(b"GET", tenant_path(tenant), b"", tenant, "read")
         try:
-            node = await self._router.choose(tenant, ())
-            request = node.request(b"GET", tenant_path(tenant))
-            info = await self._attempt(node, request, TenantInfo, READ_PATIENCE_S, SILENCE_S)
-            self._router.learn(tenant, info.urls)
+            node = await self._router.choose(tenant, (), call.lane)
+            response = await self._attempts.make(call, node, READ_PATIENCE_S, SILENCE_S)
+            self._router.learn(tenant, _decode(response, TenantInfo).urls)
         except (Refused, Unavailable, OSError) as error:
             if isinstance(error, OSError) and is_interruption(error):
                 raise
@@ -170,8 +175,13 @@ class Session:
 _decoder = cast("Callable[[type[T]], msgspec.json.Decoder[T]]", functools.cache(msgspec.json.Decoder))
 
 
-def _wait_on() -> bool:
-    return True
+def _decode(response: Response, reply: type[T]) -> T:
+    if not 200 <= response.status < 300:
+        raise _failure(response)
+    try:
+        return _decoder(reply).decode(response.body or b"{}")
+    except msgspec.DecodeError as error:
+        raise Unavailable(f"the reply is not efface's: {error}") from error
 
 
 def _failure(response: Response) -> Refused | Unavailable:

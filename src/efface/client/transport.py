@@ -19,19 +19,21 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine
+from concurrent.futures import Future, wait
 from contextlib import suppress
-from typing import Any, Protocol
+from functools import partial
+from typing import Any, Protocol, get_args
 
 from efface.base.net.reset import reset_on_close
 from efface.client.access import Node
-from efface.client.pool import CONNECT_TIMEOUT_S, Pool
+from efface.client.pool import CONNECT_TIMEOUT_S, DialPace, Pool
 from efface.client.response import Response
-from efface.client.turns import Turn, Turns
+from efface.client.turns import Lane, Turn, Turns
 
 READ_BYTES = 1 << 16
 TICK_S = 0.1
+BEHIND_S = 0.005  # a loop that is later than this has replies waiting, and reads them before it blames a node
 
-Vigil = Callable[[], bool]  # asked after each tick without a reply: whether to go on waiting
 Chore = Callable[[], Coroutine[Any, Any, None]]
 
 
@@ -48,11 +50,18 @@ def _timed_out() -> TimeoutError:
     return TimeoutError(errno.ETIMEDOUT, "timed out")
 
 
+class Vigil(Protocol):
+    tick_s: float  # until it is asked next
+
+    def is_worth_waiting(self) -> bool:
+        """Asked after each tick without a reply."""
+
+
 class Transport(Protocol):
     async def exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None = None) -> Response:
         """With no vigil it is a probe, which is sent again unseen if a kept connection breaks."""
 
-    def turn(self) -> Turn:
+    def turn(self, lane: Lane, is_ailing: bool) -> Turn:
         """For one call, which holds it except while it pauses."""
 
     def start(self, chore: Chore) -> None:
@@ -81,11 +90,32 @@ class BlockingTransport:
             except OSError as error:
                 self._close_idle(node, began)
                 _raise_unless_probe(error, vigil)
-        stream = _dial(node, min(timeout_s, CONNECT_TIMEOUT_S))
+        dial = partial(_dial, node, min(timeout_s, CONNECT_TIMEOUT_S))
+        stream = self._dial_aside(dial, vigil) if vigil else dial()
         if pool is not self._idle and vigil is None:
             stream.close()
             raise ConnectionAbortedError("the client was closed")
         return self._exchange_on(stream, node, request, timeout_s, vigil)
+
+    def _dial_aside(self, dial: Callable[[], socket.socket], vigil: Vigil) -> socket.socket:
+        """In another thread, so that a call can leave a node that does not pick up."""
+        dialled: Future[socket.socket] = Future()
+
+        async def chore() -> None:
+            try:
+                dialled.set_result(dial())
+            except Exception as error:
+                dialled.set_exception(error)
+
+        try:
+            self.start(chore)
+            while not wait([dialled], vigil.tick_s).done:
+                if not vigil.is_worth_waiting():
+                    raise _timed_out()
+            return dialled.result()
+        except BaseException:
+            dialled.add_done_callback(lambda late: None if late.exception() else late.result().close())
+            raise
 
     def _take_idle(self, node: Node) -> socket.socket | None:
         """One with anything to read has been closed by the node, or is out of step with it."""
@@ -118,7 +148,7 @@ class BlockingTransport:
             stream.close()
         return response
 
-    def turn(self) -> Turn:
+    def turn(self, lane: Lane, is_ailing: bool) -> Turn:
         """Each caller is a thread, so there are few, and none waits."""
         return Turn(Turns())
 
@@ -179,12 +209,13 @@ def _converse(stream: socket.socket, request: bytes, timeout_s: float, vigil: Vi
                 response.feed(data)
             else:
                 raise ConnectionResetError("the node closed the connection")
-        except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError) as wait:
-            writes = bool(unsent) if isinstance(wait, BlockingIOError) else isinstance(wait, ssl.SSLWantWriteError)
+        except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError) as want:
+            writes = bool(unsent) if isinstance(want, BlockingIOError) else isinstance(want, ssl.SSLWantWriteError)
             waited_s = 0.0
-            while not _is_ready(stream, select.POLLOUT if writes else select.POLLIN, TICK_S):
-                waited_s += TICK_S
-                if waited_s >= timeout_s or (vigil and not vigil()):
+            event = select.POLLOUT if writes else select.POLLIN
+            while not _is_ready(stream, event, tick_s := vigil.tick_s if vigil else TICK_S):
+                waited_s += tick_s
+                if waited_s >= timeout_s or (vigil and not vigil.is_worth_waiting()):
                     raise _timed_out() from None
     return response
 
@@ -198,7 +229,8 @@ class AsyncioTransport:
     def _move_to(self, loop: asyncio.AbstractEventLoop | None) -> None:
         self._loop, self._pid = loop, os.getpid()
         self._pools: dict[Node, Pool] = {}
-        self._turns = Turns()
+        self._pace = DialPace()
+        self._turns = {(lane, is_ailing): Turns(is_ailing) for lane in get_args(Lane) for is_ailing in (False, True)}
         self._chores: set[asyncio.Task[None]] = set()
 
     def _check_loop(self) -> None:
@@ -211,18 +243,23 @@ class AsyncioTransport:
 
     async def exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None = None) -> Response:
         self._check_loop()
-        loop, pool = asyncio.get_running_loop(), self._pools.get(node) or self._pools.setdefault(node, Pool(node))
+        loop = asyncio.get_running_loop()
+        pool = self._pools.get(node) or self._pools.setdefault(node, Pool(node, self._pace))
         limit = asyncio.timeout(None)
         timer: asyncio.TimerHandle
 
-        def tick() -> None:
+        def tick(due: float) -> None:
             nonlocal timer
-            if loop.time() >= deadline or (vigil and not vigil()):
+            if (now := loop.time()) > due + BEHIND_S:
+                timer = loop.call_later(BEHIND_S, tick, math.inf)
+            elif now >= deadline or (vigil and not vigil.is_worth_waiting()):
                 limit.reschedule(-math.inf)
             else:
-                timer = loop.call_later(TICK_S, tick)
+                tick_s = vigil.tick_s if vigil else TICK_S
+                timer = loop.call_later(tick_s, tick, now + tick_s)
 
-        deadline, timer = (began := loop.time()) + timeout_s, loop.call_later(TICK_S, tick)
+        began, first_s = loop.time(), vigil.tick_s if vigil else TICK_S
+        deadline, timer = began + timeout_s, loop.call_later(first_s, tick, began + first_s)
         try:
             async with limit:
                 if connection := pool.take_idle():
@@ -243,9 +280,9 @@ class AsyncioTransport:
         finally:
             timer.cancel()
 
-    def turn(self) -> Turn:
+    def turn(self, lane: Lane, is_ailing: bool) -> Turn:
         self._check_loop()
-        return Turn(self._turns)
+        return Turn(self._turns[lane, is_ailing])
 
     def start(self, chore: Chore) -> None:
         self._check_loop()

@@ -3,11 +3,14 @@
 They go in order while the queue moves. Once it stands, the newest go first: the oldest would get their turn just as
 their callers give up, and then no call would ever succeed again. A share of the turns still goes to the oldest, or
 callers that never give up would keep each other waiting for ever.
+
+Each lane has turns of its own, so calls that hang in one keep none of another waiting.
 """
 
 import asyncio
 import time
 from collections import OrderedDict
+from typing import Literal
 
 from efface.base.errors import Overloaded
 
@@ -16,10 +19,13 @@ WAITING = 65_536
 STANDING_S = 0.1
 OLDEST_EVERY = 4  # turns of a queue that stands
 
+Lane = Literal["read", "write", "erasure", "other"]  # a `read` is a light one, such as a search
+
 
 class Turns:
-    def __init__(self) -> None:
-        self._free, self._passed_over = AT_ONCE, 0
+    def __init__(self, is_ailing: bool = False) -> None:
+        """`is_ailing` is for the tenants whose calls have been failing, as those of a lost shard do."""
+        self._free, self._passed_over = max(1, AT_ONCE // 4) if is_ailing else AT_ONCE, 0
         self._waiting: OrderedDict[asyncio.Future[None], float] = OrderedDict()  # with the time at which each came
 
     async def take(self) -> None:

@@ -89,8 +89,8 @@ class Writer:
             body = _body(field, [batch[index] for index in waiting], seen, more)
             try:
                 reply = await session.call(
-                    b"POST", path, _results_of(result), body,
-                    tenant=tenant, is_fenced=tenant is not None, outlasts_crowds=True, after_doubt=doubt_all,
+                    b"POST", path, _results_of(result), body, tenant=tenant, lane="write",
+                    is_fenced=tenant is not None, outlasts_crowds=True, after_doubt=doubt_all,
                 )  # fmt: skip
             except Refused as refusal:
                 raise (
