@@ -1,11 +1,13 @@
 """The pace of background work, on a virtual clock where each step costs a known amount of CPU."""
 
 import asyncio
+import itertools
+import time
 
 import pytest
 
 from efface.base.counters import ServerLoad, SharedCounters
-from efface.base.pace import LEAST_SHARE, Pace
+from efface.base.pace import LEAST_SHARE, MOST_OWED_S, Pace, at_callers_pace, in_thread
 from efface.node.context import BOARD_BYTES
 from tests.simulation.loop import VirtualLoop
 
@@ -20,14 +22,18 @@ class Node:
         self.board = SharedCounters(bytearray(BOARD_BYTES), workers=2)
         for worker in range(2):
             self.board.set_load(worker, ServerLoad(busy))
-        self.cpu_s = [0.0] * STORES
-        self.paces = [Pace(self.board, slot, STORES, lambda slot=slot: self.cpu_s[slot]) for slot in range(STORES)]
+        self.cpu_s = [0.0] * (STORES + 1)
+        self.paces = [Pace(self.board, slot, STORES, lambda slot=slot: self.cpu_s[slot]) for slot in range(STORES + 1)]
 
     async def work(self, slot, others_s=0.0, wait_s=0.0):
         for _ in range(STEPS):
-            self.cpu_s[slot] += STEP_S + others_s
+            self.cpu_s[slot] += STEP_S
+            asyncio.get_running_loop().call_soon(self._use, slot, others_s)
             await asyncio.sleep(STEP_S + wait_s)
         return slot
+
+    def _use(self, slot, cpu_s):
+        self.cpu_s[slot] += cpu_s
 
 
 def slowdown(node, stores, **options):
@@ -49,8 +55,41 @@ def test_a_store_that_works_alone_has_the_whole_allowance():
     assert slowdown(Node(1.0), 1) == pytest.approx(1, rel=0.1)
 
 
-def test_the_process_s_other_work_cannot_starve_it():
-    assert slowdown(Node(1.0), STORES, others_s=1.0) < 1.1 / LEAST_SHARE
+def test_the_process_s_other_work_is_not_charged_to_it():
+    assert slowdown(Node(0.5), STORES, others_s=1.0) == pytest.approx(4, rel=0.1)
+
+
+def test_the_steward_and_all_kinds_of_work_share_one_allowance():
+    node = Node(1.0)
+
+    async def with_a_task_of_its_own(slot):
+        await asyncio.create_task(at_callers_pace(node.work(slot)))
+
+    async def all_work():
+        stores = [node.paces[slot].run(with_a_task_of_its_own(slot)) for slot in (0, 1, 1)]
+        await asyncio.gather(*stores, node.paces[STORES].run(node.work(STORES)))
+
+    (loop := VirtualLoop()).run(all_work(), MOST_TURNS)
+    assert sum(node.cpu_s) / loop.time() == pytest.approx(STORES * LEAST_SHARE, rel=0.1)
+
+
+@pytest.mark.parametrize(("thread_s", "waits_s"), [(0.1, 0.8), (60, MOST_OWED_S)])
+def test_later_work_waits_until_a_thread_s_time_is_paid_for_up_to_a_limit(monkeypatch, thread_s, waits_s):
+    board, loop, clock = SharedCounters(bytearray(BOARD_BYTES), workers=1), VirtualLoop(), [0.0]
+    board.set_load(0, ServerLoad(1.0))
+    pace = Pace(board, 0, 1, lambda: 0.0)
+    monkeypatch.setattr(time, "thread_time", lambda: clock[0])
+
+    def start(work):
+        (done := loop.create_future()).set_result(work())
+        return done
+
+    async def train_and_then_purge():
+        await pace.run(in_thread(start, lambda: clock.__setitem__(0, thread_s)))
+        await pace.run(asyncio.sleep(0))
+
+    loop.run(train_and_then_purge(), MOST_TURNS)
+    assert loop.time() == pytest.approx(waits_s, abs=0.01)
 
 
 def test_waiting_counts_as_rest():
@@ -81,7 +120,7 @@ def test_work_that_is_cancelled_gives_back_its_lock_even_from_a_rest(after_s):
                 await asyncio.sleep(0.01)
 
     async def cancel():
-        task = asyncio.create_task(Pace(board, 0, 1, loop.time).run(work()))
+        task = asyncio.create_task(Pace(board, 0, 1, itertools.count(0, 0.01).__next__).run(work()))
         await asyncio.sleep(after_s)
         assert lock.locked()
         task.cancel()
@@ -90,6 +129,30 @@ def test_work_that_is_cancelled_gives_back_its_lock_even_from_a_rest(after_s):
         assert not lock.locked()
 
     loop.run(cancel(), MOST_TURNS)
+
+
+@pytest.mark.parametrize(("write_s", "gap_s", "most_slowdown"), [(0.01, 0.1, 1.12), (0.03, 0.001, 1.1), (100, 0, 1.05)])
+def test_work_gives_way_to_a_write_but_to_no_flood_of_them(write_s, gap_s, most_slowdown):
+    node, used_meanwhile = Node(0.0), []
+
+    async def write():
+        while True:
+            with node.paces[0].giving_way():
+                before_s = node.cpu_s[0]
+                await asyncio.sleep(write_s)
+                used_meanwhile.append(node.cpu_s[0] - before_s)
+            await asyncio.sleep(gap_s)
+
+    async def both():
+        writing = asyncio.ensure_future(write())
+        await node.paces[0].run(node.work(0))
+        writing.cancel()
+        await asyncio.wait([writing])
+
+    loop = VirtualLoop()
+    loop.run(both(), MOST_TURNS)
+    assert loop.time() / (STEPS * STEP_S) < most_slowdown
+    assert write_s > gap_s or max(used_meanwhile[1:]) == 0
 
 
 @pytest.mark.parametrize(("busy", "slows_others"), [(0.0, False), (0.9, True)])

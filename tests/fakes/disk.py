@@ -112,6 +112,9 @@ class MemoryDisk:
     def read(self, path: str, offset: int, length: int) -> bytes:
         return bytes(self._file(path).data[offset : offset + length])
 
+    def prefetch(self, path: str, ranges: object) -> None:
+        pass
+
     def write(self, path: str, offset: int, data: bytes) -> None:
         self._count_change()
         file, fitting = self._file(path), data

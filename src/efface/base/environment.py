@@ -34,7 +34,7 @@ class Environment:
     board: SharedCounters
     wall_ms: Callable[[], int]
     open_database: Callable[[str], apsw.Connection]
-    cpu_s: Callable[[], float] = now_s  # that this process has used; with no better measure, all time counts
+    cpu_s: Callable[[], float] = now_s  # that the calling thread has used; with no better measure, all time counts
     uptime_s: Callable[[], float] = now_s  # unlike the loop's clock, it runs on while the machine is suspended
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     speaks: Versions = SPOKEN
@@ -74,7 +74,8 @@ class Environment:
 
     @cached_property
     def pace(self) -> Pace:
-        return Pace(self.board, self.me.slot, self.settings.stores, self.cpu_s)
+        stores = self.settings.stores
+        return Pace(self.board, self.me.slot if self.me.role == "store" else stores, stores, self.cpu_s)
 
     @cached_property
     def processes(self) -> list[Address]:

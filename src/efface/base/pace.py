@@ -1,12 +1,16 @@
-"""Background work takes what the node's serving processes can spare, and never less than an eighth of its time.
+"""One cap on the cores of all of a node's background work: what its serving processes can spare, down to an eighth.
 
 A lower priority would not do. The same process applies tombstones, which searches wait for; and a busy core slows its
-neighbours through the caches and the disk, whatever its priority. So the work rests between short spells.
+neighbours through the caches and the disk, whatever its priority. So the work is charged for the CPU that it takes, on
+the event loop and in threads, and rests between short spells until that is paid for.
 """
 
 import asyncio
+import time
 import types
-from collections.abc import Callable, Coroutine, Generator
+from collections.abc import Callable, Coroutine, Generator, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 from typing import Any, TypeVar
 
 from efface.base.counters import SharedCounters
@@ -16,25 +20,34 @@ T = TypeVar("T")
 
 LEAST_SHARE = 1 / 8
 SPELL_S = 0.003  # of CPU between two rests
-LONGEST_REST_S = 0.1  # the work may hold a lock that a write needs
-AT_WORK_S = 0.25  # for how long after a spell a store process counts as having such work
+LONGEST_REST_S = 0.1  # once the work has begun, since it may hold a lock that a write needs
+MOST_OWED_S = 2.0  # so that a minute of training in one thread does not hold a purge up for seven
+AT_WORK_S = 0.25  # for how long after a spell a process counts as having such work
+GIVING_WAY_S, GIVING_WAY_SHARE = 0.05, 1 / 3  # to clients' writes: the longest at a time, and in the long run
+LOOK_AGAIN_S = 0.002
 PASS_GAP_S = 0.1  # between the purge of a shard and its verification
 _ENDLESS_S = 1e9
 
+_pace_of_task: ContextVar["Pace | None"] = ContextVar("pace", default=None)
+
 
 class Pace:
-    """Shared by all the background work of one store process."""
+    """Shared by all the background work of one process. The steward's slot follows those of the stores."""
 
     def __init__(self, board: SharedCounters, slot: int, stores: int, cpu_s: Callable[[], float]) -> None:
         self._board, self._slot, self._stores, self._cpu_s = board, slot, stores, cpu_s
-        self._spell_began_s = self._spell_began_cpu_s = 0.0
-        self._purges = 0
+        self._paid_at_s = self._rest_until_s = 0.0
+        self._unpaid_s = 0.0  # of CPU, in this spell
+        self._is_in_step = False
+        self._writes = self._purges = 0
+        self._way_since_s, self._way_left_s = 0.0, GIVING_WAY_S
 
     def share(self) -> float:
-        """Of one core. The node's allowance goes to those of its store processes that have a use for it."""
+        """In cores. The node's allowance goes to those of its processes that have a use for it."""
         allowance = self._stores * max(LEAST_SHARE, (1 - self._board.mean_busy()) ** 2)
-        at_work = sum(self._board.at_work_until_s(slot) > now_s() for slot in range(self._stores))
-        return min(1.0, allowance / max(1, at_work))
+        now = now_s()
+        others = sum(self._board.at_work_until_s(slot) > now for slot in range(self._stores + 1) if slot != self._slot)
+        return allowance / (1 + others)
 
     def would_slow_a_purge(self) -> bool:
         """Whether more work would: one of this process, or that of another with which it shares a short allowance."""
@@ -52,21 +65,43 @@ class Pace:
             if not self._purges:
                 self._board.set_purging_until_s(self._slot, now_s() + PASS_GAP_S)
 
-    def _rest_s(self) -> float:
-        now, cpu_s = now_s(), self._cpu_s()
-        if now >= self._spell_began_s and (used_s := cpu_s - self._spell_began_cpu_s) >= SPELL_S:
-            self._board.set_at_work_until_s(self._slot, now + AT_WORK_S)
-            spell_s = now - self._spell_began_s  # what it spent waiting, as for the disk, counts as rest
-            owed_s = min(used_s, spell_s) / self.share() - spell_s
-            self._spell_began_s, self._spell_began_cpu_s = now + min(max(owed_s, 0.0), LONGEST_REST_S), cpu_s
-        return self._spell_began_s - now
+    @contextmanager
+    def giving_way(self) -> Iterator[None]:
+        """Around a client's small write. It needs ten turns of the loop, and would meet a step of the work in each."""
+        self._count_writes(1)
+        try:
+            yield
+        finally:
+            self._count_writes(-1)
+
+    def _count_writes(self, more: int) -> None:
+        passed_s = (now := now_s()) - self._way_since_s
+        left_s = self._way_left_s + passed_s * (-1 if self._writes else GIVING_WAY_SHARE)
+        self._way_since_s, self._way_left_s = now, min(max(left_s, 0.0), GIVING_WAY_S)
+        self._writes += more
+
+    def charge(self, cpu_s: float) -> None:
+        """Whatever time has passed since the last spell, as in waiting for the disk, counts as rest."""
+        self._unpaid_s += cpu_s
+        if self._unpaid_s >= SPELL_S:
+            now, cost_s = now_s(), self._unpaid_s / self.share()
+            self._paid_at_s = min(max(self._paid_at_s, now - cost_s) + cost_s, now + MOST_OWED_S)
+            self._rest_until_s, self._unpaid_s = min(self._paid_at_s, now + LONGEST_REST_S), 0.0
+            self._board.set_at_work_until_s(self._slot, self._paid_at_s + AT_WORK_S)
 
     async def rest(self) -> None:
-        """Between two steps of work. The rest of the process has a turn at least."""
+        """After a step of work that `run` does not drive. It is charged as a third of a spell."""
+        self.charge(SPELL_S / 3)
         await self.run(asyncio.sleep(0))
 
     async def run(self, work: Coroutine[Any, Any, T]) -> T:
-        """Rests, when a rest is due, wherever the work waits."""
+        """Begins once earlier work is paid for, and then rests, when a rest is due, wherever the work waits."""
+        if _pace_of_task.get() is None and (owed_s := self._paid_at_s - now_s()) > 0:
+            try:
+                await asyncio.sleep(owed_s)
+            except BaseException:
+                work.close()
+                raise
         return await self._drive(work)
 
     @types.coroutine
@@ -74,14 +109,58 @@ class Pace:
         error: BaseException | None = None
         while True:
             try:
-                awaited = work.throw(error) if error else work.send(None)
+                awaited = self._step(work, error)
             except StopIteration as stop:
                 result: T = stop.value
                 return result
             error = None
             try:
                 yield awaited
-                if (rest_s := self._rest_s()) > 0:
+                if (rest_s := self._rest_until_s - now_s()) > 0:
                     yield from asyncio.sleep(rest_s).__await__()
+                while self._writes and now_s() < self._way_since_s + self._way_left_s:
+                    yield from asyncio.sleep(LOOK_AGAIN_S).__await__()
             except BaseException as thrown:  # a cancellation, or what the awaited raised: both are the work's
                 error = thrown
+
+    def _step(self, work: Coroutine[Any, Any, object], error: BaseException | None) -> object:
+        if self._is_in_step:  # of work that this is part of
+            return work.throw(error) if error else work.send(None)
+        self._is_in_step, began_s, token = True, self._cpu_s(), _pace_of_task.set(self)
+        try:
+            return work.throw(error) if error else work.send(None)
+        finally:
+            self._is_in_step = False
+            _pace_of_task.reset(token)
+            self.charge(self._cpu_s() - began_s)
+
+
+async def at_callers_pace(work: Coroutine[Any, Any, T]) -> T:
+    """For a task that does a part of its creator's work, which may or may not be background work."""
+    pace = _pace_of_task.get()
+    return await (pace.run(work) if pace else work)
+
+
+async def without_rests(work: Coroutine[Any, Any, T]) -> T:
+    """For what holds a lock that clients' writes need. Background work would go to its rest with that."""
+    return await (asyncio.ensure_future(work) if _pace_of_task.get() else work)
+
+
+async def in_thread(start: Callable[[Callable[[], T]], "asyncio.Future[T]"], work: Callable[[], T]) -> T:
+    """Has `start` run the work in a thread, and charges it if the caller is background work."""
+    if (pace := _pace_of_task.get()) is None:
+        return await start(work)
+    used_s = 0.0
+
+    def measured() -> T:
+        nonlocal used_s
+        began_s = time.thread_time()
+        try:
+            return work()
+        finally:
+            used_s = time.thread_time() - began_s
+
+    try:
+        return await start(measured)
+    finally:
+        pace.charge(used_s)

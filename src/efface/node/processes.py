@@ -53,7 +53,7 @@ async def run(context: Context) -> None:
         SharedCounters(mmap.mmap(context.board_fd, BOARD_BYTES), config.settings.workers),
         lambda: time.time_ns() // 1_000_000,
         databases.open,
-        time.process_time,
+        time.thread_time,
         partial(time.clock_gettime, time.CLOCK_BOOTTIME),
         era=era,
         keeps_ending=context.keeps_ending,
