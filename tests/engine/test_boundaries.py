@@ -42,6 +42,7 @@ ONLY = {
         "engine/purge:_empty_sparse_files",
     },
     "segment_store.put": {"engine/slice:admit"},
+    "segment_store.put_stubs": {"engine/purge:_stub_in_slots"},
 }
 
 

@@ -72,6 +72,7 @@ PERSON = SERVING | {
     "the replica's whole purge": ("row", [(ReplicaCustodian, "purge", no_work)]),
     "hiding": ("row", [(Slice, "erase", nothing)]),
     "writing stubs": ("row", [(purge, "_write_stubs", no_work)]),
+    "writing stubs over their slots": ("row", [(Segment, "write_stubs", nothing)]),
     "shredding": ("row", [(SegmentStore, "shred", only_sync)]),
     "shredding, though it is claimed": ("row", [(SegmentStore, "shred", only_claim)]),
     "shredding slots": ("row", [(Segment, "shred_slots", nothing)]),
@@ -103,7 +104,8 @@ async def fill(world: World) -> None:
     first = await erase(world, s.Target(subject="person-first"))
     while await state_of(world, first) != "complete":
         await asyncio.sleep(0.2)
-    await world.ask("write_records", "t", s.WriteRecords([record("gone", SECRET)]))
+    for _ in range(2):  # the stub takes the slot of the second, and that of the first must be shredded
+        await world.ask("write_records", "t", s.WriteRecords([record("gone", SECRET)]))
 
 
 async def skipping(world: World, node: str, step):

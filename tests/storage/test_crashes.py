@@ -10,6 +10,7 @@ import pytest
 from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, rule
+from msgspec.structs import replace
 
 from efface.base.items import Item
 from efface.engine.storage.cipher import Cipher
@@ -77,6 +78,18 @@ class SegmentStoreAgainstDict(RuleBasedStateMachine):
 
         self.attempt(cut, kill_only, action)
 
+    @rule(some=st.sets(numbers), names_one=st.booleans(), cut=cuts, kill_only=st.booleans())
+    def put_stubs(self, some: set[int], names_one: bool, cut: int | None, kill_only: bool) -> None:
+        async def action() -> None:
+            heads = [self.now[number].head for number in sorted(some & self.now.keys())]
+            stubs = [replace(head, subjects=head.subjects[: 16 * names_one], purged=True) for head in heads]
+            for stub in stubs:
+                self.allowed[stub.number].append(Item(stub, None))
+            self.segment_store.put_stubs(stubs)
+            self.now |= {stub.number: Item(stub, None) for stub in stubs}
+
+        self.attempt(cut, kill_only, action)
+
     @rule(number=numbers)
     def drop(self, number: int) -> None:
         self.segment_store.drop([digest(number)])
@@ -87,7 +100,10 @@ class SegmentStoreAgainstDict(RuleBasedStateMachine):
     def sync(self, cut: int | None, kill_only: bool) -> None:
         async def action() -> None:
             await self.segment_store.sync()
-            self.allowed |= {number: [item] for number, item in self.now.items()}
+            for number, item in self.now.items():  # a stub has its record's seqno, and only a shred makes it durable
+                self.allowed[number] = [
+                    one for one in self.allowed[number] if one and one.head.seqno == item.head.seqno
+                ]
 
         self.attempt(cut, kill_only, action)
 
@@ -107,7 +123,7 @@ class SegmentStoreAgainstDict(RuleBasedStateMachine):
             self.allowed = {number: [self.now.get(number)] for number in NUMBERS}
             image = self.disk.copy()
             image.power_loss()
-            live = {(number, item.head.seqno) for number, item in self.now.items()}
+            live = {(number, item.head.seqno) for number, item in self.now.items() if item.body}
             assert {version for version in self.written if image.holds(marker(*version))} == live
             for upto in (None, self.segment_store.shredded):
                 assert (await inspect(image, FOLDER, self.cipher, b"", audit=True, upto=upto)).clean

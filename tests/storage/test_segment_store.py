@@ -1,17 +1,20 @@
 import asyncio
-from itertools import islice
+from itertools import count, islice
 
 import pytest
 from msgspec.structs import replace
 
+from efface.base.counters import SharedCounters
 from efface.base.disk import Disk
 from efface.base.items import Body, Chunk, Head, Item, Kind
+from efface.base.pace import Pace
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt, Unreadable
 from efface.engine.storage.inspect import inspect
 from efface.engine.storage.reader import ChunkReader, StoredChunk
 from efface.engine.storage.segment_store import SegmentStore
+from efface.node.context import BOARD_BYTES
 from tests.fakes.disk import MemoryDisk
 from tests.storage.samples import (
     FOLDER,
@@ -136,6 +139,23 @@ async def test_concurrent_callers_share_a_sync() -> None:
     assert disk.syncs <= 2
     disk.power_loss()
     assert len(reopen(disk)[1]) == 50
+
+
+async def test_a_sync_waits_neither_for_a_shred_s_rests_nor_for_its_overwriting() -> None:
+    disk, rests, synced = MemoryDisk(), 0, 0
+    segment_store, _ = reopen(disk, PLAIN)
+    segment_store.put([record(number) for number in range(4000)])
+    segment_store.put([purged(record(number)) for number in range(4000)])
+    pace = Pace(SharedCounters(bytearray(BOARD_BYTES), 1), 0, 1, count().__next__)  # each step costs it a long rest
+    shredding = asyncio.ensure_future(pace.run(segment_store.shred()))
+    while not shredding.done():
+        segment_store.put([record(5000 + synced)])
+        syncing = asyncio.ensure_future(segment_store.sync())
+        for _ in range(20):  # turns of the loop, with no time for a rest to end
+            await asyncio.sleep(0)
+        rests, synced = rests + 1, synced + syncing.done()
+        await asyncio.wait([syncing, asyncio.ensure_future(asyncio.sleep(0.02))])
+    assert synced == rests > 3 and not segment_store.dirty
 
 
 async def test_a_cancelled_sync_is_not_taken_for_done() -> None:

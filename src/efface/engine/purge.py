@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Set
-from itertools import islice
+from itertools import filterfalse, islice
 
 from msgspec.structs import replace
 
@@ -10,8 +10,13 @@ from efface.base.digests import unpack
 from efface.base.items import Item
 from efface.base.room import may_compact, room_on
 from efface.base.tasks import paced, paced_by
+from efface.engine.coverage import covers, digests_of
+from efface.engine.door import record_stub
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, EngineContext, Slice
+from efface.engine.storage.layout import SLOT_BYTES, fits_in_slot
 from efface.engine.storage.segment_store import SEGMENT_BYTES, SegmentStore
+
+STUBS_A_STEP = 2 * STEP_ITEMS
 
 
 async def purge(slice_: Slice, forgotten: Set[bytes] = frozenset()) -> None:
@@ -53,6 +58,9 @@ def _without(stub: Item, subjects: Set[bytes]) -> Item:
 async def _write_stubs(slice_: Slice, forgotten: Set[bytes]) -> None:
     hidden, metrics = slice_.catalog.hidden, slice_.context.env.metrics
     while hidden and not slice_.closed:
+        async for keys in paced(filterfalse(slice_.catalog.artifact_keys.__contains__, list(hidden)), STUBS_A_STEP):
+            if not slice_.closed:
+                _stub_in_slots(slice_, list(filter(hidden.__contains__, keys)), forgotten)
         # From a copy: each look at the front of a dict walks past all that has been deleted there.
         due = filter(hidden.__contains__, list(hidden))
         while not slice_.closed and (keys := list(islice(due, STEP_ITEMS // 2))):
@@ -62,6 +70,28 @@ async def _write_stubs(slice_: Slice, forgotten: Set[bytes]) -> None:
             metrics["efface_purge_bytes_erased_total"] += before
             metrics["efface_purge_bytes_written_total"] += stubs
             await asyncio.sleep(0)
+
+
+def _stub_in_slots(slice_: Slice, keys: list[bytes], forgotten: Set[bytes]) -> None:
+    """Nearly all hidden records. The others stay hidden, and their stubs are appended.
+
+    No manifest tells a file from its copy of before this. So a record must name a tombstone itself, for the door to
+    know it in such a copy.
+    """
+    slice_.require_open()
+    catalog, context = slice_.catalog, slice_.context
+    heads = list(map(catalog.heads.__getitem__, keys))
+    others = [digest for head in heads if head.subjects not in forgotten for digest in digests_of(head)]
+    named = context.door.logged.among(others, context.state.position) - forgotten if others else set()
+    covered = (head for head in heads if covers(forgotten, head) or covers(named, head))
+    stubs = [stub for head in covered if fits_in_slot((stub := record_stub(head, named)).head)]
+    erased_bytes = slice_.segment_store.put_stubs(stub.head for stub in stubs)
+    for stub in stubs:
+        catalog.enter(stub)
+        slice_.lost_with.pop(stub.head.key, None)
+        slice_.phrases.remove(stub.head.key)
+    context.env.metrics["efface_purge_bytes_erased_total"] += erased_bytes
+    context.env.metrics["efface_purge_bytes_written_total"] += len(stubs) * SLOT_BYTES
 
 
 def needs_purge(slice_: Slice) -> bool:

@@ -17,11 +17,14 @@ from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.layout import (
     DELETED,
+    IN_SLOT,
     MORE_SUBJECTS,
     OFFSET_BITS,
     PURGED,
+    SEALED,
     SLOT,
     SLOT_BYTES,
+    VERSION_BITS,
     is_sound,
     opened,
     slots_needed,
@@ -116,6 +119,10 @@ def unpack_frame(slots: bytes, frame: bytes, cipher: Cipher, segment: int) -> tu
     key, subjects, number, seqno, offset, length, count, kind, flags = SLOT.unpack_from(slots)
     if count != 1 or len(slots) != SLOT_BYTES:
         subjects = _all_subjects(slots, subjects, count) if count else b""
+    if flags & ~(SEALED | DELETED) == IN_SLOT | PURGED and kind in (Kind.RECORD, Kind.REMOTE_RECORD):
+        chunks, version = divmod(length << 32 | offset, 1 << VERSION_BITS)
+        stub = Head(key, _KINDS[kind], seqno, version, number, subjects, b"", chunks, "", True, flags & DELETED != 0)
+        return Item(stub, None), ()
     block, locators = _open_blocks(frame, cipher, key, segment << SEGMENT_SHIFT | offset << PLACE_BITS)
     if length != len(frame) or block.seqno != seqno or kind not in _KINDS:
         raise Corrupt("a slot does not match its frame")

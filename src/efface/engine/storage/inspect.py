@@ -189,7 +189,7 @@ class _Scan:
         synced = self._synced_slots(path, front)
         slots = np.frombuffer(front, SLOT_FIELDS, offset=SLOT_BYTES)
         if upto:
-            claimed = int((slots["offset"].astype(np.int64) + slots["length"]).max())
+            claimed = int(layout.ranges_of(slots)[1].max())
             found.leftovers += size > max(claimed, upto.end)
             self._check_later_slots(path, front, slot_offset(upto.slots))
             used, size = upto.slots, min(size, upto.end)
@@ -204,9 +204,9 @@ class _Scan:
         found.leftovers += abs(int(more.sum()) - int((counts - 1).sum()))
         found.leftovers += int((words[sound & (kinds == layout.SHREDDED)] != _SHREDDED_WORDS).any(axis=1).sum())
 
-        offsets = slots["offset"][rows].astype(np.int64)
-        lengths = slots["length"][rows]
-        gap_starts, gap_ends = np.append(start, offsets + lengths), np.append(offsets, max(size, start))
+        offsets, ends = layout.ranges_of(slots.take(rows))
+        lengths = ends - offsets
+        gap_starts, gap_ends = np.append(start, ends[ends > 0]), np.append(offsets[ends > 0], max(size, start))
         found.corrupt += int((gap_starts > gap_ends).sum())
         gaps = np.column_stack([gap_starts, np.minimum(gap_ends, size)])
         gaps = gaps[gaps[:, 0] < gaps[:, 1]]

@@ -18,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from efface.base.digests import DIGEST_BYTES
-from efface.base.items import Head
+from efface.base.items import Head, Kind
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Unreadable
 
@@ -37,6 +37,8 @@ _NAME = re.compile(r"([0-3][0-9a-f]{7})\.(seg|end)")
 MORE_SUBJECTS = 0xFE
 SHREDDED = 0xFF
 PURGED, HAS_BODY, SEALED, DELETED = 1, 2, 4, 8
+IN_SLOT = 16  # a stub with no frame: its offset and length are one number, its chunks << VERSION_BITS | its version
+VERSION_BITS = 48
 
 _FLAGS_AT = 59
 _MAGIC = b"effaceSG"
@@ -98,6 +100,25 @@ def pack_slots(head: Head, has_body: bool, offset: int, length: int, cipher: Cip
     pairs = ((subjects[at : at + 16], subjects[at + 16 : at + 32]) for at in range(16, len(subjects), 32))
     more = (SLOT.pack(*pair, 0, 0, 0, 0, 0, MORE_SUBJECTS, 0) for pair in pairs)
     return b"".join(_finished(fields, cipher) for fields in (first, *more))
+
+
+def fits_in_slot(stub: Head) -> bool:
+    is_small = not (stub.version >> VERSION_BITS or stub.chunks >> 64 - VERSION_BITS)
+    return is_small and len(stub.subjects) <= DIGEST_BYTES and stub.kind in (Kind.RECORD, Kind.REMOTE_RECORD)
+
+
+def pack_stub(stub: Head, cipher: Cipher) -> bytes:
+    """A slot that needs no frame."""
+    high, low = divmod(stub.chunks << VERSION_BITS | stub.version, 1 << 32)
+    rest = low, high, bool(stub.subjects), stub.kind, IN_SLOT | PURGED | stub.deleted * DELETED
+    return _finished(SLOT.pack(stub.key, stub.subjects, stub.number, stub.seqno, *rest), cipher)
+
+
+def ranges_of(slots: NDArray[np.void]) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """The start and end of what each slot claims. A stub with no frame has an empty range at 0."""
+    claims = slots["flags"] & IN_SLOT == 0
+    starts = slots["offset"].astype(np.int64) * claims
+    return starts, starts + slots["length"] * claims
 
 
 def _finished(fields: bytes, cipher: Cipher) -> bytes:

@@ -1,5 +1,6 @@
 """One segment file: what its owner remembers of it, how it is overwritten, and how it is read back at a start."""
 
+import threading
 from collections.abc import Callable, Iterable, Iterator
 
 from efface.base.digests import DIGEST_BYTES
@@ -30,7 +31,7 @@ def coalesce(ranges: Iterable[Range]) -> list[Range]:
 
 
 class Segment:
-    __slots__ = ("capacity", "end", "id", "live_bytes", "path", "slots")
+    __slots__ = ("capacity", "end", "id", "live_bytes", "path", "slots", "syncing")
 
     def __init__(self, folder: str, segment: int) -> None:
         self.id = segment
@@ -38,7 +39,8 @@ class Segment:
         self.capacity = layout.capacity_of(segment)
         self.slots = 0  # how many are used
         self.end = self.start
-        self.live_bytes = 0
+        self.live_bytes = 0  # a stub with no frame counts as one
+        self.syncing = threading.Lock()  # the kernel reports a lost write to only one of two concurrent callers
 
     @property
     def start(self) -> int:
@@ -55,8 +57,14 @@ class Segment:
             disk.write(self.path, slot_offset(first), SHREDDED_SLOT * (end - first))
         return sum(end - first for first, end in runs) * SLOT_BYTES
 
+    def write_stubs(self, disk: Disk, stubs: dict[int, bytes]) -> None:
+        """By slot. A slot is never torn, so a power loss leaves the record or its stub."""
+        for first, end in coalesce((slot, slot + 1) for slot in stubs):
+            disk.write(self.path, slot_offset(first), b"".join(map(stubs.__getitem__, range(first, end))))
+
     def zero(self, disk: Disk, places: Iterable[Place]) -> int:
         runs = coalesce((offset, offset + length) for _, _, _, offset, length in places)
+        disk.prefetch(self.path, runs)  # part of a page that is not cached must be read before it is written
         for start, end in runs:
             write_zeros(disk, self.path, start, end)
         return sum(end - start for start, end in runs)
@@ -113,19 +121,21 @@ class Recovery:
         unclaimed: list[int] = []
         for slot in reversed(range(segment.slots)):
             at = slot * SLOT_BYTES
-            _, _, _, _, offset, length, subjects, kind, _ = SLOT.unpack_from(table, at)
+            _, _, _, _, offset, length, subjects, kind, flags = SLOT.unpack_from(table, at)
             count = layout.slots_needed(subjects)
+            if flags & layout.IN_SLOT:
+                offset = length = 0
             if (
                 kind >= layout.MORE_SUBJECTS
                 or not layout.is_sound(table[at : at + SLOT_BYTES])
-                or not segment.start <= offset < offset + length <= claimed_from
+                or not (flags & layout.IN_SLOT or segment.start <= offset < offset + length <= claimed_from)
                 or slot + count > next_slot
             ):
                 unclaimed.append(slot)
                 continue
             slots = table[at : at + count * SLOT_BYTES]
             try:
-                content = unpack_frame(slots, self._read(offset, length), self._cipher, segment.id)
+                content = unpack_frame(slots, self._read(offset, length) if length else b"", self._cipher, segment.id)
             except Corrupt:
                 content = None
                 if slot >= self._synced:
@@ -135,9 +145,9 @@ class Recovery:
                     self._note_lost(slots[:SLOT_BYTES])
             if count > 1:
                 del unclaimed[1 - count :]
-            if offset + length < claimed_from:
+            if 0 < offset + length < claimed_from:
                 self._check_gap(offset + length, claimed_from)
-            claimed_from, next_slot = offset, slot
+            claimed_from, next_slot = offset or claimed_from, slot
             key = content[0].head.key if content else layout.opened(slots, self._cipher)[:DIGEST_BYTES]
             yield key, (segment.id, slot, count, offset, length), content
         self._check_gap(segment.start, claimed_from)

@@ -6,13 +6,15 @@ that was dropped since the last `shred`, but never one older than that. Corrupt 
 
 import asyncio
 import errno
+import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import chain
 
 from efface.base.digests import DIGEST_BYTES
 from efface.base.disk import Disk
-from efface.base.items import Chunk, Item
+from efface.base.items import Chunk, Head, Item
+from efface.base.pace import without_rests
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.frames import Locators, pack_frame, unpack_chunks, unpack_frame, unpack_id
@@ -20,12 +22,12 @@ from efface.engine.storage.layout import SLOT_BYTES, Extent, pack_slots, slot_of
 from efface.engine.storage.manifest import Listing
 from efface.engine.storage.notes import Notes
 from efface.engine.storage.segment import Place, Recovery, Segment
+from efface.engine.storage.shredding import Shredder, by_segment
 from efface.engine.table import Table
 
 SEGMENT_BYTES = 32 << 20
 _MIN_SLOTS, _MAX_SLOTS = 64, 8192
 _WORTH_MOVING_BYTES = 64 << 10
-_PLACES_A_STEP = 512
 
 
 class _Append:
@@ -35,15 +37,6 @@ class _Append:
         self.segment, self.slots, self.end = segment, segment.slots, segment.end
         self.table: list[bytes] = []
         self.frames: list[bytes] = []
-
-
-async def _by_segment(places: Iterable[Place]) -> dict[int, list[Place]]:
-    grouped: dict[int, list[Place]] = {}
-    for count, place in enumerate(places, 1):
-        grouped.setdefault(place[0], []).append(place)
-        if not count % _PLACES_A_STEP:
-            await asyncio.sleep(0)
-    return grouped
 
 
 class SegmentStore:
@@ -63,6 +56,7 @@ class SegmentStore:
         self._serial = self._first_serial()  # of the newest segment
         self._replaced: list[Place] = []
         self._dropped: dict[bytes, Place] = {}  # for each key, the newest frame that was dropped
+        self._stubbed: list[Place] = []  # the further slots and the frames of records whose first slot is a stub now
         self._strays: list[str] = []  # names that are not this store's segments
         self._emptied: list[str] = []  # paths of segments that hold only zeros
         self._listed: set[int] = set()  # segments that are gone, or hold only zeros, and have yet to be struck out
@@ -70,6 +64,7 @@ class SegmentStore:
         self._changes = self._synced_changes = 0
         self._names_changed_at = 0  # `_changes` when a file was last made or removed
         self._syncing, self._shredding = asyncio.Lock(), asyncio.Lock()
+        self._syncing_names = threading.Lock()  # as a segment's `syncing`
         self.damaged = False  # load met synced bytes that were bad or gone, so items may be missing
         self.outdated = False  # its files end before what was synced
         self.lost: dict[bytes, int] = {}  # by key, the highest seqno that load found damaged
@@ -105,7 +100,7 @@ class SegmentStore:
     @property
     def dirty(self) -> bool:
         """Whether anything awaits `shred`."""
-        waiting = self._replaced or self._dropped or self._strays or self._emptied or self._listed
+        waiting = self._replaced or self._dropped or self._stubbed or self._strays or self._emptied or self._listed
         return bool(waiting) or self._shredding.locked()
 
     def load(self) -> Iterator[tuple[Item, Locators]]:
@@ -125,7 +120,7 @@ class SegmentStore:
                     self._dropped[key] = place
                 else:
                     self._table.set_place(key, place)
-                    segment.live_bytes += place[4]
+                    segment.live_bytes += place[4] or 1
                     yield content
             self._replaced += recovery.junk
             if not segment.live_bytes:
@@ -149,7 +144,7 @@ class SegmentStore:
         segment, slot, slots, offset, length = self._place(key)
         path, read = self._segments[segment].path, self._disk.read
         table = read(path, slot_offset(slot), slots * SLOT_BYTES)
-        return unpack_frame(table, read(path, offset, length), self._cipher, segment)
+        return unpack_frame(table, read(path, offset, length) if length else b"", self._cipher, segment)
 
     def stored_bytes(self, key: bytes) -> int:
         return self._place(key)[4]
@@ -160,11 +155,15 @@ class SegmentStore:
     def get_chunks(self, key: bytes) -> list[Chunk]:
         """Only an item's chunks, for one read in place of two. Raises KeyError or Corrupt."""
         segment, _, _, offset, length = self._place(key)
+        if not length:
+            return []
         return unpack_chunks(self._disk.read(self._segments[segment].path, offset, length), self._cipher, key)
 
     def get_id(self, key: bytes) -> str:
         """Only an item's id, at the same cost whatever its size. Raises KeyError or Corrupt."""
         segment, _, _, offset, length = self._place(key)
+        if not length:
+            return ""
         return unpack_id(partial(self._disk.read, self._segments[segment].path, offset), length, self._cipher, key)
 
     def put(self, items: Sequence[Item]) -> list[Locators]:
@@ -184,6 +183,28 @@ class SegmentStore:
                 self._replaced.append(self._retire(old))
         return locators
 
+    def put_stubs(self, stubs: Iterable[Head]) -> int:
+        """Writes each over the slot of its record, where it must fit. Returns the bytes of the frames they replace.
+
+        They are durable after the next `shred`, so that no `sync` of a write has to wait for old files.
+        """
+        self._refuse_if_failed()
+        table, slots, replaced_bytes = self._table, dict[int, dict[int, bytes]](), 0
+        for stub in stubs:
+            segment, slot, count, offset, length = self._place(stub.key)
+            slots.setdefault(segment, {})[slot] = layout.pack_stub(stub, self._cipher)
+            table.set_place(stub.key, (segment, slot, 1, 0, 0))
+            self._stubbed.append((segment, slot + 1, count - 1, offset, length))
+            self._segments[segment].live_bytes -= (length or 1) - 1
+            replaced_bytes += length
+        try:
+            for segment, some in slots.items():
+                self._segments[segment].write_stubs(self._disk, some)
+        except OSError:
+            self.failed = True  # the table no longer says what is stored
+            raise
+        return replaced_bytes
+
     def drop(self, keys: Iterable[bytes]) -> None:
         """Durable after the next `shred`. Unknown keys are ignored."""
         for key in keys:
@@ -196,10 +217,13 @@ class SegmentStore:
         """Makes all earlier puts durable. Concurrent callers share the work."""
         wanted = self._changes
         if self._synced_changes < wanted:
-            async with self._syncing:
-                if self._synced_changes < wanted:
-                    await self._sync_now()
+            await without_rests(self._sync_through(wanted))
         self._refuse_if_failed()
+
+    async def _sync_through(self, changes: int) -> None:
+        async with self._syncing:
+            if self._synced_changes < changes:
+                await self._sync_now()
 
     async def shred(self) -> int:
         """Syncs, then durably overwrites what was replaced or dropped before the call. Returns the bytes written."""
@@ -209,24 +233,29 @@ class SegmentStore:
                 self._active = None
             extent = self.extent()
             replaced, dropped, self._replaced, self._dropped = self._replaced, self._dropped, [], {}
+            stubbed, self._stubbed = self._stubbed, []
             try:
-                written = await self._shred_places(replaced, dropped.values())
+                written = await self._shred_places(replaced, list(dropped.values()), stubbed)
             except BaseException:
+                self._stubbed += stubbed
                 self._replaced += replaced + [place for key, place in dropped.items() if key in self._dropped]
                 self._dropped = dropped | self._dropped
                 raise
             if emptied or self._emptied or self._strays or self._listed:
-                async with self._syncing:
-                    for segment in emptied:
-                        self._emptied.append(self._segments.pop(segment.id).path)
-                        self._unsynced.pop(segment.id, None)
-                        self._listed.add(segment.id)
-                    if self._listing:
-                        await self._listing.strike(self._listed)
-                    await self._disk.run(partial(self._delete, self._emptied, self._strays))
-                self._emptied, self._strays, self._listed = [], [], set()
+                await without_rests(self._remove(emptied))
             self.shredded = extent
             return written
+
+    async def _remove(self, emptied: list[Segment]) -> None:
+        async with self._syncing:  # no sync that names them is then under way, and no later one will
+            for segment in emptied:
+                self._emptied.append(self._segments.pop(segment.id).path)
+                self._unsynced.pop(segment.id, None)
+                self._listed.add(segment.id)
+        if self._listing:
+            await self._listing.strike(self._listed)
+        await self._disk.run(partial(self._delete, self._emptied, self._strays))
+        self._emptied, self._strays, self._listed = [], [], set()
 
     def sparse_keys(self, limit: int) -> list[bytes]:
         """Live keys of mostly dead files. Once the caller has put them again, `shred` deletes those files."""
@@ -252,7 +281,7 @@ class SegmentStore:
         async with self._shredding, self._syncing:
             self._table, self._segments, self._unsynced, self._active = Table(), {}, {}, None
             self._replaced, self._dropped, self._strays, self._emptied, self._listed = [], {}, [], [], set()
-            self._synced_changes, self._serial = self._changes, self._first_serial()
+            self._stubbed, self._synced_changes, self._serial = [], self._changes, self._first_serial()
             self.failed = True  # until the files are gone, a put would be destroyed with them
             if self._listing:
                 await self._listing.strike(self._listing.slots())
@@ -280,7 +309,7 @@ class SegmentStore:
 
     def _retire(self, place: Place) -> Place:
         segment, _, _, _, length = place
-        self._segments[segment].live_bytes -= length
+        self._segments[segment].live_bytes -= length or 1
         return place
 
     def _refuse_if_failed(self) -> None:
@@ -353,7 +382,6 @@ class SegmentStore:
         self.failed = False
 
     def _durably(self, sync: Callable[[str], None], path: str) -> None:
-        """Runs under `_syncing`: the kernel reports a lost write to only one of two concurrent callers."""
         self._refuse_if_failed()
         try:
             sync(path)
@@ -361,12 +389,19 @@ class SegmentStore:
             self.failed = True
             raise
 
+    def _sync_file(self, segment: Segment) -> None:
+        with segment.syncing:
+            self._durably(self._disk.sync, segment.path)
+
+    def _sync_names(self) -> None:
+        with self._syncing_names:
+            self._durably(self._disk.sync_folder, self._folder)
+
     async def _sync_now(self) -> None:
         changes, segments, self._unsynced = self._changes, self._unsynced, {}
         slots = {segment.id: segment.slots for segment in segments.values()}
-        by_path = {segment.path: segment.slots for segment in segments.values()}
         try:
-            await self._disk.run(partial(self._flush, by_path, slots, self._names_changed_at > self._synced_changes))
+            await self._disk.run(partial(self._flush, segments, slots, self._names_changed_at > self._synced_changes))
             if self._listing:
                 await self._listing.note(slots)
         except BaseException:
@@ -374,42 +409,28 @@ class SegmentStore:
             raise
         self._synced_changes = changes
 
-    def _flush(self, slots: dict[str, int], by_segment: dict[int, int], names_changed: bool) -> None:
-        for path in slots:
-            self._durably(self._disk.sync, path)
+    def _flush(self, segments: dict[int, Segment], slots: dict[int, int], names_changed: bool) -> None:
+        for segment in segments.values():
+            self._sync_file(segment)
         if names_changed:
-            self._durably(self._disk.sync_folder, self._folder)
+            self._sync_names()
         # The count is not synced itself. If it is lost it is too low, which is safe.
-        for path, count in slots.items():
+        for number, count in slots.items():
             if count:
-                self._disk.write(path, 0, layout.pack_header(self._cipher, count))
+                self._disk.write(segments[number].path, 0, layout.pack_header(self._cipher, count))
         if self._listing:
-            self._listing.raise_listed(by_segment)
+            self._listing.raise_listed(slots)
 
-    async def _shred_places(self, replaced: Iterable[Place], dropped: Iterable[Place]) -> int:
-        older, newest = await _by_segment(replaced), await _by_segment(dropped)
-        frames = {segment: older.get(segment, []) + newest.get(segment, []) for segment in older | newest}
+    async def _shred_places(self, replaced: list[Place], dropped: list[Place], stubbed: list[Place]) -> int:
+        older, newest, left = [await by_segment(places) for places in (replaced, dropped, stubbed)]
+        frames = await by_segment(chain(replaced, dropped, stubbed))
         if newest:  # a key that goes with no stub is beyond an incremental scan
             self.notes.take()
         offsets = {segment: [place[3] for place in places] for segment, places in frames.items()}
         await self.notes.before_shredding(self._disk, self._cipher, self._folder, offsets)
-        # Each step is durable before the next. Were it not, a power loss could leave an item with neither its old frame
-        # nor its new one, an old frame in the place of a dropped one, or a live slot over a zeroed frame.
-        await self.sync()
-        written = await self._overwrite(Segment.shred_slots, older)
-        written += await self._overwrite(Segment.shred_slots, newest)
-        return written + await self._overwrite(Segment.zero, frames)
-
-    async def _overwrite(self, write: Callable[[Segment, Disk, list[Place]], int], work: dict[int, list[Place]]) -> int:
-        disk, written = self._disk, 0
-        for number, places in work.items():
-            segment = self._segments[number]
-            places.sort()  # so that neighbours fall into the same step
-            for at in range(0, len(places), _PLACES_A_STEP):
-                written += await disk.run(partial(write, segment, disk, places[at : at + _PLACES_A_STEP]))
-            async with self._syncing:
-                await disk.run(partial(self._durably, disk.sync, segment.path))
-        return written
+        await self.sync()  # or a power loss could leave an item with neither its old frame nor its new one
+        shredder = Shredder(self._disk, self._segments, self._active, self._sync_file)
+        return await shredder.run(older, newest, left, frames)
 
     def _delete(self, emptied: list[str], strays: list[str]) -> None:
         for name in strays:
@@ -417,7 +438,7 @@ class SegmentStore:
             (self._disk.remove_tree if self._disk.is_folder(path) else self._disk.shred_file)(path)
         for path in emptied:
             self._disk.remove(path)
-        self._durably(self._disk.sync_folder, self._folder)
+        self._sync_names()
 
     def _destroy_files(self) -> None:
         disk = self._disk
