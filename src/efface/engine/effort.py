@@ -4,7 +4,7 @@ of Chinese or of `meta` keys hundreds. An estimate, unlike a clock, lets the sim
 
 from efface.base.escapes import may_have_escapes
 from efface.base.items import Item, Kind
-from efface.base.mail import base64_bodies, is_quoted_mail
+from efface.base.mail import base64_bodies, is_quoted_mail, says_base64
 from efface.base.mentions import count_marks
 from efface.base.phones import count_numbers
 
@@ -28,11 +28,13 @@ def words_us(text: str) -> int:
 def parsing_us(item: Item) -> int:
     if (body := item.body) is None:
         return 0
-    words = sum([words_us(chunk.text) for chunk in body.chunks])
     texts = [chunk.text for chunk in body.chunks]
-    words += _A_NUMBER_US * count_numbers(" | ".join(texts))
+    whole = " | ".join(texts)
+    effort = _A_NUMBER_US * count_numbers(whole) + (len(body.detail) if item.head.kind is Kind.RECORD else 0)
+    if whole.isascii() and not ("@" in whole or may_have_escapes(whole) or says_base64(whole)):
+        return effort
+    effort += sum(map(words_us, texts))
     marks = list(map(count_marks, [*texts, *base64_bodies(texts)]))
     if len(marks) > len(texts) or any(map(is_quoted_mail, texts)):
-        words += sum(map(len, texts)) // _MAIL_CHARS_A_US
-    words += len(body.detail) if item.head.kind is Kind.RECORD else 0
-    return words + sum([n * (_AN_ADDRESS_US if n <= _FEW_ADDRESSES else _A_LINK_US) for n in marks])
+        effort += sum(map(len, texts)) // _MAIL_CHARS_A_US
+    return effort + sum([n * (_AN_ADDRESS_US if n <= _FEW_ADDRESSES else _A_LINK_US) for n in marks])

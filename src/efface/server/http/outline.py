@@ -8,6 +8,7 @@ from functools import cache
 from typing import Any
 
 import msgspec
+import numpy as np
 from msgspec import Raw, ValidationError, inspect
 
 from efface.api import limits
@@ -19,7 +20,10 @@ _ABSENT = Raw()
 
 def values_in(json: bytes | bytearray) -> tuple[int, int]:
     """Commas and opening brackets. Those in strings count too."""
-    return json.count(b","), json.count(b"[") + json.count(b"{")
+    letters = np.frombuffer(json, np.uint8)
+    parts = [letters[at : at + _SMALL_BYTES] for at in range(0, len(letters), _SMALL_BYTES)]
+    commas, lists, objects = (sum(int(np.count_nonzero(part == sign)) for part in parts) for sign in b",[{")
+    return commas, lists + objects
 
 
 def check_outline(body: bytes | bytearray, kind: Any) -> None:
