@@ -1,0 +1,167 @@
+"""An index frame holds all that a start needs of one record, so that its content need not be read or parsed.
+
+It is made from that record alone, and is followed by the numbers of the lists that its chunks are in. Both lie in one
+range that the record's last slot claims, so they are shredded and verified as its content is. Neither is ever the only
+copy of anything: a record whose index frame is bad is loaded from its content. See journal/index-frames.md.
+"""
+
+from array import array
+from collections.abc import Iterator
+from itertools import repeat
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from cryptography.exceptions import InvalidTag
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from efface.base.items import Item, Kind
+from efface.engine.heads import Mask, spans
+from efface.engine.storage.cipher import NONCE_BYTES, Cipher
+from efface.engine.storage.frames import Locators
+
+LEAST_FRAMED_DIM = 1
+NO_TRAINING = 0
+
+# List numbers are sealed four at a time, as one block of the slots' cipher. A block names its own place, so that no two
+# are alike, and one that is torn, blank or rotten is known by that.
+_LISTED = np.dtype([("place", "<u4"), ("training", "<u4"), ("lists", "<u2", 4)])
+_CHUNKS_A_BLOCK = 4
+_MOST_FIXED_BYTES = 136  # the nonce, the tag, the key, the numbers, the other fields' lengths, and the rest of a block
+
+
+class IndexFrame(Struct, array_like=True, gc=False):
+    key: bytes  # with the seqno, ties the frame to its slot
+    seqno: int
+    version: int
+    dim: int
+    locators: bytes  # for each chunk, 32 bits: how far its locator is past that of the content's first byte
+    codes: bytes
+    words: bytes
+    tags: bytes
+    detail: bytes = b""  # empty unless a start needs it
+    values: bytes = b""
+    model: int = 0  # as in `Chunk`
+    parser: int = 0  # names the rules by which the codes, words, tags and values were made
+    traces: int = 0  # as in `Traces`
+
+
+class ListNumbers(NamedTuple):
+    """For each chunk: which training of which part put it in a list, or NO_TRAINING; and that list."""
+
+    trainings: NDArray[np.uint32]
+    lists: NDArray[np.uint16]
+
+
+class Whereabouts(NamedTuple):
+    origins: NDArray[np.uint64]  # for each record, the locator of its content's first byte
+    list_numbers: ListNumbers | None
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(IndexFrame).decode
+_decode_all = msgspec.msgpack.Decoder(list[IndexFrame]).decode
+
+
+def wants_index_frame(item: Item) -> bool:
+    """Only a living record does, and only once all its chunks have their vectors."""
+    head, body = item.head, item.body
+    if head.kind is not Kind.RECORD or head.job or head.purged or head.deleted or not (body and body.chunks):
+        return False
+    return head.chunks == len(body.chunks) and all(len(c.vector or b"") >= 4 * LEAST_FRAMED_DIM for c in body.chunks)
+
+
+def most_bytes(frame: IndexFrame, chunks: int) -> int:
+    """That it takes in a segment."""
+    parsed = len(frame.codes) + len(frame.words) + len(frame.tags) + len(frame.values)
+    return _MOST_FIXED_BYTES + 8 * chunks + parsed + len(frame.detail)
+
+
+def blank_list_numbers(chunks: int) -> bytes:
+    return bytes(-(-chunks // _CHUNKS_A_BLOCK) * _LISTED.itemsize)
+
+
+def decode_frames(plain: list[bytes]) -> list[IndexFrame]:
+    """As one array, for half of what a call for each costs."""
+    return _decode_all(b"".join([b"\xdd" + len(plain).to_bytes(4), *plain]))
+
+
+def pack_index_frame(frame: IndexFrame, locators: Locators, origin: int, cipher: Cipher, nonce: bytes) -> bytes:
+    """With blank list numbers."""
+    frame.locators = array("I", [each - origin for each in locators]).tobytes()
+    return b"".join((nonce, cipher.seal(nonce, _encode(frame), None), blank_list_numbers(len(locators))))
+
+
+def at_any_byte(data: bytes | bytearray, size: int) -> NDArray[np.void]:
+    """Its item `n` is the `size` bytes from byte `n` on, so that many nonces can be picked at once."""
+    return np.ndarray(max(0, len(data) - size + 1), (np.void, size), data, strides=1)
+
+
+class IndexRegion:
+    """Some index frames of one segment. `front` is the file up to their end, and `slots` are those that name them."""
+
+    def __init__(self, front: bytes | bytearray, segment: int, slots: NDArray[np.void], cipher: Cipher) -> None:
+        self._front, self._segment, self._cipher = front, segment, cipher
+        self._chunks, self._starts = slots["number"].astype(np.intp), slots["offset"].astype(np.intp)
+        self._blocks = -(-self._chunks // _CHUNKS_A_BLOCK)
+        self._sealed_ends = self._starts + slots["length"] - self._blocks * _LISTED.itemsize
+
+    def __len__(self) -> int:
+        return len(self._chunks)
+
+    @staticmethod
+    def can_hold(slots: NDArray[np.void]) -> Mask:
+        """Whether the range of each slot is long enough for what it says."""
+        chunks = slots["number"]
+        holds: Mask = (chunks > 0) & (chunks <= (slots["length"] // _LISTED.itemsize).astype(np.int64) * 2 - 4)
+        return holds
+
+    def opened(self) -> list[bytes]:
+        """Raises InvalidTag."""
+        return list(map(self._cipher.open, *self._boxes(), repeat(None)))
+
+    def frames(self) -> list[IndexFrame | None]:
+        """None for each that is bad."""
+        try:
+            return list(decode_frames(self.opened()))
+        except (InvalidTag, msgspec.DecodeError):
+            return list(map(self._frame, *self._boxes()))
+
+    def _boxes(self) -> tuple[list[bytes], Iterator[bytes]]:
+        boxes = map(slice, (self._starts + NONCE_BYTES).tolist(), self._sealed_ends.tolist())
+        nonces = at_any_byte(self._front, NONCE_BYTES)[self._starts].tolist()
+        return nonces, map(bytes(self._front).__getitem__, boxes)
+
+    def _frame(self, nonce: bytes, box: bytes) -> IndexFrame | None:
+        try:
+            return _decode(self._cipher.open(nonce, box, None))
+        except (InvalidTag, msgspec.DecodeError):
+            return None
+
+    def _list_places(self) -> tuple[NDArray[np.intp], NDArray[np.uint32], NDArray[np.intp]]:
+        """The offset of each block, what it calls its place, and the place of each chunk among the blocks' fours."""
+        within = spans(np.zeros_like(self._blocks), self._blocks)
+        offsets = self._sealed_ends.repeat(self._blocks) + within * _LISTED.itemsize
+        places = (offsets + self._segment * 0x9E3779B1).astype(np.uint32)
+        return offsets, places, spans((self._blocks.cumsum() - self._blocks) * _CHUNKS_A_BLOCK, self._chunks)
+
+    def list_numbers(self) -> ListNumbers:
+        offsets, places, chunks = self._list_places()
+        sealed, digests = at_any_byte(self._front, _LISTED.itemsize)[offsets].tobytes(), self._cipher.digests
+        blocks = np.frombuffer(digests.open(sealed) if digests else sealed, _LISTED)
+        trainings = blocks["training"] * (blocks["place"] == places)
+        return ListNumbers(trainings.take(chunks // _CHUNKS_A_BLOCK), blocks["lists"].ravel().take(chunks))
+
+    def set_list_numbers(self, numbers: ListNumbers) -> None:
+        """In `front`. A block stays blank unless one training has placed all of its chunks."""
+        offsets, places, chunks = self._list_places()
+        blocks, lists = np.zeros(len(offsets), _LISTED), np.zeros(len(offsets) * _CHUNKS_A_BLOCK, np.uint16)
+        lists[chunks], owners = numbers.lists, chunks // _CHUNKS_A_BLOCK
+        blocks["place"], blocks["lists"] = places, lists.reshape(-1, _CHUNKS_A_BLOCK)
+        blocks["training"][owners] = numbers.trainings
+        blocks["training"][owners[blocks["training"][owners] != numbers.trainings]] = NO_TRAINING
+        plain, digests = blocks.tobytes(), self._cipher.digests
+        sealed = np.frombuffer(digests.seal(plain) if digests else plain, (np.void, _LISTED.itemsize)).copy()
+        sealed[blocks["training"] == NO_TRAINING] = bytes(_LISTED.itemsize)
+        at_any_byte(self._front, _LISTED.itemsize)[offsets] = sealed
