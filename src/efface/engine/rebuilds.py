@@ -3,13 +3,14 @@
 The purge queues a build by the door's rule. That build then removes an artifact whose other parents are all deleted.
 """
 
-from collections.abc import Callable, Generator
+from collections.abc import Callable
 from contextlib import suppress
 
 import numpy as np
 
 from efface.base.errors import Unavailable
 from efface.base.items import Item, artifact_detail
+from efface.base.tasks import paced_by
 from efface.engine.catalog import Catalog, DeadNumbers
 from efface.engine.door import Surroundings, can_rebuild
 from efface.engine.lineage.encoding import Numbers, decode
@@ -42,23 +43,20 @@ def any_stays(catalog: Catalog, dead: DeadNumbers, records: Numbers) -> bool:
     return False
 
 
-def count_rebuilt(slice_: Slice, built: list[bytes], reached: set[bytes]) -> Generator[None, None, int]:
-    """How many of the `built` will come back. That may depend on their parents among the `reached`.
-
-    It yields after each step.
-    """
-    catalog, returning, read_bytes = slice_.catalog, set[bytes](), 0
+async def coming_back(slice_: Slice, artifacts: set[bytes]) -> set[bytes]:
+    """Those of the artifacts, which erasures have reached, that have been rebuilt since or will be."""
+    catalog, verdicts = slice_.catalog, dict[bytes, bool]()
 
     def has_future(parent: bytes) -> bool:
-        return parent in returning if parent in reached else catalog.has_future(parent)
+        return verdicts[parent] if parent in verdicts else catalog.has_future(parent)
+
+    def weight_of(key: bytes) -> int:
+        return max(STEP_BYTES // STEP_ITEMS, slice_.stored_bytes(key))
 
     with suppress(Unavailable):  # the slice has been closed, and the count is a lower bound
-        for key in catalog.parents_first(built, along=reached):
-            if key in catalog.recipes:
-                if will_rebuild(slice_, catalog, slice_.stored(key), has_future):
-                    returning.add(key)
-                read_bytes += max(STEP_BYTES // STEP_ITEMS, slice_.stored_bytes(key))
-            if read_bytes >= STEP_BYTES:
-                read_bytes = 0
-                yield None
-    return len(returning.intersection(built))
+        in_order = catalog.parents_first(sorted(artifacts), along=catalog.waiting.by_key)
+        async for keys in paced_by(filter(catalog.recipes.__contains__, in_order), STEP_BYTES, weight_of):
+            for key in keys:
+                is_back = catalog.alive(key) is not None
+                verdicts[key] = is_back or will_rebuild(slice_, catalog, slice_.stored(key), has_future)
+    return set(filter(verdicts.get, artifacts))

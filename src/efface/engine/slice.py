@@ -5,9 +5,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractAsyncContextManager, contextmanager
 from dataclasses import dataclass, field
 from itertools import chain, filterfalse, islice
-from typing import TypeVar
-
-import numpy as np
+from typing import NamedTuple, TypeVar
 
 from efface.base.environment import Environment
 from efface.base.errors import Refused, Unavailable
@@ -67,6 +65,14 @@ def steps(items: Sequence[Item]) -> Iterator[slice]:
     yield slice(first, len(items))
 
 
+class Reach(NamedTuple):
+    """All that some tombstones cover in a slice, and the artifacts that were made from that."""
+
+    tombstones: bytes
+    keys: list[bytes]
+    artifacts: set[bytes]
+
+
 @dataclass
 class EngineContext:
     """What the slices of a store process share."""
@@ -118,6 +124,8 @@ class Slice:
         self.unconfirmed = Unconfirmed()
         self.dead_numbers, self.has_future = self.catalog.dead_numbers, self.catalog.has_future
         self.lost_with: dict[bytes, tuple[int, int]] = {}  # the phrases and jobs of each hidden record with any
+        self.lost_artifacts: set[bytes] = set()  # the hidden ones that still have content
+        self.last_reach: Reach | None = None  # of the last `erase`, if it has hidden all of that itself, in one step
         self.on_job: Callable[[Slice, bytes], None] | None = None  # an item's job has appeared, changed or gone
         self.upkeep = asyncio.Lock()  # held to purge, verify, build indexes or destroy
         self.writing = asyncio.Lock()
@@ -266,6 +274,7 @@ class Slice:
             if old:
                 self.phrases.remove(key)
                 self.lost_with.pop(key, None)
+                self.lost_artifacts.discard(key)
                 searchable.pop(key, None)
                 hidden.append(key)
                 killed |= head.purged and not catalog.is_dead(old)
@@ -339,6 +348,7 @@ class Slice:
             self.index.hide(known)
             self.unconfirmed.discard(known)
             self.untagged.discard(known)
+            self.lost_artifacts.difference_update(known)
             for key in known:
                 self.catalog.remove(key)
                 self.phrases.remove(key)
@@ -349,11 +359,17 @@ class Slice:
 
     def erase(self, targets: Iterable[bytes]) -> None:
         """Applies tombstones: what they cover, and all that descends from it, is dead on return, unless `is_hiding`."""
+        heads, tombstones, self.last_reach = self.catalog.heads, b"".join(targets), None
         try:
-            self._unhidden += self.catalog.heads.covered(b"".join(targets), False)
+            rows = heads.covering(tombstones)[1]
+            keys = list(dict.fromkeys(heads.keys_at(rows[~heads.dead_at(rows)]))) if len(rows) else []
+            self._unhidden += keys[:-HIDDEN_AT_ONCE]
+            artifacts = self._hide(keys[-HIDDEN_AT_ONCE:], [])
+            self.context.on_change(self)
         except Exception as error:
             raise self._fail(error) from error
-        self._hide_next(HIDDEN_AT_ONCE)
+        if len(keys) == len(rows) <= HIDDEN_AT_ONCE:
+            self.last_reach = Reach(tombstones, keys, artifacts)
 
     @property
     def is_hiding(self) -> bool:
@@ -379,27 +395,39 @@ class Slice:
             if self.is_hiding:
                 self.hide_some()
 
-    def _hide(self, keys: list[bytes], died: list[int]) -> None:
-        """Nothing here is done in Python for a plain record, since one erasure may reach a hundred thousand."""
-        catalog, by_record = self.catalog, self.phrases.by_record
-        if keys or died:
-            with_job = [key for key in catalog.waiting.among(keys) if key not in catalog.artifact_keys]
-            self.lost_with |= dict.fromkeys(with_job, (0, 1))
-            leaving = list(filterfalse(self.phrases.leaving.__contains__, filter(by_record.__contains__, keys)))
-            has_job = map(set(with_job).__contains__, leaving)
-            self.lost_with.update(
-                zip(leaving, zip(map(len, map(by_record.__getitem__, leaving)), has_job, strict=True), strict=True)
-            )
+    def _hide(self, keys: list[bytes], died: list[int]) -> set[bytes]:
+        """Returns the artifacts that were made from them. In a burst, most of those are hidden already.
+
+        Nothing here is done in Python for a plain record, since one erasure may reach a hundred thousand.
+        """
+        if not keys and not died:
+            return set()
+        catalog = self.catalog
+        with_job = [key for key in catalog.waiting.among(keys) if key not in catalog.artifact_keys]
+        self._note_losses(keys, with_job)
+        reached = catalog.ancestry.reached(catalog.hide(keys).tolist() + died)
+        if fresh := sorted(filterfalse(catalog.hidden.__contains__, reached)):
+            catalog.hide(fresh)
+        artifacts = list(filter(catalog.artifact_keys.__contains__, keys))
+        heads = map(catalog.heads.__getitem__, artifacts + fresh)
+        self.lost_artifacts.update(head.key for head in heads if head.chunks and not head.purged)
+        self.index.hide(keys + fresh)
+        self.unconfirmed.discard(keys)
+        self.untagged.discard(keys)
+        if self.on_job:
+            for key in chain(with_job, artifacts, sorted(reached)):
+                self.on_job(self, key)
+        return reached
+
+    def _note_losses(self, keys: list[bytes], with_job: list[bytes]) -> None:
+        """Of the phrases and jobs that go with these records. The phrases begin to leave."""
+        by_record = self.phrases.by_record
+        self.lost_with |= dict.fromkeys(with_job, (0, 1))
+        if leaving := list(filterfalse(self.phrases.leaving.__contains__, filter(by_record.__contains__, keys))):
+            counts, has_job = map(len, map(by_record.__getitem__, leaving)), map(set(with_job).__contains__, leaving)
+            self.lost_with.update(zip(leaving, zip(counts, has_job, strict=True), strict=True))
             self.phrases.leaving |= dict.fromkeys(leaving)
-            self.phrases.remove_leaving()
-            reached = sorted(catalog.ancestry.reached(np.append(catalog.hide(keys), np.array(died, np.uint64))))
-            catalog.hide(reached)
-            self.index.hide(keys + reached)
-            self.unconfirmed.discard(keys)
-            self.untagged.discard(keys)
-            if self.on_job:
-                for key in chain(with_job, filter(catalog.artifact_keys.__contains__, keys), reached):
-                    self.on_job(self, key)
+        self.phrases.remove_leaving()
 
     @property
     def _known(self) -> Tenant:

@@ -6,24 +6,26 @@ The ledger keeps those ranges, so every replica goes by the same ones, and no re
 A replica that is in sync at that entry is a *witness*: it counts then, and its count is exact. Any other counts what
 is left when it purges. That may be less, since records move, and a start destroys an erased tenant's files unread.
 
+Which of the removed artifacts come back is decided just before the purge, once for all its erasures.
+
 With its count, a witness vouches that the erasure took no record of another person, unless it logs it as *shared*.
 """
 
 import asyncio
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from contextlib import suppress
 from typing import NamedTuple, NoReturn
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.errors import Unavailable
 from efface.base.items import Kind
-from efface.base.tasks import Signal, paced
+from efface.base.tasks import Signal, paced, paced_by
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges
 from efface.cluster.control.debts import debt_of
-from efface.engine.rebuilds import count_rebuilt
-from efface.engine.slice import STEP_HIDDEN, Slice
+from efface.engine.rebuilds import coming_back
+from efface.engine.slice import STEP_HIDDEN, Reach, Slice
 from efface.erasure.driver import Counts, log_counts
 from efface.proof.custody import Asked, Debt
 from efface.shard.calls import REMOVED
@@ -33,6 +35,7 @@ from efface.shard.store import Store
 TARGETS_A_STEP = 256
 HEADS_A_STEP = 1024
 _RECORD = c.TARGET_KINDS.index("record")
+_REBUILT = REMOVED.index("summaries_rebuilt")
 
 
 class _Due(NamedTuple):
@@ -46,6 +49,7 @@ class _Count(NamedTuple):
     position: int
     copies: list[int]  # in the order of REMOVED. Empty for a record that had been purged before it was asked for
     is_shared: bool = False  # a record names another person, or is a stub that no longer says
+    queued: tuple[bytes, ...] = ()  # the removed artifacts with a recipe, until those that come back are counted
 
 
 class Census:
@@ -84,6 +88,7 @@ class Census:
             self._count_some()
             await asyncio.sleep(0)
         counted, removed, owed = self._counted[debt.shard], dict[bytes, list[int]](), set[bytes]()
+        unjudged: dict[bytes, list[bytes]] = {}  # by tenant
         async for some in paced(_erasures(debt), TARGETS_A_STEP):
             for tenant, target, asked in some:
                 owed.add(target)
@@ -91,8 +96,14 @@ class Census:
                     due = _Due(slice_, target, asked.position, _count(slice_, target, debt, asked, stubs=False))
                     while not self._advance(due):
                         await asyncio.sleep(0)
+                if self._kept(debt.shard, target, asked) and counted[target].queued:
+                    unjudged.setdefault(tenant, []).append(target)
                 if any(counts := self._kept(debt.shard, target, asked) or ()):
                     removed[target] = list(counts)
+        for tenant, targets in unjudged.items():
+            if slice_ := replica.find(tenant):
+                await _count_rebuilt(slice_, counted, targets)
+                removed |= {target: counted[target].copies for target in targets}
         for target in [t for t, count in counted.items() if count.position <= debt.position and t not in owed]:
             del counted[target]
         return removed
@@ -147,9 +158,14 @@ class Census:
         for target, kind in zip(unpack(command.digests), command.kinds, strict=True):
             if kind == _RECORD and (head := slice_.catalog.heads.get(target)) and head.purged:
                 self._counted[slice_.shard].setdefault(target, _Count(position, []))
-            else:
-                self._uncounted.append(_Due(slice_, target, position, _count(slice_, target, debt, asked, stubs=True)))
-        self._stirred.notify()
+                continue
+            reach = slice_.last_reach
+            reach = reach if reach and reach.tombstones == debt.taken_by(target) and not slice_.closed else None
+            due = _Due(slice_, target, position, _count(slice_, target, debt, asked, stubs=True, reach=reach))
+            if not (reach and self._advance(due)):  # at once, while the caches are warm
+                self._uncounted.append(due)
+                self._stirred.notify()
+        slice_.last_reach = None
 
     def _count_some(self) -> None:
         for _ in range(min(8, len(self._uncounted))):
@@ -185,10 +201,30 @@ def _covered(slice_: Slice, debt: Debt, target: bytes) -> list[bytes]:
     return list(dict.fromkeys(keys)) if target in debt.struck else keys
 
 
-def _count(slice_: Slice, target: bytes, debt: Debt, asked: Asked, stubs: bool) -> Iterator[_Count | None]:
-    """None after each step, and last the count. With `stubs`, what is purged had content at the erasure's entry."""
-    catalog = slice_.catalog
-    if target == slice_.context.env.digests.of(slice_.tenant, "everything"):
+async def _count_rebuilt(slice_: Slice, counted: dict[bytes, _Count], targets: list[bytes]) -> None:
+    counts, queued = [(target, counted[target]) for target in targets], set[bytes]()
+
+    def in_steps() -> AsyncIterator[list[tuple[bytes, _Count]]]:
+        return paced_by(counts, 16 * HEADS_A_STEP, lambda each: 16 + len(each[1].queued))
+
+    async for some in in_steps():
+        queued.update(*(count.queued for _, count in some))
+    returning = await coming_back(slice_, queued)
+    async for some in in_steps():
+        for target, count in some:
+            count.copies[_REBUILT] = len(returning.intersection(count.queued))
+            counted[target] = count._replace(queued=())
+
+
+def _count(
+    slice_: Slice, target: bytes, debt: Debt, asked: Asked, stubs: bool, reach: Reach | None = None
+) -> Iterator[_Count | None]:
+    """None after each step, and last the count. With `stubs`, what is purged had content at the erasure's entry.
+
+    `reach` is what hiding has just found, which spares the search for it.
+    """
+    catalog, context = slice_.catalog, slice_.context
+    if context.state.tenants[slice_.tenant].gone and target == context.env.digests.of(slice_.tenant, "everything"):
         others = (key for span in ranges.outside(asked.owned) for key in catalog.heads.records_between(*span))
         guests = [head.chunks for head in map(catalog.readable, others) if head]
         own = catalog.records - len(guests), catalog.chunks - sum(guests)
@@ -198,7 +234,8 @@ def _count(slice_: Slice, target: bytes, debt: Debt, asked: Asked, stubs: bool) 
         with suppress(Unavailable):
             slice_.hide_some()
         yield None
-    keys, numbers, reached = _covered(slice_, debt, target), list[int](), set[bytes]()
+    keys, numbers = reach.keys if reach else _covered(slice_, debt, target), list[int]()
+    reached = reach.artifacts if reach else set()
     records = chunks = phrases = jobs = 0
     is_shared = target in debt.struck  # by a write that may have named others too
     for at in range(0, len(keys), HEADS_A_STEP):
@@ -209,7 +246,8 @@ def _count(slice_: Slice, target: bytes, debt: Debt, asked: Asked, stubs: bool) 
             yield None
         for head in map(catalog.heads.get, keys[at : at + HEADS_A_STEP]):
             if head and (stubs or not head.purged):
-                numbers.append(head.number)
+                if not reach:
+                    numbers.append(head.number)
                 if head.kind is Kind.RECORD and ranges.holds(asked.owned, head.key):
                     is_shared = is_shared or head.purged or head.subjects not in (b"", target)
                     lost = slice_.lost_with.get(head.key, (0, 0))
@@ -220,6 +258,6 @@ def _count(slice_: Slice, target: bytes, debt: Debt, asked: Asked, stubs: bool) 
                         jobs + lost[1],
                     )
     reached |= catalog.ancestry.reached(numbers) if numbers else set()
-    built = [key for key in reached if (head := catalog.heads.get(key)) and head.chunks and not head.purged]
-    rebuilt = yield from count_rebuilt(slice_, built, reached)
-    yield _Count(asked.position, [records, chunks, phrases, jobs, len(built), rebuilt, 0], is_shared)
+    built = reached & slice_.lost_artifacts
+    queued = tuple(filter(catalog.recipes.__contains__, built))
+    yield _Count(asked.position, [records, chunks, phrases, jobs, len(built), 0, 0], is_shared, queued)
