@@ -10,11 +10,12 @@ from itertools import chain
 from typing import NamedTuple
 
 from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.disk import Disk
 from efface.base.errors import Unavailable
 from efface.base.tasks import paced
 from efface.engine.keyset import KeySet
 from efface.engine.slice import EngineContext, Slice
-from efface.engine.storage.inspect import inspect
+from efface.engine.storage.inspect import Findings, inspect
 from efface.engine.storage.layout import Extent
 
 Doubtful = Callable[[bytes], list[bytes]]  # picks from concatenated keys
@@ -78,9 +79,7 @@ async def _scan(before: Mark, tombstones: bytes, bytes_per_s: float | None) -> d
     # A later scan would not name these dead again, so the notes count only at the end.
     known = slice_.segment_store.notes.take()
     context.env.metrics["efface_verified_bytes_total"] += files.bytes_read
-    doubtful = await context.env.disk.run(
-        lambda: KeySet([] if audit else files.living).others if files.full else KeySet(files.dead).members
-    )
+    doubtful = await _doubtful(context.env.disk, files, audit)
     found = {
         "row": len(files.erased) + files.leftovers + await _ever_erased(before, files.named),
         "corruption": files.corrupt,
@@ -90,6 +89,13 @@ async def _scan(before: Mark, tombstones: bytes, bytes_per_s: float | None) -> d
     }
     slice_.segment_store.notes.known = None if any(found.values()) else known
     return found
+
+
+async def _doubtful(disk: Disk, files: Findings, audit: bool) -> Doubtful:
+    keys = [] if audit else files.living if files.full else files.dead
+    is_short = sum(map(len, keys)) <= 16 * _DIGESTS_A_STEP * DIGEST_BYTES
+    known = KeySet(keys) if is_short else await disk.run(lambda: KeySet(keys))
+    return known.others if files.full else known.members
 
 
 def _in_steps(parts: list[bytes]) -> list[bytes]:

@@ -2,12 +2,13 @@
 
 A full scan checks every slot, the bytes that should be zero, and every artifact's lineage; an audit scan also opens
 every frame. An incremental scan goes on from the notes of the last clean one, and can only say "clean": on any doubt a
-full scan decides. The work is done inside `disk.run`, in short steps, and changes nothing.
+full scan decides. The work changes nothing. It is done inside `disk.run`, in one call unless the slice is large.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
+from itertools import accumulate
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -24,7 +25,9 @@ from efface.engine.storage.layout import SLOT_BYTES, SLOT_FIELDS, Extent, slot_o
 from efface.engine.storage.notes import FRAMES_A_STEP, Known, Noted, Notes, Rows, has_content, read_frame
 from efface.engine.storage.sieves import Digests, Runs, ShortHashes
 
-_GAPS_A_STEP = 256
+# Work is counted in the bytes of a slot table that take as long to judge.
+_CALL_BYTES, _AUDIT_CALL_BYTES = 2 << 20, 256 << 10
+_A_TABLE_BYTES, _A_FRAME_BYTES, _A_GAP_BYTES = 64 << 10, 4 << 10, 512
 _SHREDDED_WORDS = np.frombuffer(layout.SHREDDED_SLOT, np.uint64)
 
 
@@ -72,8 +75,13 @@ async def inspect(
     """
 
     async def scan_from(known: Known) -> "_Scan":
-        scan = await disk.run(partial(_Scan, disk, folder, cipher, tombstones, upto, known))
-        await scan.run(audit, bytes_per_s)
+        scan = _Scan(disk, folder, cipher, upto, known)
+        steps, is_done = scan.steps(tombstones, audit), False
+        while not is_done:
+            before = scan.findings.bytes_read
+            is_done = await disk.run(partial(_take_steps, steps, _AUDIT_CALL_BYTES if bytes_per_s else _CALL_BYTES))
+            if bytes_per_s:
+                await asyncio.sleep((scan.findings.bytes_read - before) / bytes_per_s)
         return scan
 
     known = notes.take() if notes else None
@@ -84,6 +92,11 @@ async def inspect(
     if notes and scan.findings.clean:
         notes.known = scan.known
     return scan.findings
+
+
+def _take_steps(steps: Iterator[int], most_bytes: int) -> bool:
+    """Says whether none is left."""
+    return all(done < most_bytes for done in accumulate(steps))
 
 
 def _unread(rows: Rows, read: Rows) -> Rows:
@@ -113,21 +126,22 @@ def _exposed(slots: NDArray[Any], sound: NDArray[np.bool_]) -> NDArray[np.bool_]
 
 
 class _Scan:
-    def __init__(
-        self, disk: Disk, folder: str, cipher: Cipher, tombstones: bytes, upto: Extent | None, known: Known
-    ) -> None:
+    def __init__(self, disk: Disk, folder: str, cipher: Cipher, upto: Extent | None, known: Known) -> None:
         self._disk, self._folder, self._cipher, self._upto = disk, folder, cipher, upto
-        self._tombstones = sieves.Tombstones(tombstones)
         self._keys: list[Digests] = [np.empty((0, 2), np.uint64)]  # of the tables that were read
         self._new_short_hashes: list[ShortHashes] = [
             np.empty(0, np.uint32)
         ]  # of those keys that the notes do not have there
         self._usable: Runs = sieves.joined([])
-        self._segments, strays, _ = layout.sort_names(disk.listdir(folder))
+        self._segments: list[int] = []
         self._later: list[int] = []
         self._before, self.known = known.segments, Known(uses=known.uses)
-        self.findings = Findings(leftovers=len(strays), full=not known.segments)
-        if upto is not None:
+        self.findings = Findings(full=not known.segments)
+
+    def _list_segments(self) -> None:
+        self._segments, strays, _ = layout.sort_names(self._disk.listdir(self._folder))
+        self.findings.leftovers += len(strays)
+        if (upto := self._upto) is not None:
             first_later = upto.serial + (upto.slots > 0)
             later = [serial for serial in map(layout.serial_of, self._segments) if serial >= first_later]
             first = len(self._segments) - len(later)
@@ -135,27 +149,33 @@ class _Scan:
             # A segment store numbers its files without gaps, so any other later file is not its own.
             self.findings.leftovers += sum(serial != wanted for wanted, serial in enumerate(later, first_later))
 
-    async def run(self, audit: bool, bytes_per_s: float | None) -> None:
-        run, found = self._disk.run, self.findings
+    def steps(self, tombstones: bytes, audit: bool) -> Iterator[int]:
+        """All of the scan. It yields the work of each step."""
+        found, tables = self.findings, list[_Table]()
 
-        async def in_steps(check: Callable[[int, Rows], object], segment: int, rows: Rows, size: int) -> None:
+        def in_steps(check: Callable[[int, Rows], object], segment: int, rows: Rows, each_bytes: int) -> Iterator[int]:
+            size = FRAMES_A_STEP * _A_FRAME_BYTES // each_bytes
             for at in range(0, len(rows), size):
                 before = found.bytes_read
-                await run(partial(check, segment, rows[at : at + size]))
-                if bytes_per_s:
-                    await asyncio.sleep((found.bytes_read - before) / bytes_per_s)
+                check(segment, some := rows[at : at + size])
+                yield len(some) * each_bytes + (found.bytes_read - before) // 8
 
-        tables = [await run(partial(self._check_table, segment, audit)) for segment in await run(self._changed)]
-        tables += [await run(partial(self._check_table, segment, audit)) for segment in await run(self._suspected)]
+        self._tombstones = sieves.Tombstones(tombstones)
+        self._list_segments()
+        for choose in self._changed, self._suspected:
+            for segment in choose():
+                tables.append(self._check_table(segment, audit))
+                yield _A_TABLE_BYTES + layout.capacity_of(segment) * SLOT_BYTES
         for segment in self._later:
-            await run(partial(self._check_later_segment, segment))
-        await run(self._check_keys)
+            self._check_later_segment(segment)
+            yield _A_TABLE_BYTES + layout.capacity_of(segment) * SLOT_BYTES
+        self._check_keys()
         for table in tables:
-            await in_steps(self._check_gaps, table.segment, table.gaps, _GAPS_A_STEP)
-            await in_steps(self._check_lineage, table.segment, table.artifacts, FRAMES_A_STEP)
-            await in_steps(self._check_frames, table.segment, table.others, FRAMES_A_STEP)
+            yield from in_steps(self._check_gaps, table.segment, table.gaps, _A_GAP_BYTES)
+            yield from in_steps(self._check_lineage, table.segment, table.artifacts, _A_FRAME_BYTES)
+            yield from in_steps(self._check_frames, table.segment, table.others, _A_FRAME_BYTES)
         if not found.full:
-            found.leftovers += await run(partial(self.known.uses.any_outside, self._usable))
+            found.leftovers += self.known.uses.any_outside(self._usable)
         found.erased = list(dict.fromkeys(found.erased))
 
     def _path(self, segment: int) -> str:
@@ -218,7 +238,8 @@ class _Scan:
         if audit:
             found.named.append(words[_exposed(slots, sound), :4].tobytes())
         short_hashes = sieves.short_hashes_of(words[sound & (kinds != layout.SHREDDED), :4].reshape(-1, 2))
-        self.known.segments[segment] = Noted(file_version, short_hashes, len(rows), usable, gaps, artifacts)
+        jobs = set(offsets[is_artifact & (slots["flags"][rows] & layout.PURGED != 0)].tolist())
+        self.known.segments[segment] = Noted(file_version, short_hashes, len(rows), usable, gaps, artifacts, jobs)
         before = self._before.get(segment)
         if not found.full:
             keys = sieves.short_hashes_of(self._keys[-1])

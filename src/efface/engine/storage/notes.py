@@ -19,7 +19,7 @@ from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.frames import unpack_frame
-from efface.engine.storage.sieves import Runs, ShortHashes
+from efface.engine.storage.sieves import Runs, ShortHashes, among
 
 Rows = NDArray[np.int64]  # ranges as (start, end), or frames as (slot, slot count, offset, length)
 
@@ -84,6 +84,7 @@ class Noted:
     usable: Runs  # the numbers of its records and remote records that are alive
     gaps: Rows  # found blank
     artifacts: Rows  # frames that are counted in the uses
+    jobs: set[int]  # the offsets of those of them that are purged, and so use nothing
 
 
 @dataclass(slots=True)
@@ -110,16 +111,22 @@ class Notes:
         if known is None:
             return
 
-        def discount(segment: int, frames: Rows) -> None:
-            read = partial(read_frame, disk, cipher, f"{folder}/{layout.segment_name(segment)}", segment)
-            items = map(read, frames.tolist())
+        def discount(frames: list[tuple[int, list[int]]]) -> None:
+            items = (read_frame(disk, cipher, f"{folder}/{layout.segment_name(at)}", at, frame) for at, frame in frames)
             known.uses.change([decode(item.head.sources) for item in items if has_content(item)], -1)
 
+        going: list[tuple[int, list[int]]] = []
+        for segment in sorted(offsets.keys() & known.segments.keys()):
+            noted = known.segments[segment]
+            noted.file_version = None
+            if len(noted.artifacts):
+                theirs = np.sort(np.array(offsets[segment], np.uint32))
+                is_going = among(noted.artifacts[:, 2].astype(np.uint32), theirs)
+                going += [
+                    (segment, frame) for frame in noted.artifacts[is_going].tolist() if frame[2] not in noted.jobs
+                ]
+                noted.artifacts = noted.artifacts[~is_going]
         with suppress(Corrupt):
-            for segment in sorted(offsets.keys() & known.segments.keys()):
-                noted = known.segments[segment]
-                going = np.isin(noted.artifacts[:, 2], offsets[segment])
-                frames, noted.artifacts, noted.file_version = noted.artifacts[going], noted.artifacts[~going], None
-                for at in range(0, len(frames), FRAMES_A_STEP):
-                    await disk.run(partial(discount, segment, frames[at : at + FRAMES_A_STEP]))
+            for at in range(0, len(going), 4 * FRAMES_A_STEP):
+                await disk.run(partial(discount, going[at : at + 4 * FRAMES_A_STEP]))
             self.known = known
