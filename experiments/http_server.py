@@ -50,8 +50,9 @@ class SearchOnly:
     def grant(self, token):
         return self._grants.get(token)
 
-    def search_many(self, tenants, requests, at):
-        return [self.search(*each, at) for each in zip(tenants, requests, strict=True)]
+    def search_many(self, searches, at, answer):
+        answer(searches, [self.search(each.tenant, each.request, at) for each in searches])
+        return []
 
     def search(self, tenant, request, at):
         vectors.unit(request.vector)

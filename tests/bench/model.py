@@ -86,8 +86,8 @@ class Model:
             raise not_found("artifact")
         return s.StoredArtifact(name, 1, "summary", [], " ".join(words)[:8000], None)
 
-    def search_many(self, tenants, requests, at):
-        return [b""] * len(requests)
+    def search_many(self, searches, at, answer):
+        return searches
 
     def search(self, tenant, request, at):
         rows, lag_s = self.rows[tenant], 0.3 * ("gate lags" in self.flaws)

@@ -39,8 +39,8 @@ class Recorder:
     def liveness(self):
         return b'{"ok":true}'
 
-    def search_many(self, tenants, requests, at):
-        return [b""] * len(requests)
+    def search_many(self, searches, at, answer):
+        return searches
 
     def note_call(self, grant, route, tenant, targets=0, refusal=""):
         self.notes.append((grant.id, route, tenant, targets, refusal))

@@ -9,10 +9,9 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.errors import Overloaded
-from efface.base.read_index import ReadIndex
 from efface.engine.search import LocalIndex
 from efface.gate.gate import Gate, Verdict
-from efface.server import scatter, search
+from efface.server import scatter
 from efface.server.http.exchange import Exchange
 from efface.server.scatter import Gather
 from efface.shard.calls import Replicate, TakeRecords
@@ -125,21 +124,23 @@ def test_each_of_a_crowd_of_large_searches_is_sent_or_refused_before_the_next_is
     assert not simulate(0, script, Shape(shards=1)).failure
 
 
-def test_a_crowd_of_large_searches_that_waited_for_the_gate_is_answered_over_several_turns(monkeypatch):
-    monkeypatch.setattr(search, "TURN_BYTES", 1)
-    request, turns = s.Search(text="common", k=100, kinds=["chunk", "summary"]), []
+def test_so_is_each_of_a_crowd_that_has_waited_for_the_gate(monkeypatch):
+    steps, make, finish = [], LocalIndex.search, Exchange._finish
+    requests = [s.Search(text="common", k=100 + n, kinds=["chunk", "summary"]) for n in range(5)]
 
     async def script(clients: Clients) -> None:
         world = clients.world
         await fill(world, 1)
         _, service = world.machines["n1"].services[0]
+        monkeypatch.setattr(LocalIndex, "search", lambda *given: steps.append("made") or make(*given))
+        monkeypatch.setattr(Exchange, "_finish", lambda *given: steps.append("sent") or finish(*given))
         with monkeypatch.context() as lagging:
-            lagging.setattr(Gate, "check", lambda *_: Verdict.LAGGING)
-            replies = [service.search("t", request, ReadIndex(service.state.position)) for _ in range(5)]
-        for reply in replies:
-            reply.add_done_callback(lambda _: turns.append(sum(reply.done() for reply in replies)))
-        assert len(set(await asyncio.gather(*replies))) <= 2  # some come from the cache
-        assert turns == [1, 2, 3, 4, 5]
+            lagging.setattr(Gate, "_verdict", lambda *_: Verdict.LAGGING)
+            replies = [world.spawn(world.ask("search", "t", request, node="n1")) for request in requests]
+            while service.env.metrics["efface_gate_waits_total"] < 5:
+                await asyncio.sleep(0.001)
+        assert len({len(each.hits) for each in await asyncio.gather(*replies)}) == 1
+        assert steps == ["made", "sent"] * 5
 
     assert not simulate(0, script, Shape(shards=1)).failure
 

@@ -14,12 +14,24 @@ from efface.api import schemas as s
 from efface.api.schemas import Grant
 from efface.base.read_index import ReadIndex
 
-__all__ = ["Answer", "Grant", "Service"]
+__all__ = ["Answer", "Answers", "Asked", "Grant", "Service"]
 
 T = TypeVar("T")
 
 # The reply, or its finished JSON, now or later. Only a coroutine costs a Task.
 Answer: TypeAlias = T | bytes | Coroutine[Any, Any, T | bytes] | Future[bytes]
+
+
+class Asked(Protocol):
+    """A search in a batch."""
+
+    tenant: str
+    request: s.Search
+    abandoned: bool  # its client has gone
+
+
+A = TypeVar("A", bound=Asked)
+Answers: TypeAlias = Callable[[Sequence[T], Sequence[bytes | Exception]], None]  # finished JSON, or failures
 
 
 class Service(Protocol):
@@ -81,8 +93,8 @@ class Service(Protocol):
 
     # Reads
 
-    def search_many(self, tenants: Sequence[str], requests: Sequence[s.Search], at: ReadIndex) -> list[bytes]:
-        """The finished JSON of each search that can be answered at once. Empty for each that needs `search`."""
+    def search_many(self, searches: Sequence[A], at: ReadIndex, answer: Answers[A]) -> list[A]:
+        """Returns those that need `search`. Each of the others is given to `answer` once, now or later."""
 
     def search(self, tenant: str, request: s.Search, at: ReadIndex) -> Answer[s.Hits]: ...
 

@@ -6,6 +6,7 @@ On the event loop a search is brief, or raises `TooLong`. A long one runs in a t
 
 from collections.abc import Sequence
 from functools import partial
+from itertools import starmap
 
 from msgspec import Struct
 
@@ -17,7 +18,7 @@ from efface.engine.index.kernel import lib
 from efface.engine.index.merging import merge, statistics_wanted
 from efface.engine.index.reader import IndexReader
 from efface.engine.query import Gathered, Guests, Query
-from efface.gate.gate import Gate
+from efface.gate.gate import Gate, Standings
 
 __all__ = ["Finished", "LocalIndex", "SearchView", "merged", "meta_test", "squared_length", "statistics_wanted"]
 
@@ -51,8 +52,10 @@ class LocalIndex:
         self.gate, self._reader, self._long_reader, self._disk = gate, reader, long_reader, disk
         self._has_searched_long = False  # and is not doing so now
 
-    def view(self, at: ReadIndex, key: bytes, tenant: Tenant, shards: Sequence[int]) -> SearchView | None:
-        opened = self.gate.opened(at, tenant, shards)
+    def view(
+        self, at: ReadIndex, key: bytes, tenant: Tenant, shards: Sequence[int], batch: Standings | None = None
+    ) -> SearchView | None:
+        opened = self.gate.opened(at, tenant, shards, batch)
         guests = (
             Guests(host, move.first, move.end)
             if (move := tenant.move) and (host := tenant.host_of(move)) in shards
@@ -65,8 +68,8 @@ class LocalIndex:
         found = self._reader.search_plain(
             [(() if v.guests and v.left_out(query) else v.shards, v.key, query) for v, query in searches]
         )
-        stayed = self.gate.stayed
-        return [hits if stayed(v.shards, v.opened) else b"" for hits, (v, _) in zip(found, searches, strict=True)]
+        openings = {(tuple(view.shards), view.opened) for view, _ in searches}
+        return found if all(starmap(self.gate.stayed, openings)) else [b""] * len(found)
 
     def search(self, view: SearchView, query: Query) -> bytes:
         """The JSON array of hits. Empty if a shard has closed meanwhile, or a row was not read."""

@@ -20,6 +20,11 @@ class Verdict(Enum):
 
 _OPEN = Verdict.OPEN  # looking a member up costs as much as the rest of a check
 
+# Of a shard here: the board's count of its openings or 0 if it is closed, the position through which it has applied
+# tombstones or -1 if the reader lags, and whether it is still hiding for some tenant.
+Standing = tuple[int, int, bool]
+Standings = dict[int, Standing]
+
 
 def carried(position: int) -> ReadIndex:
     """For the callee of a call whose sender had a read index, and has sent a position at least as new."""
@@ -41,24 +46,38 @@ class Gate:
         self._state, self._board, self._node, self._stores = mirror.state, env.board, env.node, env.settings.stores
 
     def check(self, at: ReadIndex, tenant: Tenant, shard: int) -> Verdict:
+        return self._verdict(self._standing(at, shard), tenant, shard)
+
+    def _standing(self, at: ReadIndex, shard: int) -> Standing:
+        board, state = self._board, self._state
         # A replica that has left the in-sync set may not know that a subject was added to a record. Leaving is in the
         # same log as erasures, so a state that holds the erasure also shows the leaving.
-        if not self._board.serving(shard) & 1 or self._node not in self._state.shards[shard].trusted:
-            return Verdict.CLOSED
-        if shard in self._state.snapshots.refills or tenant.handing_over:  # it may lack records that had moved to it
-            return Verdict.CLOSED
-        applied = self._board.applied(shard % self._stores)
-        if applied < tenant.erased_at or applied < tenant.model_at or self._state.position < at.position:
-            return Verdict.LAGGING
-        return Verdict.LAGGING if self._board.is_hiding(shard, tenant.sealed_name) else _OPEN
+        if not (serving := board.serving(shard)) & 1 or self._node not in state.shards[shard].trusted:
+            return 0, -1, False
+        if shard in state.snapshots.refills:  # it may lack records that had moved to it
+            return 0, -1, False
+        applied = board.applied(shard % self._stores) if state.position >= at.position else -1
+        return serving, applied, board.is_hiding_any(shard)
 
-    def opened(self, at: ReadIndex, tenant: Tenant, shards: Sequence[int]) -> int:
-        """0 unless it is open for all these shards; else a number that changes if one of them ever closes."""
-        seen = 0
+    def _verdict(self, standing: Standing, tenant: Tenant, shard: int) -> Verdict:
+        serving, applied, is_hiding_any = standing
+        if not serving or tenant.handing_over:
+            return Verdict.CLOSED
+        if applied < tenant.erased_at or applied < tenant.model_at:
+            return Verdict.LAGGING
+        return Verdict.LAGGING if is_hiding_any and self._board.is_hiding(shard, tenant.sealed_name) else _OPEN
+
+    def opened(self, at: ReadIndex, tenant: Tenant, shards: Sequence[int], batch: Standings | None = None) -> int:
+        """0 unless it is open for all these shards; else a number that changes if one of them ever closes.
+
+        Reads with one read index, between which the process follows no log, may share a `batch` that begins empty.
+        """
+        seen, batch = 0, {} if batch is None else batch
         for shard in shards:
-            seen += self._board.serving(shard)
-            if self.check(at, tenant, shard) is not _OPEN:
+            standing = batch.get(shard) or batch.setdefault(shard, self._standing(at, shard))
+            if self._verdict(standing, tenant, shard) is not _OPEN:
                 return 0
+            seen += standing[0]
         return seen
 
     @property

@@ -71,6 +71,7 @@ class Scatter:
         query: Query,
         own: Share,
         holding: Holding,
+        send: Callable[[str, Gather], asyncio.Future[Share]],
         done: Callable[[list[Share] | Refused | Unavailable], object],
     ) -> None:
         """Calls `done` once, when every shard has been answered for or has no replica left to ask.
@@ -78,7 +79,7 @@ class Scatter:
         `done` gets the shares, `own` first, or the failure: no room for them, or a bug or an overload that left
         a shard out.
         """
-        self._front, self._tenant, self._query, self._done = front, tenant, query, done
+        self._front, self._tenant, self._query, self._send, self._done = front, tenant, query, send, done
         self._whole_count = 0 if own.shards else len(shards)
         self._holding, self._held_bytes = holding, 0
         self._untried = {shard: front.readers.candidates(shard) for shard in shards}  # of the shards still missing
@@ -101,10 +102,10 @@ class Scatter:
                 node = next((node for node in untried if node in groups), untried[0])
                 untried.remove(node)
                 groups.setdefault(node, []).append(shard)
-        net, position = self._front.env.detours, self._front.state.position
+        position = self._front.state.position
         for node, group in groups.items():
             call = Gather(position, self._tenant, group, self._query, len(group) == self._whole_count)
-            reply = asyncio.ensure_future(net.call(Address(node, "serve", ANY), call, GATHER_S))
+            reply = self._send(node, call)
             reply.add_done_callback(self._answered)
             self._open[reply] = node, group
         if not self._untried or not self._open:

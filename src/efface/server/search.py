@@ -1,30 +1,36 @@
 """Search. Shards that are here and open are searched in shared memory, and the rest on other nodes.
 
-A batch passes the gate once for each tenant, and enters the index in one call. What it leaves is searched singly.
+Every search, a client's or another node's, waits for its turn in one queue, and passes the gate when that comes. Plain
+ones do so in batches, which enter the index in one call. What a batch leaves is searched singly.
 One that proves long waits its turn for a thread, and passes the gate again then.
 """
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
-from typing import Any
+from itertools import compress, groupby
+from operator import attrgetter, not_
+from typing import Any, TypeVar
 
 import msgspec
 
 from efface.api import schemas as s
+from efface.api.service import Answers, Asked
 from efface.base.errors import Overloaded, Refused, Unavailable
+from efface.base.failures import failure_of
 from efface.base.read_index import ReadIndex
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import Tenant
 from efface.engine.query import Gathered, Query, Statistics, TooLong
 from efface.engine.search import Finished, LocalIndex, SearchView, merged, statistics_wanted
-from efface.gate.gate import Verdict, carried
+from efface.gate.gate import Standings, Verdict, carried
 from efface.placement.load import CountSearches, SliceId
 from efface.server.cache import ResultCache
 from efface.server.cache_custodian import CacheCustodian
+from efface.server.fair_queue import FairQueue
+from efface.server.forwarding import Forwarder, is_plain, pass_on
 from efface.server.front import Front
-from efface.server.gathering import GatherQueue
 from efface.server.hit_meta import search_with_meta
 from efface.server.long_searches import LongSearches
 from efface.server.scatter import GATHER_S, NO_ROOM, Gather, Holding, Scatter, Share
@@ -36,7 +42,6 @@ GATHER_LAG_POLLS = 1200  # longer than a store's longest step, in which all repl
 MOVE_POLLS = 4000
 LONG_PATIENCE_S = 5.0  # of a client's long search, for its turn
 OMISSION_S = 5.0  # for so long after a search has left a shard out, the node is not healthy
-TURN_BYTES = 16 << 20  # of replies; the searches that are left wait until the HTTP layer has sent or refused these
 
 _REPLY = b'{"hits":%b,"partial":false,"cached":false}'
 _PARTIAL = b'{"hits":%b,"partial":true,"cached":false}'
@@ -44,8 +49,11 @@ _REEMBEDDING = b'{"hits":%b,"partial":true,"cached":false,"reembedding":true}'
 _CACHED = b'{"hits":%b,"partial":false,"cached":true}'
 _NOTHING = _REPLY % b"[]"
 _NEW_MODEL = "the tenant's model has changed during this search"
+_TOO_MANY = "too many searches wait for this tenant's replicas"
 _encode = msgspec.msgpack.Encoder().encode
+_answer_of = attrgetter("answer")
 
+A = TypeVar("A", bound=Asked)
 _Gated = Sequence[tuple[SearchView, Query]]
 
 
@@ -54,10 +62,13 @@ class _Search(msgspec.Struct, gc=False):
     tenant: Tenant
     query: Query
     at: ReadIndex
-    reply: asyncio.Future[bytes]
-    may_recall: bool  # whether a cached result will do
+    asked: "Asked | _Awaited"
+    answer: Answers[Any]
+    is_plain: bool  # it is to be tried in a batch next
     model_at: int  # the tenant's, when the search came
     lacks_vectors: bool  # as `Searcher._lacks_vectors` said then
+    may_recall: bool = True  # whether a cached result will do
+    since_s: float = 0.0
     polls: int = 0
     awaited: int = 0  # the position of a move of the tenant's records that another node has told of
     statistics: Statistics | None = None  # of the whole tenant, once a first round has not settled the best matches
@@ -74,40 +85,61 @@ class _Search(msgspec.Struct, gc=False):
             raise Unavailable(_NEW_MODEL)
 
 
+class _Gathering(msgspec.Struct, gc=False):
+    """Another node's search."""
+
+    key: bytes
+    call: Gather
+    reply: asyncio.Future[Share]
+    is_plain: bool = False
+    since_s: float = 0.0
+
+
+class _Awaited(msgspec.Struct):
+    """Asks for one search by itself."""
+
+    reply: asyncio.Future[bytes]
+
+    @property
+    def abandoned(self) -> bool:
+        return self.reply.done()
+
+    def answer(self, _: object, replies: Sequence[bytes | Exception]) -> None:
+        if self.reply.done():
+            return
+        if isinstance(reply := replies[0], bytes):
+            self.reply.set_result(reply)
+        else:
+            self.reply.set_exception(reply)
+
+
 class Searcher:
     def __init__(self, front: Front, index: LocalIndex) -> None:
         self._front, self._index, self._env, self._state = front, index, front.env, front.state
         self._gate, self._metrics, self._loop = index.gate, front.env.metrics, asyncio.get_running_loop()
         self._lagging: list[_Search] = []
-        self._holding, self._gathers = Holding(), GatherQueue[Share](front.env.cpu_s)
+        self._holding, self._forwarder = Holding(), Forwarder(self._env.detours, self._gather)
+        self._queue = FairQueue[Any](self._take_turn, _refuse, self._env.uptime_s)  # the loop's clock is coarse
         self._long = LongSearches[Share]()
         self._omitting: asyncio.TimerHandle | None = None
         self._searches: defaultdict[SliceId, int] = defaultdict(int)
         self.cache = ResultCache(index.writes, self._loop.time)
         front.mirror.on_command.append(self._on_command)
-        self._env.detours.handle(Gather, self._gather)
         self._env.net.handle(CountSearches, self._count_searches)
         CacheCustodian(front.mirror, self.cache, index, self._long)
 
-    def search_many(self, tenants: Sequence[str], requests: Sequence[s.Search], at: ReadIndex) -> list[bytes]:
-        front, passed = self._front, {}
-        for name in dict.fromkeys(tenants):
-            tenant = front.living(key := front.tenant_key(name))
-            if tenant and (view := self._index.view(at, key, tenant, tenant.shards)):
-                passed[name] = tenant, view
-        places, searches = [], []
-        for place, request in enumerate(requests):
-            if (gated := passed.get(tenants[place])) and not request.with_meta:
-                tenant, view = gated
+    def search_many(self, searches: Sequence[A], at: ReadIndex, answer: Answers[A]) -> list[A]:
+        taken, left, key_of, living = [], [], self._front.tenant_key, self._front.living
+        for asked in searches:
+            if (tenant := living(key := key_of(asked.tenant))) and not asked.request.with_meta:
                 try:
-                    searches.append((view, self._query(view.key, tenant, request)))
-                except (Refused, Unavailable):
+                    taken.append(self._new(key, tenant, self._query(key, tenant, asked.request), at, asked, answer))
                     continue
-                places.append(place)
-        replies = [b""] * len(requests)
-        for place, reply in zip(places, self._replies(searches, self._index.search_plain), strict=True):
-            replies[place] = reply
-        return replies
+                except (Refused, Unavailable):
+                    pass
+            left.append(asked)
+        self._queue.add(taken)
+        return left
 
     def search(
         self, tenant: str, request: s.Search, at: ReadIndex
@@ -119,13 +151,22 @@ class Searcher:
                 unit(request.vector)
             return _NOTHING
         query = self._query(key, known, request)
-        model_at, lacks_vectors = known.model_at, self._lacks_vectors(key, query)
+        model_at = known.model_at
 
         def begin(may_recall: bool = True) -> bytes | asyncio.Future[bytes]:
-            search = _Search(key, known, query, at, self._loop.create_future(), may_recall, model_at, lacks_vectors)
-            return self._begin(search) or search.reply
+            asked = _Awaited(reply := self._loop.create_future())
+            search = self._new(key, known, query, at, asked, asked.answer)
+            search.model_at, search.may_recall = model_at, may_recall
+            self._again(search)
+            return reply.result() if reply.done() else reply
 
         return search_with_meta(front, at, key, query, begin) if request.with_meta else begin()
+
+    def _new(
+        self, key: bytes, tenant: Tenant, query: Query, at: ReadIndex, asked: Asked | _Awaited, answer: Answers[Any]
+    ) -> _Search:
+        lacks_vectors = bool(self._state.reembedding) and self._lacks_vectors(key, query)
+        return _Search(key, tenant, query, at, asked, answer, is_plain(query), tenant.model_at, lacks_vectors)
 
     def _query(self, key: bytes, tenant: Tenant, request: s.Search) -> Query:
         if (request.model or tenant.model) and request.vector is not None:
@@ -142,6 +183,46 @@ class Searcher:
     def _lacks_vectors(self, key: bytes, query: Query) -> bool:
         """Whether it compares vectors, and a change of the tenant's model has yet to make all of them again."""
         return key in self._state.reembedding and query.vector is not None
+
+    # In its turn
+
+    def _take_turn(self, work: list[Any]) -> None:
+        if isinstance(first := work[0], _Gathering):
+            self._gather_now(first)
+        elif first.is_plain:
+            self._search_together(work)
+        else:
+            _settle(first, self._begin)
+
+    def _again(self, search: _Search) -> None:
+        """It gets a turn by itself."""
+        search.is_plain = False
+        self._queue.add((search,))
+
+    def _search_together(self, searches: list[_Search]) -> None:
+        """Answers those whose tenants are here, whole and open."""
+        passed, gated, view_of, at = [], [], self._index.view, None
+        for search in searches:
+            tenant = search.tenant
+            if search.at is not at:
+                at, standings, views = search.at, Standings(), dict[bytes, SearchView | None]()
+            if (key := search.key) not in views:
+                views[key] = None if tenant.gone else view_of(search.at, key, tenant, tenant.shards, standings)
+            if (view := views[key]) and tenant.model_at == search.model_at and not search.asked.abandoned:
+                passed.append(search)
+                gated.append((view, search.query))
+            else:
+                self._again(search)
+        try:
+            replies = self._replies(gated, self._index.search_plain)
+        except Exception as error:  # one of them will meet it again, and answer for it
+            failure_of(error, "a batch of searches")
+            replies = [b""] * len(gated)
+        if not all(replies):
+            for search in compress(passed, map(not_, replies)):
+                self._again(search)
+            passed, replies = [*compress(passed, replies)], [*filter(None, replies)]
+        _answer(passed, replies)
 
     def _replies(self, searches: _Gated, find: Callable[[_Gated], list[bytes]], may_recall: bool = True) -> list[bytes]:
         """From the cache, or else by `find`. Empty where that gives nothing."""
@@ -186,6 +267,8 @@ class Searcher:
 
     def _begin_briefly(self, search: _Search) -> bytes | None:
         tenant = search.tenant
+        if search.asked.abandoned:
+            raise Unavailable("its caller has gone")
         if tenant.gone:
             return _NOTHING
         search.require_same_model()
@@ -217,12 +300,16 @@ class Searcher:
 
     def _retry_lagging(self) -> None:
         searches, self._lagging = self._lagging, []
-        made = 0
+        lags, due = dict[bytes, bool](), []
         for search in searches:
-            if made < TURN_BYTES:
-                made += _settle(search, self._begin)
-            else:
+            if search.key not in lags:
+                lags[search.key] = self._lags(search.at, search.tenant, search.tenant.shards)
+            if lags[search.key] and search.polls < LAG_POLLS:
                 self._retry_soon(search)
+            else:
+                search.is_plain = search.may_recall and not search.awaited and is_plain(search.query)
+                due.append(search)
+        self._queue.add(due)
 
     def _count_searches(self, _: CountSearches) -> list[tuple[SliceId, int]]:
         counted, self._searches = self._searches, defaultdict(int)
@@ -239,7 +326,7 @@ class Searcher:
     def _scatter(self, search: _Search, own: Share) -> None:
         elsewhere = [shard for shard in search.shards if shard not in own.shards]
         done = partial(_settle, search, self._merge)
-        Scatter(self._front, search.key, elsewhere, search.wide_query, own, self._holding, done)
+        Scatter(self._front, search.key, elsewhere, search.wide_query, own, self._holding, self._forwarder.send, done)
 
     def _merge(self, search: _Search, shares: list[Share] | Refused | Unavailable) -> bytes | None:
         if not isinstance(shares, list):
@@ -247,7 +334,8 @@ class Searcher:
         search.require_same_model()
         search.awaited = max(search.tenant.flipped_at, shares[-1].flipped_at)
         if search.awaited > search.flipped_at:  # the moved records may have been in neither shard when it was asked
-            return self._begin(search)
+            self._again(search)
+            return None
         omitted = len(search.shards) - sum([len(share.shards) for share in shares])
         self._metrics["efface_omitted_shards_total"] += omitted
         if omitted:
@@ -257,7 +345,8 @@ class Searcher:
         found, query = [share.found for share in shares if share.found], search.wide_query
         if not omitted and (statistics := statistics_wanted(found, query)):
             search.statistics = statistics
-            return self._begin(search)
+            self._again(search)
+            return None
         hits = shares[-1].hits or merged(found, query)
         is_cut = shares[-1].is_cut or any(part.is_cut for part in found)
         return (_PARTIAL if omitted or is_cut else _REEMBEDDING if search.lacks_vectors else _REPLY) % hits
@@ -285,19 +374,25 @@ class Searcher:
             self._searches[shard, key] += 1
         return self._index.view(at, key, tenant, here)
 
-    def _gather(self, call: Gather) -> Share | Awaitable[Share]:
-        needed = max(call.position, *map(self._env.board.flipped, call.shards))
-        if self._state.position < needed or self._lags(
-            carried(call.position), self._state.tenants[call.tenant], call.shards
-        ):
-            return self._gather_later(call, needed)
-        return self._gathers.run(call.tenant, partial(self._gather_now, call))
+    def _gather(self, calls: list[Gather]) -> list[asyncio.Future[Share]]:
+        replies, ready = list[asyncio.Future[Share]](), []
+        for call in calls:
+            needed = max(call.position, *map(self._env.board.flipped, call.shards))
+            if self._state.position < needed or self._lags(
+                carried(call.position), self._state.tenants[call.tenant], call.shards
+            ):
+                replies.append(asyncio.create_task(self._gather_later(call, needed)))
+            else:
+                replies.append(self._loop.create_future())
+                ready.append(_Gathering(call.tenant, call, replies[-1]))
+        self._queue.add(ready)
+        return replies
 
     async def _gather_later(self, call: Gather, position: int) -> Share:
         await self._front.mirror.reach(position)
         await self._outwait_lag(carried(call.position), self._state.tenants[call.tenant], call.shards, GATHER_LAG_POLLS)
-        share = self._gathers.run(call.tenant, partial(self._gather_now, call))
-        return share if isinstance(share, Share) else await share
+        self._queue.add([gathering := _Gathering(call.tenant, call, self._loop.create_future())])
+        return await gathering.reply
 
     async def _outwait_lag(self, at: ReadIndex, tenant: Tenant, shards: Sequence[int], most_polls: int) -> None:
         for polls in range(most_polls):
@@ -306,14 +401,22 @@ class Searcher:
             self._metrics["efface_gate_waits_total"] += not polls
             await asyncio.sleep(LAG_POLL_S)
 
-    def _gather_now(self, call: Gather) -> Share | asyncio.Future[Share]:
-        at, tenant = carried(call.position), self._state.tenants[call.tenant]
+    def _gather_now(self, gathering: _Gathering) -> None:
+        if (reply := gathering.reply).done():
+            return
+        at, tenant = carried((call := gathering.call).position), self._state.tenants[gathering.key]
         try:
-            return _overtaken(call, tenant) or self._to_send(
-                self._share(at, call.tenant, tenant, call.shards, call.query, call.whole)
-            )
-        except TooLong:
-            return self._long.run(call.tenant, partial(self._gather_long, call), GATHER_S / 2)
+            try:
+                share = _overtaken(call, tenant)
+                reply.set_result(
+                    share or self._to_send(self._share(at, call.tenant, tenant, call.shards, call.query, call.whole))
+                )
+            except TooLong:
+                long = self._long.run(call.tenant, partial(self._gather_long, call), GATHER_S / 2)
+                long.add_done_callback(partial(pass_on, reply))
+                reply.add_done_callback(lambda _: long.cancel())
+        except Exception as error:
+            reply.set_exception(error)
 
     def _to_send(self, share: Share) -> Share:
         if not share.shards:
@@ -330,12 +433,12 @@ class Searcher:
         query, whole = search.wide_query, not search.statistics
         return await self._long_share(search.at, search.key, search.tenant, search.shards, query, whole)
 
-    def _after_long(self, search: _Search, own: asyncio.Future[Share]) -> bytes | None:
+    def _after_long(self, search: _Search, own: asyncio.Future[Share]) -> None:
         share = own.result()
         if search.tenant.gone or search.tenant.flipped_at > search.flipped_at:
-            return self._begin(search)
-        self._scatter(search, share)
-        return None
+            self._again(search)
+        else:
+            self._scatter(search, share)
 
     async def _gather_long(self, call: Gather) -> Share:
         at, tenant = carried(call.position), self._state.tenants[call.tenant]
@@ -369,14 +472,29 @@ def _overtaken(call: Gather, tenant: Tenant) -> Share | None:
     return Share([], flipped_at=tenant.flipped_at) if tenant.flipped_at > call.position else None
 
 
-def _settle(search: _Search, step: Callable[..., bytes | None], *arguments: object) -> int:
-    """Takes a search one step on, and returns the size of its reply. Its failure holds up no other search."""
-    if search.reply.done():
-        return 0
+def _settle(search: _Search, step: Callable[..., bytes | None], *arguments: object) -> None:
+    """Takes a search one step on. Its failure holds up no other search."""
+    reply: bytes | Exception | None
     try:
-        if reply := step(search, *arguments):
-            search.reply.set_result(reply)
-            return len(reply)
+        reply = step(search, *arguments)
     except Exception as error:
-        search.reply.set_exception(error)
-    return 0
+        reply = error
+    if reply:
+        search.answer([search.asked], [reply])
+
+
+def _answer(searches: list[_Search], replies: Sequence[bytes | Exception]) -> None:
+    start = 0
+    for answer, some in groupby(searches, _answer_of):
+        asked = [search.asked for search in some]
+        answer(asked, replies[start : (start := start + len(asked))])
+
+
+def _refuse(work: list[_Search | _Gathering]) -> None:
+    searches, refusal = [], Overloaded(_TOO_MANY)
+    for each in work:
+        if isinstance(each, _Search):
+            searches.append(each)
+        elif not each.reply.done():
+            each.reply.set_exception(refusal)
+    _answer(searches, [refusal] * len(searches))

@@ -36,9 +36,6 @@ class Capacity:
     linger_s: float = 10.0  # for a refused client to finish sending, so that it can read why
     drain_s: float = 10.0
     beat_s: float = 0.006  # under load, requests are taken up this often
-    slice_s: float = 0.003  # of searches, before the rest of the process has its turn
-    queue_s: float = 0.025  # a search that has waited longer for its slice is refused...
-    standing_queue_s: float = 0.25  # ...once searches have been that late for so long
     tick_s: float = 1.0  # how exact the times above are
 
 

@@ -13,7 +13,8 @@ from itertools import islice
 from typing import cast
 
 from efface.api.routes import JSON
-from efface.server.http.exchange import OK, OVERLOADED, Exchange, ServerState
+from efface.server.http.batches import Search
+from efface.server.http.exchange import OK, OVERLOADED, Exchange, ServerState, exchange_of
 from efface.server.http.intake import Intake
 from efface.server.http.responses import failure
 from efface.server.http.router import SEARCH, Match
@@ -44,6 +45,7 @@ class Connection(Client):
         self._running: deque[Exchange] = deque()
         self._intake = Intake(desk, self._held, self._advance)
         self._in_batch = Exchange(desk, OVERLOADED, b"", lambda: None)  # stands in for a search with no exchange
+        self._search: Search | None = None  # which is this one
         self._exclusive = self._advancing = self.abandoned = self.has_searched = self._has_hung_up = False
         self._hand_over: Callable[[socket.socket], bool] | None = None  # set while it is to leave this process
         self._backlog_bytes = 0  # not 0: requests are held, and reading is paused
@@ -71,6 +73,8 @@ class Connection(Client):
         if self.abandoned:  # `eof_received` was ahead of the transport
             return
         self.abandoned = True
+        if self._search:
+            self._search.abandoned = True
         self._peers.pop(self, None)
         self._intake.close()
         self._drop_held()
@@ -81,11 +85,12 @@ class Connection(Client):
     def data_received(self, data: bytes) -> None:
         desk = self._desk
         is_at_rest = not (self._running or self._held or self._is_stalled)
-        if is_at_rest and desk.ordinary.requests > 0 and (search := self._intake.lone_search(data)):
+        if is_at_rest and desk.ordinary.requests > 0 and (lone := self._intake.lone_search(data)):
             desk.ordinary.requests -= 1
             self._exclusive, self.has_searched = False, True
             self._running.append(self._in_batch)
-            desk.batches.add((self, *search))
+            self._search = search = Search(self, *lone)
+            desk.batches.add(search)
             return
         self._intake.feed(data)
         if self._has_hung_up:
@@ -99,7 +104,7 @@ class Connection(Client):
                 self._drop_held()
                 self._intake.end_with(Exchange(self._desk, OVERLOADED, b"", self._advance))
 
-    def answer(self, reply: bytes | None) -> bool:
+    def answer(self, search: Search, reply: bytes | None) -> bool:
         """Ends the search that has no exchange, unless more is to be done than to send a small reply or a refusal."""
         desk, running = self._desk, self._running
         head, body, outcome = (OK[JSON], reply, _FOUND) if reply else (OVERLOADED.head, OVERLOADED.body, _REFUSED)
@@ -107,15 +112,16 @@ class Connection(Client):
         if not is_alone or self._hand_over or len(body) > desk.capacity.small_reply_bytes:
             return False
         running.clear()
+        self._search = None
         desk.ordinary.requests += 1
         desk.replies[outcome] += 1
         self._active_s = desk.now_s
         self._transport.write(_FRAMED % (head, b"", len(body), body))
         return True
 
-    def single(self, match: Match, token: bytes, body: bytes | bytearray) -> Exchange:
+    def single(self, search: Search) -> Exchange:
         """Gives that search an exchange after all."""
-        exchange = Exchange(self._desk, match, token, self._advance, body, abandoned=self.abandoned).single()
+        exchange, self._search = exchange_of(self._desk, search, self._advance), None
         if not self.abandoned:
             self._running[0] = exchange
         return exchange

@@ -20,7 +20,7 @@ from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.failures import failure_of
 from efface.base.read_index import ReadIndex
 from efface.base.tasks import attempt
-from efface.server.http.batches import Batches, Clocks
+from efface.server.http.batches import Batches, Search
 from efface.server.http.capacity import Allowance, Capacity
 from efface.server.http.line import Line
 from efface.server.http.piecemeal import decode_batch, is_long_batch
@@ -53,9 +53,9 @@ _NOBODY = Grant("", "read", "")  # stands in on routes that need no token
 class ServerState:
     """What all connections and exchanges of a process share."""
 
-    def __init__(self, service: Service, router: Router, capacity: Capacity, clocks: Clocks | None = None) -> None:
+    def __init__(self, service: Service, router: Router, capacity: Capacity) -> None:
         self.service, self.router, self.capacity = service, router, capacity
-        self.batches = Batches(service, capacity, clocks or Clocks())
+        self.batches = Batches(service)
         self.ordinary = Allowance(capacity.requests, capacity.body_bytes)
         self.urgent = Allowance(capacity.urgent_requests, capacity.urgent_body_bytes)
         self.line = Line(capacity.requests // 8)
@@ -83,6 +83,8 @@ class Exchange(msgspec.Struct, eq=False):
     response: Response | None = None
     reply_bytes: int = 0  # its part of the desk's, until it is sent or abandoned
     abandoned: bool = False
+    vector: bytes = b""  # of a search on a stream
+    _search: Search | None = None  # while it is in a batch
     _write: asyncio.Task[Any] | None = None
     _allowance: Allowance | None = None
     _reserved_bytes: int = 0
@@ -130,6 +132,8 @@ class Exchange(msgspec.Struct, eq=False):
         """Its client has gone."""
         self.desk.reply_bytes -= self.reply_bytes
         self.reply_bytes, self.abandoned = 0, True
+        if self._search:
+            self._search.abandoned = True
         if self._write:
             self._write.cancel()
 
@@ -149,7 +153,8 @@ class Exchange(msgspec.Struct, eq=False):
         elif (allowance.requests < 0 or self.desk.line) and not self._has_place(match, allowance):
             self._finish(OVERLOADED)
         elif match.route is SEARCH and self.body is not None:
-            self.desk.batches.add((self, match, self.token, self.body))
+            self._search = Search(self, match, self.token, self.body)
+            self.desk.batches.add(self._search)
         else:
             try:
                 self.desk.service.when_fresh(self.run, allowance is self.desk.urgent)
@@ -164,16 +169,23 @@ class Exchange(msgspec.Struct, eq=False):
         call = hash((self.token, target, len(body), bytes(body[:_KNOWN_BY_BYTES])))
         return self.desk.line.admits(call, allowance.requests, self.desk.now_s)
 
-    def answer(self, reply: bytes | None) -> bool:
-        """Ends a search with what its batch has found, or for None with a refusal."""
-        self.body = b""
-        self._finish(_success(reply, JSON) if reply else OVERLOADED)
-        return True
+    def answer(self, search: Search, reply: bytes | None) -> bool:
+        return False
 
-    def single(self, *_: object) -> "Exchange":
+    def single(self, search: Search) -> "Exchange":
         """For a search that has left its batch, with the place that it has there among the allowed requests."""
-        self._allowance = self.desk.ordinary
+        self._allowance, self._search = self.desk.ordinary, None
         return self
+
+    def settle(self, reply: bytes | Exception) -> None:
+        """Ends a search with its batch's outcome."""
+        self.body = b""
+        if self.abandoned:
+            self._finish(_DROPPED)
+        elif isinstance(reply, bytes):
+            self._finish(_success(reply, JSON))
+        else:
+            self._fail(reply)
 
     def _choose_allowance(self) -> Allowance:
         urgent = type(self.match) is Match and self.match.route.urgent and self.is_permitted()
@@ -199,7 +211,8 @@ class Exchange(msgspec.Struct, eq=False):
                 if is_long_batch(match, body):
                     answer: Any = _act_on_batch(service, grant, match, body, at)
                 else:
-                    answer = route.act(service, Call(grant, match.tenant, match.id, match.decode(body), at))
+                    request = match.decode(body, self.vector)
+                    answer = route.act(service, Call(grant, match.tenant, match.id, request, at))
                 if type(answer) is CoroutineType:
                     answer = asyncio.create_task(answer)
                     self._write = answer if route.overwrites else None
@@ -268,6 +281,13 @@ class Exchange(msgspec.Struct, eq=False):
             self.release()
         desk.replies[match.route.name if type(match) is Match else "other", response.status] += 1
         self.done()
+
+
+def exchange_of(desk: ServerState, search: Search, done: Callable[[], None]) -> Exchange:
+    """For a search that has had none so far."""
+    exchange = Exchange(desk, search.match, search.token, done, search.body, vector=search.vector)
+    exchange.abandoned = search.abandoned
+    return exchange.single(search)
 
 
 async def _act_on_batch(

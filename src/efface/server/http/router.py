@@ -34,8 +34,8 @@ class Match(msgspec.Struct, frozen=True, gc=False):
     query: bytes
     decoder: msgspec.json.Decoder[Any] | None
 
-    def decode(self, body: bytes | bytearray) -> Any:
-        """The route's request: its body or its query. Raises Refused."""
+    def decode(self, body: bytes | bytearray, vector: bytes = b"") -> Any:
+        """The route's request: its body or its query, with a stream's `vector` in place of its own. Raises Refused."""
         try:
             if self.route.query:
                 return msgspec.convert(_parameters(self.query), self.route.query, strict=False)
@@ -46,6 +46,8 @@ class Match(msgspec.Struct, frozen=True, gc=False):
             request = self.decoder and self.decoder.decode(body or b"{}")
             if body and self.decoder and self.route.body not in _MAY_REPEAT_KEYS:
                 _check_keys(body)
+            if vector and request:
+                request.vector = vector
             return request
         except msgspec.ValidationError as error:
             raise Refused(400, "invalid_request", str(error)[:_MESSAGE_CHARS]) from None

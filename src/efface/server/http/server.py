@@ -2,7 +2,6 @@
 
 import asyncio
 import ssl
-import time
 from collections.abc import Mapping
 from functools import partial
 
@@ -12,7 +11,6 @@ from efface.api.routes import JSON
 from efface.api.service import Service
 from efface.server.http import openapi
 from efface.server.http.balancing import Balancer, Siblings
-from efface.server.http.batches import Clocks
 from efface.server.http.capacity import Capacity
 from efface.server.http.connection import Connection
 from efface.server.http.exchange import ServerState
@@ -93,7 +91,7 @@ async def serve(
     description = Response(200, head(200, JSON), msgspec.json.encode(openapi.describe()))
     router = Router({"/openapi.json": description, **(pages or {})})
     connections: dict[Connection, None] = {}
-    desk = ServerState(service, router, capacity, Clocks(time.monotonic, time.thread_time))  # the loop's is coarse
+    desk = ServerState(service, router, capacity)
     listeners = await listen_on(host, port, _BACKLOG)
     clients = Sockets(Pacer(capacity.beat_s), desk.batches.begin_round)
     greeter = Greeter(listeners, partial(Connection, desk, connections), clients, tls, capacity, desk.replies.total)

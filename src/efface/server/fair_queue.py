@@ -1,0 +1,156 @@
+"""The one queue for the searches that a serving process makes on its event loop, whoever has asked for them.
+
+It works in slices of bounded time, and the rest of the process has its turn between them. Tenants share that time
+equally, by weighted fair queueing, so a small tenant does not wait for a large one's backlog. A queue that a stall or
+a burst has left is worked off. Only once it stands, as in CoDel, is work refused for having waited too long. The
+figures are in journal/search-queue.md.
+"""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Callable, Iterable
+from heapq import heapify, heappop, heappush, heapreplace
+from itertools import count
+from typing import Generic, Protocol, TypeVar
+
+SLICE_S = 0.003
+LATE_S = 0.025  # work that has waited longer is refused...
+STANDING_S = 0.25  # ...once some has been that late for so long
+DEAR_S = 0.0003  # a tenant whose searches cost more has each of them made, and timed, by itself
+WIDEST_BATCH = 64
+CREDIT_S = 0.01  # of work that a tenant which has been quiet may have done ahead of the busy ones
+_TURNS_BETWEEN_SLICES = 6  # of the loop; a call between processes takes several, and an erasure makes several calls
+_REST_S = 0.0002  # work that comes sooner after the last belongs to the same slice
+_FADING = 0.9  # what is left of a tenant's cost after each cheaper search
+
+
+class Work(Protocol):
+    key: bytes  # its tenant's
+    is_plain: bool  # it may be done in a batch
+    since_s: float  # set by the queue
+
+
+W = TypeVar("W", bound=Work)
+
+
+class FairQueue(Generic[W]):
+    def __init__(
+        self, do: Callable[[list[W]], None], refuse: Callable[[list[W]], None], now_s: Callable[[], float]
+    ) -> None:
+        """`do` gets one piece of work, or a batch of plain ones. Neither it nor `refuse` may raise."""
+        self._do, self._refuse, self._now_s = do, refuse, now_s
+        self._call_soon = asyncio.get_running_loop().call_soon
+        self._waiting: dict[bytes, deque[W]] = {}
+        # The heap of the waiting tenants, by when their next piece would end on the clock of work done for each.
+        self._turns: list[tuple[float, int, bytes]] = []
+        self._order = count()
+        self._virtual_s = 0.0
+        self._served_s: dict[bytes, float] = {}  # on that clock, since the queue was last empty
+        self._dear_s: dict[bytes, float] = {}  # what a plain search of these tenants has lately cost
+        self._cheap_s = SLICE_S / 8  # the same, of all others
+        self._is_serving = False
+        self._ends_s = self._ended_s = self._cutting_until_s = -math.inf
+        self._late_since_s = self._oldest_s = math.inf
+
+    def add(self, work: Iterable[W]) -> None:
+        """An idle process does the first slice in this call."""
+        now_s, waiting = self._now_s(), self._waiting
+        for each in work:
+            each.since_s = now_s
+            if own := waiting.get(key := each.key):
+                own.append(each)
+            else:
+                waiting[key] = deque((each,))
+                heappush(self._turns, self._turn_of(each, self._virtual_s - CREDIT_S))
+        if waiting and not self._is_serving:
+            self._is_serving, self._oldest_s = True, now_s
+            self._serve(0, self._ends_s if now_s < self._ended_s + _REST_S else None)
+
+    def _turn_of(self, work: W, earliest_s: float) -> tuple[float, int, bytes]:
+        if (begins_s := self._served_s.get(key := work.key, earliest_s)) < earliest_s:
+            begins_s = earliest_s
+        return begins_s + (self._dear_s.get(key, self._cheap_s) if work.is_plain else DEAR_S), next(self._order), key
+
+    def _serve(self, turns_to_wait: int, ends_s: float | None = None) -> None:
+        if turns_to_wait:
+            self._call_soon(self._serve, turns_to_wait - 1)
+            return
+        now_s = self._now_s()
+        self._ends_s = now_s + SLICE_S if ends_s is None else ends_s
+        try:
+            while self._turns and now_s < self._ends_s - SLICE_S / 4:
+                now_s = self._do_next(now_s)
+            self._ended_s = now_s
+            if self._turns:
+                self._cut(now_s)
+        finally:
+            if self._turns:
+                self._call_soon(self._serve, _TURNS_BETWEEN_SLICES)
+            else:
+                self._is_serving, self._late_since_s, self._virtual_s = False, math.inf, 0.0
+                self._served_s.clear()
+
+    def _do_next(self, began_s: float) -> float:
+        """Returns the time afterwards."""
+        if batch := self._take_batch(min(WIDEST_BATCH, math.ceil((self._ends_s - began_s) / self._cheap_s))):
+            self._do(batch)
+            each_s = ((now_s := self._now_s()) - began_s) / len(batch)
+            self._cheap_s += (min(max(each_s, SLICE_S / WIDEST_BATCH), DEAR_S) - self._cheap_s) / 4
+            if each_s > DEAR_S or now_s - began_s > 3 * SLICE_S:  # each tenant's next search will show if it was its
+                self._dear_s.update({each.key: max(each_s / len(batch), DEAR_S) for each in batch})
+            return now_s
+        ends_s, _, key = heappop(self._turns)
+        work = (own := self._waiting[key]).popleft()
+        if not (has_more := bool(own)):
+            del self._waiting[key]
+        expected_s = self._dear_s[key] if (is_plain := work.is_plain) else DEAR_S
+        self._virtual_s, self._served_s[key] = max(self._virtual_s, ends_s - expected_s), ends_s
+        self._do([work])
+        spent_s = (now_s := self._now_s()) - began_s
+        self._served_s[key] += spent_s - expected_s
+        if is_plain and (cost_s := max(spent_s, _FADING * self._dear_s.pop(key))) >= DEAR_S:
+            self._dear_s[key] = min(cost_s, SLICE_S)
+        if has_more:
+            heappush(self._turns, self._turn_of(own[0], -math.inf))
+        return now_s
+
+    def _take_batch(self, width: int) -> list[W]:
+        """The work whose turn has come, for as long as that is plain and cheap."""
+        turns, waiting, dear, served_s, batch = self._turns, self._waiting, self._dear_s, self._served_s, list[W]()
+        while turns and len(batch) < width:
+            ends_s, _, key = turns[0]
+            if not (own := waiting[key])[0].is_plain or key in dear:
+                break
+            batch.append(own.popleft())
+            served_s[key] = ends_s
+            if own:
+                heapreplace(turns, self._turn_of(own[0], ends_s))
+            else:
+                heappop(turns)
+                del waiting[key]
+        if batch:
+            self._virtual_s = max(self._virtual_s, served_s[batch[-1].key])
+        return batch
+
+    def _cut(self, now_s: float) -> None:
+        if now_s - self._oldest_s >= LATE_S / 2:  # it is only a bound, which spares most slices this pass
+            self._oldest_s = min([own[0].since_s for own in self._waiting.values()])
+        if now_s - self._oldest_s < LATE_S / 2:
+            self._late_since_s = math.inf
+        elif now_s - self._oldest_s >= LATE_S:
+            self._late_since_s = min(self._late_since_s, now_s)
+            if now_s < self._cutting_until_s or now_s - self._late_since_s >= STANDING_S:
+                self._cutting_until_s = now_s + STANDING_S
+                self._refuse(self._take_older(now_s - LATE_S))
+
+    def _take_older(self, than_s: float) -> list[W]:
+        older = []
+        for key, own in list(self._waiting.items()):
+            while own and own[0].since_s <= than_s:
+                older.append(own.popleft())
+            if not own:
+                del self._waiting[key]
+        self._turns[:] = [turn for turn in self._turns if turn[2] in self._waiting]
+        heapify(self._turns)
+        return older
