@@ -2,7 +2,7 @@
 
 import asyncio
 
-from efface.engine.storage import segment_store
+from efface.engine.storage import appending
 from tests.set_up import need
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
@@ -28,7 +28,7 @@ async def test_a_tenant_that_keeps_erasing_is_compacted(shop):
 
 async def erase_most_people(shop, monkeypatch, free_bytes):
     """Of 12 MB in files of 1 MiB, 45% stay. Returns a list that gets the free bytes after each later write."""
-    monkeypatch.setattr(segment_store, "SEGMENT_BYTES", 1 << 20)
+    monkeypatch.setattr(appending, "SEGMENT_BYTES", 1 << 20)
     await shop.store(*(record(f"r{n}", "." * 30_000 + " text", who=f"p{n % 20}") for n in range(400)))
     await asyncio.sleep(5)  # past the first sweep
     erasures = [await shop.erase(f"p{n}") for n in range(11)]

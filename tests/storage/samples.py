@@ -7,7 +7,9 @@ from efface.base.disk import Disk
 from efface.base.items import Body, Chunk, Head, Item, Kind
 from efface.engine.lineage.encoding import encode
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.segment_store import SegmentStore
+from efface.engine.storage.index_frames import IndexFrame, wants_index_frame
+from efface.engine.storage.segment_store import SegmentStore, Stored
+from efface.engine.storage.survey import Framed
 
 FOLDER = "shards/0/tenant"
 KEY = bytes(range(32))
@@ -47,6 +49,33 @@ def reopen(disk: Disk, cipher: Cipher = PLAIN) -> tuple[SegmentStore, dict[bytes
     items = {item.head.key: item for item in loaded}
     assert len(items) == len(loaded)
     return segment_store, items
+
+
+def index_marker(number: int, seqno: int) -> bytes:
+    """Bytes that are in the index frame of this version of a record, and nowhere else."""
+    return f"[{number}#{seqno}]".encode()
+
+
+def frames_of(items: list[Item]) -> list[IndexFrame | None]:
+    def frame_of(head: Head) -> IndexFrame:
+        words = index_marker(head.number, head.seqno)
+        return IndexFrame(head.key, head.seqno, head.version, 8, b"", bytes(12 * head.chunks), words, b"")
+
+    return [frame_of(item.head) if wants_index_frame(item) else None for item in items]
+
+
+def steps_of(store: SegmentStore, disk: Disk) -> list[Stored | Framed]:
+    return [step for segment in store.begin_load() for step in store.load_segment(segment, segment.read_front(disk))]
+
+
+def reopen_quickly(disk: Disk, cipher: Cipher = PLAIN) -> tuple[SegmentStore, dict[bytes, Item]]:
+    """As `reopen`, with the heads that the index frames give."""
+    store, items = SegmentStore(disk, FOLDER, cipher), []
+    for step in steps_of(store, disk):
+        is_framed = isinstance(step, Framed)
+        items += [Item(head, store.get(head.key).body) for head in step.heads.each()] if is_framed else [step[0]]
+    assert len(by_key(items)) == len(items)
+    return store, by_key(items)
 
 
 def by_key(items: list[Item]) -> dict[bytes, Item]:

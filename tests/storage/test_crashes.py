@@ -16,7 +16,18 @@ from efface.base.items import Item
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.inspect import inspect
 from tests.fakes.disk import MemoryDisk, PowerCut
-from tests.storage.samples import FOLDER, PLAIN, by_key, digest, marker, record, reopen
+from tests.storage.samples import (
+    FOLDER,
+    PLAIN,
+    by_key,
+    digest,
+    frames_of,
+    index_marker,
+    marker,
+    record,
+    reopen,
+    reopen_quickly,
+)
 
 NUMBERS = range(6)
 numbers = st.sampled_from(NUMBERS)
@@ -30,6 +41,7 @@ class SegmentStoreAgainstDict(RuleBasedStateMachine):
     def start(self, seed: int) -> None:
         self.disk, self.cipher = MemoryDisk(seed), Cipher(None, random.Random(seed).randbytes)
         self.segment_store, _ = reopen(self.disk, self.cipher)
+        self.rng = random.Random(seed)
         self.now: dict[int, Item] = {}
         self.allowed: dict[int, list[Item | None]] = {number: [None] for number in NUMBERS}  # after a power loss
         self.written: list[tuple[int, int]] = []
@@ -55,7 +67,7 @@ class SegmentStoreAgainstDict(RuleBasedStateMachine):
         self.disk.cut_power_after = self.disk.capacity_bytes = None
         if not kill_only:
             self.disk.power_loss()
-        self.segment_store, items = reopen(self.disk, self.cipher)
+        self.segment_store, items = self.rng.choice([reopen, reopen_quickly])(self.disk, self.cipher)
         self.now = {item.head.number: item for item in items.values()}
         assert not self.segment_store.damaged
         for number in NUMBERS:
@@ -72,7 +84,7 @@ class SegmentStoreAgainstDict(RuleBasedStateMachine):
             if free_bytes is not None:
                 self.disk.fill(free_bytes)
             with suppress(OSError):
-                self.segment_store.put(items)
+                self.segment_store.put(items, frames_of(items) if self.rng.random() < 0.7 else ())
                 self.now |= {item.head.number: item for item in items}
             self.disk.capacity_bytes = None
 
@@ -125,6 +137,7 @@ class SegmentStoreAgainstDict(RuleBasedStateMachine):
             image.power_loss()
             live = {(number, item.head.seqno) for number, item in self.now.items() if item.body}
             assert {version for version in self.written if image.holds(marker(*version))} == live
+            assert {version for version in self.written if image.holds(index_marker(*version))} <= live
             for upto in (None, self.segment_store.shredded):
                 assert (await inspect(image, FOLDER, self.cipher, b"", audit=True, upto=upto)).clean
 

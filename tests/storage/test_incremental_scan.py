@@ -8,7 +8,7 @@ import pytest
 from efface.base.disk import Disk
 from efface.base.items import Item
 from efface.engine.lineage.encoding import decode
-from efface.engine.storage import segment_store as shelves
+from efface.engine.storage import appending
 from efface.engine.storage.inspect import Findings, inspect
 from efface.engine.storage.segment import Segment
 from efface.engine.storage.segment_store import SegmentStore
@@ -20,7 +20,7 @@ TERM = 3 << 32
 
 @pytest.fixture(autouse=True)
 def small_segments(monkeypatch):
-    monkeypatch.setattr(shelves, "_MAX_SLOTS", 64)
+    monkeypatch.setattr(appending, "_MAX_SLOTS", 64)
 
 
 class Tenant:

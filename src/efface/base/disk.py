@@ -8,7 +8,7 @@ import errno
 import os
 import resource
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Protocol, TypeVar
@@ -242,10 +242,22 @@ class RealDisk:
     def shred_file(self, path: str) -> None:
         self._close(path)
         if self._is_plain_file(path):
-            write_zeros(self, path, 0, self.size(path))
+            for start, end in self._written_ranges(path):  # zeros over a hole would need free space
+                write_zeros(self, path, start, end)
             self.sync(path)
         self.remove(path)
         self.sync_folder(parent(path))
+
+    def _written_ranges(self, path: str) -> Iterator[tuple[int, int]]:
+        file, end = self._open(path), 0
+        while True:
+            try:
+                start = os.lseek(file.fd, end, os.SEEK_DATA)
+            except OSError as error:
+                if error.errno == errno.ENXIO:  # no data follows
+                    return
+                raise
+            yield start, (end := os.lseek(file.fd, start, os.SEEK_HOLE))
 
     def _require_root(self) -> None:
         if self._claimed:

@@ -13,8 +13,9 @@ from efface.base.tasks import paced, paced_by
 from efface.engine.coverage import covers, digests_of
 from efface.engine.door import record_stub
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, EngineContext, Slice
+from efface.engine.storage.appending import SEGMENT_BYTES
 from efface.engine.storage.layout import SLOT_BYTES, fits_in_slot
-from efface.engine.storage.segment_store import SEGMENT_BYTES, SegmentStore
+from efface.engine.storage.segment_store import SegmentStore
 
 STUBS_A_STEP = 2 * STEP_ITEMS
 

@@ -4,7 +4,7 @@ import hmac
 import os
 import threading
 from collections.abc import Callable, Iterator
-from itertools import count
+from itertools import count, repeat
 from zlib import crc32
 
 from cryptography.exceptions import InvalidTag
@@ -48,11 +48,11 @@ class Cipher:
         self.seal: Callable[[bytes, bytes, None], bytes] = scheme.encrypt
         self.open: Callable[[bytes, bytes, None], bytes] = scheme.decrypt  # raises InvalidTag
         self.digests = DigestCipher(hmac.digest(key, b"efface-slot-key-v1", "sha256")) if key else None
-        self.entropy = entropy
+        self.entropy, self.tag_bytes = entropy, 4 if key is None else 16  # what sealing adds
         # Tells a wrong key from damage, which would be shredded.
         self.fingerprint = bytes(8) if key is None else hmac.digest(key, b"efface-shelf-key-v1", "sha256")[:8]
 
     def nonces(self) -> Iterator[bytes]:
         """Counts up from a fresh random point. Nothing stored feeds into it, so an old disk cannot repeat a nonce."""
         start = int.from_bytes(self.entropy(NONCE_BYTES)) >> 1
-        return (number.to_bytes(NONCE_BYTES) for number in count(start))
+        return map(int.to_bytes, count(start), repeat(NONCE_BYTES))

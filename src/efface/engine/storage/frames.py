@@ -6,10 +6,12 @@ between chunks, so that a search hit costs the same in a record of any size.
 
 import struct
 from collections.abc import Callable, Iterator, Sequence
+from typing import Any, TypeVar
 
 import msgspec
 from cryptography.exceptions import InvalidTag
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from efface.base.digests import DIGEST_BYTES
 from efface.base.items import Body, Chunk, Head, Item, Kind
@@ -18,6 +20,7 @@ from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.layout import (
     DELETED,
     IN_SLOT,
+    INDEXED,
     MORE_SUBJECTS,
     OFFSET_BITS,
     PURGED,
@@ -39,6 +42,7 @@ BLOCK_BYTES = 2048
 BLOCK_PREFIX = struct.Struct("<I12s")  # the length of the whole block, its nonce
 PREFIX_BYTES = BLOCK_PREFIX.size
 _BLOCK_CHUNKS = 1 << PLACE_BITS
+_Whole = TypeVar("_Whole", int, NDArray[Any])
 _KINDS = {int(kind): kind for kind in Kind}
 
 
@@ -69,6 +73,12 @@ decode_block = msgspec.msgpack.Decoder(Block).decode
 _decode_first = msgspec.msgpack.Decoder(_FirstBlock).decode
 
 
+def origin_of(segment: _Whole, offset: _Whole) -> _Whole:
+    """The locator of a frame's first byte, for one frame or for many."""
+    origin: _Whole = segment << SEGMENT_SHIFT | offset << PLACE_BITS
+    return origin
+
+
 def pack_frame(
     item: Item, cipher: Cipher, nonces: Iterator[bytes], segment: int, offset: int
 ) -> tuple[bytes, Locators]:
@@ -78,7 +88,7 @@ def pack_frame(
     block = _FirstBlock(
         name, label, edition, 0, chunks, detail, head.key, head.seqno, head.chunks, head.job, head.sources
     )
-    locator = segment << SEGMENT_SHIFT | offset << PLACE_BITS
+    locator = origin_of(segment, offset)
     if len(chunks) <= _BLOCK_CHUNKS and len(plain := _encode(block)) <= BLOCK_BYTES:
         return _seal(plain, cipher, next(nonces)), range(locator, locator + len(chunks))
 
@@ -117,13 +127,15 @@ def unpack_frame(slots: bytes, frame: bytes, cipher: Cipher, segment: int) -> tu
         raise Corrupt("a slot fails its checksum")
     slots = opened(slots, cipher)
     key, subjects, number, seqno, offset, length, count, kind, flags = SLOT.unpack_from(slots)
+    if flags & INDEXED:
+        slots = slots[: slots_needed(count) * SLOT_BYTES]
     if count != 1 or len(slots) != SLOT_BYTES:
         subjects = _all_subjects(slots, subjects, count) if count else b""
     if flags & ~(SEALED | DELETED) == IN_SLOT | PURGED and kind in (Kind.RECORD, Kind.REMOTE_RECORD):
         chunks, version = divmod(length << 32 | offset, 1 << VERSION_BITS)
         stub = Head(key, _KINDS[kind], seqno, version, number, subjects, b"", chunks, "", True, flags & DELETED != 0)
         return Item(stub, None), ()
-    block, locators = _open_blocks(frame, cipher, key, segment << SEGMENT_SHIFT | offset << PLACE_BITS)
+    block, locators = _open_blocks(frame, cipher, key, origin_of(segment, offset))
     if length != len(frame) or block.seqno != seqno or kind not in _KINDS:
         raise Corrupt("a slot does not match its frame")
     purged, deleted, (version, revision) = flags & PURGED != 0, flags & DELETED != 0, block.version_and_revision()

@@ -6,7 +6,6 @@ copy of anything: a record whose index frame is bad is loaded from its content. 
 """
 
 from array import array
-from collections.abc import Iterator
 from itertools import repeat
 from typing import NamedTuple
 
@@ -93,6 +92,15 @@ def pack_index_frame(frame: IndexFrame, locators: Locators, origin: int, cipher:
     return b"".join((nonce, cipher.seal(nonce, _encode(frame), None), blank_list_numbers(len(locators))))
 
 
+def unpack_index_frame(packed: bytes, chunks: int, cipher: Cipher) -> IndexFrame | None:
+    """None if it is bad."""
+    sealed = packed[NONCE_BYTES : -chunks // _CHUNKS_A_BLOCK * _LISTED.itemsize]
+    try:
+        return _decode(cipher.open(packed[:NONCE_BYTES], sealed, None)) if sealed else None
+    except (InvalidTag, msgspec.DecodeError):
+        return None
+
+
 def at_any_byte(data: bytes | bytearray, size: int) -> NDArray[np.void]:
     """Its item `n` is the `size` bytes from byte `n` on, so that many nonces can be picked at once."""
     return np.ndarray(max(0, len(data) - size + 1), (np.void, size), data, strides=1)
@@ -119,25 +127,18 @@ class IndexRegion:
 
     def opened(self) -> list[bytes]:
         """Raises InvalidTag."""
-        return list(map(self._cipher.open, *self._boxes(), repeat(None)))
+        boxes = map(slice, (self._starts + NONCE_BYTES).tolist(), self._sealed_ends.tolist())
+        nonces = at_any_byte(self._front, NONCE_BYTES)[self._starts].tolist()
+        return list(map(self._cipher.open, nonces, map(bytes(self._front).__getitem__, boxes), repeat(None)))
 
     def frames(self) -> list[IndexFrame | None]:
         """None for each that is bad."""
         try:
             return list(decode_frames(self.opened()))
         except (InvalidTag, msgspec.DecodeError):
-            return list(map(self._frame, *self._boxes()))
-
-    def _boxes(self) -> tuple[list[bytes], Iterator[bytes]]:
-        boxes = map(slice, (self._starts + NONCE_BYTES).tolist(), self._sealed_ends.tolist())
-        nonces = at_any_byte(self._front, NONCE_BYTES)[self._starts].tolist()
-        return nonces, map(bytes(self._front).__getitem__, boxes)
-
-    def _frame(self, nonce: bytes, box: bytes) -> IndexFrame | None:
-        try:
-            return _decode(self._cipher.open(nonce, box, None))
-        except (InvalidTag, msgspec.DecodeError):
-            return None
+            ends = self._sealed_ends + self._blocks * _LISTED.itemsize
+            packed = map(bytes(self._front).__getitem__, map(slice, self._starts.tolist(), ends.tolist()))
+            return list(map(unpack_index_frame, packed, self._chunks.tolist(), repeat(self._cipher)))
 
     def _list_places(self) -> tuple[NDArray[np.intp], NDArray[np.uint32], NDArray[np.intp]]:
         """The offset of each block, what it calls its place, and the place of each chunk among the blocks' fours."""

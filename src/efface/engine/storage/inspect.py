@@ -17,10 +17,12 @@ from numpy.typing import NDArray
 
 from efface.base.disk import Disk, is_zero
 from efface.base.items import Item, Kind
+from efface.engine.heads import KEY
 from efface.engine.lineage.encoding import Numbers, decode
 from efface.engine.storage import layout, sieves
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
+from efface.engine.storage.index_frames import IndexRegion
 from efface.engine.storage.layout import SLOT_BYTES, SLOT_FIELDS, Extent, slot_offset
 from efface.engine.storage.notes import FRAMES_A_STEP, Known, Noted, Notes, Rows, has_content, read_frame
 from efface.engine.storage.sieves import Digests, Runs, ShortHashes
@@ -114,14 +116,14 @@ def _used_slots(front: bytes) -> int:
 
 def _owners(slots: NDArray[Any], sound: NDArray[np.bool_]) -> NDArray[np.intp]:
     """For each slot, the last at or before it that begins an item, or -1."""
-    return np.maximum.accumulate(np.where(sound & (slots["kind"] < layout.MORE_SUBJECTS), np.arange(len(slots)), -1))
+    return np.maximum.accumulate(np.where(sound & (slots["kind"] < layout.INDEX_FRAME), np.arange(len(slots)), -1))
 
 
 def _exposed(slots: NDArray[Any], sound: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """The slots, of further subjects too, of the items that are more than a stub."""
     owners = _owners(slots, sound)
     is_stub = slots["flags"][owners] & (layout.PURGED | layout.HAS_BODY) == layout.PURGED
-    exposed: NDArray[np.bool_] = sound & (slots["kind"] != layout.SHREDDED) & (owners >= 0) & ~is_stub
+    exposed: NDArray[np.bool_] = sound & layout.has_digests(slots["kind"]) & (owners >= 0) & ~is_stub
     return exposed
 
 
@@ -204,13 +206,18 @@ class _Scan:
         upto = self._upto if self._upto and self._upto.serial == layout.serial_of(segment) else None
         file_version = None if upto else self._disk.file_version(path)
         size = self._disk.size(path)  # before the table: a put writes slots first, so they cover this much
+        room = upto.index_room if upto else (0, 0)
+        is_filled = found.full and not is_zero(self._disk, path, *room)  # seldom, and stripping is slow
+        filled = self._disk.read(path, room[0], room[1] - room[0]).rstrip(b"\0") if is_filled else b""
         front = self._disk.read(path, 0, start).ljust(start, b"\0")
         found.bytes_read += start
         synced = self._synced_slots(path, front)
         slots = np.frombuffer(front, SLOT_FIELDS, offset=SLOT_BYTES)
         if upto:
-            claimed = int(layout.ranges_of(slots)[1].max())
-            found.leftovers += size > max(claimed, upto.end)
+            claimed = layout.ranges_of(slots)[1]
+            found.leftovers += size > max(int(claimed.max()), upto.end)
+            if filled:
+                found.leftovers += room[0] + len(filled) > int(claimed[claimed <= room[1]].max(initial=0))
             self._check_later_slots(path, front, slot_offset(upto.slots))
             used, size = upto.slots, min(size, upto.end)
         else:
@@ -218,7 +225,7 @@ class _Scan:
         slots, words, sound = self._open(front[SLOT_BYTES : slot_offset(used)])
         found.corrupt += int(used - sound.sum())
         kinds = slots["kind"]
-        rows = np.flatnonzero(sound & (kinds < layout.MORE_SUBJECTS))
+        rows = np.flatnonzero(sound & (kinds < layout.INDEX_FRAME))
         counts = 1 + slots["subjects"][rows] // 2
         more = sound & (kinds == layout.MORE_SUBJECTS)
         found.leftovers += abs(int(more.sum()) - int((counts - 1).sum()))
@@ -226,7 +233,11 @@ class _Scan:
 
         offsets, ends = layout.ranges_of(slots.take(rows))
         lengths = ends - offsets
-        gap_starts, gap_ends = np.append(start, ends[ends > 0]), np.append(offsets[ends > 0], max(size, start))
+        before_content = self._index_ranges(segment, slots, rows, sound, audit)
+        if room[0] < room[1]:
+            before_content = np.vstack([before_content, room])
+        gap_starts = np.concatenate([[start], before_content[:, 1], ends[ends > 0]])
+        gap_ends = np.concatenate([before_content[:, 0], offsets[ends > 0], [max(size, start)]])
         found.corrupt += int((gap_starts > gap_ends).sum())
         gaps = np.column_stack([gap_starts, np.minimum(gap_ends, size)])
         gaps = gaps[gaps[:, 0] < gaps[:, 1]]
@@ -237,7 +248,7 @@ class _Scan:
         usable = sieves.runs_of(self._check_heads(slots, words, rows, sound))
         if audit:
             found.named.append(words[_exposed(slots, sound), :4].tobytes())
-        short_hashes = sieves.short_hashes_of(words[sound & (kinds != layout.SHREDDED), :4].reshape(-1, 2))
+        short_hashes = sieves.short_hashes_of(words[sound & layout.has_digests(kinds), :4].reshape(-1, 2))
         jobs = set(offsets[is_artifact & (slots["flags"][rows] & layout.PURGED != 0)].tolist())
         self.known.segments[segment] = Noted(file_version, short_hashes, len(rows), usable, gaps, artifacts, jobs)
         before = self._before.get(segment)
@@ -247,6 +258,34 @@ class _Scan:
         if before:
             gaps, artifacts = _unread(gaps, before.gaps), _unread(artifacts, before.artifacts)
         return _Table(segment, gaps, artifacts, others)
+
+    def _index_ranges(
+        self, segment: int, slots: NDArray[Any], rows: NDArray[np.intp], sound: NDArray[np.bool_], audit: bool
+    ) -> Rows:
+        """Of the index frames that living records claim. The slot of any other is a leftover, and so are its bytes."""
+        is_named = sound & (slots["kind"] == layout.INDEX_FRAME)
+        if not (named := int(np.count_nonzero(is_named))):
+            return np.empty((0, 2), np.int64)
+        rows = rows[slots["flags"][rows] & (layout.INDEXED | layout.PURGED) == layout.INDEXED]
+        owners = slots.take(rows)
+        lasts = np.minimum(rows + layout.slot_counts(owners) - 1, len(slots) - 1)
+        owners, theirs = owners.compress(is_named[lasts]), slots.take(lasts[is_named[lasts]])
+        self.findings.leftovers += named != len(theirs)
+        ranges = np.column_stack(layout.ranges_of(theirs))
+        if audit and len(theirs):  # each must be its owner's, so that none outlives its record under another's slot
+            path = self._path(segment)
+            front = self._disk.read(path, 0, min(int(ranges.max()), self._disk.size(path)))
+            self.findings.bytes_read += len(front)
+            if len(front) < ranges.max() or not IndexRegion.can_hold(theirs).all():
+                self.findings.corrupt += 1
+            else:
+                found = [
+                    each and (each.key, each.seqno)
+                    for each in IndexRegion(front, segment, theirs, self._cipher).frames()
+                ]
+                keys = owners.view(KEY)[:: layout.DIGESTS_A_SLOT].tolist()
+                self.findings.corrupt += found != list(zip(keys, owners["seqno"].tolist(), strict=True))
+        return ranges
 
     def _synced_slots(self, path: str, front: bytes) -> int:
         synced = layout.unpack_header(front[:SLOT_BYTES], self._cipher, path)
@@ -292,7 +331,7 @@ class _Scan:
     ) -> Numbers:
         """Returns the numbers of the records and remote records that artifacts may use."""
         flags, kinds, keys = slots["flags"], slots["kind"], words[:, :2]
-        unpurged = sound & (kinds < layout.MORE_SUBJECTS) & (flags & layout.PURGED == 0)
+        unpurged = sound & (kinds < layout.INDEX_FRAME) & (flags & layout.PURGED == 0)
         unpurged[self._covered(slots, words, sound)] = False
         usable = unpurged & (kinds <= Kind.REMOTE_RECORD) & (kinds != Kind.ARTIFACT)
         living = unpurged & (flags & layout.HAS_BODY != 0) & (kinds != Kind.REMOTE_RECORD)

@@ -1,4 +1,6 @@
-"""Where things lie in a segment file: a header, a table of 64-byte slots, then frames. See docs/formats.md.
+"""Where things lie in a segment file: a header, a table of 64-byte slots, index frames, then frames.
+
+docs/formats.md has the fields.
 
 A slot is an item's head and the range of its frame. Slots have one size and never cross a sector, so a bad one hides no
 other, a power loss never tears one, and a whole table can be judged as an array. Every byte after the table that no
@@ -10,6 +12,7 @@ of the sealed form, or it would confirm a guess. Each slot says whether it is se
 
 import errno
 import re
+from itertools import repeat
 from struct import Struct
 from typing import NamedTuple
 from zlib import crc32
@@ -24,6 +27,7 @@ from efface.engine.storage.errors import Unreadable
 
 FORMAT_VERSION = 3
 SLOT_BYTES = 64
+DIGESTS_A_SLOT = SLOT_BYTES // DIGEST_BYTES
 OFFSET_BITS = 29
 MAX_FILE_BYTES = 1 << OFFSET_BITS
 MAX_SUBJECTS = 0xFFFF
@@ -34,15 +38,17 @@ SERIAL_BITS = 26
 _NAME = re.compile(r"([0-3][0-9a-f]{7})\.(seg|end)")
 
 # Besides the item kinds, a slot's kind can be one of these.
+INDEX_FRAME = 0xFD  # its number is the count of its record's chunks, and it has no digests
 MORE_SUBJECTS = 0xFE
 SHREDDED = 0xFF
 PURGED, HAS_BODY, SEALED, DELETED = 1, 2, 4, 8
 IN_SLOT = 16  # a stub with no frame: its offset and length are one number, its chunks << VERSION_BITS | its version
 VERSION_BITS = 48
+INDEXED = 32  # one more slot follows the item's others. It names an index frame, unless that was bad and is shredded
 
-_FLAGS_AT = 59
+_KIND_AT, _FLAGS_AT = 58, 59
 _MAGIC = b"effaceSG"
-_HEADER = Struct("<8sII8s36x")  # magic, format version, synced slots, key fingerprint
+_HEADER = Struct("<8sII8sI32x")  # magic, format version, synced slots, key fingerprint, room for index frames
 SLOT = Struct("<16s16sQQIIHBB")  # followed by its checksum
 SLOT_FIELDS = np.dtype(
     [
@@ -63,6 +69,10 @@ class Extent(NamedTuple):
     slots: int
     end: int
     items: int  # how many were live in all
+    index_room: tuple[int, int] = (0, 0)  # the range before its first frame that later index frames may fill
+
+
+Slots = NDArray[np.void]  # of SLOT_FIELDS
 
 
 def with_checksum(fields: bytes) -> bytes:
@@ -86,14 +96,35 @@ def sound_slots(table: bytes) -> NDArray[np.bool_]:
 
 
 def slots_needed(subjects: int) -> int:
+    """Without the slot of an index frame."""
     return 1 + subjects // 2
 
 
-def pack_slots(head: Head, has_body: bool, offset: int, length: int, cipher: Cipher) -> bytes:
+def slot_counts(firsts: Slots) -> NDArray[np.intp]:
+    """How many slots each item has, from its first."""
+    counts: NDArray[np.intp] = 1 + firsts["subjects"].astype(np.intp) // 2 + (firsts["flags"] & INDEXED != 0)
+    return counts
+
+
+def pack_index_slot(chunks: int, offset: int, length: int) -> bytes:
+    return with_checksum(SLOT.pack(b"", b"", chunks, 0, offset, length, 0, INDEX_FRAME, 0))
+
+
+def index_ranges(slots: bytes) -> list[tuple[int, int]]:
+    """The start and end of each index frame that a sound one of these slots names."""
+    kinds, ranges, slot = slots[_KIND_AT::SLOT_BYTES], [], -1
+    while (slot := kinds.find(INDEX_FRAME, slot + 1)) >= 0:
+        if is_sound(own := slots[slot * SLOT_BYTES : (slot + 1) * SLOT_BYTES]):
+            offset, length = SLOT.unpack_from(own)[4:6]
+            ranges.append((offset, offset + length))
+    return ranges
+
+
+def pack_slots(head: Head, flags: int, offset: int, length: int, cipher: Cipher) -> bytes:
     """An item's slot, which holds its first subject, and one more slot for each further two."""
     subjects = head.subjects
     count = len(subjects) // DIGEST_BYTES
-    flags = head.purged * PURGED | has_body * HAS_BODY | head.deleted * DELETED
+    flags |= head.purged * PURGED | head.deleted * DELETED
     first = SLOT.pack(head.key, subjects, head.number, head.seqno, offset, length, count, head.kind, flags)
     if count < 2:
         return _finished(first, cipher)
@@ -121,6 +152,19 @@ def ranges_of(slots: NDArray[np.void]) -> tuple[NDArray[np.int64], NDArray[np.in
     return starts, starts + slots["length"] * claims
 
 
+def pack_table(slots: Slots, cipher: Cipher) -> bytes:
+    """Seals these opened slots in place, and returns them with their checksums."""
+    if cipher.digests:
+        naming, words = has_digests(slots["kind"]), slots.view(np.uint64).reshape(-1, SLOT_BYTES // 8)
+        digests = words[naming, :4]
+        digests[:, 2:] ^= digests[:, :2]
+        words[naming, :4] = np.frombuffer(cipher.digests.seal(digests.tobytes()), np.uint64).reshape(-1, 4)
+        slots["flags"][naming] |= SEALED
+    fields = np.ndarray(len(slots), (np.void, SLOT.size), slots, strides=(SLOT_BYTES,)).tolist()
+    slots["checksum"] = list(map(crc32, fields, repeat(_RESIDUE)))
+    return slots.tobytes()
+
+
 def _finished(fields: bytes, cipher: Cipher) -> bytes:
     if cipher.digests:
         fields = cipher.digests.seal(_mixed(fields)) + fields[32:_FLAGS_AT] + bytes([fields[_FLAGS_AT] | SEALED])
@@ -145,10 +189,15 @@ def opened(slots: bytes, cipher: Cipher) -> bytes:
     return table.tobytes()
 
 
+def has_digests(kinds: NDArray[np.uint8]) -> NDArray[np.bool_]:
+    has: NDArray[np.bool_] = (kinds != SHREDDED) & (kinds != INDEX_FRAME)
+    return has
+
+
 def unsealed_slots(table: bytes, cipher: Cipher) -> list[int]:
     """The sound slots that show their digests, though there is a key."""
     fields = np.frombuffer(table, SLOT_FIELDS)
-    places = np.flatnonzero((fields["flags"] & SEALED == 0) & (fields["kind"] != SHREDDED)) if cipher.digests else ()
+    places = np.flatnonzero((fields["flags"] & SEALED == 0) & has_digests(fields["kind"])) if cipher.digests else ()
     return [slot for slot in map(int, places) if is_sound(table[slot * SLOT_BYTES : (slot + 1) * SLOT_BYTES])]
 
 
@@ -163,15 +212,20 @@ def slot_offset(slot: int) -> int:
     return (1 + slot) * SLOT_BYTES
 
 
-def pack_header(cipher: Cipher, synced_slots: int) -> bytes:
-    return with_checksum(_HEADER.pack(_MAGIC, FORMAT_VERSION, synced_slots, cipher.fingerprint))
+def pack_header(cipher: Cipher, synced_slots: int, index_room: int = 0) -> bytes:
+    return with_checksum(_HEADER.pack(_MAGIC, FORMAT_VERSION, synced_slots, cipher.fingerprint, index_room))
+
+
+def index_room_in(header: bytes) -> int:
+    """How many bytes after the table are kept for index frames. None are, if the header is bad."""
+    return min(_HEADER.unpack_from(header)[-1], MAX_FILE_BYTES) if header.startswith(_MAGIC) and is_sound(header) else 0
 
 
 def unpack_header(header: bytes, cipher: Cipher, path: str) -> int | None:
     """How many slots are known to have been synced, or None if the header is bad."""
     if not header.startswith(_MAGIC) or not is_sound(header):
         return None
-    _, version, synced_slots, fingerprint = _HEADER.unpack_from(header)
+    _, version, synced_slots, fingerprint, _ = _HEADER.unpack_from(header)
     if not 1 <= version <= FORMAT_VERSION:
         raise Unreadable(f"{path} has format version {version}, and this release reads 1 to {FORMAT_VERSION}")
     if fingerprint != cipher.fingerprint:

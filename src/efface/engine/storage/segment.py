@@ -1,15 +1,16 @@
 """One segment file: what its owner remembers of it, how it is overwritten, and how it is read back at a start."""
 
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Set
 
 from efface.base.digests import DIGEST_BYTES
-from efface.base.disk import Disk, is_zero, write_zeros
+from efface.base.disk import STEP_BYTES, ZEROS, Disk, write_zeros
 from efface.base.items import Item
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.frames import Locators, unpack_frame
+from efface.engine.storage.index_frames import unpack_index_frame
 from efface.engine.storage.layout import EMPTY_SLOT, SHREDDED_SLOT, SLOT, SLOT_BYTES, slot_offset
 
 Place = tuple[int, int, int, int, int]
@@ -31,14 +32,20 @@ def coalesce(ranges: Iterable[Range]) -> list[Range]:
 
 
 class Segment:
-    __slots__ = ("capacity", "end", "id", "live_bytes", "path", "slots", "syncing")
+    __slots__ = (
+        *("capacity", "content_start", "end", "id", "index_end", "listed_by", "live_bytes", "path", "slots"),
+        *("syncing", "unframed_bytes"),
+    )
 
-    def __init__(self, folder: str, segment: int) -> None:
+    def __init__(self, folder: str, segment: int, index_room: int = 0) -> None:
         self.id = segment
         self.path = f"{folder}/{layout.segment_name(segment)}"
         self.capacity = layout.capacity_of(segment)
         self.slots = 0  # how many are used
-        self.end = self.start
+        self.index_end = self.start  # the next index frame goes here, if it fits before the content
+        self.end = self.content_start = self.start + index_room
+        self.listed_by: Set[int] = frozenset()  # the trainings that its list numbers are of
+        self.unframed_bytes = 0  # of the records that its load had to parse for want of a current index frame
         self.live_bytes = 0  # a stub with no frame counts as one
         self.syncing = threading.Lock()  # the kernel reports a lost write to only one of two concurrent callers
 
@@ -46,16 +53,41 @@ class Segment:
     def start(self) -> int:
         return slot_offset(self.capacity)
 
+    @property
+    def index_room(self) -> int:
+        return self.content_start - self.start
+
+    @property
+    def content_bytes(self) -> int:
+        return self.end - self.content_start
+
+    @property
+    def has_index_frames(self) -> bool:
+        return self.index_end > self.start
+
+    def read_front(self, disk: Disk) -> bytes:
+        """All that lies before its content."""
+        return disk.read(self.path, 0, self.content_start)
+
     def live_keys(self, disk: Disk, cipher: Cipher, is_live: Callable[[bytes], bool]) -> Iterator[bytes]:
         table = layout.opened(disk.read(self.path, slot_offset(0), self.slots * SLOT_BYTES), cipher)
         return filter(is_live, (table[at : at + 16] for at in range(0, len(table), SLOT_BYTES)))
 
     def shred_slots(self, disk: Disk, places: Iterable[Place]) -> int:
-        """Returns the bytes written, as does `zero`."""
+        """With the index frames that they name. Returns the bytes written, as does `zero`."""
         runs = coalesce((slot, slot + slots) for _, slot, slots, _, _ in places)
+        written = self._zero_index_frames(disk, runs) if runs and self.index_room else 0
         for first, end in runs:
             disk.write(self.path, slot_offset(first), SHREDDED_SLOT * (end - first))
-        return sum(end - first for first, end in runs) * SLOT_BYTES
+        return written + sum(end - first for first, end in runs) * SLOT_BYTES
+
+    def _zero_index_frames(self, disk: Disk, runs: list[Range]) -> int:
+        """Only their slots know them. A power loss may leave a slot without its index frame, which costs nothing."""
+        slots = b"".join([disk.read(self.path, slot_offset(first), (end - first) * SLOT_BYTES) for first, end in runs])
+        named = [
+            (start, end) for start, end in layout.index_ranges(slots) if self.start <= start < end <= self.index_end
+        ]
+        return self.zero(disk, [(self.id, 0, 0, start, end - start) for start, end in named]) if named else 0
 
     def write_stubs(self, disk: Disk, stubs: dict[int, bytes]) -> None:
         """By slot. A slot is never torn, so a power loss leaves the record or its stub."""
@@ -99,6 +131,9 @@ class Recovery:
         self.outdated = used_slots < listed_slots
         segment.slots = max(self._synced, used_slots)
         segment.end = max(self._size, segment.start)
+        self.appendable &= segment.content_start <= segment.end
+        segment.content_start = min(segment.content_start, segment.end)
+        self._index_ranges: list[Range] = []  # of the sound index frames, newest first
         self._seal_old_slots(synced)
 
     def _seal_old_slots(self, synced: int | None) -> None:
@@ -109,7 +144,9 @@ class Recovery:
         used = self._segment.slots * SLOT_BYTES
         if (sealed := layout.with_all_sealed(self._table[:used], self._cipher)) != self._table[:used]:
             if synced is not None:
-                self._disk.write(self._segment.path, 0, layout.pack_header(self._cipher, synced))
+                self._disk.write(
+                    self._segment.path, 0, layout.pack_header(self._cipher, synced, self._segment.index_room)
+                )
             self._disk.write(self._segment.path, slot_offset(0), sealed)
             self._table = sealed + self._table[used:]
 
@@ -121,19 +158,20 @@ class Recovery:
         unclaimed: list[int] = []
         for slot in reversed(range(segment.slots)):
             at = slot * SLOT_BYTES
-            _, _, _, _, offset, length, subjects, kind, flags = SLOT.unpack_from(table, at)
-            count = layout.slots_needed(subjects)
+            _, _, _, seqno, offset, length, subjects, kind, flags = SLOT.unpack_from(table, at)
+            own = layout.slots_needed(subjects)
+            count = own + (flags & layout.INDEXED != 0)
             if flags & layout.IN_SLOT:
                 offset = length = 0
             if (
-                kind >= layout.MORE_SUBJECTS
+                kind >= layout.INDEX_FRAME
                 or not layout.is_sound(table[at : at + SLOT_BYTES])
                 or not (flags & layout.IN_SLOT or segment.start <= offset < offset + length <= claimed_from)
                 or slot + count > next_slot
             ):
                 unclaimed.append(slot)
                 continue
-            slots = table[at : at + count * SLOT_BYTES]
+            slots = table[at : at + own * SLOT_BYTES]
             try:
                 content = unpack_frame(slots, self._read(offset, length) if length else b"", self._cipher, segment.id)
             except Corrupt:
@@ -149,9 +187,29 @@ class Recovery:
                 self._check_gap(offset + length, claimed_from)
             claimed_from, next_slot = offset or claimed_from, slot
             key = content[0].head.key if content else layout.opened(slots, self._cipher)[:DIGEST_BYTES]
+            if count > own:
+                self._check_index_frame(slot + own, key, seqno)
             yield key, (segment.id, slot, count, offset, length), content
+        for start, end in self._index_ranges:
+            self._check_gap(end, claimed_from)
+            claimed_from = start
         self._check_gap(segment.start, claimed_from)
         self._check_slots(unclaimed)
+
+    def _check_index_frame(self, slot: int, key: bytes, seqno: int) -> None:
+        """A bad one is no damage, since it is made from the content. Its slot and its bytes are junk."""
+        segment, raw = self._segment, self._table[slot * SLOT_BYTES : (slot + 1) * SLOT_BYTES]
+        limit = self._index_ranges[-1][0] if self._index_ranges else segment.content_start
+        for start, end in layout.index_ranges(raw):
+            packed = self._disk.read(segment.path, start, end - start) if segment.start <= start < end <= limit else b""
+            frame = unpack_index_frame(packed, SLOT.unpack_from(raw)[2], self._cipher)
+            if frame and (frame.key, frame.seqno) == (key, seqno):
+                self._index_ranges.append((start, end))
+                segment.index_end = self._index_ranges[0][1]
+                return
+        if raw != SHREDDED_SLOT:  # at once, so that no later shredding takes its word for where to write zeros
+            self._disk.write(segment.path, slot_offset(slot), SHREDDED_SLOT)
+            self.appendable = False
 
     def _read(self, offset: int, length: int) -> bytes:
         """Frames are asked for from the end of the file backwards."""
@@ -172,8 +230,11 @@ class Recovery:
             self.has_lost_slots = True
 
     def _check_gap(self, start: int, end: int) -> None:
-        if not is_zero(self._disk, self._segment.path, start, end):
-            self.junk.append((self._segment.id, 0, 0, start, end - start))
+        """Junk is no more than was written, since zeros over a hole would need free space."""
+        for at in range(start, end, STEP_BYTES):
+            if not ZEROS.startswith(some := self._disk.read(self._segment.path, at, min(STEP_BYTES, end - at))):
+                blank = len(some) - len(some.lstrip(b"\0"))
+                self.junk.append((self._segment.id, 0, 0, at + blank, len(some.rstrip(b"\0")) - blank))
 
     def _check_slots(self, unclaimed: list[int]) -> None:
         torn = []
@@ -185,7 +246,10 @@ class Recovery:
             self.junk.append(place)
             if slot >= self._synced:
                 torn.append(place)
-            elif not layout.is_sound(raw) or SLOT.unpack_from(raw)[-2] != layout.MORE_SUBJECTS:
+            elif not layout.is_sound(raw) or SLOT.unpack_from(raw)[-2] not in (
+                layout.MORE_SUBJECTS,
+                layout.INDEX_FRAME,
+            ):
                 self._note_lost(raw)
         # At once, or the next sync would count them as synced and the next start would call them damage.
         self._segment.shred_slots(self._disk, torn)

@@ -7,36 +7,34 @@ that was dropped since the last `shred`, but never one older than that. Corrupt 
 import asyncio
 import errno
 import threading
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence, Set
 from functools import partial
 from itertools import chain
 
-from efface.base.digests import DIGEST_BYTES
-from efface.base.disk import Disk
+import numpy as np
+
+from efface.base.disk import Disk, write_zeros
 from efface.base.items import Chunk, Head, Item
 from efface.base.pace import without_rests
+from efface.engine.heads import Keys, Mask, Rows
 from efface.engine.storage import layout
+from efface.engine.storage.appending import Append, Plan
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.frames import Locators, pack_frame, unpack_chunks, unpack_frame, unpack_id
-from efface.engine.storage.layout import SLOT_BYTES, Extent, pack_slots, slot_offset
+from efface.engine.storage.errors import Corrupt
+from efface.engine.storage.frames import Locators, unpack_chunks, unpack_frame, unpack_id
+from efface.engine.storage.index_frames import IndexFrame, ListNumbers, Whereabouts
+from efface.engine.storage.layout import SLOT_BYTES, Extent, slot_offset
 from efface.engine.storage.manifest import Listing
 from efface.engine.storage.notes import Notes
+from efface.engine.storage.parcels import Parcel, add_parcel, read_parcels
 from efface.engine.storage.segment import Place, Recovery, Segment
 from efface.engine.storage.shredding import Shredder, by_segment
+from efface.engine.storage.survey import Framed, Survey, origins_of
 from efface.engine.table import Table
 
-SEGMENT_BYTES = 32 << 20
-_MIN_SLOTS, _MAX_SLOTS = 64, 8192
+Stored = tuple[Item, Locators]
+
 _WORTH_MOVING_BYTES = 64 << 10
-
-
-class _Append:
-    """The part of a batch that goes to one segment."""
-
-    def __init__(self, segment: Segment) -> None:
-        self.segment, self.slots, self.end = segment, segment.slots, segment.end
-        self.table: list[bytes] = []
-        self.frames: list[bytes] = []
 
 
 class SegmentStore:
@@ -74,6 +72,7 @@ class SegmentStore:
         )
         self.shredded: Extent | None = None  # what lay here when the last finished `shred` began
         self.loaded_share = 1.0  # about how far `load` has come
+        self.unchecked: list[Segment] = []  # with content that the load did not read
         self.notes = Notes()  # verification's
 
     def __len__(self) -> int:
@@ -84,13 +83,13 @@ class SegmentStore:
 
     @property
     def nbytes(self) -> int:
-        """The size of its files."""
-        return sum(segment.end for segment in self._segments.values())
+        """The size of its files, without their holes."""
+        return sum(segment.index_end + segment.content_bytes for segment in self._segments.values())
 
     @property
     def dead_bytes(self) -> int:
         """What replaced and dropped items take of that."""
-        return sum(segment.end - segment.start - segment.live_bytes for segment in self._segments.values())
+        return sum(segment.content_bytes - segment.live_bytes for segment in self._segments.values())
 
     @property
     def has_emptied_file(self) -> bool:
@@ -103,38 +102,154 @@ class SegmentStore:
         waiting = self._replaced or self._dropped or self._stubbed or self._strays or self._emptied or self._listed
         return bool(waiting) or self._shredding.locked()
 
-    def load(self) -> Iterator[tuple[Item, Locators]]:
-        """The last-written item of each key. Raises Unreadable on another key or format."""
-        ids, self._strays, serial = layout.sort_names(self._disk.listdir(self._folder))
+    def load(self) -> Iterator[Stored]:
+        """The last-written item of each key, read from its content. Raises Unreadable on another key or format."""
+        segments = self.begin_load()
+        for done, segment in enumerate(segments, 1):
+            self.loaded_share = done / len(segments)
+            yield from self._recover(segment)
+
+    def begin_load(self) -> list[Segment]:
+        """A quicker `load`, in parts: each of these must then go to `load_segment`, in turn."""
+        disk, folder = self._disk, self._folder
+        ids, self._strays, serial = layout.sort_names(disk.listdir(folder))
         listed = self._listing.slots() if self._listing else {}
         self._listed = listed.keys() - ids
         self.damaged = self.outdated = self.has_lost_slots = bool(self._listed)
         self._serial = max([serial, *map(layout.serial_of, self._listed)]) or self._serial
-        for done, segment in enumerate(reversed([Segment(self._folder, number) for number in ids]), 1):
-            self.loaded_share = done / len(ids)
-            recovery = Recovery(self._disk, self._cipher, segment, listed.get(segment.id, 0))
-            for key, place, content in recovery.frames():
-                if self._table.place(key) or key in self._dropped:
-                    self._replaced.append(place)
-                elif content is None:
-                    self._dropped[key] = place
-                else:
-                    self._table.set_place(key, place)
-                    segment.live_bytes += place[4] or 1
-                    yield content
-            self._replaced += recovery.junk
-            if not segment.live_bytes:
-                self._replaced.append((segment.id, 0, 0, 0, 0))  # so that `shred` is asked to delete it
-            self.damaged |= recovery.damaged
-            self.outdated |= recovery.outdated
-            self.has_lost_slots |= recovery.has_lost_slots
-            for key, seqno in recovery.lost:
-                self.lost[key] = max(seqno, self.lost.get(key, 0))
-            if recovery.appendable and segment.id == ids[-1] and not self._listed:
-                self._active = segment
-            # What a killed process wrote can be read, and yet not be on the disk.
-            self._segments[segment.id] = self._unsynced[segment.id] = segment
-            self._changes = self._names_changed_at = 1
+        segments = [Segment(folder, number) for number in reversed(ids)]
+        for segment in segments:
+            segment.content_start += layout.index_room_in(disk.read(segment.path, 0, SLOT_BYTES))
+            segment.slots = listed.get(segment.id, 0)  # at least
+        return segments
+
+    def survey(self, segment: Segment, front: bytes) -> Survey | None:
+        """Of the slots that are known to be synced, in a segment that has yet to be loaded."""
+        synced = layout.unpack_header(front[:SLOT_BYTES], self._cipher, segment.path)
+        return None if synced is None else Survey.of(self._cipher, segment, front, max(synced, segment.slots))
+
+    def load_segment(self, segment: Segment, front: bytes) -> Iterator[Stored | Framed]:
+        """With its `front`, the records of an orderly segment come from their index frames."""
+        survey, size = self.survey(segment, front), self._disk.size(segment.path) if front else 0
+        if survey is None or size >= layout.MAX_FILE_BYTES or not survey.is_orderly(self._disk, size):
+            yield from self._recover(segment)
+            return
+        segment.slots, segment.end, segment.index_end = len(survey.slots), size, survey.index_end
+        if self._adopt(segment):
+            self._active = segment
+        self.unchecked.append(segment)
+        for some in survey.steps():
+            items, rows = self._place_newest(segment, survey, some)
+            had_frame = survey.is_framed[items]
+            if len((framed := survey.framed(items[had_frame], rows[had_frame])).rows):
+                yield framed
+            for _, slot, slots, _, _ in survey.places[items[had_frame & ~survey.is_framed[items]]].tolist():
+                segment.shred_slots(self._disk, [(segment.id, slot + slots - 1, 1, 0, 0)])
+            yield from self.load_content(survey.keys[items[~survey.is_framed[items]]].tolist())
+        self._note_if_empty(segment)
+
+    def load_content(self, keys: Iterable[bytes]) -> Iterator[Stored]:
+        """Of items that `load_segment` has placed. One that is damaged is left out, and counts as `lost`."""
+        for key in keys:
+            try:
+                yield self.get_located(key)
+            except Corrupt:
+                segment, slot, _, _, _ = self._place(key)
+                raw = self._disk.read(self._segments[segment].path, slot_offset(slot), SLOT_BYTES)
+                self.damaged, self._active, self.lost[key] = True, None, layout.SLOT.unpack_from(raw)[3]
+                self.drop([key])
+
+    def _place_newest(self, segment: Segment, survey: Survey, items: Rows) -> tuple[Rows, Rows]:
+        """Of items that come newest first, those whose keys were not met before, and their rows in the table."""
+        table, places = self._table, survey.places.take(items)
+        keys, rows = survey.keys.take(items), np.zeros(len(items), np.intp)
+        wanted = np.array([key not in self._dropped for key in keys.tolist()]) if self._dropped else slice(None)
+        rows[wanted] = table.add(keys[wanted])
+        order = rows.argsort(kind="stable")
+        newest = (rows != 0) & ~table.placed_at(rows)
+        newest[order[1:][rows[order[1:]] == rows[order[:-1]]]] = False
+        self._replaced += places.compress(~newest).tolist()
+        table.set_places(rows[newest], places.compress(newest))
+        segment.live_bytes += int(places["length"][newest].clip(1).sum())
+        return items[newest], rows[newest]
+
+    def _recover(self, segment: Segment) -> Iterator[Stored]:
+        recovery = Recovery(self._disk, self._cipher, segment, segment.slots)
+        is_newest = self._adopt(segment)
+        for key, place, content in recovery.frames():
+            if self._table.place(key) or key in self._dropped:
+                self._replaced.append(place)
+            elif content is None:
+                self._dropped[key] = place
+            else:
+                self._table.set_place(key, place)
+                segment.live_bytes += place[4] or 1
+                yield content
+        self._replaced += recovery.junk
+        self._note_if_empty(segment)
+        self.damaged |= recovery.damaged
+        self.outdated |= recovery.outdated
+        self.has_lost_slots |= recovery.has_lost_slots
+        for key, seqno in recovery.lost:
+            self.lost[key] = max(seqno, self.lost.get(key, 0))
+        if recovery.appendable and is_newest:
+            self._active = segment
+
+    def _adopt(self, segment: Segment) -> bool:
+        """Returns whether it is the newest. What a killed process wrote can be read, and yet not be on the disk."""
+        self._segments[segment.id] = self._unsynced[segment.id] = segment
+        self._changes = self._names_changed_at = 1
+        return len(self._segments) == 1 and not self._listed
+
+    def _note_if_empty(self, segment: Segment) -> None:
+        if not segment.live_bytes:
+            self._replaced.append((segment.id, 0, 0, 0, 0))  # so that `shred` is asked to delete it
+
+    def note_unframed(self, keys: Iterable[bytes], is_stale: bool) -> None:
+        """Of records that a load had to parse. A file with many that lack a current index frame counts as sparse."""
+        for number, _, _, _, length in map(self._place, keys):
+            if is_stale or not self._segments[number].index_room:
+                self._segments[number].unframed_bytes += length
+
+    @property
+    def segments(self) -> list[Segment]:
+        """Oldest first."""
+        return [self._segments[number] for number in sorted(self._segments)]
+
+    async def parcels(self, segment: Segment) -> AsyncIterator[Parcel]:
+        """Raises Corrupt, which may be wrong unless the caller keeps purges away meanwhile."""
+        try:
+            async for parcel in read_parcels(self._disk, self._cipher, segment, partial(self._are_live, segment)):
+                yield parcel
+        except (OSError, Corrupt):
+            if segment.id in self._segments:
+                raise
+
+    def _are_live(self, segment: Segment, survey: Survey, items: Rows) -> Mask:
+        """Whether each is still the item of its key, and no tombstone has reached it."""
+        places = self._table.places_at(rows := self._table.find(survey.keys[items]))
+        live: Mask = (places["segment"] == segment.id) & (places["slot"] == survey.firsts[items])
+        live &= ~self._table.dead_at(rows)
+        return live
+
+    def unlisted(self, trainings: Set[int]) -> list[Segment]:
+        """The closed segments whose list numbers are missing, or are not of these trainings."""
+        segments = (each for each in self._segments.values() if each is not self._active and each.has_index_frames)
+        return [segment for segment in segments if segment.listed_by != trainings]
+
+    async def write_list_numbers(self, segment: Segment, numbers_of: Callable[[Keys, Rows], ListNumbers]) -> None:
+        """Of a closed one's items, given their keys and chunk counts. They are hints, so nothing waits for a sync."""
+        async with self._shredding:  # or this could write a frame back that was zeroed meanwhile
+            if segment.id not in self._segments:
+                return
+            await self.notes.before_shredding(self._disk, self._cipher, self._folder, {segment.id: []})
+            before = await self._disk.run(partial(segment.read_front, self._disk))
+            self._refuse_if_failed()
+            if survey := Survey.of(self._cipher, segment, before, segment.slots):
+                items, front = survey.is_framed.nonzero()[0], bytearray(before)
+                survey.region(items, front).set_list_numbers(numbers_of(survey.keys[items], survey.chunks(items)))
+                if front != before:  # on the loop, since a thread would outlive the lock if this were cancelled
+                    self._disk.write(segment.path, segment.start, bytes(front[segment.start : survey.index_end]))
 
     def get(self, key: bytes) -> Item:
         """Raises KeyError or Corrupt."""
@@ -166,22 +281,21 @@ class SegmentStore:
             return ""
         return unpack_id(partial(self._disk.read, self._segments[segment].path, offset), length, self._cipher, key)
 
-    def put(self, items: Sequence[Item]) -> list[Locators]:
+    def put(self, items: Sequence[Item], index_frames: Sequence[IndexFrame | None] = ()) -> list[Locators]:
         """Appends without syncing. An item replaces the one with its key. After an error, nothing has changed."""
-        self._refuse_if_failed()
-        appends, places, locators = self._lay_out(items)
-        self._write(appends)
-        for append in appends:
-            segment = self._active = self._segments[append.segment.id] = self._unsynced[append.segment.id] = (
-                append.segment
-            )
-            segment.live_bytes += append.end - segment.end
-            segment.slots, segment.end = append.slots, append.end
-            self._serial = layout.serial_of(segment.id)
+        places, locators = (plan := self._plan(len(items))).add(items, index_frames)
+        self._append(plan.appends)
         for item, place in zip(items, places, strict=True):
             if old := self._table.set_place(item.head.key, place):
                 self._replaced.append(self._retire(old))
         return locators
+
+    def put_parcel(self, parcel: Parcel, kept: Mask, keys: Keys) -> tuple[Rows, Whereabouts]:
+        """As `put`, for the records that are `kept`. They have these keys, which it does not have."""
+        places = add_parcel(plan := self._plan(len(keys)), parcel, kept, self._cipher)
+        self._append(plan.appends)
+        self._table.set_places(rows := self._table.add(keys), places)
+        return rows, Whereabouts(origins_of(places), None)
 
     def put_stubs(self, stubs: Iterable[Head]) -> int:
         """Writes each over the slot of its record, where it must fit. Returns the bytes of the frames they replace.
@@ -262,8 +376,9 @@ class SegmentStore:
         sparse = [
             segment
             for segment in self._segments.values()
-            if 0 < 2 * segment.live_bytes < segment.end - segment.start
-            and (segment is not self._active or segment.end - segment.start > _WORTH_MOVING_BYTES)
+            if segment.live_bytes
+            and 2 * (segment.live_bytes - segment.unframed_bytes) < segment.content_bytes
+            and (segment is not self._active or segment.content_bytes > _WORTH_MOVING_BYTES)
         ]
         if self._active in sparse:
             self._active = None
@@ -297,7 +412,8 @@ class SegmentStore:
         """How much has been written."""
         if self._active is None:
             return Extent(self._serial + 1, 0, 0, self._table.places)
-        return Extent(self._serial, self._active.slots, self._active.end, self._table.places)
+        active, places = self._active, self._table.places
+        return Extent(self._serial, active.slots, active.end, places, (active.index_end, active.content_start))
 
     def _place(self, key: bytes) -> Place:
         if place := self._table.place(key):
@@ -316,35 +432,20 @@ class SegmentStore:
         if self.failed:
             raise OSError(errno.EIO, "an earlier write to this segment store could not be made durable", self._folder)
 
-    def _lay_out(self, items: Sequence[Item]) -> tuple[list[_Append], list[Place], list[Locators]]:
-        cipher, nonces, serial = self._cipher, self._cipher.nonces(), self._serial
-        append = _Append(self._active) if self._active else None
-        appends, places, all_locators = [append] if append else [], [], []
-        for item in items:
-            head = item.head
-            subjects, odd_bytes = divmod(len(head.subjects), DIGEST_BYTES)
-            if len(head.key) != DIGEST_BYTES or odd_bytes or subjects > layout.MAX_SUBJECTS:
-                raise ValueError(f"an item needs a key and at most {layout.MAX_SUBJECTS} subjects, each of 16 bytes")
-            slots = layout.slots_needed(subjects)
-            if append is None or append.slots + slots > append.segment.capacity or append.end > SEGMENT_BYTES:
-                serial += 1
-                # Tables grow with the slice, so a small tenant stays small and a large one has few files.
-                capacity = max(slots, _MIN_SLOTS, min(_MAX_SLOTS, 2 * (self._table.places + len(items))))
-                appends.append(append := _Append(Segment(self._folder, layout.segment_id(serial, capacity))))
-            segment, offset = append.segment.id, append.end
-            frame, locators = pack_frame(item, cipher, nonces, segment, offset)
-            length = len(frame)
-            if offset + length >= layout.MAX_FILE_BYTES:
-                raise ValueError(f"an item of {length} bytes is too large to store")
-            append.table.append(pack_slots(head, item.body is not None, offset, length, cipher))
-            append.frames.append(frame)
-            places.append((segment, append.slots, slots, offset, length))
-            all_locators.append(locators)
-            append.slots += slots
-            append.end = offset + length
-        return [append for append in appends if append.frames], places, all_locators
+    def _plan(self, items: int) -> Plan:
+        self._refuse_if_failed()
+        return Plan(self._folder, self._cipher, self._active, self._serial, self._table.places + items)
 
-    def _write(self, appends: list[_Append]) -> None:
+    def _append(self, appends: list[Append]) -> None:
+        self._write(appends)
+        for append in appends:
+            self._active = segment = append.segment
+            self._segments[segment.id] = self._unsynced[segment.id] = segment
+            segment.live_bytes += append.end - segment.end
+            segment.slots, segment.end, segment.index_end = append.slots, append.end, append.index_end
+            segment.listed_by, self._serial = frozenset(), layout.serial_of(segment.id)
+
+    def _write(self, appends: list[Append]) -> None:
         disk = self._disk
         self._changes += 1
         for count, append in enumerate(appends, 1):
@@ -357,15 +458,16 @@ class SegmentStore:
                     self._names_changed_at = self._changes
                     disk.create(segment.path)
                     # The whole table, so that shredding never needs free space.
-                    disk.write(
-                        segment.path, 0, (layout.pack_header(self._cipher, 0) + table).ljust(segment.start, b"\0")
-                    )
+                    header = layout.pack_header(self._cipher, 0, segment.index_room)
+                    disk.write(segment.path, 0, (header + table).ljust(segment.start, b"\0"))
                 disk.write(segment.path, segment.end, b"".join(append.frames))
+                if append.index_frames:
+                    disk.write(segment.path, segment.index_end, b"".join(append.index_frames))
             except OSError:
                 self._take_back(appends[:count])
                 raise
 
-    def _take_back(self, appends: list[_Append]) -> None:
+    def _take_back(self, appends: list[Append]) -> None:
         self.failed = True  # unless all of this works
         self._names_changed_at = self._changes
         for append in appends:
@@ -375,6 +477,9 @@ class SegmentStore:
                 self._disk.write(
                     segment.path, slot_offset(segment.slots), bytes((append.slots - segment.slots) * SLOT_BYTES)
                 )
+                # Not further than was written, since that would need the space that is lacking.
+                written = self._disk.read(segment.path, segment.index_end, append.index_end - segment.index_end)
+                write_zeros(self._disk, segment.path, segment.index_end, segment.index_end + len(written.rstrip(b"\0")))
                 self._unsynced[segment.id] = segment
             else:
                 self._disk.remove(segment.path)
@@ -417,7 +522,8 @@ class SegmentStore:
         # The count is not synced itself. If it is lost it is too low, which is safe.
         for number, count in slots.items():
             if count:
-                self._disk.write(segments[number].path, 0, layout.pack_header(self._cipher, count))
+                segment = segments[number]
+                self._disk.write(segment.path, 0, layout.pack_header(self._cipher, count, segment.index_room))
         if self._listing:
             self._listing.raise_listed(slots)
 
