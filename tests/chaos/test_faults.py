@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from efface.chaos import sandbox
+from efface.chaos import sandbox, sicknesses
 from efface.chaos.faults import FAULTS
 from efface.chaos.nemesis import draw
 
@@ -74,3 +74,51 @@ def test_a_round_harms_no_more_nodes_than_it_may(room):
     assert all(harm == ["all"] for harm in harms if "all" in harm)
     assert all(len(names) == 1 for names in rounds if any(FAULTS[name].alone for name in names))
     assert set(itertools.chain(*rounds)) == set(FAULTS)
+
+
+@needs_sandbox
+@pytest.mark.skipif("shaper" in sicknesses.obstacles(), reason="no tun device")
+def test_a_shaped_link_is_late_or_lossy_until_it_is_mended(tmp_path):
+    script = """
+import select, socket, subprocess, time
+from efface.chaos.shaper import Shape
+
+SEND = "import socket, time; s = socket.socket(type=socket.SOCK_DGRAM)\\n"
+SEND += f"for _ in range(100): s.sendto(b'%f' % time.monotonic(), ('{sandbox.ROUTER}', 9))"
+
+def delays():
+    with socket.socket(type=socket.SOCK_DGRAM) as ear:
+        ear.bind((sandbox.ROUTER, 9))
+        sender = subprocess.Popen([*box.prefix(0), sys.executable, "-c", SEND])
+        found = [float(ear.recv(99)) - time.monotonic()]
+        sender.wait()
+        while select.select([ear], [], [], 1)[0]:
+            found.append(float(ear.recv(99)) - time.monotonic())
+    return len(found), -max(found)
+
+with box.shaped_from(0, Shape(delay_s=0.2, loss=0.5)):
+    count, least_s = delays()
+print(20 < count < 80, least_s >= 0.2, delays()[0])
+"""
+    assert in_sandbox(tmp_path, script) == ["True", "True", "100"]
+
+
+@needs_sandbox
+@pytest.mark.skipif(not Path("/dev/loop-control").exists() or "throttle" in sicknesses.obstacles(), reason="no cgroups")
+def test_a_slow_disk_holds_its_processes_to_its_limit_and_leaves_no_cgroup(tmp_path):
+    script = """
+import time, psutil
+from efface.chaos import sicknesses
+
+disk = disks.Disk(folder / "disk")
+disk.format(folder / "image")
+groups = pathlib.Path("/proc/self/cgroup")
+before, patient = groups.read_text(), sicknesses.Patient(0, [psutil.Process()], box, disk.folder)
+with sicknesses.SICKNESSES["few_iops"].begin(patient), open(disk.folder / "file", "wb", buffering=0) as file:
+    began_s = time.monotonic()
+    for _ in range(100):
+        file.write(b"x")
+        os.fsync(file.fileno())
+print(time.monotonic() - began_s > 0.7, groups.read_text() == before)
+"""
+    assert in_sandbox(tmp_path, script) == ["True", "True"]

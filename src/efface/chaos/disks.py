@@ -30,9 +30,9 @@ class Disk:
         self._copy = folder.with_suffix(".old")
         folder.mkdir(parents=True)
 
-    def format(self, image: Path) -> None:
+    def format(self, image: Path, size: int = _SIZE_BYTES) -> None:
         with image.open("wb") as file:
-            file.truncate(_SIZE_BYTES)
+            file.truncate(size)
         run("mkfs.ext4", "-q", "-m0", "-E", "lazy_itable_init=1,lazy_journal_init=1", image)
         self._mount(image)
 

@@ -15,7 +15,7 @@ from typing import Any, Self
 
 import psutil
 
-from efface.chaos import disks, sandbox
+from efface.chaos import disks, sandbox, sicknesses
 from efface.chaos.disks import Disk
 from efface.chaos.sandbox import Sandbox
 from efface.chaos.wire import Target
@@ -29,6 +29,13 @@ _PLACES = ("snapshot_dir", "bundle_path")
 _INHERITED = ("encrypt", "builtin_workers", "purge_interval_s", "snapshot_keep")
 # libfaketime 0.9.10 shifts the deadline of time.sleep() although it leaves the monotonic clock alone.
 _SLEEP = "import select, time\n\ndef sleep(seconds):\n    select.select((), (), (), seconds)\n\ntime.sleep = sleep\n"
+
+
+def fetch_etcd() -> None:
+    """A node fetches etcd the first time that it needs it, and in a sandbox it could not."""
+    if not shutil.which("etcd"):
+        with tempfile.TemporaryDirectory() as folder, LocalCluster(Path(folder) / "c", 1, workers=1, stores=1):
+            pass
 
 
 class Lab:
@@ -70,12 +77,11 @@ class Lab:
 
     def _wire(self) -> None:
         if obstacle := sandbox.obstacle():
-            self.lacks |= {"network": obstacle, "file system": obstacle}
+            self.lacks |= {"network": obstacle, "file system": obstacle, "shaper": obstacle, "throttle": obstacle}
             return
-        if "etcd_bin" not in self._asked_settings and not shutil.which("etcd"):
-            # A node fetches etcd the first time that it needs it, and in the sandbox it could not.
-            with tempfile.TemporaryDirectory() as folder, LocalCluster(Path(folder) / "c", 1, workers=1, stores=1):
-                pass
+        self.lacks |= sicknesses.obstacles()
+        if "etcd_bin" not in self._asked_settings:
+            fetch_etcd()
         self._asked_settings.setdefault("tls", "false")
         self.sandbox = self._undo.enter_context(contextlib.closing(Sandbox(self.folder, 2 * len(self.nodes))))
         (self.folder / "images").mkdir()
@@ -97,7 +103,7 @@ class Lab:
                     disk.format(self.folder / "images" / str(node))
                     self._undo.callback(disk.close)
             except OSError as error:
-                self.lacks["file system"] = f"needs loop devices and mkfs.ext4 ({error})"
+                self.lacks["file system"] = self.lacks["throttle"] = f"needs loop devices and mkfs.ext4 ({error})"
         options = [f"--node={address}" for address in self._addresses[-len(self.nodes) :]]
         return options + [f"--set={key}={value}" for key, value in settings.items()]
 
@@ -180,6 +186,9 @@ class Lab:
 
     def children(self, node: int) -> list[psutil.Process]:
         return self.processes(node)[1:]
+
+    def patient(self, node: int) -> sicknesses.Patient:
+        return sicknesses.Patient(node, self.processes(node), self.sandbox, self.disks[node].folder)
 
     def etcd_leader(self, nodes: list[int]) -> int | None:
         """Asks each node's etcd, with the certificate that `efface init` made for that node."""

@@ -4,18 +4,25 @@ The calling process becomes a router in a network namespace of its own, with one
 kernel removes them, with their links and mounts, when the run's last process ends.
 """
 
+import contextlib
 import ctypes
 import itertools
 import os
 import subprocess
-from collections.abc import Iterable
+import sys
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+
+import msgspec
+
+from efface.chaos import shaper
 
 PORT = 29000
 ETCD_PORTS = f"{PORT + 1}-{PORT + 2}"
 PEER_PORTS = f"{PORT + 3}-{PORT + 49}"
 _NEW_MOUNTS, _NEW_NETWORK = 0x00020000, 0x40000000
-_ROUTER = "192.0.2.254"
+ROUTER = "192.0.2.254"  # and the clients
+_AFTER_CUTS = 30_000  # the priority of a routing rule
 
 
 def run(*command: object, stdin: str = "") -> None:
@@ -45,14 +52,15 @@ class Sandbox:
         if ctypes.CDLL(None, use_errno=True).unshare(_NEW_MOUNTS | _NEW_NETWORK):
             raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
         run("mount", "--make-rprivate", "/")
-        self._priorities = itertools.cycle(range(1, 30_000))
+        self._priorities = itertools.cycle(range(1, _AFTER_CUTS))
+        self._nodes, self._tables = nodes, itertools.count(1000)
         self._folder = folder / "networks"
         self._folder.mkdir()
         run("mount", "-t", "tmpfs", "tmpfs", self._folder)
         # A reverse-path filter would turn every one-way cut into a two-way one.
         for setting, value in ("ip_forward", 1), ("conf/all/rp_filter", 0), ("conf/default/rp_filter", 0):
             Path("/proc/sys/net/ipv4", setting).write_text(str(value))
-        _ip([], "link set lo up", f"address add {_ROUTER}/32 dev lo")
+        _ip([], "link set lo up", f"address add {ROUTER}/32 dev lo")
         for node in range(nodes):
             handle, link = self._folder / str(node), f"node{node}"
             handle.touch()
@@ -60,15 +68,15 @@ class Sandbox:
             _ip(
                 [],
                 f"link add {link} type veth peer name eth0 netns {handle}",
-                f"address add {_ROUTER} peer {host(node)} dev {link}",
+                f"address add {ROUTER} peer {host(node)} dev {link}",
                 f"link set {link} up",
             )
             _ip(
                 self.prefix(node),
                 "link set lo up",
-                f"address add {host(node)} peer {_ROUTER} dev eth0",
+                f"address add {host(node)} peer {ROUTER} dev eth0",
                 "link set eth0 up",
-                f"route add default via {_ROUTER}",
+                f"route add default via {ROUTER}",
             )
 
     def prefix(self, node: int) -> list[str]:
@@ -88,6 +96,34 @@ class Sandbox:
 
     def mend(self, rules: list[str]) -> None:
         _ip([], *(f"rule del {rule}" for rule in rules))
+
+    def shaped_from(
+        self, node: int, shape: shaper.Shape, hosts: list[str] | None = None
+    ) -> contextlib.AbstractContextManager[None]:
+        """For what the node sends to these hosts, or to all."""
+        hosts = hosts or [ROUTER, *(host(other) for other in range(self._nodes) if other != node)]
+        return self._shaped(self.prefix(node), shape, dict.fromkeys(hosts, "eth0"), "")
+
+    def shaped_to(
+        self, nodes: list[int], shape: shaper.Shape, only_clients: bool = False
+    ) -> contextlib.AbstractContextManager[None]:
+        return self._shaped([], shape, {host(node): f"node{node}" for node in nodes}, "iif lo" * only_clients)
+
+    @contextlib.contextmanager
+    def _shaped(self, prefix: list[str], shape: shaper.Shape, devices: dict[str, str], only: str) -> Iterator[None]:
+        table = next(self._tables)
+        order = msgspec.json.encode((tun := f"slow{table}", shape, devices)).decode()
+        command = [*prefix, sys.executable, "-P", shaper.__file__, order]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+            if not (process.stdout and process.stdout.readline()):
+                raise OSError("the shaper did not start")
+            rules = [f"priority {_AFTER_CUTS} {only} to {address} lookup {table}" for address in devices]
+            setup = f"link set {tun} txqueuelen 10000 up", f"route add default dev {tun} table {table}"
+            _ip(prefix, *setup, *(f"rule add {rule}" for rule in rules))
+            try:
+                yield
+            finally:
+                _ip(prefix, *(f"rule del {rule}" for rule in rules))
 
     def close(self) -> None:
         run("umount", "--lazy", self._folder)

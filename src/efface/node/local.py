@@ -52,6 +52,10 @@ class NodeGroup:
     def log_path(self, node: int) -> Path:
         return self.folder / "logs" / f"{self.configs[node].me.name}.log"
 
+    def prefix(self, node: int) -> list[str]:
+        """What to put before the command that runs a node."""
+        return []
+
     def start(self, node: int, *options: str) -> None:
         if node in self._processes:
             raise ValueError(f"node {node} has been started already")
@@ -60,7 +64,7 @@ class NodeGroup:
         arguments = ["node", str(self.configs[node].folder), "--parent", str(os.getpid()), *options]
         with self.log_path(node).open("ab") as log:
             self._processes[node] = subprocess.Popen(
-                [sys.executable, "-P", "-m", "efface", *arguments],
+                [*self.prefix(node), sys.executable, "-P", "-m", "efface", *arguments],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

@@ -3,8 +3,9 @@
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from efface.chaos.faults import brief, disasters, outages
+from efface.chaos.faults import brief, disasters, outages, slow
 from efface.chaos.faults.scene import Scene
+from efface.chaos.sicknesses import SICKNESSES
 
 
 @dataclass(frozen=True)
@@ -39,6 +40,7 @@ FAULTS = {
         Fault(brief.pause_child, 8),
         Fault(brief.stutter, 4),
         Fault(brief.pause_etcd_leader, 5),
+        Fault(slow.stall, 1, "all"),
         Fault(brief.partition, 8, needs="network"),
         Fault(brief.partition_one_way, 6, needs="network"),
         Fault(brief.partition_one_link, 5, needs="network"),
@@ -76,4 +78,4 @@ FAULTS = {
         _alone(disasters.restore_frozen, 1, "folders"),
         _alone(disasters.restore_living, 1, "folders"),
     )
-}
+} | {name: Fault(slow.sicken, 1.5, needs=sickness.needs) for name, sickness in SICKNESSES.items()}
