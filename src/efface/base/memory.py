@@ -8,6 +8,7 @@ from pathlib import Path
 _MFD_CLOEXEC = 1
 _MCL_CURRENT, _MCL_FUTURE, _MCL_ONFAULT = 1, 2, 4
 _CAP_IPC_LOCK = 14
+_M_ARENA_MAX = -8
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -18,6 +19,18 @@ def create_shared(name: str) -> int:
     if fd < 0:
         raise OSError(ctypes.get_errno(), f"cannot make shared memory: {os.strerror(ctypes.get_errno())}")
     return fd
+
+
+def use_one_heap() -> None:
+    """glibc gives each thread its own, and never gives back the tens of megabytes at the top of those."""
+    if set_option := getattr(_libc, "mallopt", None):
+        set_option(_M_ARENA_MAX, 1)
+
+
+def give_back_free_pages() -> None:
+    """glibc keeps what it has once lent out for large buffers: a hundred megabytes after a start."""
+    if trim := getattr(_libc, "malloc_trim", None):
+        trim(0)
 
 
 def lock_all() -> bool:

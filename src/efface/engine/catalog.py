@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from efface.base.items import SET_ASIDE, Head, Item, Kind, artifact_detail, record_detail
 from efface.cluster.control.model import Move
-from efface.engine.heads import keys_in
+from efface.engine.heads import Heads, Rows, keys_in
 from efface.engine.lineage.ancestry import Ancestry
 from efface.engine.lineage.encoding import Numbers
 from efface.engine.table import Table
@@ -232,10 +232,7 @@ class Catalog:
                 self.naming_stubs[key] = None
             elif self.naming_stubs:
                 self.naming_stubs.pop(key, None)
-            if number > self.last_numbers.get(number >> TERM_SHIFT, 0):
-                self.last_numbers[number >> TERM_SHIFT] = number
-                if self.last_number < number < SUMMARISED:
-                    self.last_number = number
+            self._note_number(number)
         if self.hidden:
             self.hidden.pop(key, None)
         if head.job:
@@ -243,6 +240,19 @@ class Catalog:
                 self.set_aside[key] = head.job.removeprefix(SET_ASIDE)
             else:
                 self.waiting.add(head)
+
+    def enter_new_records(self, heads: Heads, rows: Rows | None = None) -> None:
+        """As `enter`, for living records with no job, whose keys are distinct and new. A caller may know their rows."""
+        self.heads.enter_all(heads, rows)
+        numbers = np.sort(heads.fields["number"])
+        for last in numbers[np.diff(numbers >> TERM_SHIFT, append=np.uint64(_WORD)) != 0].tolist():
+            self._note_number(last)
+
+    def _note_number(self, number: int) -> None:
+        if number > self.last_numbers.get(number >> TERM_SHIFT, 0):
+            self.last_numbers[number >> TERM_SHIFT] = number
+            if self.last_number < number < SUMMARISED:
+                self.last_number = number
 
     def _forget_work(self, key: bytes) -> None:
         self.waiting.discard(key)

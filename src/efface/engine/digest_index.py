@@ -52,7 +52,9 @@ class DigestIndex:
         return sum(map(getsizeof, (self, self.entries, self._firsts, self._next, self._free)))
 
     def find(self, digest: bytes) -> int:
-        entry = self._firsts[self._chain(digest)]
+        low, high = _words(digest)  # as `_chain`, whose call would be a quarter of a look-up
+        chain = (low ^ high) % (2 * self._half)
+        entry: int = self._firsts[chain if chain < len(self._firsts) else chain - self._half]
         while entry and not self.entries.startswith(digest, entry * self._width):
             entry = self._next[entry]
         return entry

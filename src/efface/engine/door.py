@@ -5,9 +5,10 @@ It runs in the same step of the event loop as the write that follows it, and so 
 a tombstone either here or in the slice, never in neither.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Protocol
 
+import numpy as np
 from msgspec.structs import replace
 
 from efface.base.digests import united, unpack
@@ -16,6 +17,7 @@ from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.state import ClusterState
 from efface.engine.catalog import DeadNumbers
 from efface.engine.coverage import causes, covers, digests_of
+from efface.engine.heads import Heads, Mask
 from efface.engine.lineage.encoding import decode
 
 
@@ -49,16 +51,29 @@ class Door:
 
     def tombstones(self, tenant: bytes, heads: Sequence[Head]) -> set[bytes]:
         """The erased ones among these records and their subjects."""
-        known = self._state.tenants[tenant]
-        if not known.erased_at:
+        if not self._state.tenants[tenant].erased_at:
             return set()
         digests = {digest for head in heads for digest in digests_of(head)}
-        if known.gone:
+        return self._erased(tenant, digests, [head.key for head in heads])
+
+    def stops(self, inside: Surroundings, heads: Heads) -> Mask:
+        """Which of these living records `screen` must see. It would let the others through as they are."""
+        keys = heads.keys.tolist()
+        stopped = _among(keys, self.gained_subjects(inside, keys))
+        if self._state.tenants[inside.tenant].erased_at:
+            subjects = heads.subjects.tolist()
+            erased = self._erased(inside.tenant, {*keys, *subjects}, keys)
+            stopped |= _among(keys, erased)
+            stopped[heads.owners()[_among(subjects, erased)]] = True
+        return stopped
+
+    def _erased(self, tenant: bytes, digests: set[bytes], keys: list[bytes]) -> set[bytes]:
+        if self._state.tenants[tenant].gone:
             return digests
         erased = self.logged.among(list(digests), self._state.position)
         links = self._state.links.get(tenant)
         if through := self._state.position if self.has_old_files else self._state.losses.latest_at:
-            erased |= self.logged.reached([head.key for head in heads], through)
+            erased |= self.logged.reached(keys, through)
         return erased.union(filter(links.struck.__contains__, digests)) if links and links.struck else erased
 
     def lost_with_a_subject(self, inside: Surroundings, heads: Sequence[Head], absent: Sequence[bytes]) -> set[bytes]:
@@ -117,6 +132,10 @@ class Door:
             tainted = head.sources and not inside.dead_numbers.isdisjoint(decode(head.sources))
             return artifact_stub(inside, item) if tainted else item
         return record_stub(head, erased) if erased and not head.purged and covers(erased, head) else item
+
+
+def _among(digests: list[bytes], wanted: Collection[bytes]) -> Mask:
+    return np.fromiter(map(wanted.__contains__, digests), bool) if wanted else np.zeros(len(digests), bool)
 
 
 def _by_record(pairs: Iterable[tuple[bytes, bytes, int]]) -> dict[bytes, bytes]:

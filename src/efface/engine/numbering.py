@@ -50,7 +50,9 @@ class Numbering:
 
     def add(self, number: int) -> int:
         """Its slot."""
-        at = bisect_left(self._sorted_highs, high := number >> _PAGE_BITS)
+        if (high := number >> _PAGE_BITS) == self._highs[-1] and high:  # numbers mostly come one after another
+            return len(self._highs) - 1 << _PAGE_BITS | number & _IN_PAGE
+        at = bisect_left(self._sorted_highs, high)
         if self._sorted_highs[at] != high:
             self._sorted_highs.insert(at, high)
             self._sorted_pages.insert(at, len(self._highs))
