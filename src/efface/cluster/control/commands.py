@@ -46,6 +46,7 @@ class PutTenant(Base):
     shards: int  # 0 gives it none yet
     dim: int  # 0 leaves it open
     subject_match: SubjectMatch = "exact"  # as in logs from before spellings were folded
+    language: str = ""  # counts only in the command that gives the tenant its first shards
 
 
 class ChangeModel(Base):

@@ -131,6 +131,7 @@ class Tenant(Struct, array_like=True, gc=False):
     model_at: int = 0  # the position at which that last changed, by which its chunks name it
     rebuilt_at: int = 0  # the same, of the last change that had its artifacts built again
     has_embedder: bool = False  # a worker has leased one of its `embed` jobs since `model_at`
+    language: str = ""  # by which its words are stemmed; fixed with its first shards
 
     def shard_of(self, record: bytes) -> int:
         return self.owners[bisect_right(self.starts, slot_of(record)) - 1]

@@ -284,7 +284,7 @@ class ClusterState(Keyring, Struct):
         if not tenant.shards:
             count = min(command.shards, len(self.shards))
             tenant.shards = tenant.owners = self._fill_up((), count)
-            tenant.starts = ranges.even_starts(count)
+            tenant.starts, tenant.language = ranges.even_starts(count), command.language
         tenant.dim = tenant.dim or command.dim
 
     def _change_model(self, command: c.ChangeModel) -> None:
