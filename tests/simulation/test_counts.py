@@ -14,6 +14,8 @@ from efface.base.errors import Unavailable
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.state import ClusterState
+from efface.engine import rebuilds
+from efface.engine.lineage.ancestry import Ancestry
 from efface.erasure import census
 from efface.erasure.custodian import NodeCustodian
 from efface.erasure.ledger import Ledger, Tally
@@ -339,3 +341,19 @@ async def test_a_roll_up_counts_as_rebuilt_only_if_one_of_its_parents_comes_back
     removed = (await shop.certificate(await shop.erase("ada")))["removed"]
     assert (removed["summaries_removed"], removed["summaries_rebuilt"]) == (9, 3)
     assert (await shop.ask("list_jobs", s.JobsQuery())).waiting == 3
+
+
+@simulated(nodes=1)
+async def test_a_burst_follows_the_lineage_once_for_each_erasure_and_judges_each_summary_once(shop):
+    await shop.store(*(record(f"r{n}", "text", who=f"p{n}") for n in range(6)))
+    await shop.store(*(summary(f"s{size}", [f"r{n}" for n in range(size)], "text") for size in (5, 6)))
+    with (
+        mock.patch.object(rebuilds, "will_rebuild", wraps=rebuilds.will_rebuild) as judged,
+        mock.patch.object(Ancestry, "reached", autospec=True, side_effect=Ancestry.reached) as followed,
+    ):
+        async with shop.purges_held():
+            erasures = [await shop.erase(f"p{n}") for n in range(5)]
+            assert followed.call_count == 5
+        removed = [(await shop.certificate(erasure))["removed"] for erasure in erasures]
+    assert judged.call_count == 2
+    assert {(each["summaries_removed"], each["summaries_rebuilt"]) for each in removed} == {(2, 1)}
