@@ -25,6 +25,7 @@ from efface.base import memory, prctl
 from efface.base.config import ownership, pki
 from efface.base.config.settings import ConfigError, NodeConfig
 from efface.base.disk import RealDisk, require_same_folder
+from efface.base.memory import use_one_heap
 from efface.base.net.rpc import Address
 from efface.base.presence import open_presence
 from efface.base.signals import stop_signals
@@ -78,6 +79,7 @@ def _prepare_process() -> None:
     with contextlib.suppress(OSError):
         Path("/proc/self/coredump_filter").write_text("0")
     sys.setswitchinterval(0.001)
+    use_one_heap()
     prctl.adopt_orphans()
 
 
