@@ -9,7 +9,7 @@ import asyncio
 from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import accumulate
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from efface.base.disk import Disk, is_zero
 from efface.base.items import Item, Kind
-from efface.engine.heads import KEY
+from efface.engine.heads import KEY, Keys
 from efface.engine.lineage.encoding import Numbers, decode
 from efface.engine.storage import layout, sieves
 from efface.engine.storage.cipher import Cipher
@@ -25,12 +25,14 @@ from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.index_frames import IndexRegion
 from efface.engine.storage.layout import SLOT_BYTES, SLOT_FIELDS, Extent, slot_offset
 from efface.engine.storage.notes import FRAMES_A_STEP, Known, Noted, Notes, Rows, has_content, read_frame
-from efface.engine.storage.sieves import Digests, Runs, ShortHashes
+from efface.engine.storage.sieves import Runs, ShortHashes
+from efface.engine.storage.slot_table import SlotTable
 
 # Work is counted in the bytes of a slot table that take as long to judge.
 _CALL_BYTES, _AUDIT_CALL_BYTES = 2 << 20, 256 << 10
 _A_TABLE_BYTES, _A_FRAME_BYTES, _A_GAP_BYTES = 64 << 10, 4 << 10, 512
-_SHREDDED_WORDS = np.frombuffer(layout.SHREDDED_SLOT, np.uint64)
+_ARTIFACT, _REMOTE_RECORD = int(Kind.ARTIFACT), int(Kind.REMOTE_RECORD)  # numpy is slow to compare with an enum
+_NO_FRAMES = np.empty((0, 4), np.int64)
 
 
 class _Table(NamedTuple):
@@ -103,10 +105,14 @@ def _take_steps(steps: Iterator[int], most_bytes: int) -> bool:
 
 def _unread(rows: Rows, read: Rows) -> Rows:
     """Both are in the order of their first column."""
-    if not len(read):
+    if not len(read) or not len(rows):
         return rows
     unread: Rows = rows[(read.take(read[:, 0].searchsorted(rows[:, 0]), axis=0, mode="clip") != rows).any(axis=1)]
     return unread
+
+
+def _rows(*columns: NDArray[np.integer]) -> Rows:
+    return np.array(columns, np.int64).T
 
 
 def _used_slots(front: bytes) -> int:
@@ -114,27 +120,13 @@ def _used_slots(front: bytes) -> int:
     return -(-(len(written) - int(written.argmax())) * 8 // SLOT_BYTES) if written.any() else 0
 
 
-def _owners(slots: NDArray[Any], sound: NDArray[np.bool_]) -> NDArray[np.intp]:
-    """For each slot, the last at or before it that begins an item, or -1."""
-    return np.maximum.accumulate(np.where(sound & (slots["kind"] < layout.INDEX_FRAME), np.arange(len(slots)), -1))
-
-
-def _exposed(slots: NDArray[Any], sound: NDArray[np.bool_]) -> NDArray[np.bool_]:
-    """The slots, of further subjects too, of the items that are more than a stub."""
-    owners = _owners(slots, sound)
-    is_stub = slots["flags"][owners] & (layout.PURGED | layout.HAS_BODY) == layout.PURGED
-    exposed: NDArray[np.bool_] = sound & layout.has_digests(slots["kind"]) & (owners >= 0) & ~is_stub
-    return exposed
-
-
 class _Scan:
     def __init__(self, disk: Disk, folder: str, cipher: Cipher, upto: Extent | None, known: Known) -> None:
         self._disk, self._folder, self._cipher, self._upto = disk, folder, cipher, upto
-        self._keys: list[Digests] = [np.empty((0, 2), np.uint64)]  # of the tables that were read
-        self._new_short_hashes: list[ShortHashes] = [
-            np.empty(0, np.uint32)
-        ]  # of those keys that the notes do not have there
-        self._usable: Runs = sieves.joined([])
+        self._keys: list[Keys] = [np.empty(0, KEY)]  # of the tables that were read
+        self._key_hashes: list[ShortHashes] = [np.empty(0, np.uint32)]
+        self._new_short_hashes: list[ShortHashes] = []  # of those keys that the notes do not have there
+        self._usable: Runs = np.empty((0, 2), np.uint64)
         self._segments: list[int] = []
         self._later: list[int] = []
         self._before, self.known = known.segments, Known(uses=known.uses)
@@ -193,18 +185,57 @@ class _Scan:
 
     def _suspected(self) -> list[int]:
         """The unchanged segments that may name a tombstone, or hold an older frame of a key that was written since."""
-        wanted = np.sort(np.concatenate([self._tombstones.short_hashes, *self._new_short_hashes]))
-        return [
-            segment
-            for segment, noted in self.known.segments.items()
-            if noted is self._before.get(segment) and sieves.meet(wanted, noted.short_hashes)
-        ]
+        unchanged = {at: noted for at, noted in self.known.segments.items() if noted is self._before.get(at)}
+        if not unchanged:
+            return []
+        wanted = sieves.ordered(np.concatenate([self._tombstones.short_hashes, *self._new_short_hashes]))
+        return [segment for segment, noted in unchanged.items() if sieves.meet(wanted, noted.short_hashes)]
 
     def _check_table(self, segment: int, audit: bool) -> _Table:
-        found, path = self.findings, self._path(segment)
-        start = slot_offset(layout.capacity_of(segment))
+        found, before = self.findings, self._before.get(segment)
         upto = self._upto if self._upto and self._upto.serial == layout.serial_of(segment) else None
-        file_version = None if upto else self._disk.file_version(path)
+        file_version = None if upto else self._disk.file_version(self._path(segment))
+        table, size = self._read_table(segment, upto)
+        heads, further = table.heads, table.heads["subjects"] // 2
+        found.corrupt += table.unsound
+        found.leftovers += abs(int(np.count_nonzero(table.kinds == layout.MORE_SUBJECTS)) - int(further.sum()))
+        offsets, ends = layout.ranges_of(heads)
+        claimed = [*self._index_ranges(segment, table, audit), _rows(offsets, ends).compress(ends, axis=0)]
+        if upto and upto.index_room[0] < upto.index_room[1]:
+            claimed.insert(-1, np.array([upto.index_room]))
+        gaps = self._gaps_between(claimed, slot_offset(layout.capacity_of(segment)), size)
+
+        def frames_of(is_wanted: NDArray[np.bool_]) -> Rows:
+            if not len(at := is_wanted.nonzero()[0]):
+                return _NO_FRAMES
+            return _rows(table.firsts[at], 1 + further[at], offsets[at], ends[at] - offsets[at])[ends[at] <= size]
+
+        is_artifact = (heads["kind"] == _ARTIFACT) & (heads["flags"] & layout.HAS_BODY != 0)
+        artifacts = frames_of(is_artifact)
+        jobs = set(offsets[is_artifact & (heads["flags"] & layout.PURGED != 0)].tolist() if len(artifacts) else ())
+        usable = sieves.runs_of(self._check_heads(table))
+        self.known.segments[segment] = Noted(
+            file_version, table.short_hashes, len(heads), usable, gaps, artifacts, jobs
+        )
+        if audit:
+            found.named.append(table.exposed().tobytes())
+        if not found.full and len(self._segments) > 1:
+            keys = sieves.ordered(table.key_hashes)
+            self._new_short_hashes.append(keys[~sieves.among(keys, before.short_hashes)] if before else keys)
+        if before:
+            gaps, artifacts = _unread(gaps, before.gaps), _unread(artifacts, before.artifacts)
+        return _Table(segment, gaps, artifacts, frames_of(~is_artifact) if audit else _NO_FRAMES)
+
+    def _gaps_between(self, claimed: list[Rows], start: int, size: int) -> Rows:
+        """The ranges after the table that no slot claims. Those that are claimed must be in order."""
+        gaps = np.concatenate([[start], *(ranges.ravel() for ranges in claimed), [max(size, start)]]).reshape(-1, 2)
+        self.findings.corrupt += int(np.count_nonzero(gaps[:, 0] > gaps[:, 1]))
+        np.minimum(gaps, size, out=gaps)
+        return gaps.compress(gaps[:, 0] < gaps[:, 1], axis=0)
+
+    def _read_table(self, segment: int, upto: Extent | None) -> tuple[SlotTable, int]:
+        """The slots that must be clean, and how much of the file. What lies beyond `upto` is judged here."""
+        found, path, start = self.findings, self._path(segment), slot_offset(layout.capacity_of(segment))
         size = self._disk.size(path)  # before the table: a put writes slots first, so they cover this much
         room = upto.index_room if upto else (0, 0)
         is_filled = found.full and not is_zero(self._disk, path, *room)  # seldom, and stripping is slow
@@ -212,66 +243,28 @@ class _Scan:
         front = self._disk.read(path, 0, start).ljust(start, b"\0")
         found.bytes_read += start
         synced = self._synced_slots(path, front)
-        slots = np.frombuffer(front, SLOT_FIELDS, offset=SLOT_BYTES)
-        if upto:
-            claimed = layout.ranges_of(slots)[1]
+        if not upto:
+            used = max(min(synced, layout.capacity_of(segment)), _used_slots(front))
+            return self._open(front[SLOT_BYTES : slot_offset(used)]), size
+        if size > upto.end or filled:
+            claimed = layout.ranges_of(np.frombuffer(front, SLOT_FIELDS, offset=SLOT_BYTES))[1]
             found.leftovers += size > max(int(claimed.max()), upto.end)
             if filled:
                 found.leftovers += room[0] + len(filled) > int(claimed[claimed <= room[1]].max(initial=0))
-            self._check_later_slots(path, front, slot_offset(upto.slots))
-            used, size = upto.slots, min(size, upto.end)
-        else:
-            used = max(min(synced, len(slots)), _used_slots(front))
-        slots, words, sound = self._open(front[SLOT_BYTES : slot_offset(used)])
-        found.corrupt += int(used - sound.sum())
-        kinds = slots["kind"]
-        rows = np.flatnonzero(sound & (kinds < layout.INDEX_FRAME))
-        counts = 1 + slots["subjects"][rows] // 2
-        more = sound & (kinds == layout.MORE_SUBJECTS)
-        found.leftovers += abs(int(more.sum()) - int((counts - 1).sum()))
-        found.leftovers += int((words[sound & (kinds == layout.SHREDDED)] != _SHREDDED_WORDS).any(axis=1).sum())
+        self._check_later_slots(path, front, slot_offset(upto.slots))
+        return self._open(front[SLOT_BYTES : slot_offset(upto.slots)]), min(size, upto.end)
 
-        offsets, ends = layout.ranges_of(slots.take(rows))
-        lengths = ends - offsets
-        before_content = self._index_ranges(segment, slots, rows, sound, audit)
-        if room[0] < room[1]:
-            before_content = np.vstack([before_content, room])
-        gap_starts = np.concatenate([[start], before_content[:, 1], ends[ends > 0]])
-        gap_ends = np.concatenate([before_content[:, 0], offsets[ends > 0], [max(size, start)]])
-        found.corrupt += int((gap_starts > gap_ends).sum())
-        gaps = np.column_stack([gap_starts, np.minimum(gap_ends, size)])
-        gaps = gaps[gaps[:, 0] < gaps[:, 1]]
-        frames, inside = np.column_stack([rows, counts, offsets, lengths]), offsets + lengths <= size
-        is_artifact = (kinds[rows] == Kind.ARTIFACT) & (slots["flags"][rows] & layout.HAS_BODY != 0)
-        artifacts, others = frames[inside & is_artifact], frames[inside & ~is_artifact & audit]
-
-        usable = sieves.runs_of(self._check_heads(slots, words, rows, sound))
-        if audit:
-            found.named.append(words[_exposed(slots, sound), :4].tobytes())
-        short_hashes = sieves.short_hashes_of(words[sound & layout.has_digests(kinds), :4].reshape(-1, 2))
-        jobs = set(offsets[is_artifact & (slots["flags"][rows] & layout.PURGED != 0)].tolist())
-        self.known.segments[segment] = Noted(file_version, short_hashes, len(rows), usable, gaps, artifacts, jobs)
-        before = self._before.get(segment)
-        if not found.full:
-            keys = sieves.short_hashes_of(self._keys[-1])
-            self._new_short_hashes.append(keys[~sieves.among(keys, before.short_hashes)] if before else keys)
-        if before:
-            gaps, artifacts = _unread(gaps, before.gaps), _unread(artifacts, before.artifacts)
-        return _Table(segment, gaps, artifacts, others)
-
-    def _index_ranges(
-        self, segment: int, slots: NDArray[Any], rows: NDArray[np.intp], sound: NDArray[np.bool_], audit: bool
-    ) -> Rows:
+    def _index_ranges(self, segment: int, table: SlotTable, audit: bool) -> list[Rows]:
         """Of the index frames that living records claim. The slot of any other is a leftover, and so are its bytes."""
-        is_named = sound & (slots["kind"] == layout.INDEX_FRAME)
+        is_named = table.kinds == layout.INDEX_FRAME
         if not (named := int(np.count_nonzero(is_named))):
-            return np.empty((0, 2), np.int64)
-        rows = rows[slots["flags"][rows] & (layout.INDEXED | layout.PURGED) == layout.INDEXED]
-        owners = slots.take(rows)
-        lasts = np.minimum(rows + layout.slot_counts(owners) - 1, len(slots) - 1)
-        owners, theirs = owners.compress(is_named[lasts]), slots.take(lasts[is_named[lasts]])
+            return []
+        lasts = table.firsts + layout.slot_counts(table.heads) - 1
+        is_owner = table.heads["flags"] & (layout.INDEXED | layout.PURGED) == layout.INDEXED
+        is_owner &= is_named.take(lasts, mode="clip")
+        theirs = table.slots.take(lasts.compress(is_owner), mode="clip")
         self.findings.leftovers += named != len(theirs)
-        ranges = np.column_stack(layout.ranges_of(theirs))
+        ranges = _rows(*layout.ranges_of(theirs))
         if audit and len(theirs):  # each must be its owner's, so that none outlives its record under another's slot
             path = self._path(segment)
             front = self._disk.read(path, 0, min(int(ranges.max()), self._disk.size(path)))
@@ -283,9 +276,9 @@ class _Scan:
                     each and (each.key, each.seqno)
                     for each in IndexRegion(front, segment, theirs, self._cipher).frames()
                 ]
-                keys = owners.view(KEY)[:: layout.DIGESTS_A_SLOT].tolist()
-                self.findings.corrupt += found != list(zip(keys, owners["seqno"].tolist(), strict=True))
-        return ranges
+                owners = table.keys[is_owner].tolist(), table.heads["seqno"][is_owner].tolist()
+                self.findings.corrupt += found != list(zip(*owners, strict=True))
+        return [ranges]
 
     def _synced_slots(self, path: str, front: bytes) -> int:
         synced = layout.unpack_header(front[:SLOT_BYTES], self._cipher, path)
@@ -296,6 +289,8 @@ class _Scan:
 
     def _check_later_slots(self, path: str, front: bytes, start: int) -> None:
         """What follows the judged slots must be new slots and then zeros, unless it is being written right now."""
+        if front.endswith(bytes(len(front) - start)):
+            return
         later = front[start : slot_offset(_used_slots(front))]
         if not layout.is_sound(later):
             self.findings.corrupt += later == self._disk.read(path, start, len(later))
@@ -308,37 +303,30 @@ class _Scan:
         self._check_later_heads(front[SLOT_BYTES : slot_offset(_used_slots(front))])
 
     def _check_later_heads(self, table: bytes) -> None:
-        self._covered(*self._open(table))
+        self._covered(self._open(table))
 
-    def _open(self, table: bytes) -> tuple[NDArray[Any], NDArray[np.uint64], NDArray[np.bool_]]:
-        """The slots by field and by word, and which are sound."""
-        self.findings.leftovers += len(layout.unsealed_slots(table, self._cipher))
-        readable = layout.opened(table, self._cipher)
-        words = np.frombuffer(readable, np.uint64).reshape(-1, SLOT_BYTES // 8)
-        return np.frombuffer(readable, SLOT_FIELDS), words, layout.sound_slots(table)
+    def _open(self, slots: bytes) -> SlotTable:
+        table = SlotTable(slots, self._cipher)
+        self.findings.leftovers += table.readable
+        return table
 
-    def _covered(self, slots: NDArray[Any], words: NDArray[np.uint64], sound: NDArray[np.bool_]) -> list[int]:
-        """Notes and returns the first slot of each item that a tombstone covers, and that is more than a stub."""
-        # A slot of further subjects has one where a head has its key, so the two are searched alike.
-        exposed, owners = _exposed(slots, sound), _owners(slots, sound)
-        hits = self._tombstones.rows_of(words[:, :2], exposed) + self._tombstones.rows_of(words[:, 2:4], exposed)
-        rows: list[int] = owners[hits].tolist()
-        self.findings.erased += [words[row, :2].tobytes() for row in rows]
-        return rows
+    def _covered(self, table: SlotTable) -> list[int]:
+        places = table.covered(self._tombstones)
+        self.findings.erased += [table.keys[place].tobytes() for place in places]
+        return places
 
-    def _check_heads(
-        self, slots: NDArray[Any], words: NDArray[np.uint64], rows: NDArray[np.intp], sound: NDArray[np.bool_]
-    ) -> Numbers:
+    def _check_heads(self, table: SlotTable) -> Numbers:
         """Returns the numbers of the records and remote records that artifacts may use."""
-        flags, kinds, keys = slots["flags"], slots["kind"], words[:, :2]
-        unpurged = sound & (kinds < layout.INDEX_FRAME) & (flags & layout.PURGED == 0)
-        unpurged[self._covered(slots, words, sound)] = False
-        usable = unpurged & (kinds <= Kind.REMOTE_RECORD) & (kinds != Kind.ARTIFACT)
-        living = unpurged & (flags & layout.HAS_BODY != 0) & (kinds != Kind.REMOTE_RECORD)
-        self._keys.append(keys.take(rows, axis=0))
-        self.findings.living.append(self._keys[-1].compress(living[rows], axis=0).tobytes())
-        self.findings.dead.append(self._keys[-1].compress(~living[rows], axis=0).tobytes())
-        numbers: Numbers = slots["number"][usable]
+        flags, kinds = table.heads["flags"].copy(), table.heads["kind"].copy()
+        unpurged = flags & layout.PURGED == 0
+        if covered := self._covered(table):
+            unpurged[covered] = False
+        living = unpurged & (flags & layout.HAS_BODY != 0) & (kinds != _REMOTE_RECORD)
+        self._keys.append(table.keys)
+        self._key_hashes.append(table.key_hashes)
+        self.findings.living.append(table.keys.compress(living).tobytes())
+        self.findings.dead.append(table.keys.compress(~living).tobytes())
+        numbers: Numbers = table.heads["number"].compress(unpurged & (kinds <= _REMOTE_RECORD) & (kinds != _ARTIFACT))
         return numbers
 
     def _check_gaps(self, segment: int, gaps: Rows) -> None:
@@ -349,12 +337,11 @@ class _Scan:
 
     def _check_keys(self) -> None:
         """Counts frames that should be gone or are missing, and prepares for `_check_lineage`."""
-        keys, segments = np.concatenate(self._keys), self.known.segments.values()
-        hashes = sieves.hashes_of(keys)
-        ordered = np.sort(hashes)
-        repeated = ordered[1:][ordered[1:] == ordered[:-1]]
-        suspects = keys[np.isin(hashes, repeated)] if len(repeated) else keys[:0]
-        replaced = len(suspects) - len({row.tobytes() for row in suspects})
+        hashes, segments = np.concatenate(self._key_hashes), self.known.segments.values()
+        rising = np.sort(hashes)
+        repeated = rising[1:].compress(rising[1:] == rising[:-1])
+        suspects = np.concatenate(self._keys)[sieves.among(hashes, repeated)].tolist() if len(repeated) else []
+        replaced = len(suspects) - len(set(suspects))
         surplus = sum(noted.items for noted in segments) - replaced - self._upto.items if self._upto else 0
         self.findings.leftovers += replaced + max(surplus, 0)
         if not self.findings.corrupt:

@@ -183,9 +183,11 @@ def opened(slots: bytes, cipher: Cipher) -> bytes:
     if len(slots) == SLOT_BYTES:
         return _mixed(cipher.digests.open(slots[:32])) + slots[32:] if slots[_FLAGS_AT] & SEALED else slots
     table = np.frombuffer(slots, np.uint64).reshape(-1, SLOT_BYTES // 8).copy()
-    sealed = np.frombuffer(slots, SLOT_FIELDS)["flags"] & SEALED != 0
-    digests = np.frombuffer(cipher.digests.open(table[sealed, :4].tobytes()), np.uint64).reshape(-1, 4)
-    table[sealed, :2], table[sealed, 2:4] = digests[:, :2], digests[:, :2] ^ digests[:, 2:]
+    sealed, pairs = (np.frombuffer(slots, SLOT_FIELDS)["flags"] & SEALED).nonzero()[0], table.view("V32")[:, 0]
+    digests = np.frombuffer(cipher.digests.open(pairs[sealed].tobytes()), np.uint64).reshape(-1, 4).copy()
+    digests[:, 2] ^= digests[:, 0]
+    digests[:, 3] ^= digests[:, 1]
+    pairs[sealed] = digests.view("V32")[:, 0]
     return table.tobytes()
 
 

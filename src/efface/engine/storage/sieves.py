@@ -1,27 +1,33 @@
 """Sets that verification asks about whole columns of digests or numbers at once."""
 
+from functools import cached_property
+
 import numpy as np
 from numpy.typing import NDArray
 
+from efface.base.digests import unpack
+from efface.engine.heads import Keys, keys_in
 from efface.engine.lineage.encoding import Numbers
 
-Digests = NDArray[np.uint64]  # two words a row
-ShortHashes = NDArray[np.uint32]  # sorted short hashes of digests
+ShortHashes = NDArray[np.uint32]  # of digests
 Runs = NDArray[np.uint64]  # numbers, as sorted and separate rows of (first, end)
 
-_FILTER_BITS = 18
+
+def hashes_of(digests: Keys) -> ShortHashes:
+    words = digests.view(np.uint64)
+    mixed = (words[::2] * np.uint64(0xD6E8FEB86659FD93) + words[1::2]) * np.uint64(0x9E3779B97F4A7C15)
+    return mixed.view(np.uint32)[1::2].copy()
 
 
-def hashes_of(digests: Digests) -> NDArray[np.uint64]:
-    return (digests[:, 0] * np.uint64(0xD6E8FEB86659FD93) + digests[:, 1]) * np.uint64(0x9E3779B97F4A7C15)
-
-
-def short_hashes_of(digests: Digests) -> ShortHashes:
-    short_hashes = np.sort((hashes_of(digests) >> 32).astype(np.uint32))
-    return np.append(short_hashes[:1], short_hashes[1:][short_hashes[1:] != short_hashes[:-1]])
+def ordered(hashes: ShortHashes) -> ShortHashes:
+    """Each once."""
+    rising, is_new = np.sort(hashes), np.ones(len(hashes), bool)
+    np.not_equal(rising[1:], rising[:-1], out=is_new[1:])
+    return rising.compress(is_new)
 
 
 def among(some: ShortHashes, others: ShortHashes) -> NDArray[np.bool_]:
+    """The others are ordered."""
     found: NDArray[np.bool_] = (
         others.take(others.searchsorted(some), mode="clip") == some if len(others) else np.zeros(len(some), bool)
     )
@@ -29,14 +35,22 @@ def among(some: ShortHashes, others: ShortHashes) -> NDArray[np.bool_]:
 
 
 def meet(some: ShortHashes, others: ShortHashes) -> bool:
+    """Both are ordered."""
     return bool((among(some, others) if len(some) < len(others) else among(others, some)).any())
 
 
 def runs_of(numbers: Numbers) -> Runs:
-    return joined([np.column_stack([numbers, numbers + 1])])
+    rising = np.sort(numbers, kind="stable")  # quick on numbers nearly in order
+    jumps = (rising[1:] - rising[:-1] > 1).nonzero()[0]
+    runs = np.empty((len(jumps) + bool(len(rising)), 2), np.uint64)
+    runs[:1, 0], runs[1:, 0] = rising[:1], rising.take(jumps + 1)
+    runs[:-1, 1], runs[-1:, 1] = rising.take(jumps) + 1, rising[-1:] + 1
+    return runs
 
 
 def joined(parts: list[Runs]) -> Runs:
+    if len(parts) == 1:
+        return parts[0]
     runs = np.concatenate([np.empty((0, 2), np.uint64), *parts])
     if not len(runs):
         return runs
@@ -55,20 +69,12 @@ class Tombstones:
     """Exact membership, with Python work only for the digests that are found."""
 
     def __init__(self, packed: bytes) -> None:
-        self._digests = np.frombuffer(packed, "<u8").reshape(-1, 2)
-        self.short_hashes = short_hashes_of(self._digests)
-        hashes = hashes_of(self._digests)
-        self._order = np.argsort(hashes)
-        self._hashes = hashes[self._order]
-        self._filter = np.zeros(1 << _FILTER_BITS, bool)
-        self._filter[(hashes >> 64 - _FILTER_BITS).view(np.int64)] = True
+        self._packed, self.short_hashes = packed, ordered(hashes_of(keys_in(packed)))
 
-    def rows_of(self, digests: Digests, eligible: NDArray[np.bool_]) -> list[int]:
-        hashes = hashes_of(digests)
-        rows = np.flatnonzero(self._filter[(hashes >> 64 - _FILTER_BITS).view(np.int64)] & eligible)
-        first, end = (np.searchsorted(self._hashes, hashes[rows], side) for side in ("left", "right"))
-        return [
-            int(rows[at])
-            for at in np.flatnonzero(first < end)
-            if (self._digests[self._order[first[at] : end[at]]] == digests[rows[at]]).all(axis=1).any()
-        ]
+    @cached_property
+    def _all(self) -> set[bytes]:
+        return set(unpack(self._packed))
+
+    def places_in(self, digests: Keys, hashes: ShortHashes, eligible: NDArray[np.bool_]) -> list[int]:
+        places = (among(hashes, self.short_hashes) & eligible).nonzero()[0].tolist()
+        return [place for place in places if digests[place].tobytes() in self._all]
