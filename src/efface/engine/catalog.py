@@ -70,7 +70,8 @@ class DeadNumbers:
         return not self._heads.tally(_packed(numbers))[1]
 
     def issuperset(self, numbers: Numbers | Sequence[int]) -> bool:
-        return self._heads.tally(_packed(numbers))[1] == len(numbers)
+        is_open = all(self._heads.is_dead_number(int(number)) for number in numbers[:4])  # these mostly settle it
+        return is_open and self._heads.tally(_packed(numbers))[1] == len(numbers)
 
 
 class Catalog:

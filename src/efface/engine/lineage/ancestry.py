@@ -7,7 +7,8 @@ A set of more than `LARGE` sources goes to `SharedBlocks` instead.
 
 import sys
 from array import array
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
@@ -44,22 +45,17 @@ class _Page:
         self.first = 0
         self.starts, self.tags, self.tail = array("H", [0]), array("H"), array("I")
 
-    def find(self, places: list[int], found: NDArray[np.bool_]) -> None:
-        """Sets `found` at the tags of these places."""
-        starts, few = self.starts, len(places) <= _FEW_PLACES
-        if few:
-            for place in places:
-                if 0 <= (at := place - self.first) < len(starts) - 1:
-                    found.put(self.tags[starts[at] : starts[at + 1]], True)
-            if not self.tail:
-                return
+    def sorted_tags(self, places: list[int]) -> Iterable[int]:
+        """Of these places, without those in the tail."""
+        starts, first = self.starts, self.first
+        if len(places) <= _FEW_PLACES:
+            own = (at for place in places if 0 <= (at := place - first) < len(starts) - 1)
+            return chain.from_iterable(self.tags[starts[at] : starts[at + 1]] for at in own)
         wanted = np.zeros(_IN_PAGE + 1, bool)
         wanted.put(places, True)
-        tail = np.array(self.tail)  # a view, kept by a debugger, would stop the tail from growing
-        found.put(tail[wanted.take(tail >> _TAG_BITS)] & _TAGS - 1, True)
-        if not few:
-            chosen = wanted[self.first : self.first + len(starts) - 1].repeat(np.diff(np.asarray(starts)))
-            found.put(np.asarray(self.tags)[chosen], True)
+        chosen = wanted[first : first + len(starts) - 1].repeat(np.diff(np.asarray(starts)))
+        tags: list[int] = np.bincount(np.asarray(self.tags)[chosen]).nonzero()[0].tolist()
+        return tags
 
     def fold(self, sizes: NDArray[np.uint32]) -> None:
         """Sorts the tail in, and drops the links of tags whose size is zero."""
@@ -76,6 +72,16 @@ class _Page:
     @property
     def nbytes(self) -> int:
         return sum(map(sys.getsizeof, (self, self.starts, self.tags, self.tail))) + 2 * _INT_BYTES  # `first`, its key
+
+
+def _tags_in_tails(asked: list[tuple[_Page, list[int]]]) -> list[int]:
+    """Of these places of these pages, in one pass: an erasure meets cold caches, where each call of numpy is dear."""
+    links = np.frombuffer(b"".join([page.tail for page, _ in asked]), np.uint32)
+    wanted, firsts = np.zeros(len(asked) << _PAGE_BITS, bool), np.arange(len(asked)) << _PAGE_BITS
+    wanted.put([at << _PAGE_BITS | place for at, (_, places) in enumerate(asked) for place in places], True)
+    is_wanted = wanted.take(firsts.repeat([len(page.tail) for page, _ in asked]) + (links >> _TAG_BITS))
+    tags: list[int] = links.compress(is_wanted).astype(np.uint16).tolist()
+    return tags
 
 
 class _Bank:
@@ -124,11 +130,11 @@ class _Bank:
 
     def find(self, places_by_page: dict[int, list[int]]) -> list[bytes]:
         self._file_fresh()
-        found = np.zeros(len(self.keys), bool)
-        for number, places in places_by_page.items():
-            if page := self.pages.get(number):
-                page.find(places, found)
-        return [key for tag in found.nonzero()[0].tolist() if (key := self.keys[tag]) is not None]
+        asked = [(page, places) for number, places in places_by_page.items() if (page := self.pages.get(number))]
+        found = set[int]().union(*(page.sorted_tags(places) for page, places in asked))
+        if with_tail := [each for each in asked if each[0].tail]:
+            found.update(_tags_in_tails(with_tail))
+        return [key for tag in found if (key := self.keys[tag]) is not None]
 
     def _file_fresh(self) -> None:
         if not self._fresh:
@@ -215,8 +221,8 @@ class Ancestry:
         places_by_page: dict[int, list[int]] = {}
         for number in numbers.tolist() if isinstance(numbers, np.ndarray) else numbers:
             places_by_page.setdefault(number >> _PAGE_BITS, []).append(number & _IN_PAGE)
-        small = {key for bank in self._banks for key in bank.find(places_by_page)}
-        return small | self._large.reached(np.asarray(numbers, np.uint64))
+        large = self._large.reached(np.asarray(numbers, np.uint64))
+        return large.union(*(bank.find(places_by_page) for bank in self._banks))
 
     @property
     def nbytes(self) -> int:
