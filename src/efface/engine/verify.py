@@ -4,9 +4,7 @@ The files are judged first, and tell which keys of the index and the suggest lis
 all that they do not show alive, and after an incremental one those that have died. The audit skips nothing.
 """
 
-from collections import Counter
 from collections.abc import Callable
-from itertools import chain
 from typing import NamedTuple
 
 from efface.base.digests import DIGEST_BYTES, unpack
@@ -14,6 +12,7 @@ from efface.base.disk import Disk
 from efface.base.errors import Unavailable
 from efface.base.tasks import paced
 from efface.engine.keyset import KeySet
+from efface.engine.phrase_inspection import miscounted, supporters, unbalanced
 from efface.engine.slice import EngineContext, Slice
 from efface.engine.storage.inspect import Findings, inspect
 from efface.engine.storage.layout import Extent
@@ -85,7 +84,7 @@ async def _scan(before: Mark, tombstones: bytes, bytes_per_s: float | None) -> d
         "corruption": files.corrupt,
         "vector": await _index_orphans(slice_, doubtful, audit, before.hides) + _stale_addresses(slice_),
         "missing": await _unindexed(slice_, files.living),
-        "suggest": await _stale_phrases(slice_, doubtful),
+        "suggest": await _stale_phrases(slice_, files, doubtful, audit),
     }
     slice_.segment_store.notes.known = None if any(found.values()) else known
     return found
@@ -145,22 +144,14 @@ async def _unindexed(slice_: Slice, living: list[bytes]) -> int:
     return count
 
 
-async def _stale_phrases(slice_: Slice, doubtful: Doubtful) -> int:
+async def _stale_phrases(slice_: Slice, files: Findings, doubtful: Doubtful, audit: bool) -> int:
     phrases, catalog = slice_.phrases, slice_.catalog
 
     def is_stale(key: bytes) -> bool:
         is_for_next_purge = key in phrases.leaving and key in catalog.hidden
         return key in phrases.by_record and not catalog.readable(key) and not is_for_next_purge
 
-    by_record, counts, listed = phrases.by_record.copy(), phrases.counts.copy(), phrases.listed()
-    supported: Counter[str] = Counter()
-    stale = 0
-    async for records in paced(by_record, 4096):
-        stale += sum(map(is_stale, doubtful(b"".join(records))))
-    async for lists in paced(by_record.values(), 4096):
-        supported.update(chain.from_iterable(lists))
-    async for counted in paced(counts.items(), 4096):
-        stale += len(counted) - sum(map(supported.items().__contains__, counted))
-    async for some in paced(listed, 4096):
-        stale += len(some) - sum(map(counts.__contains__, some))
-    return stale + max(0, len(supported) - len(counts))
+    suspects = await supporters(phrases, doubtful) if files.full else []
+    async for [dead] in paced(_in_steps(files.dead if phrases.by_record and not files.full else []), 1):
+        suspects += filter(phrases.by_record.__contains__, unpack(dead))
+    return sum(map(is_stale, suspects)) + await unbalanced(phrases) + (await miscounted(phrases) if audit else 0)
