@@ -19,11 +19,13 @@ The client now asks in pages of about 3 s, each with its own `retry_s`, and a pr
 covers a page whose reply is lost. A client that simply waits longer could not tell a busy node from one that hangs, and a proxy would cut it off.
 After a loss, a shard's recheck has no watermark, so it is not cut into stints.
 
-**Left.** The tally is in memory, so a failover during the call makes the count too low. The manual says so.
+**A third fault.** The tally was in the primary's memory, so a failover during the call made the count too low.
 
-**What a cure would take.** The count must be stored in the same replicated write as the work, or a failover between the two loses or doubles it.
-`condense` posts its summaries at the tenant's first shard, and keeps its watermark and tally at the records' shard, so a tally beside the
-watermark would miss a summary whose parents are erased before the repeat. The first shard would have to keep an item for each request, changed with
-each summary or batch of retried jobs, and drop it some minutes later. That is a new stored item, which snapshots, moves and restores must all know. It was not tried.
+The tally is now stored, in the same replicated change as the work that it counts. Summaries are counted where they are stored, at the tenant's
+first shard, and only when they are new there. A tally beside the watermark, at the records' shard, would have missed a summary whose reply was lost.
+
+An item for each request would have to be found and dropped again, which takes a scan and a purge. So each slice has 16 fixed places, and a new request
+takes the oldest. They are watermarks, which snapshots, moves and restores know already. The cost is two small items for each summary that a client's
+`condense` posts; the nightly job writes none. A tally is forgotten once 16 later requests have queued work in the tenant, or 30 minutes after it last rose.
 
 **Tests.** `tests/simulation/test_queued_counts.py`.

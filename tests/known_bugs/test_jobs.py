@@ -1,8 +1,7 @@
-"""What the cluster cannot tell about models and workers, and counts that a failover loses."""
+"""What the cluster cannot tell about models and workers."""
 
 from efface.api import schemas as s
 from tests.known_bugs.marks import known_bug
-from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
 from tests.simulation.test_first_vectors import post_day_and_month
 from tests.simulation.test_model_changes import OLD, SAME_SIZE, complete, lease, records, search
@@ -16,15 +15,6 @@ async def test_an_old_worker_gives_no_vector_to_a_new_model_with_no_name(shop):
     for model in OLD, SAME_SIZE:
         await complete(shop, model, await lease(shop, None))
     await search(shop, SAME_SIZE, named=False)
-
-
-@known_bug("failover_loses_a_count")
-@simulated()
-async def test_condense_counts_what_it_queued_before_a_failover(shop):
-    await shop.store(record("r", "text"))
-    first = await shop.ask("condense", s.Condense("mine"))
-    await shop.fail_over(0)
-    assert await shop.ask("condense", s.Condense("mine")) == first
 
 
 @known_bug("rollup_without_parents_vector")

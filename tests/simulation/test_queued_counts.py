@@ -7,6 +7,7 @@ import pytest
 
 from efface.api import schemas as s
 from efface.client.session import WRITE_PATIENCE_S
+from efface.shard.jobs.tallies import PLACES
 from tests.set_up import need
 from tests.simulation.plain import record, summary
 from tests.simulation.scenarios import is_a
@@ -68,3 +69,39 @@ async def test_a_paged_condense_answers_soon_and_goes_on_from_its_cursor(shop, s
             pages.append(await shop.once("condense", s.Condense("mine", True, pages[-1].next if pages else None)))
     assert len(pages) > 2
     assert 10 <= pages[-1].queued == await waiting(shop) < 10 + shards
+
+
+@simulated()
+async def test_condense_counts_what_it_queued_before_a_failover(shop):
+    await shop.store(record("r", "text"))
+    first = await shop.ask("condense", s.Condense("mine"))
+    await shop.fail_over(0)
+    assert await shop.ask("condense", s.Condense("mine")) == first == s.Condensed(1, None)
+
+
+@pytest.mark.parametrize("after_s", [1.0, 1.51, 3.2, 4.6])
+@simulated()
+async def test_a_failover_in_the_middle_of_condense_counts_each_summary_once(shop, after_s):
+    await slow_to_condense(shop)
+    asking = asyncio.ensure_future(shop.ask("condense", s.Condense("mine")))
+    await asyncio.sleep(after_s)
+    await shop.fail_over(0)
+    assert (await asking).queued == await waiting(shop) == 10
+
+
+@simulated()
+async def test_a_retry_of_jobs_counts_what_it_queued_before_a_failover(shop):
+    await shop.store(record("good", "good", embedded=False), record("bad", "bad", embedded=False))
+    await shop.serve(refuses="bad")
+    first = await shop.ask("retry_jobs", s.RetryJobs(request_id="mine"))
+    await shop.fail_over(0)
+    assert await shop.ask("retry_jobs", s.RetryJobs(request_id="mine")) == first == s.Queued(1)
+
+
+@simulated(nodes=1)
+async def test_a_new_request_takes_the_place_of_the_oldest_tally(shop):
+    names = [f"r{number}" for number in range(PLACES + 1)]
+    for name in names:
+        await shop.store(record(name, "text"))
+        assert (await shop.ask("condense", s.Condense(name))).queued == 1
+    assert [(await shop.ask("condense", s.Condense(name))).queued for name in names] == [0] + [1] * PLACES

@@ -21,7 +21,7 @@ T = TypeVar("T")
 
 COUNT_S = 2.0
 CONDENSE_STINT_S = 3.0
-_CONDENSE_CURSOR = re.compile(r"([0-9]{1,4})-([0-9]{1,18})")  # the shards that are done, and what they have queued
+_CONDENSE_CURSOR = re.compile("[0-9]{1,4}")  # how many shards are done
 _LIST_CURSOR = re.compile("[0-9a-f]{64}")
 
 
@@ -68,22 +68,22 @@ class Backlog(Front):
         return s.Queued(sum(await self._ask_shards(request.tenant, calls.RetryJobs, keys, request_id(request))))
 
     async def condense(self, tenant: str, request: s.Condense) -> s.Condensed:
-        """The first shard comes last, since it counts the rebuilds that the others call for."""
+        """The first shard counts the summaries and rebuilds that any shard calls for, since it holds them."""
         key, name = self.tenant_key(tenant), request_id(request)
-        shards = (*known.shards[1:], known.shards[0]) if (known := self.living(key)) else ()
-        if not (cursor := _CONDENSE_CURSOR.fullmatch(request.cursor or "0-0")):
+        if not _CONDENSE_CURSOR.fullmatch(cursor := request.cursor or "0"):
             raise bad_cursor()
-        done, queued = map(int, cursor.groups())
-        ends_s, begun, is_whole = now_s() + CONDENSE_STINT_S, 0, True
+        if (known := self.living(key)) is None:
+            return s.Condensed(0, None)
+        shards = *known.shards[1:], known.shards[0]
+        done, ends_s, is_whole = int(cursor), now_s() + CONDENSE_STINT_S, True
         while done < len(shards) and not (request.paged and now_s() > ends_s):
             asking = ask_primary(self.mirror, shards[done], calls.Condense, key, name, CONDENSE_STINT_S)
-            is_whole &= (stint := await attempt_for_client(asking)) is not None
-            begun, is_done = stint or (0, True)
-            if is_done:
-                done, queued, begun = done + 1, queued + begun, 0
+            is_whole &= (is_done := await attempt_for_client(asking)) is not None
+            done += is_done is not False
         if not is_whole:
             raise Unavailable("not all of the tenant's records are condensed yet; ask again to go on")
-        return s.Condensed(queued + begun, f"{done}-{queued}" if done < len(shards) else None)
+        queued = await ask_primary(self.mirror, known.shards[0], calls.CountQueued, key, name)
+        return s.Condensed(queued, str(done) if done < len(shards) else None)
 
     def _shards_of(self, tenant: str | None) -> tuple[bytes, tuple[int, ...]]:
         if tenant is None:
@@ -116,4 +116,4 @@ class Backlog(Front):
 
 
 def request_id(request: s.Condense | s.RetryJobs) -> str:
-    return request.request_id or secrets.token_hex(16)
+    return f"{type(request).__name__} {request.request_id or secrets.token_hex(16)}"

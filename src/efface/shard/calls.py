@@ -174,6 +174,7 @@ class WriteArtifacts(ToPrimary[Written]):
     seen: int
     earlier: Earlier
     drafts: list[ArtifactDraft]
+    request: str = ""  # of a client's `condense`, which each new artifact counts for
 
 
 class Described(Struct, array_like=True):

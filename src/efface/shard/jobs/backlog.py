@@ -1,13 +1,11 @@
 """The operator's calls about jobs, at a shard's primary: what is set aside, and queueing work again."""
 
 import heapq
-from functools import partial
 
 from efface.base.items import EMBED, Item, Kind, record_detail
 from efface.base.tasks import attempt, paced
 from efface.engine.slice import Slice
-from efface.shard.jobs import calls, changes, refresh, states
-from efface.shard.jobs.leases import Jobs
+from efface.shard.jobs import calls, changes, refresh, states, tallies
 from efface.shard.replication.primary import Primary
 from efface.shard.writes.updates import body_of
 
@@ -36,19 +34,19 @@ async def list_backlog(primary: Primary, call: calls.ListBacklog) -> calls.Backl
     return backlog
 
 
-async def retry_jobs(jobs: Jobs, call: calls.RetryJobs) -> int:
-    primary, count = jobs.primary, partial(jobs.tallies.add, call.request)
+async def retry_jobs(primary: Primary, call: calls.RetryJobs) -> int:
     await primary.writable()
     wanted = None if call.keys is None else set(call.keys)
     for slice_ in slices_of(primary, call.tenant):
         catalog = slice_.catalog
         embedding = (key for key, job in catalog.waiting.by_key.items() if job == EMBED and key in catalog.recipes)
         keys = [key for key in (*_set_aside_in(slice_), *embedding) if wanted is None or key in wanted]
-        await changes.change_all(primary, slice_.tenant, keys, _retried, states.with_children, count)
+        await changes.change_all(primary, slice_.tenant, keys, _retried, states.with_children, call.request)
         if keys and slice_.catalog.unreported:  # so that the operator sees the rebuilds wait, too
             await attempt(refresh.report(primary, slice_.tenant))
+    count = sum(tallies.total(slice_, call.request) for slice_ in slices_of(primary, call.tenant))
     await primary.committed()  # what an earlier try has queued, too
-    return count()
+    return count
 
 
 def _retried(slice_: Slice, item: Item) -> Item | None:

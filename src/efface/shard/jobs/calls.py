@@ -79,12 +79,17 @@ class FindSummarised(ToPrimary[list[bytes]]):
     records: list[bytes]
 
 
-class Condense(ToPrimary[tuple[int, bool]]):
-    """The reply counts what this shard has queued for all tries of the request, as that of `RetryJobs` does, and says
-    whether it is done."""
+class Condense(ToPrimary[bool]):
+    """The reply says whether this shard is done."""
 
     request: str
     stint_s: float
+
+
+class CountQueued(ToPrimary[int]):
+    """To the tenant's first shard: how many summaries and rebuilds all tries of a request have queued."""
+
+    request: str
 
 
 class QueueRefresh(ToPrimary[None]):
@@ -131,7 +136,7 @@ def by_recipe(parts: Iterable[RecipeBacklog]) -> list[RecipeBacklog]:
 
 
 class RetryJobs(ToPrimary[int]):
-    """Of every tenant if it names none."""
+    """Of every tenant if it names none. The reply counts what this shard has queued for all tries of the request."""
 
     keys: list[bytes] | None
     request: str

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
 from efface.base.items import Item, Kind
-from efface.engine.slice import STEP_ITEMS, Slice
+from efface.engine.slice import STEP_ITEMS, Slice, steps
+from efface.shard.jobs import tallies
 from efface.shard.replication.primary import Primary
 
 
@@ -20,17 +21,27 @@ def store(primary: Primary, slice_: Slice, items: Iterable[Item]) -> list[Item]:
     return stored
 
 
+def _store_counted(primary: Primary, slice_: Slice, items: list[Item], counted: set[bytes], request: str) -> None:
+    """Each part that travels to the replicas by itself carries its own count."""
+    while items:
+        tally = tallies.raised(slice_, request, 1)
+        length = next(steps([*tally, *items])).stop - len(tally) if tally else len(items)
+        some, items = items[:length], items[length:]
+        count = sum(item.head.key in counted for item in some)
+        store(primary, slice_, [*tallies.raised(slice_, request, count), *some])
+
+
 async def change_all(
     primary: Primary,
     tenant: bytes,
     keys: list[bytes],
     change: Callable[[Slice, Item], Item | None],
     widen: Callable[[Slice, list[Item]], list[Item]] = lambda _, changed: changed,
-    count: Callable[[int], object] = lambda _: None,
+    request: str = "",
 ) -> None:
     """Changes those that are alive, a step at a time, and commits each step.
 
-    `widen` adds what must be stored in the same step. `count` is told how many each step has changed.
+    `widen` adds what must be stored in the same step. The changed items count for `request`.
     """
     known, at = primary.state.tenants[tenant], 0
     while at < len(keys):
@@ -43,7 +54,6 @@ async def change_all(
         if any(head.kind is not Kind.ARTIFACT and known.writer_of(head.key) != slice_.shard for head in heads):
             raise Unavailable("some of the tenant's records are being moved between its shards")
         changed = list(filter(None, [change(slice_, slice_.stored(head.key)) for head in heads]))
-        store(primary, slice_, widen(slice_, changed))
-        count(len(changed))
+        _store_counted(primary, slice_, widen(slice_, changed), {item.head.key for item in changed}, request)
         await primary.committed()
         await asyncio.sleep(0)

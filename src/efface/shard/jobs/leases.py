@@ -29,7 +29,6 @@ from efface.shard.jobs.inputs import Inputs
 from efface.shard.jobs.outcomes import Outcomes
 from efface.shard.jobs.queue import ALONE, JobId, JobQueue
 from efface.shard.jobs.setbacks import Setbacks
-from efface.shard.jobs.tallies import Tallies
 from efface.shard.jobs.workers import Workers
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
@@ -108,7 +107,7 @@ class Jobs:
     def __init__(self, primary: Primary, purging: Callable[[], bool], silent: set[int]) -> None:
         self.primary, self.queue, self.failures = primary, JobQueue(purging), Failures()
         self.blocked = Blocked(primary, self._hasten, silent)
-        self._setbacks, self.tallies = Setbacks(), Tallies()
+        self._setbacks = Setbacks()
         self._leases: dict[int, Lease] = {}
         self._outcomes, self.workers = Outcomes(), Workers(primary)
         self._holder: dict[JobId, Lease] = {}

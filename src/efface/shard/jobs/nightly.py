@@ -6,7 +6,7 @@ the cluster has had one, that shard is asked which records it has summarised, an
 
 import asyncio
 import math
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Iterator
 from contextlib import suppress
 from itertools import islice
 from typing import NoReturn
@@ -21,7 +21,8 @@ from efface.cluster.control import commands as c
 from efface.engine.catalog import RECHECKED_KEY, SUMMARISED, WATERMARK_KEY
 from efface.engine.lineage.encoding import decode
 from efface.shard import calls
-from efface.shard.jobs.calls import FindSummarised
+from efface.shard.jobs import refresh, tallies
+from efface.shard.jobs.calls import Condense, CountQueued, FindSummarised
 from efface.shard.jobs.recipes import SUMMARY
 from efface.shard.jobs.watermarks import mark_of, raise_mark
 from efface.shard.replication.primary import Primary
@@ -34,12 +35,22 @@ DAY_MS = 86_400_000
 CHECK_S = 5.0
 
 
-async def condense(
-    primary: Primary, tenant: bytes, count: Callable[[int], object] = lambda _: None, stint_s: float = math.inf
-) -> bool:
+async def condense_now(primary: Primary, call: Condense) -> bool:
+    await refresh.report(primary, call.tenant, call.request)
+    return await condense(primary, call.tenant, call.request, call.stint_s)
+
+
+async def count_queued(primary: Primary, call: CountQueued) -> int:
+    await primary.writable()
+    count = tallies.total(slice_, call.request) if (slice_ := primary.replica.find(call.tenant)) else 0
+    await primary.committed()
+    return count
+
+
+async def condense(primary: Primary, tenant: bytes, request: str = "", stint_s: float = math.inf) -> bool:
     """Returns False if it has stopped after `stint_s`, and the next run goes on from there.
 
-    `count` is told of each summary that is queued. After a failure, the next run posts the same ids again.
+    Each new summary counts for `request`. After a failure, the next run posts the same ids again.
     """
     await primary.writable()
     if not primary.replica.find(tenant) or primary.state.tenants[tenant].gone:
@@ -58,13 +69,12 @@ async def condense(
             while alive := [head.key for head in group if catalog.readable(head.key)]:
                 draft = calls.ArtifactDraft(key, name, SUMMARY, SUMMARY, alive, [], None)
                 fields = tenant, seen, calls.Earlier(), [draft]
-                reply = await ask_primary(primary.mirror, known.shards[0], calls.WriteArtifacts, *fields)
+                reply = await ask_primary(primary.mirror, known.shards[0], calls.WriteArtifacts, *fields, request)
                 [outcome], seen = reply.outcomes, reply.seen
                 status = outcome and outcome[0]
                 if status == "fenced":
                     continue
                 if status == "stored":
-                    count(1)
                     break
                 if status not in ("erased", "unknown_parent") or all(map(catalog.readable, alive)):
                     raise Unavailable("the new records could not all be read")

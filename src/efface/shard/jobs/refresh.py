@@ -126,8 +126,7 @@ async def queue_refresh(jobs: Jobs, call: calls.QueueRefresh) -> None:
             if key not in outdated and is_settled and _is_outdated(slice_, key):
                 outdated |= catalog.descendants(key)
     due = [key for key in in_order if key in outdated and states.can_refresh(catalog, key)]
-    count = partial(jobs.tallies.add, call.request)
-    await changes.change_all(primary, call.tenant, due, states.to_refresh, count=count)
+    await changes.change_all(primary, call.tenant, due, states.to_refresh, request=call.request)
     await primary.committed()  # what an earlier call has queued, too
 
 

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import aclosing
-from functools import partial
 from typing import NoReturn
 
 from efface.api.schemas import JobStatus, LeaseStatus, RecipeBacklog
@@ -44,12 +43,13 @@ class JobService:
         store.as_primary(calls.ReadInputs, inputs.read_inputs)
         store.as_primary(calls.StillUnembedded, blocked.still_unembedded)
         store.as_primary(calls.ExtendLeases, self._extend)
-        store.as_primary(calls.Condense, self._condense)
+        store.as_primary(calls.Condense, nightly.condense_now)
+        store.as_primary(calls.CountQueued, nightly.count_queued)
         store.as_primary(calls.FindSummarised, nightly.find_summarised)
         store.as_primary(calls.QueueRefresh, lambda primary, call: refresh.queue_refresh(self._of(primary), call))
         store.as_primary(calls.CountJobs, self._count)
         store.as_primary(calls.ListBacklog, backlog.list_backlog)
-        store.as_primary(calls.RetryJobs, lambda primary, call: backlog.retry_jobs(self._of(primary), call))
+        store.as_primary(calls.RetryJobs, backlog.retry_jobs)
         store.as_primary(calls.FollowNewModel, backlog.follow_new_model)
 
     def gauges(self) -> dict[str, float]:
@@ -109,13 +109,6 @@ class JobService:
         if (jobs := self._jobs.get(primary)) is None:
             raise Unavailable(f"shard {primary.replica.number} has a new primary")
         return jobs
-
-    async def _condense(self, primary: Primary, call: calls.Condense) -> tuple[int, bool]:
-        """Rebuilds count at the tenant's first shard, whichever shard has called for them."""
-        count = partial(self._of(primary).tallies.add, call.request)
-        await refresh.report(primary, call.tenant, call.request)
-        is_done = await nightly.condense(primary, call.tenant, count, call.stint_s)
-        return count(), is_done
 
     async def _count(self, primary: Primary, call: calls.CountJobs) -> list[RecipeBacklog]:
         return calls.by_recipe(census.of_slices(self._of(primary), backlog.slices_of(primary, call.tenant)))

@@ -20,7 +20,7 @@ from efface.engine.effort import STEP_US, words_us
 from efface.engine.lineage.encoding import Numbers, count_of, encode, union
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
 from efface.shard import calls
-from efface.shard.jobs import changes, deleting, states
+from efface.shard.jobs import changes, deleting, states, tallies
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.fence import Fence
@@ -75,7 +75,7 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
         elif draft.deleted:
             outcomes.append(await _delete(primary, slice_, draft.key, fence))
         else:
-            outcomes.append(_publish(primary, slice_, draft, inheritance, remote, fence))
+            outcomes.append(_publish(primary, slice_, draft, inheritance, remote, fence, call.request))
         if outcomes[-1][0] == "unavailable":
             unanswered.add(draft.key)
         stint.spend(parsing := words_us(draft.content.text) if draft.content else 0)
@@ -179,6 +179,7 @@ def _publish(
     inheritance: Inheritance,
     remote: RemoteParents,
     fence: Fence,
+    request: str,
 ) -> calls.Outcome:
     if refusal := _refusal(slice_, draft, remote):
         return refusal, None
@@ -187,6 +188,7 @@ def _publish(
         items = states.with_children(slice_, [states.posted_again(slice_, old, item)])
     else:
         items = [*(states.children_to_refresh(slice_, draft.key, is_posted=True) if draft.content else ())]
+        items += tallies.raised(slice_, request, draft.key not in slice_.catalog.recipes)
         items.append(with_writes(item, fence.with_write(writes_of(item), item.head.seqno + len(items), draft.mark)))
     item = changes.store(primary, slice_, items)[-1]
     fence.passed([item])
