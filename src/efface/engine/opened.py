@@ -1,0 +1,99 @@
+"""The items that builds have lately read, in the form in which a worker gets them.
+
+A record is a parent of several summaries, and opening it costs as much as a hundred look-ups here. This is content, so
+its slice discards an entry in the step in which the item changes or is hidden, and verification looks through them.
+"""
+
+import asyncio
+from collections.abc import Iterable, Iterator
+
+from msgspec import Struct
+
+from efface.base.tasks import now_s
+
+BUDGET_BYTES = 64 << 20  # for all slices of a store process
+LARGEST_BYTES = 256 << 10
+IDLE_S = 10.0
+_ENTRY_BYTES = 400  # apart from its text and vector
+
+
+class Input(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
+    """A parent of a build, or a chunk to embed."""
+
+    version: int
+    text: str
+    vector: bytes | None
+    whole_bytes: int  # of the text before it was cut; 0 for a chunk
+    id: str = ""  # empty for a probe
+    label: str = ""
+    chunk: int | None = None  # its place, if it is one chunk of a record
+
+
+def _size_of(entry: Input) -> int:
+    return _ENTRY_BYTES + entry.whole_bytes + len(entry.vector or b"")
+
+
+class OpenedBudget:
+    """Empties the caches that are idle, and when there is no room, those that were used longest ago."""
+
+    def __init__(self) -> None:
+        self.nbytes = 0
+        self.used_s: dict[Opened, float] = {}  # of those with entries, the oldest first
+        self._timer: asyncio.TimerHandle | None = None
+
+    def note_use(self, cache: "Opened") -> None:
+        self.used_s.pop(cache, None)
+        self.used_s[cache] = now_s()
+        self._watch()
+
+    def make_room(self, nbytes: int) -> None:
+        while self.used_s and self.nbytes + nbytes > BUDGET_BYTES:
+            next(iter(self.used_s)).shrink()
+
+    def _watch(self) -> None:
+        if self.used_s and self._timer is None:
+            self._timer = asyncio.get_running_loop().call_later(IDLE_S, self._empty_idle)
+
+    def _empty_idle(self) -> None:
+        self._timer = None
+        for cache in [cache for cache, used_s in self.used_s.items() if used_s + IDLE_S <= now_s()]:
+            cache.clear()
+        self._watch()
+
+
+class Opened:
+    """Of one slice, by the keys of readable items."""
+
+    def __init__(self, budget: OpenedBudget) -> None:
+        self._budget = budget
+        self._entries: dict[bytes, Input] = {}
+
+    def __iter__(self) -> Iterator[bytes]:
+        return iter(self._entries)
+
+    def find(self, keys: Iterable[bytes]) -> list[Input | None]:
+        if self._entries:
+            self._budget.note_use(self)
+        return list(map(self._entries.get, keys))
+
+    def keep(self, entries: dict[bytes, Input]) -> None:
+        """They were read in this step, and are not here yet."""
+        if small := {key: entry for key, entry in entries.items() if entry.whole_bytes <= LARGEST_BYTES}:
+            self._budget.make_room(nbytes := sum(map(_size_of, small.values())))
+            self._entries |= small
+            self._budget.nbytes += nbytes
+            self._budget.note_use(self)
+
+    def discard(self, keys: Iterable[bytes]) -> None:
+        if self._entries:
+            self._budget.nbytes -= sum(map(_size_of, map(self._entries.pop, self._entries.keys() & keys)))
+            if not self._entries:
+                self._entries = {}  # a dictionary that is emptied stays as large as it was
+                del self._budget.used_s[self]
+
+    def shrink(self) -> None:
+        """By the oldest eighth."""
+        self.discard(list(self._entries)[: len(self._entries) // 8 + 64])
+
+    def clear(self) -> None:
+        self.discard(list(self._entries))
