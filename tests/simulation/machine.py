@@ -14,7 +14,9 @@ from efface.base.net.rpc import Address
 from efface.base.notices import Notices
 from efface.base.versions import SPOKEN
 from efface.bundle.stores.objects import ObjectStore
+from efface.cluster.control import follower
 from efface.cluster.control.local_log import DATABASE, LocalLog
+from efface.cluster.control.shared import ring_of
 from efface.cluster.etcd.calls import (
     Bar,
     BootWitnessed,
@@ -32,7 +34,6 @@ from efface.engine.index.reader import IndexReader
 from efface.engine.index.writer import IndexHeap
 from efface.engine.storage.cipher import Cipher
 from efface.node import roles
-from efface.node.context import BOARD_BYTES
 from efface.server.service import NodeService
 from tests.fakes.disk import PowerCut
 from tests.simulation.archive import Mounted
@@ -47,6 +48,22 @@ if TYPE_CHECKING:
     from tests.simulation.world import World
 
 EPOCH_MS = 1_800_000_000_000
+
+
+CELLS_BYTES, LOG_MEMORY_BYTES = 128 << 10, 32 << 10  # so little that the ring wraps, and the sieve has to grow
+
+
+class HeldRing:
+    """A fault that delays a process's `Follow` is meant to make it lag the log, so the ring then gives it nothing."""
+
+    def __init__(self, env: Environment) -> None:
+        self._ring, self._end = ring_of(env), env.net
+
+    def page(self, after: int) -> list[bytes]:
+        return [] if isinstance(self._end, Endpoint) and self._end.is_follow_held else self._ring.page(after)
+
+
+follower.ring_of = HeldRing
 
 
 class Machine:
@@ -91,7 +108,7 @@ class Machine:
         settings = self.config.settings
         self.running = True
         self.world.wires.unpowered.discard(self.name)
-        self._boot, self._board = self._random.getrandbits(62), bytearray(BOARD_BYTES // 8)
+        self._boot, self._board = self._random.getrandbits(62), bytearray(CELLS_BYTES + LOG_MEMORY_BYTES)
         self._presence = SimulatedPresence(self.host, self.world.presences)
         self.arena = create_arena(settings.stores, settings.workers, self.world.shape.index_memory_mb)
         warden = self._endpoint(Address(self.name, "supervisor"))
@@ -175,7 +192,7 @@ class Machine:
         return self.ends[address]
 
     def _spawn(self, address: Address) -> None:
-        end, board = self._endpoint(address), SharedCounters(self._board, self.config.settings.workers)
+        end, board = self._endpoint(address), SharedCounters(self._board, self.config.settings.workers, CELLS_BYTES)
         env = Environment(self.config, address, self._boot, end, self.disk, board, self._wall_ms, self.databases.open)
         self.envs[address], env.era, end.era, env.speaks = env, self.era, self.era.number, self.speaks
         env.presence = self._presence

@@ -12,6 +12,7 @@ from efface.base.net import wire
 from efface.base.net.handlers import Answer, Handlers
 from efface.base.net.roll import Roll
 from efface.base.net.rpc import ANY, Address, Call
+from efface.cluster.control.calls import Follow
 from tests.simulation.loop import Process, VirtualLoop
 
 Tap = Callable[[Address, Address, Call[Any]], float | None]  # sees each call, and may return a delay for it
@@ -73,6 +74,7 @@ class Endpoint:
         self.handlers: dict[type, Callable[[Any], Any]] = {}  # for a test that calls one with no network
         self.answering: dict[Answer, None] = {}
         self.roll, self.era = Roll(), 0
+        self.is_follow_held = False
         wires.endpoints[me] = self
 
     def close(self, reset: bool) -> None:
@@ -96,6 +98,8 @@ class Endpoint:
         wires, loop, kind, body = self._wires, self._loop, type(request), wire.encode(request)
         reply, context = loop.create_future(), self.process.context
         delay_s = sum(tap(self.me, to, request) or 0 for tap in list(wires.taps)) if wires.taps else 0
+        if isinstance(request, Follow) and request.follower:
+            self.is_follow_held = delay_s > 0
         if self.process.dead:
             return reply
         if len(body) > wire.MAX_FRAME_BYTES:

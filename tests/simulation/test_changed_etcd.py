@@ -2,10 +2,12 @@
 
 import asyncio
 import copy
+from unittest.mock import patch
 
 import pytest
 
 from efface.base.tasks import attempt
+from efface.cluster.bundling.appender import Appender
 from tests.fakes.control_store import Entries
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
@@ -61,10 +63,11 @@ async def test_a_node_leaves_a_fork_that_the_store_has_been_trimmed_past(shop):
     n1.kill()
     n2.kill()
     n3.kill()
-    n3.start()
-    await reach("an entry that only n3 has", lambda: etcd.entries.tip.position > backup)
-    await asyncio.sleep(1)
-    n3.kill()
+    with patch.object(Appender, "beat", lambda _: None):  # or the bundle may have that entry too
+        n3.start()
+        await reach("an entry that only n3 has", lambda: etcd.entries.tip.position > backup)
+        await asyncio.sleep(1)
+        n3.kill()
     forked_at = etcd.entries.tip.position
     etcd.restore(backup)
     n1.start()

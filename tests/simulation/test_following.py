@@ -357,7 +357,7 @@ async def test_a_record_that_is_written_again_is_condensed_again(shop):
     await shop.ask("condense")
     await asyncio.sleep(5)
     [hit] = (await shop.ask("search", s.Search(text="first second third", kinds=["summary"]))).hits
-    assert hit.text == "second + third"
+    assert sorted(hit.text.split(" + ")) == ["second", "third"]  # one gains a subject, so either may be first
 
 
 @simulated()

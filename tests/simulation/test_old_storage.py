@@ -3,6 +3,7 @@
 import asyncio
 
 from efface.api import schemas as s
+from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
 from efface.cluster.control import commands as c
 from efface.cluster.etcd.calls import Standing
@@ -122,6 +123,8 @@ def held_swap(lands_first: bool):
         with bundle_away(world, "n1", "n2"):
             asking = world.spawn(attempt(clients.erase(erased, "n3")))
             await held.reached.wait()
+            while not n3.envs[Address("n3", "log")].board.announced():  # then it lacks only the bundle
+                await asyncio.sleep(0.001)
         with cut_off(clients, "n3"):
             for name in "n1", "n2":
                 world.machines[name].kill(power=True)

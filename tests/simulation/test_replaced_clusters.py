@@ -189,6 +189,8 @@ async def test_a_restore_that_cannot_write_to_the_bundle_leaves_no_claim(shop):
     for machine in shop.world.machines.values():
         machine.start()
     await shop.settle()
+    envs = [env for machine in shop.world.machines.values() for env in machine.envs.values()]
+    assert await within(1, lambda: all(env.board.lease_ends_s() > env.uptime_s() + 20 for env in envs))
     with bundle_away(shop.world):
         await asyncio.sleep(20)
         assert await attempt(shop.once("get_record", id="a"))

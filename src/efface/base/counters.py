@@ -10,11 +10,14 @@ _LOOK_ENDS = 1
 _WIDTH = 2
 _LEASE_ENDS = 3
 _BEATS_SEEN = 4
+_KNOWN_ANNOUNCED = 5
+_KNOWN_BUNDLED = 6
 _ANNOUNCED = 8  # one for each serving process
 _LOADS = 256  # three for each serving process
 _AT_WORK = 512  # one for each store process
 _PURGING = 768  # one for each store process
 _APPLIED = 1024  # one for each store process
+_DUE = 1536  # one for each store process
 _SERVING = 2048  # one for each shard
 _FLIPPED = 3072  # one for each shard
 _HIDING = 4096  # one for each shard: how many tenants
@@ -36,8 +39,9 @@ def _tag(sealed_name: bytes) -> int:
 
 
 class SharedCounters:
-    def __init__(self, memory: mmap | bytearray, workers: int) -> None:
-        self._cells = memoryview(memory).cast("q")
+    def __init__(self, memory: mmap | bytearray, workers: int, cells_bytes: int = 1 << 20) -> None:
+        self._cells = memoryview(memory)[:cells_bytes].cast("q")
+        self.log_memory = memoryview(memory)[cells_bytes:]  # see cluster/control/shared.py
         self._announced = self._cells[_ANNOUNCED : _ANNOUNCED + workers]
         self._loads = self._cells[_LOADS : _LOADS + 3 * workers]
 
@@ -49,6 +53,20 @@ class SharedCounters:
     def learn_head(self, position: int) -> None:
         """Ends the doubt after a boot. The position must come from a write to the control store since then."""
         self._cells[_LEARNT_HEAD] = position
+
+    def announced(self) -> int:
+        """A position of this node's log that every later round will learn of (cluster/control/settling.py)."""
+        return self._cells[_KNOWN_ANNOUNCED]
+
+    def raise_announced(self, position: int) -> None:
+        self._cells[_KNOWN_ANNOUNCED] = max(self.announced(), position)
+
+    def bundled(self) -> int:
+        """The same of a position that no restore can take back."""
+        return self._cells[_KNOWN_BUNDLED]
+
+    def raise_bundled(self, position: int) -> None:
+        self._cells[_KNOWN_BUNDLED] = max(self.bundled(), position)
 
     def look_ends_s(self) -> float:
         """Until when the node may take the recovery bundle to be its cluster's (cluster/bundling/lookout.py)."""
@@ -118,6 +136,13 @@ class SharedCounters:
 
     def is_hiding_any(self, shard: int) -> bool:
         return self._cells[_HIDING + shard] > 0
+
+    def lag(self, store: int, head: int) -> int:
+        """How many entries this store process is behind, unless none of those concerns it."""
+        return max(head - self.applied(store), 0) if self.applied(store) < self._cells[_DUE + store] else 0
+
+    def set_due(self, store: int, position: int) -> None:
+        self._cells[_DUE + store] = position
 
     def is_hiding(self, shard: int, tenant: bytes) -> bool:
         """Whether the tenant with this sealed name may have dead bits yet to be set. Ask after `applied`."""

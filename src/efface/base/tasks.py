@@ -15,6 +15,18 @@ def now_s() -> float:
     return asyncio.get_running_loop().time()
 
 
+def to_tick_s(interval_s: float) -> float:
+    """About this long, for a loop that runs all the time: it ends at a multiple of the interval on the clock.
+
+    A process that has slept wakes to cold caches, which costs more than most steps do. So its loops wake together, and
+    with those of the node's other processes that they call. Loops slower than once a second are left as they are.
+    """
+    if not 0 < interval_s <= 1:
+        return interval_s
+    now = now_s()
+    return round(now / interval_s + 1) * interval_s - now
+
+
 class Signal:
     """Wakes everyone who waits. They look again at whatever they were waiting for."""
 

@@ -10,6 +10,7 @@ from efface.erasure.ledger import Ledger
 
 TURN_S = 0.5  # each control node leaves it to those before it for this long
 GAP_S = 0.05
+STAGE_S = 1.0  # a stage waits so long for the completion, since a small purge can show them all at once
 
 
 async def note_bundled(mirror: StateFollower, ledger: Ledger) -> NoReturn:
@@ -22,7 +23,9 @@ async def note_bundled(mirror: StateFollower, ledger: Ledger) -> NoReturn:
 
     while True:
         await mirror.wait_until(lambda: ledger.unshown and me in state.control)
+        turn = state.control.index(me)
+        await attempt(mirror.changed.until(lambda: ledger.tally.proven, STAGE_S, "nothing is complete yet"))
         oldest = ledger.unshown
-        await asyncio.sleep(GAP_S + TURN_S * state.control.index(me))
-        if ledger.unshown == oldest:
+        await asyncio.sleep(GAP_S + TURN_S * turn)
+        if oldest and ledger.unshown == oldest:
             await attempt(note())

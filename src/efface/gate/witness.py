@@ -10,7 +10,6 @@ from functools import partial
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import ANY, Address, Call
-from efface.cluster.control import local_log
 from efface.cluster.control.marks import Marks
 from efface.cluster.control.model import majority
 from efface.cluster.control.state import ClusterState
@@ -38,12 +37,12 @@ def serve_witness(env: Environment) -> None:
 class Announcer:
     def __init__(self, env: Environment, state: ClusterState) -> None:
         self._env, self._state = env, state
-        self._marks = Marks(env.open_database(local_log.DATABASE))
+        self._marks = Marks.of(env)
         self.announced = 0
 
     async def announce(self, position: int) -> None:
         """Returns once every later round will learn of this position, which the state must have reached."""
-        if position <= self.announced:
+        if position <= max(self.announced, self._env.board.announced()):
             return
         # While the control nodes change, readers may be asking either set.
         quorums = [nodes for nodes in (self._state.control, self._state.former_control) if nodes]

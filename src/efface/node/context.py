@@ -8,7 +8,7 @@ from efface.base.net.rpc import Address
 from efface.base.presence import Presence
 from efface.server.http.balancing import Inbox
 
-BOARD_BYTES = 1 << 20
+BOARD_BYTES = 65 << 20  # most is for a filter of 30 million tombstones. Only what is written takes memory
 
 
 @dataclass(frozen=True)

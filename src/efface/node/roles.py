@@ -41,7 +41,7 @@ from efface.erasure.queries import StatusQueries
 from efface.erasure.showing import note_bundled
 from efface.erasure.signing import signer_of
 from efface.gate.gate import Gate
-from efface.gate.witness import serve_witness
+from efface.gate.witness import Announcer, serve_witness
 from efface.node.calls import Usage
 from efface.placement.health import Health
 from efface.placement.lost import LostShards
@@ -81,7 +81,8 @@ async def run_log(
     async def show_state() -> None:
         on_state(log.state)
 
-    await together(every(1.0, show_state), log.run(witness), witness.run(), recovery.run(), revocations.run())
+    following = log.run(witness, Announcer(env, log.state).announce)
+    await together(every(1.0, show_state), following, witness.run(), recovery.run(), revocations.run())
 
 
 async def run_steward(

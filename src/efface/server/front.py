@@ -30,7 +30,7 @@ class Front:
         self.digests, self.sealer = self.env.digests, self.env.sealer
         self.names = Names(self.state, self.digests)
         self.readers = Readers(mirror)
-        self.tombstones = local_log.Tombstones(self.env.open_database(local_log.DATABASE))
+        self.tombstones = local_log.Tombstones.of(self.env)
         self.tenant_key = lru_cache(65536)(self.digests.tenant)
         self._announcer = Announcer(self.env, self.state)
 

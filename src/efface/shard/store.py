@@ -48,7 +48,7 @@ class Store:
         """`sealing` gives the cipher of a shard's replica, and the folder in which it has its own."""
         self.mirror, self.env, self.state = mirror, mirror.env, mirror.state
         env = self.env
-        door = Door(self.state, local_log.Tombstones(env.open_database(local_log.DATABASE)))
+        door = Door(self.state, local_log.Tombstones.of(env))
 
         def context(shard: int) -> EngineContext:
             cipher, folder = sealing(shard)

@@ -65,7 +65,7 @@ class Appender:
 
     async def append(self, position: int, link: bytes, is_noted: bool = False) -> int:
         await self._log.reach(position)
-        if self._log.archive.link(position) != link or not self._state.bundle.shared or not self._site.booted:
+        if self._log.feed.link(position) != link or not self._state.bundle.shared or not self._site.booted:
             raise Unavailable(f"{self._env.node} cannot write to the recovery bundle yet")
         if position > self.held:
             self._wanted, before = max(self._wanted, position), self._failure
@@ -129,7 +129,7 @@ class Appender:
         position = _end(parts) + len(entries)
         stamps = {node: max(stamp, tail.stamps.get(node, 0)) for node, stamp in self.stamps.items()}
         tail = replace(
-            tail, generation=self._state.bundle.generation, position=position, link=self._log.archive.link(position),
+            tail, generation=self._state.bundle.generation, position=position, link=self._log.feed.link(position),
             writer=self._env.node, stamps=tail.stamps | stamps, parts=parts, entries=entries,
         )  # fmt: skip
         async with self._site.within(CALL_S):

@@ -19,7 +19,7 @@ class Noting:
     def __init__(self, env: Environment, state: ClusterState, site: Site) -> None:
         self._env, self._state, self._site = env, state, site
         self._wanted = self._noted = 0
-        self._last: tuple[str, Tail] | None = None  # its own last write, and where
+        self._last: tuple[str, Bundle, Tail] | None = None  # its own last write, and where
         self._failure: Unavailable | None = None
         self._asked, self._ended = Signal(), Signal()
 
@@ -65,14 +65,15 @@ class Noting:
     async def _write(self) -> None:
         known, marker, position = self._state.bundle, self._state.snapshots.marker, self._wanted
         last, self._last, place = self._last, None, self._env.settings.snapshot_dir
-        beside = Bundle.of(self._env.config, self._site.open_store(place))
+        last = last if last and last[0] == place else None
+        beside = last[1] if last else Bundle.of(self._env.config, self._site.open_store(place))
         async with self._site.within(10 * BEAT_S, place):
-            old = last[1] if last and last[0] == place else await self._read(beside)
+            old = last[2] if last else await self._read(beside)
             if not (old and old.origin == known.origin) and not (marker and await beside.store.get(marker)):
                 raise ArchiveError(f"the snapshots are missing from {place}")
             if not old or (old.generation, old.position) < (known.generation, position):
                 new = Tail(known.origin, known.generation, position, tag=old.tag if old else None)
-                self._last = place, await beside.swap(new, POSITION)
+                self._last = place, beside, await beside.swap(new, POSITION)
         self._noted = position
 
     async def _read(self, beside: Bundle) -> Tail | None:

@@ -82,7 +82,7 @@ class OutsideWitness:
     async def _ask_in_turn(self, position: int, is_noted: bool, deadline_s: float) -> str:
         """Asks the log's hub, which has each entry first, so that swaps seldom race. Returns why no node wrote."""
         env, problem = self._env, ""
-        call = calls.AppendToBundle(position, self._log.archive.link(position), is_noted := self._needs_note(is_noted))
+        call = calls.AppendToBundle(position, self._log.feed.link(position), is_noted := self._needs_note(is_noted))
         for node in sorted(self._log.hubs.in_order(), key=lambda node: now_s() < self._passed_by.get(node, 0)):
             try:
                 held = await env.net.call(Address(node, "log"), call, TURN_S)

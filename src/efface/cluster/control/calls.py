@@ -4,7 +4,7 @@ import math
 
 from msgspec import Struct
 
-from efface.base.net.rpc import Call
+from efface.base.net.rpc import Address, Call
 from efface.cluster.control.commands import Command, Rejoin, Restarted, Stopping, Swept
 
 
@@ -38,10 +38,11 @@ class ProvenThrough(Call[int]):
 
 
 class Follow(Call[list[bytes]]):
-    """The entries past a position, waiting up to `wait_s` for one."""
+    """The entries past a position, waiting about `wait_s` for one that concerns the follower."""
 
     after: int
     wait_s: float
+    follower: Address | None = None
 
 
 class Beyond(Call[list[bytes] | None]):
@@ -61,9 +62,12 @@ class Introduce(Call[bool]):
 
 
 class Chase(Call[None]):
-    """The log is known to reach this position: fetch it from wherever it is."""
+    """The log is known to reach this position: fetch it from wherever it is, and hand it to the follower."""
+
+    own_node_only = True
 
     position: int
+    follower: Address
 
 
 class Propose(Call[int]):
@@ -78,6 +82,9 @@ class Propose(Call[int]):
 class Appended(Struct, array_like=True):
     position: int
     entries: list[bytes]
+    link: bytes  # of the entry at that position
+    is_announced: bool
+    is_bundled: bool
 
 
 class Forward(Call[Appended]):

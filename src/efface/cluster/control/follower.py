@@ -1,19 +1,24 @@
-"""One process's copy of the cluster state, kept up to date from the node's log process."""
+"""One process's copy of the cluster state, kept up to date from the node's log process.
+
+Entries that do not concern the process come late (feed.py), unless it asks for them with `reach` or `chase`.
+"""
 
 import asyncio
 from collections.abc import Callable
 
 from efface.base.environment import Environment
 from efface.base.net.rpc import Address
-from efface.base.tasks import Signal, insist, now_s
+from efface.base.tasks import Signal, attempt, insist, now_s
 from efface.cluster.control import admissions, calls
 from efface.cluster.control import commands as c
 from efface.cluster.control.images import fetch_state
 from efface.cluster.control.model import majority
 from efface.cluster.control.proposals import PROPOSAL_S
+from efface.cluster.control.shared import ring_of
 from efface.cluster.control.state import ClusterState
 
 FOLLOW_S = 5.0
+RETRY_S = 0.1
 REACH_S = 2.0
 PROPOSE_S = PROPOSAL_S + 1
 BUNDLE_S = 6.0
@@ -43,7 +48,8 @@ class StateFollower:
         self.on_command: list[Callable[[c.Entry, c.Command], None]] = []
         self.on_entry: list[Callable[[], None]] = []
         self._log = Address(env.node, "log")
-        self._chased = self._bundled = self._published = 0
+        self._ring, self._stirred = ring_of(env), asyncio.Event()
+        self._wanted = self._chased = self._bundled = self._published = 0
         learn_members(env, state)
         env.adopt(state.settings.values)
 
@@ -60,25 +66,51 @@ class StateFollower:
     async def run(self) -> None:
         state = self.state
         while True:
-            page = await insist(lambda: self.env.net.call(self._log, calls.Follow(state.position, FOLLOW_S), 30))
-            for raw in page:
-                entry = c.decode(raw)
-                state.position = entry.position
-                for command in entry.commands:
-                    apply(self.env, state, command)
-                    for on_command in self.on_command:
-                        on_command(entry, command)
-                for on_entry in self.on_entry:
-                    on_entry()
-                if len(raw) > LARGE_ENTRY_BYTES:  # hiding thousands of people takes a second, and others wait
-                    break
-            self.changed.notify()
+            call = calls.Follow(state.position, FOLLOW_S, self.env.me)
+            asked = asyncio.ensure_future(self.env.net.call(self._log, call, 30))
+            asked.add_done_callback(lambda _: self._stirred.set())
+            try:
+                while not asked.done():
+                    await self._catch_up()
+            finally:
+                asked.cancel()
+            if (page := await attempt(asked)) is None:
+                await asyncio.sleep(RETRY_S)
+            else:
+                self._take(page[state.position - call.after :])
+
+    async def _catch_up(self) -> None:
+        """One step towards the position that is wanted, or a wait for something to do."""
+        self._stirred.clear()
+        if self.state.position < self._wanted:
+            if page := self._ring.page(self.state.position):
+                self._take(page)
+                return await asyncio.sleep(0)
+            if self._chased < self._wanted:
+                self._chased, call = self._wanted, calls.Chase(self._wanted, self.env.me)
+                asyncio.ensure_future(self.env.net.call(self._log, call, REACH_S)).add_done_callback(self._chase_ended)
+        await self._stirred.wait()
+        return None
+
+    def _take(self, page: list[bytes]) -> None:
+        state = self.state
+        for raw in page:
+            entry = c.decode(raw)
+            state.position = entry.position
+            for command in entry.commands:
+                apply(self.env, state, command)
+                for on_command in self.on_command:
+                    on_command(entry, command)
+            for on_entry in self.on_entry:
+                on_entry()
+            if len(raw) > LARGE_ENTRY_BYTES:  # hiding thousands of people takes a second, and others wait
+                break
+        self.changed.notify()
 
     def chase(self, position: int) -> None:
-        if position > self._chased:
-            self._chased = position
-            asked = asyncio.ensure_future(self.env.net.call(self._log, calls.Chase(position), REACH_S))
-            asked.add_done_callback(self._chase_ended)
+        if position > self.state.position:
+            self._wanted = max(self._wanted, position)
+            self._stirred.set()
 
     def _chase_ended(self, asked: asyncio.Future[None]) -> None:
         if asked.cancelled() or asked.exception():
@@ -92,7 +124,7 @@ class StateFollower:
 
     async def bundled(self, position: int) -> None:
         """Waits until no restore or recovery can take back the log through this position, before a reply shows it."""
-        if position > max(self._bundled, self.state.bundle.holds):
+        if position > max(self._bundled, self.state.bundle.holds, self.env.board.bundled()):
             held = await self.env.net.call(self._log, calls.AwaitBundle(position), BUNDLE_S)
             self._bundled = max(self._bundled, held)
 
@@ -115,5 +147,5 @@ class StateFollower:
     async def propose(self, *commands: c.Command) -> int:
         """Appends the commands and applies them here. Whether they took effect shows in the state."""
         position = await self.env.net.call(self._log, calls.Propose(list(commands), now_s() + PROPOSAL_S), PROPOSE_S)
-        await self.changed.until(lambda: self.state.position >= position, REACH_S, "this node lags the control log")
+        await self.reach(position)
         return position

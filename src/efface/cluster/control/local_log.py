@@ -8,15 +8,23 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import apsw
+import numpy as np
 
-from efface.base.digests import unpack
+from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.environment import Environment
 from efface.cluster.control import commands as c
+from efface.cluster.control.shared import sieve_of
+from efface.cluster.control.sieve import Sieve
 from efface.cluster.control.state import ClusterState
 from efface.cluster.control.store import Tip
 
 DATABASE = "log"
 PAGE_BYTES = 1 << 20
-INDEX_STEP_BYTES = 4096
+UNINDEXED_ROW_BYTES = 4096
+ROWS_A_SORT = 1024
+INDEXED_A_STEP = 256
+
+_NO_SIEVE = Sieve(memoryview(b""))
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS entries (position INTEGER PRIMARY KEY, raw BLOB NOT NULL);
@@ -30,6 +38,7 @@ CREATE TABLE IF NOT EXISTS reaching (tenant BLOB, position INTEGER, PRIMARY KEY 
 CREATE TABLE IF NOT EXISTS unindexed (id INTEGER PRIMARY KEY, position INTEGER NOT NULL, digests BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS checkpoint (only INTEGER PRIMARY KEY, state BLOB NOT NULL);
 """
+_ADD_TOMBSTONES = "INSERT OR IGNORE INTO tombstones SELECT value, ? FROM carray(?) RETURNING digest"
 _LOG_SUBJECT = """
 INSERT INTO subjects VALUES (?1, ?2, ?3, ?3)
 ON CONFLICT DO UPDATE SET position = min(position, ?3), latest = max(latest, ?3)
@@ -42,8 +51,8 @@ def _rows(subjects: dict[bytes, bytes], position: int) -> list[tuple[bytes, byte
 
 
 class LocalLog:
-    def __init__(self, db: apsw.Connection) -> None:
-        self._db = db
+    def __init__(self, db: apsw.Connection, sieve: Sieve = _NO_SIEVE) -> None:
+        self._db, self._sieve = db, sieve
         db.execute(_SCHEMA)
 
     def tip(self) -> Tip:
@@ -56,38 +65,49 @@ class LocalLog:
         return c.link_of(raw) if raw else b""
 
     def append(self, entries: Sequence[tuple[c.Entry, bytes]], *, sync: bool = False) -> None:
+        erased = list[tuple[list[bytes], int]]()
         with self._synced() if sync else contextlib.nullcontext(), self._db:
             for entry, raw in entries:
                 self._db.execute("INSERT INTO entries VALUES (?, ?)", (entry.position, raw))
                 for command in entry.commands:
                     match command:
                         case c.Erase():
-                            self._insert("tombstones", command.digests, entry.position)
-                        case c.LogReached():
-                            starts = range(0, len(command.records), INDEX_STEP_BYTES)
-                            steps = [(entry.position, command.records[at : at + INDEX_STEP_BYTES]) for at in starts]
-                            self._db.executemany("INSERT INTO unindexed VALUES (NULL, ?, ?)", steps)
+                            digests = apsw.carray(tuple(sorted(unpack(command.digests))))
+                            added = self._db.execute(_ADD_TOMBSTONES, (entry.position, digests))
+                            erased.append(([digest for (digest,) in added], entry.position))
+                        case c.LogReached(records=records):
+                            starts = range(0, len(records), UNINDEXED_ROW_BYTES)
+                            rows = [(entry.position, records[at : at + UNINDEXED_ROW_BYTES]) for at in starts]
+                            self._db.executemany("INSERT INTO unindexed VALUES (NULL, ?, ?)", rows)
                             self._db.execute("REPLACE INTO reaching VALUES (?, ?)", (command.tenant, entry.position))
                         case c.LogSubjects():
                             logged_at = 0 if command.is_backdated else entry.position
                             self._db.executemany(_LOG_SUBJECT, _rows(command.subjects, logged_at))
                         case c.RetractSubjects():
                             self._db.executemany(_RETRACT_SUBJECT, _rows(command.subjects, command.seen))
+        for some, position in erased:
+            self._sieve.add(some, position)
 
-    def index_reached(self, steps: int) -> bool:
-        """Returns whether there were any. A burst reaches so many that erasures would wait if they went in at once."""
-        with self._db:
-            rows: list[Any] = self._db.execute("SELECT * FROM unindexed ORDER BY id LIMIT ?", (steps,)).fetchall()
-            for number, position, digests in rows:
-                self._insert("reached", digests, position)
-                self._db.execute("DELETE FROM unindexed WHERE id = ?", (number,))
-        return bool(rows)
+    def index_reached(self) -> Iterator[None]:
+        """A short step at a time. In the order of their digests, or nearly each would cost the write of a page."""
+        query = "SELECT * FROM unindexed ORDER BY id LIMIT ?"
+        while rows := list[Any](self._db.execute(query, (ROWS_A_SORT,))):
+            _, positions, packed = zip(*rows, strict=True)
+            digests = np.frombuffer(b"".join(packed), f"V{DIGEST_BYTES}")
+            reached_at = np.repeat(positions, [len(some) // DIGEST_BYTES for some in packed])
+            order = digests.view(">u2")[:: DIGEST_BYTES // 2].astype(np.uint16).argsort(kind="stable")
+            for step in np.split(order, range(INDEXED_A_STEP, len(order), INDEXED_A_STEP)):
+                with self._db:
+                    pairs = zip(digests[step].tolist(), reached_at[step].tolist(), strict=True)
+                    self._db.executemany("INSERT OR IGNORE INTO reached VALUES (?, ?)", pairs)
+                yield
+            # By all columns, since another run may have taken these rows meanwhile, and their ids are used again.
+            with self._db:
+                self._db.executemany("DELETE FROM unindexed WHERE id = ? AND position = ? AND digests = ?", rows)
 
-    def _insert(self, table: str, digests: bytes, position: int) -> None:
-        self._db.execute(
-            f"INSERT OR IGNORE INTO {table} SELECT value, ? FROM carray(?)",
-            (position, apsw.carray(tuple(sorted(unpack(digests))))),
-        )
+    def tombstones(self, after: bytes, most: int) -> list[bytes]:
+        query = "SELECT digest FROM tombstones WHERE digest > ? ORDER BY digest LIMIT ?"
+        return [digest for (digest,) in self._db.execute(query, (after, most))]
 
     def read(self, after: int) -> list[bytes]:
         """About a page of the entries past a position."""
@@ -139,12 +159,18 @@ def empty_write_ahead_log(db: apsw.Connection) -> None:
 class Tombstones:
     """The other processes' view of the archive. It is never behind what they have applied."""
 
-    def __init__(self, db: apsw.Connection) -> None:
-        self._db = db
+    def __init__(self, db: apsw.Connection, sieve: Sieve = _NO_SIEVE) -> None:
+        self._db, self._sieve = db, sieve
+
+    @classmethod
+    def of(cls, env: Environment) -> "Tombstones":
+        return cls(env.open_database(DATABASE), sieve_of(env))
 
     def among(self, digests: Sequence[bytes], through: int) -> set[bytes]:
         """Those of the digests that were erased at or before a position."""
-        return self._among("tombstones", digests, through)
+        known, doubtful = self._sieve.sift(digests)
+        erased = self._among("tombstones", doubtful, through)
+        return erased.union([digest for digest, position in known.items() if position <= through]) if known else erased
 
     def newest(self, digests: Sequence[bytes]) -> int:
         """The position of the last of these erasures, each counted from when it was first asked for."""

@@ -8,7 +8,6 @@ import asyncio
 import itertools
 import logging
 import math
-from collections import deque
 from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Protocol
@@ -22,13 +21,18 @@ from efface.cluster.control import calls, local_log, rescue
 from efface.cluster.control import commands as c
 from efface.cluster.control.admissions import Admissions, entrusting
 from efface.cluster.control.ballots import Acceptor, Poll, Proposer
+from efface.cluster.control.feed import Feed
 from efface.cluster.control.follower import apply, learn_members
 from efface.cluster.control.hubs import FORWARD_S, Hubs
 from efface.cluster.control.images import Images
+from efface.cluster.control.indexing import Indexing
 from efface.cluster.control.introductions import Introductions
 from efface.cluster.control.marks import Marks, position_of
 from efface.cluster.control.model import majority, without
 from efface.cluster.control.proposals import PROPOSAL_S, Proposal, Proposals, checked_size
+from efface.cluster.control.settling import Settling, Step
+from efface.cluster.control.shared import sieve_of
+from efface.cluster.control.spacing import Spacing, erases
 from efface.cluster.control.store import ControlStore, Tip
 from efface.cluster.control.tips import entries_beyond
 from efface.cluster.etcd.calls import BootWitnessed, GetStanding
@@ -36,11 +40,9 @@ from efface.cluster.keys import replica_keys
 
 log = logging.getLogger(__name__)
 
-BURST_CALLS, BURST_S = 16, 0.25  # so many erasure calls in this time are a burst
-BURST_GAP_S = 0.025
+TIMER_S = 0.001  # the shortest wait that the event loop can keep
 WATCH_GRACE_S = 0.004  # a healthy watch delivers within this, which saves a read
 PEER_S = 0.5
-INDEX_PAUSE_S = 0.01
 CHECKPOINT_S = 10.0
 PURGE_S, LONGEST_UNSYNCED_S, UNSYNCED_BYTES = 30.0, 120.0, 4 << 20  # how long a purge may put a checkpoint off
 RESCUED = "control/rescued"  # erasures that a forked control store has lost
@@ -53,14 +55,15 @@ class Outside(Protocol):
 
     async def join(self) -> None: ...
 
-    async def hold(self, position: int) -> int: ...
+    async def hold(self, position: int, is_noted: bool = False) -> int: ...
 
 
 class Log:
     def __init__(self, env: Environment, store: ControlStore, disk_is_current: bool) -> None:
         self._env, self._store, self._disk_is_current = env, store, disk_is_current
-        db = env.open_database(local_log.DATABASE)
-        self.archive, self._marks = local_log.LocalLog(db), Marks(db)
+        sieve = sieve_of(env)
+        self.archive, self._marks = local_log.LocalLog(env.open_database(local_log.DATABASE), sieve), Marks.of(env)
+        self._indexing = Indexing(self.archive, sieve)
         self.state = self.archive.last_checkpoint()
         self._durable = self.state.position
         self._is_store_outside = bool(env.config.settings.etcd_endpoints)
@@ -73,13 +76,11 @@ class Log:
                 self._apply(c.decode(raw))
         self.tip = self.archive.tip()
         self._index_all_reached()
-        self.grown = Signal()
+        self.grown, self.feed = Signal(), Feed(env, self.state, self.archive)
         self._known_head = 0
         self._behind = Signal()
         self._proposals, self._proposal_ids = Proposals(), itertools.count(env.boot)
-        self._erasures_came_s = deque([-BURST_S] * BURST_CALLS, BURST_CALLS)
-        self._erasures_taken_s = deque([-math.inf] * BURST_CALLS, BURST_CALLS)
-        self._queued = Signal()
+        self._queued, self._spacing = Signal(), Spacing()
         self.hubs = Hubs(env, self.state)
         self._appending_since_s = math.inf
         self._is_refused = self._store_doubted = self._admitted = False
@@ -90,14 +91,15 @@ class Log:
         learn_members(env, self.state)
         env.adopt(self.state.settings.values)
 
-    async def run(self, outside: Outside) -> None:
+    async def run(self, outside: Outside, announce: Step) -> None:
         self._leave_earlier_era()
+        self._settling = Settling(self._env.board, self._spacing, announce, partial(outside.hold, is_noted=True))
         net = self._env.net
         net.handle(calls.GetState, Images(self.state).part)
-        net.handle(calls.Follow, self._follow)
+        net.handle(calls.Follow, self.feed.follow)
         net.handle(calls.Beyond, self._beyond)
         net.handle(Poll, self._acceptor.answer)
-        net.handle(calls.Chase, lambda call: self._chase(call.position))
+        net.handle(calls.Chase, self._chase_for)
         net.handle(calls.Propose, lambda call: self.propose(call.commands, deadline_s=call.deadline_s))
         net.handle(calls.Forward, self._forwarded)
         net.handle(calls.CanAppend, self._can_append)
@@ -110,7 +112,9 @@ class Log:
             self._introductions.run(),
             self._announce_boot(outside),
             every(CHECKPOINT_S, self._checkpoint),
-            every(1.0, self._index_reached),
+            every(1.0, self._indexing.index_reached),
+            every(1.0, self._indexing.grow_sieve),
+            self.feed.run(),
         )
 
     # Following
@@ -154,23 +158,21 @@ class Log:
                 self._apply(entry)
                 self._proposals.note(entry)
                 self._unsynced_bytes += len(raw)
-                self._erasures_taken_s += (now_s() for command in entry.commands if isinstance(command, c.Erase))
+                self._indexing.note(entry)
                 if any(isinstance(command, c.Progress | c.Receipted) for command in entry.commands):
                     self._purged_s = now_s()
             if self.state.losses.latest_at >= taken[0][0].position:
                 self._index_all_reached()
+            for entry, raw in taken:
+                self.feed.add(entry, raw)
+            self.feed.answer()
             self.grown.notify()
         return bool(taken)
 
     def _index_all_reached(self) -> None:
         """After a loss the doors look every record up, and would have to search whatever is not indexed."""
-        while self.state.losses.latest_at and self.archive.index_reached(1000):
+        for _ in self.archive.index_reached() if self.state.losses.latest_at else ():
             pass
-
-    async def _index_reached(self) -> None:
-        """Not during a burst: its scattered writes cost each erasure tens of milliseconds."""
-        while now_s() > self._erasures_taken_s[0] + 1 and self.archive.index_reached(1):
-            await asyncio.sleep(INDEX_PAUSE_S)
 
     async def _watch(self) -> None:
         while True:
@@ -186,6 +188,10 @@ class Log:
         if position > self._known_head:
             self._known_head = position
             self._behind.notify()
+
+    def _chase_for(self, call: calls.Chase) -> None:
+        self._chase(call.position)
+        self.feed.chase(call)
 
     async def _catch_up(self) -> None:
         """Fetches what is known to exist and has not come by the watch."""
@@ -233,11 +239,6 @@ class Log:
         if page and c.decode(page[0]).previous == self.tip.link:
             self._helpful = node
         return page
-
-    async def _follow(self, call: calls.Follow) -> list[bytes]:
-        if call.wait_s and call.after >= self.tip.position:
-            await self.grown.wait(call.wait_s)
-        return self.archive.read(call.after)
 
     def _beyond(self, call: calls.Beyond) -> list[bytes] | None:
         if call.position < self.tip.position and self.archive.link(call.position) == call.link:
@@ -301,15 +302,22 @@ class Log:
 
     async def _queue(self, proposal: int, commands: list[c.Command], size: int, deadline_s: float) -> int | None:
         position = self._proposals.add(proposal, commands, size, deadline_s)
-        if commands and isinstance(commands[0], c.Erase):
-            self._erasures_came_s.append(now_s())
-        self._queued.notify()
+        came_s, wait_s = now_s(), self._spacing.wait_s
+        self._spacing.add(commands, size)
+        if not TIMER_S <= wait_s < self._spacing.wait_s + TIMER_S:  # or the appender's timer comes soon enough
+            self._queued.notify()
         try:
             async with asyncio.timeout_at(deadline_s):
-                return await position
+                await position
+            if erases(commands) and self.booted:
+                await self._settling.wait(position.result(), came_s)
+            return position.result()
         except TimeoutError:
             self._is_refused = True
             return None
+        finally:
+            if erases(commands):
+                self._spacing.note_answered()
 
     def _can_append(self, _: calls.CanAppend) -> float | None:
         return now_s() if self._admitted and now_s() < self._appending_since_s + FORWARD_S else None
@@ -321,17 +329,18 @@ class Log:
         size = self._check(call.commands, deadline_s := min(call.deadline_s, now_s() + PROPOSAL_S))
         if not (position := await self._queue(call.proposal, call.commands, size, deadline_s)):
             raise Unavailable("the control log cannot be written now")
-        return calls.Appended(position, self.archive.read(call.after))
+        settled = position <= self._env.board.announced(), position <= self._env.board.bundled()
+        return calls.Appended(position, self.feed.page(call.after), self.feed.link(position), *settled)
 
     async def _append_queued(self) -> None:
-        """All that waits goes into one entry. Every process of the cluster pays for each, so a burst shares them."""
-        began_s = 0.0
+        """All that waits goes into one entry."""
         while True:
             if not self._proposals:
                 await self._queued.wait(60)
-            if now_s() - self._erasures_came_s[0] < BURST_S:
-                await asyncio.sleep(began_s + BURST_GAP_S - now_s())
-            self._appending_since_s = began_s = now_s()
+            while (wait_s := self._spacing.wait_s) >= TIMER_S:
+                await self._queued.wait(wait_s)
+            self._spacing.note_begun()
+            self._appending_since_s = now_s()
             batch = self._proposals.next_batch()
             while batch := self._proposals.still_due(batch):
                 try:
@@ -346,8 +355,11 @@ class Log:
         # Only an append of our own mends a control store that is behind our log.
         if not appended or appended.position <= before:
             return None
-        self.take(appended.entries)
+        self.take(appended.entries[self.tip.position - before :])
         self._chase(appended.position)
+        if self.feed.link(appended.position) == appended.link:  # the hub may be on the other side of a fork
+            self._env.board.raise_announced(appended.position * appended.is_announced)
+            self._env.board.raise_bundled(appended.position * appended.is_bundled)
         return appended.position
 
     def next_entry(self, commands: list[c.Command], proposals: tuple[int, ...] = ()) -> bytes:

@@ -9,10 +9,15 @@ from functools import lru_cache
 
 import apsw
 
+from efface.base.environment import Environment
 from efface.base.errors import Unavailable
+from efface.cluster.control.local_log import DATABASE
+from efface.cluster.control.ring import Ring
+from efface.cluster.control.shared import ring_of
 
 CHECKSUM_BITS = 24
 _HEAD_BYTES = 64  # of an entry: they hold the link to the one before, its time and its author
+_NO_RING = Ring(memoryview(b""))
 
 
 def position_of(mark: int) -> int:
@@ -22,15 +27,20 @@ def position_of(mark: int) -> int:
 class Marks:
     """Of the entries that this node's archive holds."""
 
-    def __init__(self, db: apsw.Connection) -> None:
-        self._db = db
+    def __init__(self, db: apsw.Connection, ring: Ring = _NO_RING) -> None:
+        self._db, self._ring = db, ring
         self.at = lru_cache(16)(self._at)
 
+    @classmethod
+    def of(cls, env: Environment) -> "Marks":
+        return cls(env.open_database(DATABASE), ring_of(env))
+
     def _at(self, position: int) -> int:
-        head = self._db.execute("SELECT substr(raw, 1, ?) FROM entries WHERE position = ?", (_HEAD_BYTES, position)).get
+        query = "SELECT substr(raw, 1, ?) FROM entries WHERE position = ?"
+        head = self._ring.get(position) or self._db.execute(query, (_HEAD_BYTES, position)).get
         if head is None:  # after a power cut, the ledger's checkpoint may be ahead of the archive
             raise Unavailable("this node lacks part of the log")
-        return position << CHECKSUM_BITS | zlib.crc32(head) >> 32 - CHECKSUM_BITS
+        return position << CHECKSUM_BITS | zlib.crc32(head[:_HEAD_BYTES]) >> 32 - CHECKSUM_BITS
 
     def is_ours(self, mark: int) -> bool:
         return self.at(position_of(mark)) == mark

@@ -117,6 +117,6 @@ def _as_restored(lost: ClusterState, log: LocalLog, unlogged: list[c.LogSubjects
     state.losses.reload(range(len(state.shards)), state.position)
     entry = c.Entry(c.FORMAT, state.position, log.tip().link, 0, 0, list(unlogged))
     log.append([(entry, c.encode(entry))])
-    while log.index_reached(1000):
+    for _ in log.index_reached():
         pass
     return state

@@ -1,0 +1,19 @@
+"""How the memory that the log process shares with the node's other processes is divided."""
+
+from efface.base.environment import Environment
+from efface.cluster.control.ring import Ring
+from efface.cluster.control.sieve import Sieve
+
+_RING_BYTES = 1 << 20
+
+
+def ring_of(env: Environment) -> Ring:
+    return Ring(env.board.log_memory[: _ring_bytes(env)])
+
+
+def sieve_of(env: Environment) -> Sieve:
+    return Sieve(env.board.log_memory[_ring_bytes(env) :])
+
+
+def _ring_bytes(env: Environment) -> int:
+    return min(len(env.board.log_memory) // 2, _RING_BYTES)

@@ -1,0 +1,66 @@
+"""How long proposals wait at the hub to share an entry, which costs the cluster about as much whatever it holds.
+
+Erasures wait only while they overlap, so a lone one never does, nor a client that sends one after another. They then
+wait for as long as the limit on `blocked` allows, given how long entries have lately taken (journal/log-entries.md).
+"""
+
+import math
+from collections import deque
+
+from efface.base.tasks import now_s
+from efface.cluster.control import commands as c
+
+BURST_OVERLAPS, BURST_S = 4, 0.5  # so many erasures that come before an earlier one is answered make a burst
+BUDGET_S = 0.07  # of the 100 ms for `blocked`. The rest is for the way to the hub and back
+LEAST_GAP_S = 0.025
+QUIET_S = 0.025  # when no erasure has come for so long, their senders may all be waiting
+REPORT_S = 0.025  # the replicas of a shard take each step of a purge at about the same time
+FULL_BYTES = 16 << 10  # a report of this size may be one of many that are sent in turn
+
+_REPORTS = c.Progress | c.LogReached | c.Counted | c.Receipted
+
+
+def erases(commands: list[c.Command]) -> bool:
+    return bool(commands) and isinstance(commands[0], c.Erase)
+
+
+class Spacing:
+    def __init__(self) -> None:
+        self._overlaps_s = deque([-math.inf] * BURST_OVERLAPS, BURST_OVERLAPS)
+        self._unanswered = 0
+        self._mean_s = self._deviation_s = 0.0  # from the start of an append until its erasures can be answered
+        self._due_s = self._quiet_s = math.inf
+        self.began_s = -math.inf  # the last append
+
+    @property
+    def wait_s(self) -> float:
+        return min(self._due_s, self._quiet_s) - now_s() if self._due_s < math.inf else 0.0
+
+    def add(self, commands: list[c.Command], size: int) -> None:
+        """For an erasure, `note_answered` must follow."""
+        now = now_s()
+        if erases(commands):
+            if self._unanswered:
+                self._overlaps_s.append(now)
+            self._unanswered, self._quiet_s = self._unanswered + 1, now + QUIET_S
+        is_burst = now - self._overlaps_s[0] < BURST_S
+        gap_s = max(BUDGET_S - self._mean_s - 2 * self._deviation_s, LEAST_GAP_S)
+        if size < FULL_BYTES and erases(commands):
+            due_s = now + gap_s * is_burst
+        elif size < FULL_BYTES and commands and all(isinstance(command, _REPORTS) for command in commands):
+            due_s = now + (gap_s if is_burst else REPORT_S)
+        else:
+            due_s = max(now, self.began_s + LEAST_GAP_S * is_burst)
+        self._due_s = min(self._due_s, due_s)
+
+    def note_begun(self) -> None:
+        self.began_s, self._due_s, self._quiet_s = now_s(), math.inf, math.inf
+
+    def note_settled(self, took_s: float) -> None:
+        """Smoothed as TCP does with round trips."""
+        error_s = min(took_s, BUDGET_S) - self._mean_s
+        self._mean_s += error_s / 8
+        self._deviation_s += (abs(error_s) - self._deviation_s) / 8
+
+    def note_answered(self) -> None:
+        self._unanswered -= 1

@@ -1,0 +1,89 @@
+"""Counts the entries, messages and writes that erasures cost outside the stores."""
+
+import asyncio
+import random
+from collections import Counter
+
+import pytest
+
+from efface.api import schemas as s
+from efface.cluster.control import commands as c
+from tests.simulation.plain import record
+from tests.simulation.scenarios import NEVER_S, delay, is_a
+from tests.simulation.scripted import simulated
+
+SHAPE = {"shards": 4, "stores": 4, "workers": 2, "purge_interval_s": 120.0}
+
+
+class Meter:
+    def __init__(self, world):
+        self.calls, self._world, self._start = Counter(), world, len(world.etcd.entries.raw)
+        world.wires.taps.append(lambda sender, _, call: self._count(sender.role, call))
+
+    def _count(self, role, call):
+        self.calls[role, "Announce" if is_a(call, "Witness") and call.mark else type(call).__name__] += 1
+
+    def entries(self, kind=c.Command):
+        entries = map(c.decode, self._world.etcd.entries.raw[self._start :])
+        return sum(any(isinstance(command, kind) for command in entry.commands) for entry in entries)
+
+
+async def timed(shop, person):
+    began_s = shop.world.loop.now_s
+    await shop.ask("erase", s.Erase([s.Target(person)]))
+    return shop.world.loop.now_s - began_s
+
+
+async def burst(shop, count):
+    """At 133 a second. Returns the times to `blocked` in order."""
+    rng, asked = random.Random(1), []
+    for number in range(count):
+        asked.append(asyncio.ensure_future(timed(shop, f"p{number}")))
+        await asyncio.sleep(rng.expovariate(133))
+    return sorted(await asyncio.gather(*asked))
+
+
+@simulated(**SHAPE)
+async def test_a_lone_erasure_takes_few_entries_and_wakes_few_processes(shop):
+    await shop.store(record("a", "text", who="ada"), record("b", "text"))
+    await shop.snapshot()
+    await asyncio.sleep(2)
+    await shop.other("other").ask("put_tenant", s.TenantSettings(1))  # wakes all, so no wait for the log runs out below
+    await asyncio.sleep(1)
+    meter = Meter(shop.world)
+    assert (await shop.status_after(2, await shop.erase("ada"))).state == "complete"
+    assert meter.entries() <= 11 and meter.entries(c.Bundled) == 1
+    assert meter.calls["store", "Follow"] <= 3 and not meter.calls["serve", "Follow"]
+    assert meter.calls["log", "AppendToBundle"] <= 4
+
+
+@pytest.mark.parametrize("zones_apart_s", [0.0002, 0.002])
+def test_a_burst_shares_entries_announcements_and_the_bundle_within_the_limit_on_blocked(zones_apart_s):
+    @simulated(**SHAPE, latency_s=zones_apart_s / 2)
+    async def script(shop):
+        await shop.store(record("b", "text"))
+        await shop.snapshot()
+        meter = Meter(shop.world)
+        took_s = await burst(shop, 1000)
+        entries, calls = meter.entries(), meter.calls
+        assert took_s[990] < 0.09 and entries < 210
+        assert calls["log", "AppendToBundle"] + calls["serve", "AwaitBundle"] <= entries
+        assert calls["log", "Announce"] + calls["serve", "Announce"] <= 3 * entries
+        assert calls["store", "Follow"] + calls["serve", "Follow"] + calls["steward", "Follow"] < 5 * entries
+
+    script()
+
+
+@simulated(**SHAPE)
+async def test_erasures_that_are_sent_one_after_another_wait_for_nothing(shop):
+    await shop.store(record("b", "text"))
+    assert max([await timed(shop, f"p{number}") for number in range(100)]) < 0.045
+
+
+@simulated(**SHAPE)
+async def test_an_erasure_is_announced_by_its_server_if_the_hub_cannot(shop):
+    await shop.store(record("a", "secret", who="ada"))
+    delay(shop, NEVER_S, lambda sender, _, call: sender.role == "log" and is_a(call, "Witness"))
+    meter = Meter(shop.world)
+    assert await timed(shop, "ada") < 0.2 and meter.calls["serve", "Announce"] == 3
+    assert not await shop.found("secret")
