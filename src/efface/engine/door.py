@@ -121,7 +121,8 @@ class Door:
         if self._state.losses.went_back_at(inside.shard):
             gained = self.gained_subjects(inside, [item.head.key for item in items if not item.head.purged])
             items = [_with_subjects(item, gained.get(item.head.key, b"")) for item in items]
-        erased = self.tombstones(inside.tenant, [item.head for item in items])
+        records = [item.head for item in items if item.head.kind is not Kind.ARTIFACT and not item.head.purged]
+        erased = self.tombstones(inside.tenant, records) if records else set()
         if not erased and not inside.dead_numbers:
             return list(items)
         return [self._screen(inside, item, erased) for item in items]
