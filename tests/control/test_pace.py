@@ -169,3 +169,21 @@ def test_work_would_slow_other_processes_purges_only_when_the_allowance_is_short
         assert not any(pace.would_slow_a_purge() for pace in node.paces)
 
     VirtualLoop().run(purge(), MOST_TURNS)
+
+
+async def test_a_turn_of_the_loop_has_one_step_however_many_tasks_work_and_they_take_turns():
+    pace, steps = Node(0.0).paces[0], list[int]()
+
+    async def work(number):
+        for _ in range(10):
+            await asyncio.sleep(0)
+            steps.append(number)
+
+    tasks = [asyncio.ensure_future(pace.run(work(number))) for number in range(5)]
+    while not all(task.done() for task in tasks):
+        if (before := len(steps)) == 20:
+            tasks[2].cancel()
+        await asyncio.sleep(0)
+        assert len(steps) <= before + 1
+    assert sorted(steps[:5]) == list(range(5))
+    assert [steps.count(number) for number in (0, 1, 3, 4)] == [10] * 4

@@ -8,6 +8,7 @@ the event loop and in threads, and rests between short spells until that is paid
 import asyncio
 import time
 import types
+from collections import deque
 from collections.abc import Callable, Coroutine, Generator, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -39,6 +40,7 @@ class Pace:
         self._paid_at_s = self._rest_until_s = 0.0
         self._unpaid_s = 0.0  # of CPU, in this spell
         self._is_in_step = False
+        self._line: deque[asyncio.Future[None]] | None = None  # for the next turns of the loop, once this one is taken
         self._writes = self._purges = 0
         self._way_since_s, self._way_left_s = 0.0, GIVING_WAY_S
 
@@ -118,10 +120,35 @@ class Pace:
                 yield awaited
                 if (rest_s := self._rest_until_s - now_s()) > 0:
                     yield from asyncio.sleep(rest_s).__await__()
-                while self._writes and now_s() < self._way_since_s + self._way_left_s:
-                    yield from asyncio.sleep(LOOK_AGAIN_S).__await__()
+                if not self._is_in_step and (turn := self._take_turn()):
+                    yield from turn.__await__()
             except BaseException as thrown:  # a cancellation, or what the awaited raised: both are the work's
                 error = thrown
+
+    def _take_turn(self) -> asyncio.Future[None] | None:
+        """A turn of the loop has one step, however many tasks there are. None if this turn is free."""
+        loop = asyncio.get_running_loop()
+        if self._line is None:
+            self._line = deque()
+            loop.call_soon(self._pass_turn, self._line)
+            if not self._gives_way():
+                return None
+        self._line.append(turn := loop.create_future())
+        return turn
+
+    def _pass_turn(self, line: deque[asyncio.Future[None]]) -> None:
+        loop = asyncio.get_running_loop()
+        if not line:
+            self._line = None
+        elif self._gives_way():
+            loop.call_later(LOOK_AGAIN_S, self._pass_turn, line)
+        else:
+            if not (turn := line.popleft()).done():
+                turn.set_result(None)
+            loop.call_soon(self._pass_turn, line)
+
+    def _gives_way(self) -> bool:
+        return bool(self._writes) and now_s() < self._way_since_s + self._way_left_s
 
     def _step(self, work: Coroutine[Any, Any, object], error: BaseException | None) -> object:
         if self._is_in_step:  # of work that this is part of

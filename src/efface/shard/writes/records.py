@@ -8,14 +8,14 @@ says so. Most writes go straight from the plan to the store. One that adds a sub
 """
 
 import asyncio
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, nullcontext
 from enum import Enum, auto
 
 from msgspec.structs import replace
 
 from efface.base.errors import Overloaded
-from efface.base.items import Head, Item
+from efface.base.items import Head, Item, Kind
 from efface.cluster.control import commands as c
 from efface.cluster.control.links import Links
 from efface.engine.effort import HEAVY_US, parsing_us
@@ -32,6 +32,7 @@ from efface.shard.writes.plan import Plan, is_taken
 from efface.shard.writes.stint import Stint
 from efface.shard.writes.subjects import Bundling, outlived
 
+SMALL_RECORDS = 24
 PENDING_LINKS = 10_000  # of a tenant; every process holds them
 
 
@@ -52,6 +53,16 @@ def next_phase(plan: Plan, locked_at: int) -> Phase:
 
 
 async def write_records(primary: Primary, call: calls.WriteRecords) -> calls.Written:
+    with primary.env.pace.giving_way() if is_small(call.drafts) else nullcontext():
+        return await _write_and_commit(primary, call)
+
+
+def is_small(items: Sequence[Item]) -> bool:
+    """Whether it is a write of a few records, to which background work gives way."""
+    return 0 < len(items) <= SMALL_RECORDS and items[0].head.kind is Kind.RECORD
+
+
+async def _write_and_commit(primary: Primary, call: calls.WriteRecords) -> calls.Written:
     await primary.writable()
     size_bytes, is_heavy = sum(map(size_of, call.drafts)), sum(map(parsing_us, call.drafts)) >= HEAVY_US
     async with primary.turns.turn(call.tenant, call.drafts[0].head.key, size_bytes, is_heavy) as turn:
