@@ -21,6 +21,7 @@ import uvloop
 
 from efface import Client
 from efface.bench.connections import Call, Pool
+from efface.bench.streams import StreamPool, streamed
 from efface.bench.workload import Workload, tenant_name
 from efface.client.access import Node, find_nodes
 
@@ -42,7 +43,7 @@ def make_calls(node: Node, options: argparse.Namespace, start_s: float) -> list[
         body = b'{%b%b"k":%d,"candidates":100}' % (vector, text, options.k)
         parts = tenant_name(tenants[row]).encode(), node.headers, len(body), body
         request = b"POST /v1/tenants/%b/search HTTP/1.1\r\n%bcontent-length: %d\r\n\r\n%b" % parts
-        calls.append(Call(request, tenants[row], due_s))
+        calls.append(Call(streamed(parts[0], body) if options.stream else request, tenants[row], due_s))
     return calls
 
 
@@ -59,7 +60,7 @@ async def send_calls(client_toml: Path, options: argparse.Namespace, start_s: fl
             outcomes.append((PARTIAL if is_partial else status, time.monotonic() - call.due))
 
     nodes = [nodes[index] for index in options.nodes] if options.nodes else nodes
-    pool = Pool(nodes, [[]] * options.tenants, settle)
+    pool = (StreamPool if options.stream else Pool)(nodes, [[]] * options.tenants, settle)
     keepers = pool.keep_connected(
         max(8, int(options.rate / options.generators * options.in_flight_ms / 1000 / len(nodes)))
     )
@@ -126,6 +127,7 @@ def main() -> None:
     parser.add_argument("--mode", choices=["vector", "keyword", "hybrid"], default="vector")
     parser.add_argument("--nodes", type=int, nargs="*", help="ask only these, counted from 0")
     parser.add_argument("--hot", action="store_true", help="search only the largest tenant")
+    parser.add_argument("--stream", action="store_true", help="in place of plain HTTP")
     options = parser.parse_args()
     start_s = time.monotonic() + 1.5 + options.rate / options.generators * options.seconds * 2e-5
     with ProcessPoolExecutor((options.generators + 1) * len(options.clusters)) as pool:

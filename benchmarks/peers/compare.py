@@ -1,7 +1,7 @@
 """Runs efface and its peers in turn on this machine, and prints searches a CPU-second and their ratios.
 
-Each round is one `efface bench`, and then each peer in each of its settings. A ratio is to the peer's best figure in
-that round. Further options go to `efface bench`.
+Each round is one `efface bench` for each transport, and then each peer in each of its settings. A ratio is to the
+peer's best figure in that round. Further options go to `efface bench`.
 """
 
 import contextlib
@@ -73,9 +73,17 @@ def is_healthy(client_toml: Path) -> bool:
 @click.option(
     "--efface", type=click.Path(exists=True, path_type=Path), help="Another version's command, for the nodes."
 )
+@click.option(
+    "--transport",
+    "transports",
+    type=click.Choice(["http", "stream"]),
+    multiple=True,
+    help="Repeatable. Default: both, or plain HTTP with --efface.",
+)
 @keeps_data
 @click.argument("bench_options", nargs=-1, type=click.UNPROCESSED)
-def main(profile, dim, chunks, rate, rounds, efface, data, bench_options):
+def main(profile, dim, chunks, rate, rounds, efface, transports, data, bench_options):
+    transports = transports or (["http"] if efface else ["http", "stream"])
     dim = dim or (768 if profile == "helpdesk" else 64)
     rate = rate or (3000 if profile == "helpdesk" else 60_000 if dim <= 64 else 45_000)
     size = ["--dim", dim, *["--chunks", chunks] * bool(chunks)]
@@ -90,18 +98,22 @@ def main(profile, dim, chunks, rate, rounds, efface, data, bench_options):
             peers = PEERS[profile].items()
             return {name: [run_peer(script, flags) for flags in settings] for name, (script, settings) in peers}
 
+        def run_efface(transport: str) -> dict:
+            with cluster_of(efface) as cluster:
+                options = "--profile", profile, *size, "--rate", rate, "--transport", transport, *cluster
+                ours = last_line(sys.executable, "-m", "efface", "bench", *options, *bench_options)
+            click.echo(json.dumps(ours), err=True)
+            return ours
+
         if not rounds:
             click.echo(json.dumps(run_peers()))
         for _ in range(rounds):
-            with cluster_of(efface) as cluster:
-                options = "--profile", profile, *size, "--rate", rate, *cluster, *bench_options
-                ours = last_line(sys.executable, "-m", "efface", "bench", *options)
-            click.echo(json.dumps(ours), err=True)
-            number, peers = ours["searches_per_cpu_s"], run_peers()
-            ratios = {f"over {name}": number and round(number / max(theirs), 2) for name, theirs in peers.items()}
-            click.echo(
-                json.dumps({"dim": dim, "rate": rate, "valid": ours["valid"], "efface": number} | peers | ratios)
-            )
+            runs, peers = {transport: run_efface(transport) for transport in transports}, run_peers()
+            for transport, ours in runs.items():
+                number = ours["searches_per_cpu_s"]
+                ratios = {f"over {name}": number and round(number / max(theirs), 2) for name, theirs in peers.items()}
+                run = {"dim": dim, "rate": rate, "transport": transport, "valid": ours["valid"], "efface": number}
+                click.echo(json.dumps(run | peers | ratios))
 
 
 if __name__ == "__main__":

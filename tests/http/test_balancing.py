@@ -7,6 +7,7 @@ from contextlib import closing
 
 import pytest
 
+from efface.api.stream import GO_AWAY
 from efface.base.config.layout import init_cluster
 from efface.base.config.pki import public_context
 from efface.base.counters import ServerLoad, SharedCounters
@@ -15,6 +16,7 @@ from efface.server.http import balancing
 from efface.server.http import server as http
 from efface.server.http.balancing import Inbox, Siblings, Width
 from efface.server.http.capacity import Capacity
+from tests.http.test_stream import Streamed
 from tests.http.wire import Recorder, Wire, request, search, until
 
 PROCESSES = 8
@@ -142,3 +144,24 @@ async def test_a_tls_client_is_told_to_connect_again_and_then_reaches_the_other_
     reply = await wire.ask(search())
     assert (reply.body, reply.headers["connection"]) == (b"1", "close")
     assert await served_by([await node.connect(1, trust)]) == [0]
+
+
+async def test_a_stream_moves_with_its_token_once_its_searches_are_answered(node):
+    await node.start()
+    streamed, node.services[1].rounds = await Streamed.over(await node.connect(1)), []
+    streamed.send(5)
+    await until(lambda: node.services[1].rounds)
+    node.narrow()
+    node.services[1].end_rounds()
+    assert [await streamed.reply(), await streamed.ask()] == [(5, 200, b"1"), (200, b"0")]
+    del node.services[0].grants[b"read"]
+    assert (await streamed.ask())[0] == 401
+
+
+async def test_a_stream_under_tls_is_told_to_go_away_and_is_served_until_it_does(node, tmp_path):
+    (config,) = init_cluster(tmp_path / "c", ["127.0.0.1:27000"], 1, {})
+    await node.start(public_context(config.folder))
+    streamed = await Streamed.over(await node.connect(1, ssl.create_default_context(cafile=config.folder / "ca.pem")))
+    await streamed.ask()
+    node.narrow()
+    assert [await streamed.reply(), await streamed.ask()] == [(0, GO_AWAY, b""), (200, b"1")]

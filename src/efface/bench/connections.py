@@ -10,7 +10,7 @@ import contextlib
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
-from typing import cast
+from typing import Any, cast
 
 import httptools
 from msgspec import Struct
@@ -25,7 +25,7 @@ RECONNECT_S = 0.2
 class Call(Struct, gc=False):
     """Times are `time.monotonic()` readings."""
 
-    request: bytes
+    request: Any  # The bytes of plain HTTP, or a search for a stream.
     tenant: int
     due: float
     asked: object = None  # What its sender needs to judge the reply.

@@ -10,6 +10,7 @@ from efface.bench.workload import Workload
 from efface.client import AsyncClient
 
 Mode = Literal["vector", "keyword", "hybrid"]
+Transport = Literal["http", "stream"]
 
 K = 10
 CANDIDATES = 100
@@ -43,6 +44,7 @@ class Plan:
     part: int = 0
     parts: int = 1
     backlog: int = 0  # Records of one more tenant, which wait for their vectors when the burst begins.
+    transport: Transport = "http"  # Of the searches.
 
     @property
     def writes_at_s(self) -> int:

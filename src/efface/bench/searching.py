@@ -20,9 +20,11 @@ from efface.bench.histogram import Histogram
 from efface.bench.plan import CANDIDATES, Clock, K, Plan
 from efface.bench.recall import Sampled
 from efface.bench.results import Evidence, Tally
+from efface.bench.streams import StreamPool, streamed
 from efface.bench.victims import Victims, Watch
 from efface.bench.workload import Stream, Vectors, tenant_name
 from efface.client.access import find_nodes
+from efface.client.searches import Search
 
 QUERIES_PER_BATCH = 100
 REASON_BYTES = 200
@@ -67,7 +69,7 @@ class Searcher(ABC, Generic[Sample]):
         self.rng = plan.workload.random(Stream.QUERIES, plan.round, plan.part, share.index, share.repeats)
         self.result = Searched[Sample]()
         self._nodes = find_nodes(plan.client_toml, None, None, None)
-        self._pool = Pool(self._nodes, share.routes, self._settle)
+        self._pool = (StreamPool if plan.transport == "stream" else Pool)(self._nodes, share.routes, self._settle)
         self._watch = Watch(victims, self.result.evidence)
         self._unsettled = 0
         self._open: defaultdict[int, _Second] = defaultdict(_Second)
@@ -80,7 +82,9 @@ class Searcher(ABC, Generic[Sample]):
     def inspect(self, call: Call, reply: bytes) -> None:
         """Sees the reply to each call that has something `asked`."""
 
-    def request(self, tenant: int, body: bytes) -> bytes:
+    def request(self, tenant: int, body: bytes) -> bytes | Search:
+        if self.plan.transport == "stream":
+            return streamed(tenant_name(tenant).encode(), body)
         node = self._nodes[0]  # Its headers serve for all: the token is the same, and no node reads the host.
         head = (node.base_path, tenant_name(tenant).encode(), node.headers, len(body), body)
         return b"POST %b/v1/tenants/%b/search HTTP/1.1\r\n%bcontent-length: %d\r\n\r\n%b" % head
@@ -156,7 +160,7 @@ class _ReferenceSearcher(Searcher[Sampled]):
                 else:
                     yield Call(request, tenants[row], due)
 
-    def _batch(self) -> tuple[list[int], Vectors, list[bytes]]:
+    def _batch(self) -> tuple[list[int], Vectors, list[bytes | Search]]:
         workload, mode = self.plan.workload, self.plan.mode
         tenants = workload.query_tenants(self.rng, QUERIES_PER_BATCH).tolist()
         vectors = workload.query_vectors(self.rng, QUERIES_PER_BATCH).astype("<f4", copy=False)

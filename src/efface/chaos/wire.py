@@ -1,4 +1,7 @@
-"""A pipelining HTTP client that records every call. It repeats nothing by itself, so the record is what was sent."""
+"""A pipelining HTTP client that records every call. It repeats nothing by itself, so the record is what was sent.
+
+Half of the time, the searches of a batch go on a search stream, beside the rest of it.
+"""
 
 import asyncio
 import contextlib
@@ -13,6 +16,7 @@ from urllib.parse import SplitResult, urlsplit
 
 import httptools
 
+from efface.api import stream
 from efface.base.errors import Unavailable
 from efface.chaos.history import NO_REPLY, UNDECIDED, Call, Recorder
 from efface.chaos.requests import Request
@@ -39,7 +43,7 @@ class _Endpoint(NamedTuple):
     address: SplitResult
     tls: ssl.SSLContext | None
     admin: bytes
-    idle: list["_Connection"]
+    idle: dict[bool, list["_Connection"]]  # by whether they are streams
 
 
 class _Connection(asyncio.Protocol):
@@ -76,6 +80,24 @@ class _Connection(asyncio.Protocol):
             self._done.set()
 
 
+class _Stream(_Connection):
+    def __init__(self) -> None:
+        super().__init__()
+        self._frames, self._early = stream.Replies(), dict[int, tuple[int, bytes, float]]()
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            frames = self._frames.feed(data)
+        except OSError:  # a node that is stopping declines it
+            self.transport.abort()
+            return
+        self._early |= {n: (status, body, time.monotonic()) for n, status, body in frames if status != stream.GO_AWAY}
+        while reply := self._early.pop(len(self.replies), None):
+            self.replies.append(reply)
+        if self._frames.is_open and len(self.replies) == self._wanted:
+            self._done.set()
+
+
 class Nodes:
     """Connections to every node of a cluster, counted from 0. With no recorder, nothing is recorded."""
 
@@ -91,7 +113,7 @@ class Nodes:
         tls = ssl.create_default_context(cafile=target.ca) if target.urls[0].startswith("https") else None
         self.all = list(range(target.first, target.first + len(target.urls)))
         for node, url in zip(self.all, target.urls, strict=True):
-            self._endpoints[node] = _Endpoint(urlsplit(url), tls, _credentials(target.token), [])
+            self._endpoints[node] = _Endpoint(urlsplit(url), tls, _credentials(target.token), {False: [], True: []})
         self._answering = set(self.all)
 
     def pick(self) -> int:
@@ -100,12 +122,24 @@ class Nodes:
         return self._rng.choice(answering if answering and self._rng.random() < 0.97 else self.all)
 
     async def send(self, node: int, requests: Sequence[Request], timeout_s: float = TIMEOUT_S) -> list[Call]:
+        ways = [b"/search HTTP/" in request.head and not request.token for request in requests]
+        if not any(ways) or self._rng.random() < 0.5:
+            return await self._send(node, requests, timeout_s, False)
+        parts = {way: [r for r, own in zip(requests, ways, strict=True) if own == way] for way in set(ways)}
+        sent = await asyncio.gather(*(self._send(node, part, timeout_s, way) for way, part in parts.items()))
+        calls = dict(zip(parts, map(iter, sent), strict=True))
+        return [next(calls[way]) for way in ways]
+
+    async def _send(self, node: int, requests: Sequence[Request], timeout_s: float, is_streamed: bool) -> list[Call]:
         admin = self._endpoints[node].admin
-        payload = b"".join(r.head + (_credentials(r.token) if r.token else admin) + r.body for r in requests)
+        if is_streamed:
+            payload = b"".join(stream.search_frame(n, r.tenant.encode(), r.body) for n, r in enumerate(requests))
+        else:
+            payload = b"".join(r.head + (_credentials(r.token) if r.token else admin) + r.body for r in requests)
         connection, start = None, time.monotonic()
         with contextlib.suppress(OSError):
             async with asyncio.timeout(timeout_s):
-                connection = await self._connection(node)
+                connection = await self._connection(node, is_streamed)
                 start = time.monotonic()
                 await connection.exchange(payload, len(requests))
         replies = self._release(node, connection, len(requests)) if connection else []
@@ -139,25 +173,34 @@ class Nodes:
 
     def close(self) -> None:
         for endpoint in self._endpoints.values():
-            while endpoint.idle:
-                endpoint.idle.pop().transport.abort()
+            for idle in endpoint.idle.values():
+                while idle:
+                    idle.pop().transport.abort()
 
-    async def _connection(self, node: int) -> _Connection:
+    async def _connection(self, node: int, is_streamed: bool) -> _Connection:
         # The longest idle goes first, so that calls reach every serving process of a node.
-        address, tls, _, idle = self._endpoints[node]
-        while idle:
-            if not (connection := idle.pop(0)).transport.is_closing():
+        address, tls, admin, idle = self._endpoints[node]
+        while idle[is_streamed]:
+            if not (connection := idle[is_streamed].pop(0)).transport.is_closing():
                 return connection
         port = address.port or (443 if tls else 80)
         loop = asyncio.get_running_loop()
-        _, connection = await loop.create_connection(_Connection, address.hostname or "", port, ssl=tls)
+        kind = _Stream if is_streamed else _Connection
+        _, connection = await loop.create_connection(kind, address.hostname or "", port, ssl=tls)
+        if is_streamed and not connection.transport.is_closing():
+            try:
+                await connection.exchange(stream.opening(b"", admin[:-2]), 0)
+            except asyncio.CancelledError:
+                connection.transport.abort()
+                raise
         if connection.transport.is_closing():
             raise ConnectionResetError
         return connection
 
     def _release(self, node: int, connection: _Connection, wanted: int) -> list[tuple[int, bytes, float]]:
         replies, connection.replies = connection.replies, []
-        if len(replies) == wanted and len(idle := self._endpoints[node].idle) < _IDLE_CONNECTIONS:
+        idle = self._endpoints[node].idle[isinstance(connection, _Stream)]
+        if len(replies) == wanted and len(idle) < _IDLE_CONNECTIONS:
             idle.append(connection)
         else:
             connection.transport.abort()

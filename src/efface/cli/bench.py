@@ -46,6 +46,12 @@ _rate = click.FloatRange(1, 1e8)
 @click.option("--summaries-per-record", type=click.IntRange(0, 100), show_default="4, or 0")
 @click.option("--rate", type=_rate, show_default=f"{SEARCHES_PER_CORE_S} a core, or 3,000", help="Searches a second.")
 @click.option("--mode", type=click.Choice(["vector", "keyword", "hybrid"]), default="vector")
+@click.option(
+    "--transport",
+    type=click.Choice(["http", "stream"]),
+    default="http",
+    help="Send each search as a request of plain HTTP, or many at once on the Python client's streams.",
+)
 @click.option("--write-rate", type=_rate, show_default="2,000, or 1,200; scaled down", help="Chunks a second.")
 @click.option("--erasures", type=_count, show_default="8,000, fewer for fewer chunks")
 @click.option("--calm-s", type=_count, show_default="20, scaled down", help="Length of the phase with no erasures.")
@@ -141,6 +147,7 @@ def _plan(given: dict[str, Any]) -> Plan:
         client_toml=Path(),
         rate=given["rate"] or max(100, round((profile.searches_per_s or SEARCHES_PER_CORE_S * CORES) * gently)),
         mode=given["mode"],
+        transport=given["transport"],
         chunk_writes_per_s=given["write_rate"] or round(profile.chunk_writes_per_s * gently),
         erasures=given["erasures"] or trickled or round(8000 * min(1.0, chunks / reference_chunks)),
         calm_s=given["calm_s"] or round(20 * gently),

@@ -12,9 +12,11 @@ from efface.client.access import Node
 from efface.client.lookout import Lookout
 from efface.client.response import Response
 from efface.client.routing import ROUTES, Router
-from efface.client.transport import KeptConnectionLost, Transport, is_interruption
+from efface.client.searches import Search
+from efface.client.transport import Transport
 from efface.client.turns import AT_ONCE, Lane
 from efface.client.vigil import Hedge, NodeVigil, Patience
+from efface.client.waiting import KeptConnectionLost, Vigil, is_interruption
 
 READ_PATIENCE_S = 2.0  # how long a light read's first try waits for its reply
 SILENCE_S = 0.4  # how long it waits for a node that answers no probe either
@@ -26,7 +28,7 @@ class Call:
 
     __slots__ = ("body", "hedged", "lane", "method", "path", "tenant", "tried")
 
-    def __init__(self, method: bytes, path: str, body: bytes, tenant: str | None, lane: Lane) -> None:
+    def __init__(self, method: bytes, path: str, body: bytes | Search, tenant: str | None, lane: Lane) -> None:
         self.method, self.path, self.body, self.tenant, self.lane = method, path, body, tenant, lane
         self.tried: list[Node] = []
         self.hedged: tuple[Node, ...] = ()
@@ -59,13 +61,13 @@ class Attempts:
         self._router, self._lookout, self._transport = router, lookout, transport
         self._hedges = Budget(SAVED_TRIES)
         self.ailing = Ailing()
+        self._unstreamed: set[Vigil] = set()  # the searches that are under way as plain HTTP
 
     async def make(self, call: Call, node: Node, wait_s: float, silence_s: float) -> Response:
         """Gives the node up after `wait_s`, or after `silence_s` in which it has answered nothing at all."""
         call.tried.append(node)
         if len(self._router.nodes) == 1:
-            request = node.request(call.method, call.path, call.body)
-            return await self._transport.exchange(node, request, wait_s, Patience())
+            return await self._exchange(call, node, wait_s, Patience())
         if call.lane != "read":
             return await self._ask(call, node, wait_s, silence_s, None)
         self._hedges.earn()
@@ -74,10 +76,9 @@ class Attempts:
     async def _ask(self, call: Call, node: Node, wait_s: float, silence_s: float, hedge: Hedge | None) -> Response:
         lookout, under_way = self._lookout, self._router.under_way[call.lane][node]
         vigil = NodeVigil(lookout, node, silence_s, hedge)
-        request = node.request(call.method, call.path, call.body)
         try:
             under_way.add(vigil)
-            response = await self._transport.exchange(node, request, wait_s, vigil)
+            response = await self._exchange(call, node, wait_s, vigil)
         except OSError as error:
             if is_interruption(error):
                 raise
@@ -100,6 +101,23 @@ class Attempts:
             self._note_failed_read(call, node)
         elif hedge and response.status != 429:  # a node that sheds its load does so quickly
             lookout.reads.note(node, time.monotonic() - vigil.began)
+        return response
+
+    async def _exchange(self, call: Call, node: Node, wait_s: float, vigil: Vigil) -> Response:
+        transport = self._transport
+        if not isinstance(search := call.body, Search):
+            return await transport.exchange(node, node.request(call.method, call.path, search), wait_s, vigil)
+        if search.fits_a_frame and (stream := transport.streams().to(node)):
+            return await stream.search(search, wait_s, vigil)
+        request, overlaps = node.request(call.method, call.path, search.http_body()), bool(self._unstreamed)
+        streams = transport.streams()
+        try:
+            self._unstreamed.add(vigil)
+            response = await transport.exchange(node, request, wait_s, vigil)
+        finally:
+            self._unstreamed.discard(vigil)
+        if response.is_direct and (overlaps or streams.are_in_use) and not streams.to(node):
+            streams.want(node)
         return response
 
     def _note_failed_read(self, call: Call, node: Node) -> None:

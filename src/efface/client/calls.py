@@ -24,6 +24,7 @@ from efface.client.erasing import AsyncErasing, Near
 from efface.client.expiring import Expired, deletions
 from efface.client.halving import change_in_parts, send_in_parts
 from efface.client.merging import HasErasedSubject
+from efface.client.searches import make_search
 from efface.client.session import Session
 from efface.client.transport import AsyncioTransport, Transport
 from efface.client.writing import Writer
@@ -202,8 +203,6 @@ class AsyncClient:
         query: Json = {"k": k, "candidates": candidates}
         if text is not None:
             query["text"] = text
-        if vector is not None:
-            query["vector"] = vector
         if model is not None:
             query["model"] = model
         if kinds is not None:
@@ -215,7 +214,7 @@ class AsyncClient:
             b"POST",
             tenant_path(tenant, "/search"),
             schemas.Hits,
-            encode(query),
+            make_search(tenant, query, vector),
             tenant=tenant,
             patience_s=READ_PATIENCE_S,
             is_partial=lambda found: found.partial and not found.reembedding,

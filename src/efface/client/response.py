@@ -2,19 +2,24 @@
 
 import httptools
 
+_AS_A_NODE_SENDS = b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nCache-Control: no-store\r\nContent-Length: "
+
 
 class Response:
     """Grows as bytes are fed in. The `on_` methods are the parser's callbacks."""
 
-    __slots__ = ("_parser", "_parts", "complete", "keep_alive", "status")
+    __slots__ = ("_parser", "_parts", "complete", "is_direct", "keep_alive", "status")
 
-    def __init__(self) -> None:
-        self._parts: list[bytes] = []
-        self.complete = self.keep_alive = False
-        self.status = 0
-        self._parser = httptools.HttpResponseParser(self)
+    def __init__(self, status: int = 0, body: bytes = b"") -> None:
+        """One from a stream is given whole."""
+        self.status, self._parts, self.complete = status, [body] if body else [], bool(status)
+        self.keep_alive = self.is_direct = False  # the second: no proxy has touched its head
+        if not status:
+            self._parser = httptools.HttpResponseParser(self)
 
     def feed(self, data: bytes) -> None:
+        if data.startswith(_AS_A_NODE_SENDS):
+            self.is_direct = data[len(_AS_A_NODE_SENDS) : data.find(b"\r\n\r\n")].isdigit()
         try:
             self._parser.feed_data(data)
         except httptools.HttpParserCallbackError as error:  # only a signal handler raises in there

@@ -25,8 +25,10 @@ from efface.client.halving import after_some
 from efface.client.lookout import Lookout
 from efface.client.response import Response
 from efface.client.routing import Router
-from efface.client.transport import KeptConnectionLost, Transport, is_interruption
+from efface.client.searches import Search
+from efface.client.transport import Transport
 from efface.client.turns import Lane, Turn
+from efface.client.waiting import KeptConnectionLost, is_interruption
 
 # How long the first attempt waits for its reply. Each time-out doubles it, so a slow call still gets through.
 WRITE_PATIENCE_S = 15.0
@@ -59,7 +61,7 @@ class Session:
         method: bytes,
         path: str,
         reply: type[T],
-        body: bytes = b"",
+        body: bytes | Search = b"",
         *,
         tenant: str | None = None,
         lane: Lane = "other",

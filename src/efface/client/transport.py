@@ -9,7 +9,6 @@ and ours are told from the caller's by their `errno`.
 """
 
 import asyncio
-import errno
 import math
 import os
 import select
@@ -17,49 +16,31 @@ import socket
 import ssl
 import threading
 import time
+import weakref
 from collections import defaultdict
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable
 from concurrent.futures import Future, wait
 from contextlib import suppress
 from functools import partial
-from typing import Any, Protocol, get_args
+from typing import Protocol, get_args
 
 from efface.base.net.reset import reset_on_close
 from efface.client.access import Node
 from efface.client.pool import CONNECT_TIMEOUT_S, DialPace, Pool
 from efface.client.response import Response
+from efface.client.streams import Streams
+from efface.client.threaded_streams import threaded_streams
 from efface.client.turns import Lane, Turn, Turns
+from efface.client.waiting import TICK_S, Chore, KeptConnectionLost, Vigil, Watch, timed_out
 
 READ_BYTES = 1 << 16
-TICK_S = 0.1
-BEHIND_S = 0.005  # a loop that is later than this has replies waiting, and reads them before it blames a node
-
-Chore = Callable[[], Coroutine[Any, Any, None]]
-
-
-class KeptConnectionLost(ConnectionResetError):
-    """Perhaps only closed for being idle, so it says nothing against the node. But the request may have arrived."""
-
-
-def is_interruption(error: OSError) -> bool:
-    """Whether it is the caller's own time limit, and says nothing of the node."""
-    return isinstance(error, TimeoutError) and error.errno is None
-
-
-def _timed_out() -> TimeoutError:
-    return TimeoutError(errno.ETIMEDOUT, "timed out")
-
-
-class Vigil(Protocol):
-    tick_s: float  # until it is asked next
-
-    def is_worth_waiting(self) -> bool:
-        """Asked after each tick without a reply."""
 
 
 class Transport(Protocol):
     async def exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None = None) -> Response:
         """With no vigil it is a probe, which is sent again unseen if a kept connection breaks."""
+
+    def streams(self) -> Streams: ...
 
     def turn(self, lane: Lane, is_ailing: bool) -> Turn:
         """For one call, which holds it except while it pauses."""
@@ -78,11 +59,21 @@ class BlockingTransport:
     def __init__(self) -> None:
         self._pid = os.getpid()
         self._idle: defaultdict[Node, list[tuple[socket.socket, float]]] = defaultdict(list)  # and since when
+        self._streams = [threaded_streams()]
+        weakref.finalize(self, lambda streams: streams[0].close(), self._streams).atexit = False
 
-    async def exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None = None) -> Response:
+    def _check_process(self) -> None:
         if self._pid != os.getpid():  # two processes that read one socket would get each other's replies
+            self._streams[0] = threaded_streams()
             self.close()
             self._pid = os.getpid()
+
+    def streams(self) -> Streams:
+        self._check_process()
+        return self._streams[0]
+
+    async def exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None = None) -> Response:
+        self._check_process()
         pool, began = self._idle, time.monotonic()
         if kept := self._take_idle(node):
             try:
@@ -111,7 +102,7 @@ class BlockingTransport:
             self.start(chore)
             while not wait([dialled], vigil.tick_s).done:
                 if not vigil.is_worth_waiting():
-                    raise _timed_out()
+                    raise timed_out()
             return dialled.result()
         except BaseException:
             dialled.add_done_callback(lambda late: None if late.exception() else late.result().close())
@@ -164,6 +155,8 @@ class BlockingTransport:
 
     def close(self) -> None:
         """A probe that is under way closes its own connection."""
+        streams, self._streams[0] = self._streams[0], threaded_streams()
+        streams.close()
         pool, self._idle = self._idle, defaultdict(list)
         while pool:
             for stream, _ in pool.popitem()[1]:
@@ -188,7 +181,7 @@ def _dial(node: Node, timeout_s: float) -> socket.socket:
     except TimeoutError:
         if time.monotonic() < began + timeout_s:
             raise
-        raise _timed_out() from None
+        raise timed_out() from None
     stream.setblocking(False)
     return stream
 
@@ -216,7 +209,7 @@ def _converse(stream: socket.socket, request: bytes, timeout_s: float, vigil: Vi
             while not _is_ready(stream, event, tick_s := vigil.tick_s if vigil else TICK_S):
                 waited_s += tick_s
                 if waited_s >= timeout_s or (vigil and not vigil.is_worth_waiting()):
-                    raise _timed_out() from None
+                    raise timed_out() from None
     return response
 
 
@@ -232,6 +225,7 @@ class AsyncioTransport:
         self._pace = DialPace()
         self._turns = {(lane, is_ailing): Turns(is_ailing) for lane in get_args(Lane) for is_ailing in (False, True)}
         self._chores: set[asyncio.Task[None]] = set()
+        self._streams = Streams(self.start)
 
     def _check_loop(self) -> None:
         """Connections that another loop or process reads would give this caller's reply to one of its own."""
@@ -246,20 +240,7 @@ class AsyncioTransport:
         loop = asyncio.get_running_loop()
         pool = self._pools.get(node) or self._pools.setdefault(node, Pool(node, self._pace))
         limit = asyncio.timeout(None)
-        timer: asyncio.TimerHandle
-
-        def tick(due: float) -> None:
-            nonlocal timer
-            if (now := loop.time()) > due + BEHIND_S:
-                timer = loop.call_later(BEHIND_S, tick, math.inf)
-            elif now >= deadline or (vigil and not vigil.is_worth_waiting()):
-                limit.reschedule(-math.inf)
-            else:
-                tick_s = vigil.tick_s if vigil else TICK_S
-                timer = loop.call_later(tick_s, tick, now + tick_s)
-
-        began, first_s = loop.time(), vigil.tick_s if vigil else TICK_S
-        deadline, timer = began + timeout_s, loop.call_later(first_s, tick, began + first_s)
+        began, watch = loop.time(), Watch(timeout_s, vigil, partial(limit.reschedule, -math.inf))
         try:
             async with limit:
                 if connection := pool.take_idle():
@@ -268,17 +249,21 @@ class AsyncioTransport:
                     except OSError as error:
                         pool.close_idle(began)
                         _raise_unless_probe(error, vigil)
-                deadline = loop.time() + min(timeout_s, CONNECT_TIMEOUT_S)
+                watch.deadline = loop.time() + min(timeout_s, CONNECT_TIMEOUT_S)
                 connection = await pool.take_next()
-                deadline = loop.time() + timeout_s
+                watch.deadline = loop.time() + timeout_s
                 return await pool.exchange(connection, request)
         except TimeoutError:
             if limit.expired():
                 pool.close_idle(began)
-                raise _timed_out() from None
+                raise timed_out() from None
             raise
         finally:
-            timer.cancel()
+            watch.stop()
+
+    def streams(self) -> Streams:
+        self._check_loop()
+        return self._streams
 
     def turn(self, lane: Lane, is_ailing: bool) -> Turn:
         self._check_loop()
@@ -297,5 +282,7 @@ class AsyncioTransport:
         self._check_loop()
         for task in self._chores:
             task.cancel()
+        streams, self._streams = self._streams, Streams(self.start)
+        streams.close()
         while self._pools:
             self._pools.popitem()[1].close()

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from efface.client.access import Node
 from efface.client.lookout import Lookout
 from efface.client.response import Response
-from efface.client.transport import TICK_S
+from efface.client.waiting import TICK_S
 
 QUICK_TICK_S = 0.002
 STUCK_S = 1.0

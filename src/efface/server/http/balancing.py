@@ -17,6 +17,7 @@ from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from typing import NamedTuple, Protocol
 
+from efface.api.limits import HEAD_BYTES
 from efface.base.counters import ServerLoad, SharedCounters
 from efface.base.tasks import now_s
 
@@ -30,6 +31,9 @@ CALM_LOOKS = 5
 CALM_LOOKS_AFTER_WIDENING = 50
 SETTLING_LOOKS = 3
 SILENT_S = 0.7  # a process that has not reported for so long is given nothing, and decides nothing
+
+
+HandOver = Callable[[socket.socket, bytes | None], bool]  # with the token, if it is a search stream
 
 
 class Inbox(NamedTuple):
@@ -59,7 +63,7 @@ class Siblings(NamedTuple):
 class Movable(Protocol):
     has_searched: bool
 
-    def leave(self, hand_over: Callable[[socket.socket], bool]) -> None: ...
+    def leave(self, hand_over: HandOver) -> None: ...
 
 
 class Width:
@@ -101,7 +105,7 @@ class Balancer:
         self._random = random.Random()  # the module's was seeded before the fork
         self._room: dict[int, float] = {}  # of those that may be given connections
 
-    def listen(self, take: Callable[[socket.socket], None]) -> None:
+    def listen(self, take: Callable[[socket.socket, bytes | None], None]) -> None:
         asyncio.get_running_loop().add_reader(self._inboxes[self._slot].reader.fileno(), self._receive, take)
 
     def close(self) -> None:
@@ -122,7 +126,7 @@ class Balancer:
         elif self._slot < before < width and busy > FILL / 2:
             self._room = {slot: room for slot, room in self._room.items() if slot >= before}
             share = len(self._room) / (before + len(self._room))
-            leaving = self._random.sample(list(self._connections), int(share * len(self._connections)))
+            leaving = self._random.sample(list(self._connections), round(share * len(self._connections)))
         for connection in leaving:
             connection.leave(self.hand_over)
 
@@ -130,17 +134,20 @@ class Balancer:
         """Whether another process has taken this new connection, which could not move later."""
         return self._width < len(self._inboxes) and self.hand_over(client)
 
-    def hand_over(self, client: socket.socket) -> bool:
+    def hand_over(self, client: socket.socket, token: bytes | None = None) -> bool:
         """Whether another process has a copy of the socket now. The emptier ones are likelier to get it."""
         if self._room:
             (slot,) = self._random.choices(list(self._room), list(self._room.values()))
             with suppress(OSError):
                 return slot != self._slot and bool(
-                    socket.send_fds(self._inboxes[slot].writer, [b"c"], [client.fileno()])
+                    socket.send_fds(
+                        self._inboxes[slot].writer, [b"c" if token is None else b"s" + token], [client.fileno()]
+                    )
                 )
         return False
 
-    def _receive(self, take: Callable[[socket.socket], None]) -> None:
+    def _receive(self, take: Callable[[socket.socket, bytes | None], None]) -> None:
         with suppress(BlockingIOError):
-            for fd in socket.recv_fds(self._inboxes[self._slot].reader, 1, 1)[1]:
-                take(socket.socket(fileno=fd))
+            message, fds, _, _ = socket.recv_fds(self._inboxes[self._slot].reader, 1 + HEAD_BYTES, 1)
+            for fd in fds:
+                take(socket.socket(fileno=fd), None if message == b"c" else message[1:])

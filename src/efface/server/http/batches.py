@@ -6,7 +6,7 @@ or that the service does not take in a batch, goes on as an ordinary exchange, w
 
 import asyncio
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, Protocol
 
@@ -54,21 +54,22 @@ class Batches:
         self._service = service
         self._arrived: list[Search] = []
         self._cleared: deque[tuple[list[Search], ReadIndex | None]] = deque()  # their round has ended
-        self.unflushed: list[Any] = []  # the streams that hold replies back, to send them in one write
+        self.unflushed: list[Callable[[], None]] = []  # of the streams that hold replies back for one write
 
     def add(self, search: Search) -> None:
         if not self._arrived:
             asyncio.get_running_loop().call_soon(self.begin_round)
         self._arrived.append(search)
 
-    def begin_round(self) -> None:
-        """For those that have arrived. One that arrives later needs a later round."""
+    def begin_round(self) -> int:
+        """For those that have arrived, whose number it returns. One that arrives later needs a later round."""
         searches, self._arrived = self._arrived, []
-        if searches:
+        if count := len(searches):
             try:
                 self._service.when_fresh(partial(self._round_ended, searches), False)
             except Overloaded as refusal:
                 self._answer(searches, [refusal] * len(searches))
+        return count
 
     def _round_ended(self, searches: list[Search], at: ReadIndex | None) -> None:
         self._cleared.append((searches, at))
@@ -122,4 +123,4 @@ class Batches:
             if not is_sent:
                 search.asker.single(search).settle(reply)
         while self.unflushed:
-            self.unflushed.pop().flush()
+            self.unflushed.pop()()

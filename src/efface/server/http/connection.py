@@ -4,70 +4,35 @@ Pipelined reads run side by side; a request that changes something runs alone, i
 server hold only a bounded amount for a bounded time, whether it sends too much, too slowly, or reads nothing.
 """
 
-import asyncio
-import socket
-import struct
-from collections import Counter, deque
-from collections.abc import Callable
-from itertools import islice
-from typing import cast
+from collections import deque
 
 from efface.api.routes import JSON
 from efface.server.http.batches import Search
 from efface.server.http.exchange import OK, OVERLOADED, Exchange, ServerState, exchange_of
 from efface.server.http.intake import Intake
+from efface.server.http.peer import PIECE_BYTES, Peer
 from efface.server.http.responses import failure
 from efface.server.http.router import SEARCH, Match
-from efface.server.http.sockets import Client
+from efface.server.http.stream import SWITCHED, Stream
 
 _TOO_SLOW = failure(408, "too_slow", "the request did not arrive in time")
 _HELD_OVERHEAD_BYTES = 1024  # the objects of a request that waits for its turn
 _NOTHING = memoryview(b"")
-_PIECE_BYTES = 256 << 10  # a transport copies all that it is given
 _FRAMED = b"%b%bContent-Length: %d\r\n\r\n%b"
 _FOUND, _REFUSED = (SEARCH.name, 200), (SEARCH.name, OVERLOADED.status)
-_BYTES_ACKED = struct.Struct("120xQ")  # in Linux's tcp_info
 
 
-def _acknowledged(client: socket.socket) -> int:
-    """Our own buffer is no measure of a slow reader: it drains only once a third of the kernel's is free."""
-    taken: int = _BYTES_ACKED.unpack(client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BYTES_ACKED.size))[0]
-    return taken
-
-
-class Connection(Client):
-    _transport: asyncio.Transport
-
-    def __init__(self, desk: ServerState, peers: dict["Connection", None]) -> None:
-        """`peers` are the open connections of this process, oldest first."""
-        self._desk, self._peers = desk, peers
+class Connection(Peer):
+    def __init__(self, desk: ServerState, peers: dict[Peer, None]) -> None:
+        super().__init__(desk, peers)
         self._held: deque[Exchange] = deque()
         self._running: deque[Exchange] = deque()
         self._intake = Intake(desk, self._held, self._advance)
         self._in_batch = Exchange(desk, OVERLOADED, b"", lambda: None)  # stands in for a search with no exchange
         self._search: Search | None = None  # which is this one
-        self._exclusive = self._advancing = self.abandoned = self.has_searched = self._has_hung_up = False
-        self._hand_over: Callable[[socket.socket], bool] | None = None  # set while it is to leave this process
+        self._exclusive = self._advancing = self.abandoned = self._has_hung_up = False
         self._backlog_bytes = 0  # not 0: requests are held, and reading is paused
-        self._is_stalled = False  # the client is behind with reading
-        self._taken_bytes = 0  # by the client's kernel, at the last look
         self._unsent = _NOTHING  # of the first response, once its head has gone
-        self._active_s = desk.now_s
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        self._peers[self] = None
-        if len(self._peers) > self._desk.capacity.connections:
-            self._least_deserving().abort()
-
-    def _least_deserving(self) -> "Connection":
-        """So that hoarding connections cannot lock out an erasure. The newest quarter may not have been read yet."""
-        older = len(self._peers) * 3 // 4
-        if idle := next((peer for peer in islice(self._peers, older) if not peer._is_busy()), None):
-            return idle
-        tokens = {peer: peer._token() for peer in islice(self._peers, older)}
-        [(greediest, _)] = Counter(tokens.values()).most_common(1)
-        return next(peer for peer, token in tokens.items() if token == greediest)
 
     def connection_lost(self, exc: Exception | None) -> None:
         if self.abandoned:  # `eof_received` was ahead of the transport
@@ -92,7 +57,11 @@ class Connection(Client):
             self._search = search = Search(self, *lone)
             desk.batches.add(search)
             return
+        self._intake.may_upgrade = is_at_rest and not desk.draining
         self._intake.feed(data)
+        if (token := self._intake.upgraded) is not None:
+            self._become_stream(token)
+            return
         if self._has_hung_up:
             self.hung_up()
         self._advance()
@@ -141,25 +110,11 @@ class Connection(Client):
         self._advance()
         return True
 
-    def pause_writing(self) -> None:
-        self._is_stalled = True
-        self._active_s = self._desk.now_s
-
-    def resume_writing(self) -> None:
-        self._is_stalled = False
-        self._advance()
-
-    def check_patience(self) -> None:
+    def _check_quiet(self, quiet_s: float) -> None:
         capacity, now_s, intake = self._desk.capacity, self._desk.now_s, self._intake
-        quiet_s = now_s - self._active_s
-        if self._transport.get_write_buffer_size():
-            if (taken := _acknowledged(self._transport.get_extra_info("socket"))) > self._taken_bytes:
-                self._taken_bytes, self._active_s = taken, now_s
-            elif quiet_s > capacity.stall_s:
-                self.abort()
-        elif self._running:
+        if self._running:
             return
-        elif intake.began_s is not None:
+        if intake.began_s is not None:
             # Time spent waiting for earlier replies is not the client's fault.
             spent_s = min(now_s - intake.began_s, quiet_s)
             if spent_s > capacity.request_s + len(intake.body) / capacity.slowest_bytes_per_s:
@@ -169,22 +124,17 @@ class Connection(Client):
             self.abort()
 
     def finish(self) -> None:
-        """Closes once the requests that have begun to arrive are answered."""
         if self._intake.began_s is None:
             self._intake.end()
             self._advance()
 
-    def leave(self, hand_over: Callable[[socket.socket], bool]) -> None:
-        """Goes to another process once no request is under way. Under TLS, it closes with its next reply instead."""
-        self._hand_over, self.has_searched = hand_over, False
-        self._advance()
-
-    def abort(self) -> None:
-        self._peers.pop(self, None)
-        self._transport.abort()
+    def _become_stream(self, token: bytes) -> None:
+        self.connection_lost(None)
+        self._transport.set_protocol(stream := Stream(self._desk, self._peers, token))
+        stream.connection_made(self._transport)
+        self._transport.write(SWITCHED)
 
     def _advance(self) -> None:
-        """Sends the responses that are due and starts the requests that may start."""
         if self._advancing:
             return
         self._advancing = True
@@ -192,11 +142,11 @@ class Connection(Client):
         while not transport.is_closing():
             if running and not self._is_stalled and (response := running[0].response):
                 if self._unsent:
-                    transport.write(bytes(self._unsent[:_PIECE_BYTES]))
-                    self._unsent = self._unsent[_PIECE_BYTES:] or _NOTHING  # an empty slice would keep the body
+                    transport.write(bytes(self._unsent[:PIECE_BYTES]))
+                    self._unsent = self._unsent[PIECE_BYTES:] or _NOTHING  # an empty slice would keep the body
                 else:
                     body, size = b"" if running[0].head_only else response.body, len(response.body)
-                    if size > _PIECE_BYTES:
+                    if size > PIECE_BYTES:
                         body, self._unsent = b"", memoryview(body)
                     if self._hand_over and not transport.can_write_eof() and self._is_between_requests(answering=1):
                         intake.end()
@@ -227,7 +177,7 @@ class Connection(Client):
                     self._when_answered()
                 elif self._hand_over and transport.can_write_eof() and self._is_between_requests():
                     hand_over, self._hand_over = self._hand_over, None
-                    if not transport.get_write_buffer_size() and hand_over(transport.get_extra_info("socket")):
+                    if not transport.get_write_buffer_size() and hand_over(transport.get_extra_info("socket"), None):
                         self.abort()  # this closes only its own copy
                 break
         self._advancing = False

@@ -44,7 +44,7 @@ _MAY_BE_REPLACED = failure(
     "the recovery bundle has not been read for bundle_lease_s, or the nodes share none, so nothing shows that no"
     " restore has replaced this cluster. `efface status` gives the cause and the cure",
 )
-_DROPPED = failure(408, "client_gone", "the client closed the connection")  # only ever counted
+DROPPED = failure(408, "client_gone", "the client closed the connection")  # only ever counted
 OVERLOADED = failure(429, "overloaded", "this node has too much to do; try again, on any node")
 _KNOWN_BY_BYTES = 1024  # of a refused call's body
 _NOBODY = Grant("", "read", "")  # stands in on routes that need no token
@@ -60,6 +60,7 @@ class ServerState:
         self.urgent = Allowance(capacity.urgent_requests, capacity.urgent_body_bytes)
         self.line = Line(capacity.requests // 8)
         self.backlog_bytes = self.reply_bytes = 0
+        self.streamed_at_once = 0  # the most searches that each open stream has had under way, added up
         self.known_heads: dict[bytes, tuple[Match, bytes, int]] = {}  # with each one's token and body size
         self.replies: Counter[tuple[str, int]] = Counter()  # by route name and status
         self.tasks: set[asyncio.Task[None]] = set()
@@ -126,7 +127,7 @@ class Exchange(msgspec.Struct, eq=False):
         """It will not get its turn."""
         self.release()
         if type(self.match) is Match and self.overwrites:
-            self.desk.replies[self.match.route.name, _DROPPED.status] += 1
+            self.desk.replies[self.match.route.name, DROPPED.status] += 1
 
     def abandon(self) -> None:
         """Its client has gone."""
@@ -181,7 +182,7 @@ class Exchange(msgspec.Struct, eq=False):
         """Ends a search with its batch's outcome."""
         self.body = b""
         if self.abandoned:
-            self._finish(_DROPPED)
+            self._finish(DROPPED)
         elif isinstance(reply, bytes):
             self._finish(_success(reply, JSON))
         else:
@@ -197,7 +198,7 @@ class Exchange(msgspec.Struct, eq=False):
         route, service = match.route, self.desk.service
         fresh = at or not route.fresh
         if not fresh or (self.abandoned and (route.overwrites or route.reads_only)):
-            self._finish(_DROPPED if fresh else _NOT_FRESH)
+            self._finish(DROPPED if fresh else _NOT_FRESH)
             return
         if at and route.serves_data and at.may_be_replaced:
             self._finish(_MAY_BE_REPLACED)
@@ -256,7 +257,7 @@ class Exchange(msgspec.Struct, eq=False):
         try:
             response = _success(answer.result(), self.match.route.media)  # type: ignore[union-attr]  # as in run
         except asyncio.CancelledError:
-            self._finish(_DROPPED if self.abandoned else _STOPPED)
+            self._finish(DROPPED if self.abandoned else _STOPPED)
         except Exception as error:
             self._fail(error)
         else:

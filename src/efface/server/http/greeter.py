@@ -24,13 +24,13 @@ class Greeter:
     def __init__(
         self,
         listeners: list[socket.socket],
-        make: Callable[[], Client],
+        make: Callable[[bytes | None], Client],
         clients: Sockets,
         tls: ssl.SSLContext | None,
         capacity: Capacity,
         replies: Callable[[], int],
     ) -> None:
-        """`replies` counts those that the process has given."""
+        """`make` is given the token of a stream that another process has opened. `replies` counts those given."""
         self.sockets, self._make, self._tls, self._capacity, self._replies = listeners, make, tls, capacity, replies
         self._clients, self._loop = clients, asyncio.get_running_loop()
         self._waiting: deque[socket.socket] = deque()
@@ -67,9 +67,9 @@ class Greeter:
             else:
                 self.take(client)
 
-    def take(self, client: socket.socket) -> None:
+    def take(self, client: socket.socket, token: bytes | None = None) -> None:
         if not self._tls:
-            self._shake_hands(client)
+            self._shake_hands(client, token)
             return
         self._waiting.append(client)
         self._arrived.set()
@@ -93,12 +93,12 @@ class Greeter:
             before, replies = replies, self._replies()
             await asyncio.sleep(begun * self._capacity.handshake_gap_s if replies - before > 2 * begun else 0)
 
-    def _shake_hands(self, client: socket.socket) -> None:
+    def _shake_hands(self, client: socket.socket, token: bytes | None = None) -> None:
         try:
             if self._tls:
-                Tls(self._clients, client, self._make(), self._tls, self._capacity.request_s)
+                Tls(self._clients, client, self._make(None), self._tls, self._capacity.request_s)
             else:
-                Plain(self._clients, client, self._make())
+                Plain(self._clients, client, self._make(token))
         except OSError:  # the kernel has no room to watch it
             client.close()
 

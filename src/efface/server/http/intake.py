@@ -9,7 +9,7 @@ from typing import cast
 
 import httptools
 
-from efface.api import limits
+from efface.api import limits, stream
 from efface.base.errors import Refused
 from efface.server.http.exchange import OVERLOADED, Exchange, ServerState
 from efface.server.http.responses import Response, failure
@@ -26,6 +26,11 @@ class _NoMoreRequests(Exception):
     """Raised in a callback to stop the parser."""
 
 
+def _token_in(headers: dict[bytes, bytes]) -> bytes:
+    credentials = headers.get(b"authorization", b"")
+    return credentials[7:].strip() if credentials[:7].lower() == b"bearer " else b""
+
+
 class Intake:
     def __init__(self, desk: ServerState, arrived: deque[Exchange], done: Callable[[], None]) -> None:
         self._desk, self._arrived, self._done = desk, arrived, done
@@ -34,6 +39,8 @@ class Intake:
         self.owes_continue = False
         self.ended = False  # no further request is read
         self.cut_short = False  # ended inside a request, so the client may still be sending
+        self.may_upgrade = False  # no reply is owed on the connection
+        self.upgraded: bytes | None = None  # the token, once the connection is to become a search stream
         self._url = bytearray()
         self._headers: dict[bytes, bytes] = {}
         # The parser calls these two directly, which costs no Python frame.
@@ -108,12 +115,24 @@ class Intake:
                 return
             except httptools.HttpParserUpgrade as upgrade:
                 data = data[upgrade.args[0] :]
+            if not data and self._opens_stream():
+                return
             # Java's client offers HTTP/2 by default, and the parser then skips the body. Decline by parsing the head
             # again without the offer.
             lines = [b"%b %b HTTP/1.1" % (self._parser.get_method(), bytes(self._url))]
             lines += [b"%b: %b" % header for header in self._headers.items() if header[0].lower() != b"upgrade"]
             self._parser = httptools.HttpRequestParser(self)
             self._parser.feed_data(b"\r\n".join(lines) + _END_OF_HEAD)
+
+    def _opens_stream(self) -> bool:
+        headers = self._lowered_headers()
+        is_asked = self._url == stream.PATH.encode() and headers.get(b"upgrade", b"").strip() == stream.PROTOCOL
+        if is_asked and self._parser.get_method() == b"GET" and self.may_upgrade and not self._arrived:
+            self.upgraded = _token_in(headers)
+        return self.upgraded is not None
+
+    def _lowered_headers(self) -> dict[bytes, bytes]:
+        return {name.lower(): value for name, value in self._headers.items()}
 
     # The parser's callbacks
 
@@ -133,9 +152,8 @@ class Intake:
         parser = self._parser
         if parser.should_upgrade():
             return
-        headers = {name.lower(): value for name, value in self._headers.items()}
-        credentials = headers.get(b"authorization", b"")
-        token = credentials[7:].strip() if credentials[:7].lower() == b"bearer " else b""
+        headers = self._lowered_headers()
+        token = _token_in(headers)
         method = parser.get_method()
         match = self._desk.router.find(method, bytes(self._url))
         if headers.get(b"content-encoding", b"identity") != b"identity":

@@ -6,13 +6,15 @@ no beats while most connections are in use, or if the rate falls when they begin
 """
 
 _WORTH_A_BEAT = 2.5  # requests in the time of one
+_A_FULL_BEAT = 12  # with more requests in the time of one, the beats grow longer in proportion
 _BEATS_A_COUNT = 5
 _SHY_S = 1.0  # after beats that slowed the clients
 
 
 class Pacer:
-    def __init__(self, beat_s: float) -> None:
+    def __init__(self, beat_s: float, longest_s: float = 0.0) -> None:
         self._beat_s, self._is_beating = beat_s, False
+        self._stretch, self._most_stretch = 1.0, longest_s / beat_s
         self._counted_from_s, self._requests = 0.0, 0
         self._rate_before = self._shy_until_s = 0.0
 
@@ -26,4 +28,5 @@ class Pacer:
             self._rate_before = 0.0 if self._is_beating else rate
             least = _WORTH_A_BEAT / 2 if self._is_beating else _WORTH_A_BEAT
             self._is_beating = least <= rate < connections / 2 and now_s >= self._shy_until_s
-        return self._beat_s if self._is_beating else 0.0
+            self._stretch = max(1.0, min(rate / _A_FULL_BEAT, connections / (2 * rate + 1), self._most_stretch))
+        return self._beat_s * self._stretch if self._is_beating else 0.0

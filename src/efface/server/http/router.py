@@ -7,7 +7,7 @@ be so careful, so a path may also have `-` for the tenant, with its name in the 
 import re
 from collections.abc import Mapping
 from typing import Any
-from urllib.parse import unquote_to_bytes
+from urllib.parse import quote, unquote_to_bytes
 
 import httptools
 import msgspec
@@ -24,6 +24,7 @@ _BAD_ESCAPE = re.compile(rb"%(?![0-9A-Fa-f]{2})")
 _PATH_PARTS = max(route.path.count("/") for route in ROUTES) + 1
 _MAY_REPEAT_KEYS = (schemas.Search, schemas.CompleteJobs)  # they store no person and erase none, and must be fast
 _FEW_OBJECTS, _FEW_NUMBERS = 100_000, 1_000_000  # so many decode in about a tenth of a second
+_KNOWN_TENANTS = 1 << 16
 _MESSAGE_CHARS = 500  # msgspec quotes an unknown field's name, which may be huge
 
 
@@ -68,6 +69,18 @@ class Router:
             shape = tuple(re.sub(rb"\{\w+\}", b"{}", route.path.encode()).split(b"/"))
             self._routes.setdefault(shape, {})[route.method.encode()] = route
         self._before_ids = {shape[:at] for shape in self._routes for at, part in enumerate(shape) if part == b"{}"}
+        self._searches: dict[bytes, Match] = {}
+
+    def search_of(self, tenant: bytes) -> Match | Response:
+        """For a search on a stream, which names only its tenant."""
+        if known := self._searches.get(tenant):
+            return known
+        path = SEARCH.path.format(tenant=quote(tenant[: limits.ID_BYTES * 2], safe=""))
+        if isinstance(match := self.find(b"POST", path.encode()), Match):
+            if len(self._searches) >= _KNOWN_TENANTS:
+                self._searches.clear()
+            self._searches[tenant] = match
+        return match
 
     def find(self, method: bytes, url: bytes) -> Match | Response:
         """The route to run, or else the response: a fixed page or a refusal."""

@@ -3,10 +3,10 @@
 import asyncio
 import ssl
 from collections.abc import Mapping
-from functools import partial
 
 import msgspec
 
+from efface.api import stream
 from efface.api.routes import JSON
 from efface.api.service import Service
 from efface.server.http import openapi
@@ -16,9 +16,11 @@ from efface.server.http.connection import Connection
 from efface.server.http.exchange import ServerState
 from efface.server.http.greeter import Greeter, listen_on
 from efface.server.http.pacing import Pacer
+from efface.server.http.peer import Peer
 from efface.server.http.responses import Response, head
 from efface.server.http.router import SEARCH, Router
 from efface.server.http.sockets import Sockets
+from efface.server.http.stream import NO_UPGRADE, Stream
 
 _BACKLOG = 4096
 _DRAIN_POLL_S = 0.02
@@ -30,7 +32,7 @@ class Server:
         listener: Greeter,
         clients: Sockets,
         desk: ServerState,
-        connections: dict[Connection, None],
+        connections: dict[Peer, None],
         balancer: Balancer | None,
     ) -> None:
         self._listener, self._clients, self._desk, self._connections = listener, clients, desk, connections
@@ -89,12 +91,17 @@ async def serve(
     """Starts listening. `pages` are fixed responses, by path, that need no token."""
     capacity = capacity or Capacity()
     description = Response(200, head(200, JSON), msgspec.json.encode(openapi.describe()))
-    router = Router({"/openapi.json": description, **(pages or {})})
-    connections: dict[Connection, None] = {}
+    router = Router({"/openapi.json": description, stream.PATH: NO_UPGRADE, **(pages or {})})
+    connections: dict[Peer, None] = {}
     desk = ServerState(service, router, capacity)
     listeners = await listen_on(host, port, _BACKLOG)
-    clients = Sockets(Pacer(capacity.beat_s), desk.batches.begin_round)
-    greeter = Greeter(listeners, partial(Connection, desk, connections), clients, tls, capacity, desk.replies.total)
+    pacer = Pacer(capacity.beat_s, capacity.longest_beat_s)
+    clients = Sockets(pacer, lambda: (desk.batches.begin_round(), desk.streamed_at_once))
+
+    def make(token: bytes | None) -> Peer:
+        return Connection(desk, connections) if token is None else Stream(desk, connections, token)
+
+    greeter = Greeter(listeners, make, clients, tls, capacity, desk.replies.total)
     balancer = siblings and Balancer(siblings, connections, capacity.tls_moves if tls else capacity.moves)
     if balancer:
         balancer.listen(greeter.take)

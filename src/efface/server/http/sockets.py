@@ -11,7 +11,7 @@ import ssl
 from collections.abc import Callable
 from contextlib import suppress
 from time import monotonic
-from typing import Any
+from typing import Any, cast
 
 from efface.base.failures import failure_of
 from efface.server.http.pacing import Pacer
@@ -30,7 +30,8 @@ class Client(asyncio.Protocol):
 
 
 class Sockets:
-    def __init__(self, pacer: Pacer, all_read: Callable[[], None]) -> None:
+    def __init__(self, pacer: Pacer, all_read: Callable[[], tuple[int, int]]) -> None:
+        """`all_read` returns how many searches have come, and how many connections the streams stand for."""
         self._pacer, self._all_read = pacer, all_read
         self._loop, self._epoll = asyncio.get_running_loop(), select.epoll()
         self._watched: dict[int, Plain] = {}
@@ -67,8 +68,8 @@ class Sockets:
         for transport, data in zip(transports, list(map(Plain.receive, transports)), strict=True):
             if data is not None and transport.deliver(data):
                 has_more = True
-        self._all_read()
-        rest_s = self._pacer.rest_s(began_s, len(ready), len(self._watched))
+        searches, streamed = self._all_read()
+        rest_s = self._pacer.rest_s(began_s, max(len(ready), searches), len(self._watched) + streamed)
         if len(ready) == _SOCKETS_A_TURN:  # reading without a pause would leave no time for serving
             began_s, rest_s, has_more = monotonic(), _FULL_TURN_REST_S, False
         if rest_s and not self._beat:
@@ -94,6 +95,11 @@ class Plain(asyncio.Transport):
             client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         sockets.watch(self._fd, self)
         protocol.connection_made(self)
+
+    def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
+        self._protocol = cast(Client, protocol)
+        if self.can_write_eof():  # or else the bytes are decrypted first
+            self._take = self._protocol.data_received
 
     def hang_up(self) -> None:
         if not self._is_reading:  # it learns again when it reads on
