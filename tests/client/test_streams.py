@@ -120,7 +120,7 @@ def test_a_stream_that_is_declined_fails_no_search(cluster, admin, crowd, tenant
 
 
 def test_streams_use_tls_and_the_loss_of_a_node_fails_no_search(crowd, tenant, tmp_path):
-    with own_cluster(tmp_path, tls=True) as (nodes, client):
+    with own_cluster(tmp_path, 3, tls=True) as (nodes, client):
         fill(client, tenant)
         crowd.connect(nodes.client_toml)
         assert within(60, lambda: crowd.finds_all(tenant))
