@@ -61,6 +61,7 @@ async def test_a_real_cluster_keeps_every_promise():
 
 async def test_a_real_cluster_gives_a_help_desk_the_exact_answers():
     desk = "--profile", "helpdesk", "--chunks", 4000, "--tenants", 12, "--dim", 32, "--write-rate", 100, "--burst-s", 4
+    desk += "--transport", "stream"
     report = await run(
         *SMALL, *desk, "--shards", 2, "--workers", 1, "--set", "stores=1", "--set", "purge_interval_s=0.5"
     )

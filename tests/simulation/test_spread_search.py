@@ -12,7 +12,7 @@ from efface.base.errors import Overloaded
 from efface.engine.search import LocalIndex
 from efface.gate.gate import Gate, Verdict
 from efface.server import scatter
-from efface.server.http.exchange import Exchange
+from efface.server.http.batches import Batches
 from efface.server.scatter import Gather
 from efface.shard.calls import Replicate, TakeRecords
 from efface.shard.spread import moving
@@ -109,14 +109,14 @@ def test_searches_that_wait_for_a_slow_node_hold_only_so_many_hits(monkeypatch):
 
 
 def test_each_of_a_crowd_of_large_searches_is_sent_or_refused_before_the_next_is_made(monkeypatch):
-    steps, make, finish = [], LocalIndex.search, Exchange._finish
+    steps, make, finish = [], LocalIndex.search, Batches._answer
     requests = [s.Search(text="common", k=100 + n, kinds=["chunk", "summary"]) for n in range(5)]
 
     async def script(clients: Clients) -> None:
         world = clients.world
         await fill(world, 1)
         monkeypatch.setattr(LocalIndex, "search", lambda *given: steps.append("made") or make(*given))
-        monkeypatch.setattr(Exchange, "_finish", lambda *given: steps.append("sent") or finish(*given))
+        monkeypatch.setattr(Batches, "_answer", lambda *given: steps.append("sent") or finish(*given))
         found = await asyncio.gather(*(world.ask("search", "t", request, node="n1") for request in requests))
         assert all(each.hits == found[0].hits for each in found)
         assert steps == ["made", "sent"] * 5
@@ -125,7 +125,7 @@ def test_each_of_a_crowd_of_large_searches_is_sent_or_refused_before_the_next_is
 
 
 def test_so_is_each_of_a_crowd_that_has_waited_for_the_gate(monkeypatch):
-    steps, make, finish = [], LocalIndex.search, Exchange._finish
+    steps, make, finish = [], LocalIndex.search, Batches._answer
     requests = [s.Search(text="common", k=100 + n, kinds=["chunk", "summary"]) for n in range(5)]
 
     async def script(clients: Clients) -> None:
@@ -133,7 +133,7 @@ def test_so_is_each_of_a_crowd_that_has_waited_for_the_gate(monkeypatch):
         await fill(world, 1)
         _, service = world.machines["n1"].services[0]
         monkeypatch.setattr(LocalIndex, "search", lambda *given: steps.append("made") or make(*given))
-        monkeypatch.setattr(Exchange, "_finish", lambda *given: steps.append("sent") or finish(*given))
+        monkeypatch.setattr(Batches, "_answer", lambda *given: steps.append("sent") or finish(*given))
         with monkeypatch.context() as lagging:
             lagging.setattr(Gate, "_verdict", lambda *_: Verdict.LAGGING)
             replies = [world.spawn(world.ask("search", "t", request, node="n1")) for request in requests]

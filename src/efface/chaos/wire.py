@@ -24,6 +24,7 @@ from efface.chaos.requests import Request
 TIMEOUT_S = 3.0
 PATIENCE_S = 120.0
 _IDLE_CONNECTIONS = 8
+_DECLINED_S = 30.0
 
 
 class Target(NamedTuple):
@@ -81,6 +82,8 @@ class _Connection(asyncio.Protocol):
 
 
 class _Stream(_Connection):
+    is_declined = False
+
     def __init__(self) -> None:
         super().__init__()
         self._frames, self._early = stream.Replies(), dict[int, tuple[int, bytes, float]]()
@@ -88,7 +91,8 @@ class _Stream(_Connection):
     def data_received(self, data: bytes) -> None:
         try:
             frames = self._frames.feed(data)
-        except OSError:  # a node that is stopping declines it
+        except OSError:
+            self.is_declined = True
             self.transport.abort()
             return
         self._early |= {n: (status, body, time.monotonic()) for n, status, body in frames if status != stream.GO_AWAY}
@@ -104,6 +108,7 @@ class Nodes:
     def __init__(self, target: Target, recorder: Recorder | None, rng: random.Random) -> None:
         self._endpoints: dict[int, _Endpoint] = {}
         self._recorder = recorder
+        self._declined_until: dict[int, float] = {}  # As by a proxy, or a node that is stopping.
         self._rng = rng
         self.heard: set[int] = set()  # Those that have ever replied.
         self.turn_to(target)
@@ -123,7 +128,7 @@ class Nodes:
 
     async def send(self, node: int, requests: Sequence[Request], timeout_s: float = TIMEOUT_S) -> list[Call]:
         ways = [b"/search HTTP/" in request.head and not request.token for request in requests]
-        if not any(ways) or self._rng.random() < 0.5:
+        if not any(ways) or time.monotonic() < self._declined_until.get(node, 0) or self._rng.random() < 0.5:
             return await self._send(node, requests, timeout_s, False)
         parts = {way: [r for r, own in zip(requests, ways, strict=True) if own == way] for way in set(ways)}
         sent = await asyncio.gather(*(self._send(node, part, timeout_s, way) for way, part in parts.items()))
@@ -193,6 +198,8 @@ class Nodes:
             except asyncio.CancelledError:
                 connection.transport.abort()
                 raise
+        if isinstance(connection, _Stream) and connection.is_declined:
+            self._declined_until[node] = time.monotonic() + _DECLINED_S
         if connection.transport.is_closing():
             raise ConnectionResetError
         return connection
