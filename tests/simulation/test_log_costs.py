@@ -21,6 +21,8 @@ class Meter:
         world.wires.taps.append(lambda sender, _, call: self._count(sender.role, call))
 
     def _count(self, role, call):
+        if is_a(call, "Follow") and not call.follower:  # the renewal of a key's lease
+            return
         self.calls[role, "Announce" if is_a(call, "Witness") and call.mark else type(call).__name__] += 1
 
     def entries(self, kind=c.Command):
