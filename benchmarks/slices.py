@@ -31,6 +31,7 @@ from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
 from efface.engine.index.arena import create_arena
 from efface.engine.index.writer import IndexHeap
 from efface.engine.lineage.encoding import encode, union
+from efface.engine.loading import load
 from efface.engine.purge import purge
 from efface.engine.slice import STEP_ITEMS, EngineContext, Slice
 from efface.engine.storage.cipher import Cipher
@@ -102,7 +103,7 @@ class Rig:
         slices = [Slice(self.context, shard, digest("t", roster.tenant)) for shard in range(shards)]
         batches: list[list[Item]] = [[] for _ in slices]
         for slice_ in slices:
-            await slice_.load()
+            await load(slice_)
         for record in records_of(roster, phrases):
             shard = record.head.key[0] % shards
             batches[shard].append(record)
@@ -143,7 +144,7 @@ async def measure(root: Path, workload: Workload, shards: int, phrases: bool) ->
     copies = [Slice(again.context, slice_.shard, slice_.tenant) for slices in tenants for slice_ in slices]
     with rig.timing("load"):
         for slice_ in copies:
-            await slice_.load()
+            await load(slice_)
             await slice_.hide_orphans()
     own, index = (private_bytes() - before) / chunks, again.context.heap.used_bytes / chunks
     print(f"resident bytes a chunk: {own:.1f} in the process, {index:.1f} in the shared index")

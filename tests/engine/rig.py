@@ -19,6 +19,7 @@ from efface.engine.index.arena import create_arena
 from efface.engine.index.reader import IndexReader
 from efface.engine.index.writer import IndexHeap
 from efface.engine.lineage.encoding import encode
+from efface.engine.loading import load
 from efface.engine.query import Query
 from efface.engine.slice import EngineContext, Slice
 from efface.engine.storage.cipher import Cipher
@@ -44,16 +45,17 @@ def artifact(name: str, *sources: int, recipe: str = "") -> Item:
 
 
 class Rig:
-    def __init__(self) -> None:
+    def __init__(self, key: bytes | None = None) -> None:
         db, self.disk, self.failures = apsw.Connection(":memory:"), MemoryDisk(), []
         self._log, self.state = LocalLog(db), ClusterState(tenants={TENANT: Tenant(b"")})
         self._arena = create_arena(1, 1, 64)
-        self._reader = IndexReader(self._arena, 0, ChunkReader(self.disk, Cipher(None)))
+        self._reader = IndexReader(self._arena, 0, ChunkReader(self.disk, Cipher(key)))
         board = SharedCounters(bytearray(BOARD_BYTES), 1)
         env = SimpleNamespace(disk=self.disk, metrics=Counter(), board=board, digests=Digests(bytes(32)), node="n1")
+        env.pace = SimpleNamespace(run=lambda work: work)
         heap, self.door = IndexHeap(self._arena, 0, self.disk.run), Door(self.state, Tombstones(db))
         context = EngineContext(
-            env, self.state, self.door, Cipher(None), heap, "shards", lambda _: None, lambda *f: self.failures.append(f)
+            env, self.state, self.door, Cipher(key), heap, "shards", lambda _: None, lambda *f: self.failures.append(f)
         )
         self.slice = Slice(context, 0, TENANT)
 
@@ -68,8 +70,18 @@ class Rig:
             self.state.apply(command)
             self.slice.erase(digests)
 
+    async def restart(self) -> None:
+        await self.slice.sync()
+        self.slice.close()
+        await self.slice.wait_closed()
+        self.slice = Slice(self.slice.context, 0, TENANT)
+        await load(self.slice)
+
+    def search(self, query: Query) -> list[dict]:
+        return json.loads(self._reader.search([(0, TENANT)], query)[0])
+
     def found(self) -> set[str]:
-        hits = json.loads(self._reader.search([(0, TENANT)], Query(text="word", k=100))[0])
+        hits = self.search(Query(text="word", k=100))
         return {hit.get("record") or hit["artifact"] for hit in hits}
 
     def close(self) -> None:

@@ -42,6 +42,10 @@ ONLY = {
         "engine/purge:_empty_sparse_files",
     },
     "segment_store.put": {"engine/slice:admit"},
+    "segment_store.put_parcel": {"engine/slice:admit_parcel"},
+    "admit_parcel": {"shard/replica:replicate"},
+    "enter_framed": {"engine/slice:admit_parcel", "engine/loading:_enter_framed"},
+    "enter_loaded": {"engine/loading:_enter_read"},
     "segment_store.put_stubs": {"engine/purge:_stub_in_slots"},
 }
 

@@ -123,7 +123,7 @@ async def test_what_a_batch_kills_is_hidden_before_any_of_it_is_shown(rig, monke
     rig.slice.admit([record(1, "bob"), artifact("a", 1)])
     rig.erase("ada")
     seen, add = [], rig.slice.index.add
-    monkeypatch.setattr(rig.slice.index, "add", lambda entries: (add(entries), seen.append(rig.found())))
+    monkeypatch.setattr(rig.slice.index, "add", lambda *entries: (add(*entries), seen.append(rig.found())))
     rig.slice.admit([record(2, "bob"), record(1, "bob", "ada")])
     assert seen == [{"r2"}]
 

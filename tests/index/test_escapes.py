@@ -5,7 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from efface.engine.effort import words_us
-from efface.engine.index.terms import batch_words, query_words
+from efface.engine.index.terms import chunk_words, query_words
 
 
 def words(packed: bytes) -> list[str]:
@@ -20,7 +20,7 @@ def words(packed: bytes) -> list[str]:
     ],
 )
 def test_colour_codes_and_entities_are_no_words(text):
-    assert words(batch_words([text])) == words(query_words(text)) == ["rückgabe"]
+    assert words(chunk_words([text])) == words(query_words(text)) == ["rückgabe"]
 
 
 @pytest.mark.parametrize(
@@ -33,11 +33,11 @@ def test_colour_codes_and_entities_are_no_words(text):
     ],
 )
 def test_both_readings_of_a_doubtful_escape_are_indexed(text, word):
-    assert {word, *words(query_words(text))} <= set(words(batch_words(["plain", text])))
+    assert {word, *words(query_words(text))} <= set(words(chunk_words(["plain", text])))
 
 
 def test_text_without_escapes_gains_no_word():
-    assert words(batch_words(["?id=1234&copy=2 100% [ok] R&D; a\\b"])) == [
+    assert words(chunk_words(["?id=1234&copy=2 100% [ok] R&D; a\\b"])) == [
         "id",
         "1234",
         "copy",
@@ -59,5 +59,5 @@ def test_reading_escapes_counts_as_work():
     st.lists(st.sampled_from([*"\\&#;%=[_xumn0189CDEFdf\r\n\x1bé", "\\ud83d", "&#55357;", "&#9999999;"])).map("".join)
 )
 def test_any_text_gives_one_list_of_words(text):
-    assert batch_words([text, text]).count(b"\xff") == 2
-    assert set(words(query_words(text))) <= set(words(batch_words([text])))
+    assert chunk_words([text, text]).count(b"\xff") == 2
+    assert set(words(query_words(text))) <= set(words(chunk_words([text])))

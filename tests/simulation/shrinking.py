@@ -1,7 +1,7 @@
 """Makes the product's batches, pages and files tiny, so that a few records cross every boundary that millions would."""
 
 import sys
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 TINY = {
     "STEP_ITEMS": 2,
@@ -21,13 +21,21 @@ TINY = {
     "RECOMPARE_S": 3.0,
     "CHECKPOINT_S": 1.0,
 }
+# These are shrunk whenever anything is. They take no draw, so that a seed keeps the shape that it has always had.
+WITH_ANY = {
+    "LEAST_FRAMED_DIM": 1,
+    "LEAST_SURVEYED_SLOTS": 1,
+    "FRAMED_CHUNKS_A_STEP": 8,
+    "LEAST_PARCELLED_RECORDS": 1,
+    "PARCEL_BYTES": 1000,
+}
 
 
-def shrink(names: Iterable[str]) -> None:
+def shrink(names: Sequence[str]) -> None:
     """In every module that has imported them. Only for a process that runs one schedule."""
     modules = [vars(module) for name, module in sys.modules.items() if name.startswith("efface.")]
-    for name in names:
+    for name in [*names, *WITH_ANY] if names else ():
         if not (users := [module for module in modules if name in module]):
             raise LookupError(f"the product has no constant {name}")
         for module in users:
-            module[name] = TINY[name]
+            module[name] = (TINY | WITH_ANY)[name]

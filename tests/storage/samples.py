@@ -7,7 +7,7 @@ from efface.base.disk import Disk
 from efface.base.items import Body, Chunk, Head, Item, Kind
 from efface.engine.lineage.encoding import encode
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.index_frames import IndexFrame, wants_index_frame
+from efface.engine.storage.index_frames import IndexFrame
 from efface.engine.storage.segment_store import SegmentStore, Stored
 from efface.engine.storage.survey import Framed
 
@@ -61,7 +61,7 @@ def frames_of(items: list[Item]) -> list[IndexFrame | None]:
         words = index_marker(head.number, head.seqno)
         return IndexFrame(head.key, head.seqno, head.version, 8, b"", bytes(12 * head.chunks), words, b"")
 
-    return [frame_of(item.head) if wants_index_frame(item) else None for item in items]
+    return [frame_of(item.head) if item.body and item.body.chunks else None for item in items]
 
 
 def steps_of(store: SegmentStore, disk: Disk) -> list[Stored | Framed]:

@@ -57,7 +57,7 @@ async def stocked(disk: Disk, cipher: Cipher = PLAIN, count: int = 100) -> Segme
         put(store, sample(number))
     store.put([summary("s", [1])])
     await store.sync()
-    for segment in store.unlisted({TRAINING}):
+    for segment in store.segments[:-1]:
         await store.write_list_numbers(segment, numbers_of)
     return store
 

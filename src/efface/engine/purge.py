@@ -18,6 +18,7 @@ from efface.engine.storage.layout import SLOT_BYTES, fits_in_slot
 from efface.engine.storage.segment_store import SegmentStore
 
 STUBS_A_STEP = 2 * STEP_ITEMS
+_MOVED_AT_ONCE = 8  # segments. After an upgrade all of them may be due, and would double the slice
 
 
 async def purge(slice_: Slice, forgotten: Set[bytes] = frozenset()) -> None:
@@ -112,14 +113,17 @@ async def compact(slice_: Slice) -> None:
 
 
 async def _empty_sparse_files(slice_: Slice) -> bool:
-    """True if it has stopped near the disk's reserve, and can go on once the emptied files are deleted."""
+    """True if it has stopped early, and can go on once the emptied files are deleted."""
     is_known, disk = slice_.catalog.heads.__contains__, slice_.context.env.disk
 
     def weight_of(key: bytes) -> int:
         return max(STEP_BYTES // STEP_ITEMS, slice_.stored_bytes(key))
 
     with slice_.closing_on_failure():
+        most_bytes = slice_.segment_store.nbytes + _MOVED_AT_ONCE * SEGMENT_BYTES
         while not slice_.closed and (sparse := slice_.segment_store.sparse_keys(8 * STEP_ITEMS)):
+            if slice_.segment_store.nbytes > most_bytes and slice_.segment_store.has_emptied_file:
+                return True
             async for keys in paced_by(filter(is_known, sparse), STEP_BYTES, weight_of):
                 if room_on(disk).spare_bytes < SEGMENT_BYTES and slice_.segment_store.has_emptied_file:
                     return True

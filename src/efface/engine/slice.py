@@ -4,30 +4,39 @@ import asyncio
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractAsyncContextManager, contextmanager
 from dataclasses import dataclass, field
-from itertools import chain, filterfalse, islice
+from itertools import chain, compress, filterfalse, islice, zip_longest
+from operator import attrgetter
 from typing import NamedTuple, TypeVar
+
+import numpy as np
 
 from efface.base.environment import Environment
 from efface.base.errors import Refused, Unavailable
 from efface.base.failures import failure_of
-from efface.base.items import Chunk, Head, Item, Kind, record_detail
-from efface.base.tasks import paced, paced_by
+from efface.base.items import Chunk, Head, Item, Kind, RecordDetail, record_detail
+from efface.base.tasks import paced
 from efface.cluster.control.model import Move, Tenant
 from efface.cluster.control.state import ClusterState
 from efface.cluster.keys.replica_keys import manifest_of
 from efface.engine.catalog import Catalog
 from efface.engine.door import Door, artifact_stub, record_stub
 from efface.engine.effort import STEP_US, parsing_us
+from efface.engine.heads import Heads, Mask
+from efface.engine.index.framing import PARSER
 from efface.engine.index.writer import IndexHeap
 from efface.engine.lineage.encoding import decode
+from efface.engine.opened import Opened, OpenedBudget
 from efface.engine.phrases import Phrases
 from efface.engine.renewal import renewed, renewed_chunk
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
+from efface.engine.storage.index_frames import IndexFrame, wants_index_frame
 from efface.engine.storage.manifest import Listing, Manifest
+from efface.engine.storage.parcels import Parcel
 from efface.engine.storage.segment_store import SegmentStore
+from efface.engine.storage.survey import Framed
 from efface.engine.traces import UNPARSED, Traces
-from efface.engine.unconfirmed import New, Put, Stored, Unconfirmed
+from efface.engine.unconfirmed import Held, New, Put, Stored, Unconfirmed
 from efface.engine.untagged import Addresses, Untagged
 
 # How much is done between turns of the event loop, which tombstones wait for.
@@ -35,6 +44,7 @@ STEP_ITEMS = 64
 STEP_BYTES = 256 << 10
 HIDDEN_AT_ONCE = 8192
 STEP_HIDDEN = 512  # of the rest. Another tenant's write takes dozens of turns, and each may have a few such steps
+_SHOWN_CHUNKS = 1024  # of records that are parsed already
 
 T = TypeVar("T")
 
@@ -85,6 +95,7 @@ class EngineContext:
     folder: str
     on_change: Callable[["Slice"], None]
     on_failure: Callable[["Slice", bool], None]  # with whether something that was synced may be lost
+    opened: OpenedBudget = field(default_factory=OpenedBudget, init=False)
     _manifests: dict[int, Manifest] = field(default_factory=dict, init=False)
 
     def parsing(self, items: Iterable[Item]) -> AbstractAsyncContextManager[None]:
@@ -121,6 +132,7 @@ class Slice:
         self.index = context.heap.open(shard, tenant, self.folder, self.traces.tags)
         self.phrases = Phrases()
         self.untagged = Untagged()
+        self.opened = Opened(context.opened)
         self.unconfirmed = Unconfirmed()
         self.dead_numbers, self.has_future = self.catalog.dead_numbers, self.catalog.has_future
         self.lost_with: dict[bytes, tuple[int, int]] = {}  # the phrases and jobs of each hidden record with any
@@ -146,6 +158,11 @@ class Slice:
         """Whether the load found that its files end before what was synced."""
         return self.segment_store.outdated
 
+    @property
+    def has_unread_content(self) -> bool:
+        """Whether the load took records from their index frames, and `read_content` has yet to check the rest."""
+        return bool(self.segment_store.unchecked)
+
     def missing(self) -> dict[bytes, int] | None:
         """By key, the seqno of each item that the load found damaged, and that has not come back. None if unknown."""
         store, heads = self.segment_store, self.catalog.heads
@@ -157,35 +174,59 @@ class Slice:
         """In place of `load`, for a tenant's first item here. False if its folder holds items after all."""
         return not list(self.segment_store.load())
 
-    async def load(self) -> None:
-        building: asyncio.Future[bool] | None = None  # training takes a thread, and reading need not wait for it
-        unsourced: dict[bytes, Sequence[int]] = {}  # files are read newest first, so sources tend to come later
-        async for stored in paced_by(self.segment_store.load(), 4 * STEP_US, lambda entry: effort_us(entry[0])):
-            if self.closed:
-                break
-            stored = self._renewed(stored)
-            items = [item for item, _ in stored]
-            screened = self.context.door.screen(self, items)
-            changed = [kept.head for item, kept in zip(items, screened, strict=True) if kept is not item]
-            refused = {head.key: None for head in changed if head.purged}
-            self.lacked_subjects |= not all(head.purged for head in changed)
-            self._enter(stored, refused, loading=True)
-            unsourced |= {item.head.key: at for item, at in stored if self._missing_source(item) is not None}
-            if (building is None or building.done()) and self.index.due:
-                if building:
-                    building.result()
-                building = asyncio.ensure_future(self.index.maintain(growth=1 / self.segment_store.loaded_share))
-        async for keys in paced(unsourced, STEP_ITEMS):
-            if self.closed:
-                break
-            for item in map(self.stored, filter(self.catalog.readable, keys)):
-                if (missing := self._missing_source(item)) is not None:
-                    self.catalog.withheld.add(item.head.key, missing, unsourced[item.head.key])
-                    self.index.hide([item.head.key])
-        if building:
-            await building
-        while await self.index.maintain():  # a search of rows that wait for training scans them all
-            pass
+    def enter_loaded(self, stored: list[Stored]) -> dict[bytes, Sequence[int]]:
+        """Of items that a start has read. Returns the artifacts that lack a source so far, with their locators."""
+        stored = self._renewed(stored)
+        items = [item for item, _ in stored]
+        screened = self.context.door.screen(self, items)
+        changed = [kept.head for item, kept in zip(items, screened, strict=True) if kept is not item]
+        self.lacked_subjects |= not all(head.purged for head in changed)
+        self._enter(stored, {head.key: None for head in changed if head.purged}, loading=True)
+        return {item.head.key: at for item, at in stored if self._missing_source(item) is not None}
+
+    def withhold_unsourced(self, artifacts: dict[bytes, Sequence[int]]) -> None:
+        """At the end of a start, those of them that still lack one."""
+        for item in map(self.stored, filter(self.catalog.readable, artifacts)):
+            if (missing := self._missing_source(item)) is not None:
+                self.catalog.withheld.add(item.head.key, missing, artifacts[item.head.key])
+                self.index.hide([item.head.key])
+
+    @property
+    def parser(self) -> int:
+        return PARSER
+
+    def passing(self, heads: Heads, frames: Sequence[IndexFrame]) -> Mask:
+        """Which records may enter by their index frames: those are current, and the door would change nothing."""
+        return self.are_current(frames) & ~self.context.door.stops(self, heads)
+
+    def are_current(self, frames: Sequence[IndexFrame]) -> Mask:
+        model, parser = self._known.model_at, self.parser
+        return np.array([frame.model == model and frame.parser == parser for frame in frames], bool)
+
+    def enter_framed(self, framed: Framed) -> None:
+        """Of keys that are new here, and were found `passing` in this turn of the loop."""
+        if framed.frames:
+            self.catalog.enter_new_records(framed.heads, framed.rows)
+            for frame in filter(attrgetter("detail"), framed.frames):
+                self._note_detail(frame.key, record_detail(frame.detail))
+            for flags in set(map(attrgetter("traces"), framed.frames)):
+                self.traces.recall(flags)
+            self.index.add_frames(framed)
+            self.context.on_change(self)
+
+    def admit_parcel(self, parcel: Parcel, chunks_in_all: int) -> None:
+        """Stores those of its records that are new here, and that the door need not see singly. Not yet synced."""
+        self.require_open()
+        with self.closing_on_failure():
+            heads, frames = parcel.records()
+            kept = self.passing(heads, frames) & (self.catalog.heads.find(heads.keys) == 0)
+            if kept.any() and parcel.is_encrypted == bool(self.context.cipher.digests):
+                heads = heads.take(kept.nonzero()[0])
+                rows, whereabouts = self.segment_store.put_parcel(parcel, kept, heads.keys)
+                self.index.expect(chunks_in_all)
+                self.enter_framed(Framed(heads, rows, list(compress(frames, kept.tolist())), whereabouts))
+                if self.catalog.withheld:
+                    self.index.add(self._released(heads.fields["number"].tolist()))
 
     def admit(self, items: Sequence[Item], new: New | None = None) -> list[Item]:
         """Stores each item, or its purged form, in place of the one with its key. Not yet synced."""
@@ -197,10 +238,22 @@ class Slice:
             return [kept[at] for at in range(len(items))]
         screened = self.context.door.screen(self, [renewed(item, self._known) for item in items])
         try:
-            self._enter(list(zip(screened, self.segment_store.put(screened), strict=True)), {}, new)
+            frames = self._frames_of(screened)
+            self._enter(list(zip(screened, self.segment_store.put(screened, frames), strict=True)), {}, new, frames)
         except Exception as error:
             raise self._fail(error) from error
         return screened
+
+    def _frames_of(self, items: Sequence[Item]) -> list[IndexFrame | None]:
+        """There are none if their words take long to find, and nobody has found them ahead."""
+        wanted = list(map(wants_index_frame, items))
+        if not (records := list(compress(items, wanted))) or not self.context.heap.parser.is_ready_for(records):
+            return []
+        frames = self.index.frames_of(records)
+        for frame in frames if self.traces.flags else ():
+            frame.traces = self.traces.flags
+        left = iter(frames)
+        return [next(left) if wants else None for wants in wanted]
 
     def _in_turn(self, items: Sequence[Item]) -> list[list[int]]:
         """The items' places, in parts. The door judges an artifact by the sources and parents that are inside already.
@@ -221,20 +274,23 @@ class Slice:
         """Shows the new records that are committed."""
         async with self._confirming:
             while due := self._due(through):
-                async with self.context.parsing(item for item, _ in due):
+                async with self.context.parsing(item for (item, _), frame in due if not frame):
                     if due := self._due(through):  # an erasure or an update may have come meanwhile
                         self._show(due)
                 if self.unconfirmed:
                     await asyncio.sleep(0)
 
-    def _due(self, through: Put) -> list[Stored]:
+    def _due(self, through: Put) -> list[Held]:
         due = [] if self.closed or self._failed else list(islice(self.unconfirmed.due(through), STEP_ITEMS))
-        return due[next(steps([item for item, _ in due]))]
+        is_light = all(frame for _, frame in due) and sum(item.head.chunks for (item, _), _ in due) <= _SHOWN_CHUNKS
+        return due if is_light else due[next(steps([item for (item, _), _ in due]))]
 
-    def _show(self, due: list[Stored]) -> None:
+    def _show(self, due: list[Held]) -> None:
         with self.closing_on_failure():
-            self.unconfirmed.discard([item.head.key for item, _ in due])
-            self.index.add(self._renewed(due))
+            self.unconfirmed.discard([item.head.key for (item, _), _ in due])
+            model, parser = self._known.model_at, self.parser
+            frames = {frame.key: frame for _, frame in due if frame and (frame.model, frame.parser) == (model, parser)}
+            self.index.add(self._renewed(stored for stored, _ in due), frames)
             self.context.on_change(self)
 
     def require_open(self) -> None:
@@ -262,12 +318,18 @@ class Slice:
             raise self._fail(error) from error
 
     def _enter(
-        self, stored: Sequence[Stored], refused: dict[bytes, None], new: New | None = None, loading: bool = False
+        self,
+        stored: Sequence[Stored],
+        refused: dict[bytes, None],
+        new: New | None = None,
+        frames: Sequence[IndexFrame | None] = (),
+        loading: bool = False,
     ) -> None:
         catalog, hidden, died, gone, killed = self.catalog, [], [], [], False
         searchable: dict[bytes, Stored] = {}
         to_embed: dict[int, list[int]] = {}  # by the size of their writes, where that is stored
-        for entry in stored:
+        framed: dict[bytes, IndexFrame] = {}
+        for entry, frame in zip_longest(stored, frames):
             head, body = entry[0].head, entry[0].body
             key = head.key
             old = catalog.heads.get(key)
@@ -276,6 +338,7 @@ class Slice:
                 self.lost_with.pop(key, None)
                 self.lost_artifacts.discard(key)
                 searchable.pop(key, None)
+                framed.pop(key, None)
                 hidden.append(key)
                 killed |= head.purged and not catalog.is_dead(old)
                 if old.number != head.number and old.kind is not Kind.ARTIFACT and catalog.artifact_keys:
@@ -284,12 +347,14 @@ class Slice:
             if head.purged and head.kind is not Kind.ARTIFACT and catalog.dead_numbers.isdisjoint([head.number]):
                 died.append(head.number)
             catalog.enter(entry[0])
+            if frame:
+                framed[key] = frame
             if not body or head.kind is not Kind.RECORD:
                 self.unconfirmed.discard([key])
             elif new and key in new and not (old and old.number == head.number):  # a lost write had another number
-                self.unconfirmed.add(new[key], entry)
+                self.unconfirmed.add(new[key], entry, frame)
             elif key in self.unconfirmed:
-                self.unconfirmed.replace(entry)
+                self.unconfirmed.replace(entry, frame)
             if body and key not in refused:
                 if key not in self.unconfirmed:
                     searchable[key] = entry
@@ -297,12 +362,7 @@ class Slice:
                     detail = record_detail(body.detail)
                     if head.job:
                         to_embed.setdefault(detail.write_size, []).append(head.number)
-                    if detail.suggest:
-                        self.phrases.add(key, detail.suggest)
-                    if detail.pending:
-                        catalog.pending[key] = None
-                    if detail.unreported:
-                        catalog.unreported[key] = detail.retried
+                    self._note_detail(key, detail)
             if self.on_job and (head.job or head.kind is Kind.ARTIFACT):
                 self.on_job(self, key)
             if head.kind is Kind.ARTIFACT and not body:
@@ -314,28 +374,48 @@ class Slice:
             child: None for key in gone for child in catalog.children.get(key, ()) if catalog.heads[child].purged
         }
         self.untagged.discard(hidden)
+        self.opened.discard(hidden)
         self._hide(list(refused), died)
         if not loading:
             self._withhold_orphans(stored, searchable)
         shown = {key: entry for key, entry in searchable.items() if key not in catalog.hidden}
         self.index.hide([key for key in hidden if key not in shown])
-        self.index.add(list(shown.values()))
+        self.index.add(list(shown.values()), framed)
         self.context.on_change(self)
         if killed:  # by a write that came after its tombstone, so results cached since the tombstone may hold it
             self.context.env.board.unsettle(self.shard)
 
+    def _note_detail(self, key: bytes, detail: RecordDetail) -> None:
+        if detail.suggest:
+            self.phrases.add(key, detail.suggest)
+        if detail.pending:
+            self.catalog.pending[key] = None
+        if detail.unreported:
+            self.catalog.unreported[key] = detail.retried
+
+    def _released(self, numbers: Iterable[int]) -> list[Stored]:
+        """The artifacts that waited for these sources, and lack no other."""
+        catalog, whole = self.catalog, []
+        for item, at in self._renewed(
+            (self.segment_store.get(key), at) for key, at in catalog.withheld.release(numbers)
+        ):
+            if (missing := self._missing_source(item)) is not None:
+                catalog.withheld.add(item.head.key, missing, at)
+            elif item.head.key not in catalog.hidden:
+                whole.append((item, at))
+        return whole
+
     def _withhold_orphans(self, stored: Sequence[Stored], searchable: dict[bytes, Stored]) -> None:
         """Takes the artifacts that lack a source out of `searchable`, and adds those whose last one has just come."""
         catalog = self.catalog
-        if catalog.withheld:
-            numbers = (item.head.number for item, _ in stored if item.head.kind is not Kind.ARTIFACT)
-            released = [(self.segment_store.get(key), at) for key, at in catalog.withheld.release(numbers)]
-            searchable |= {entry[0].head.key: entry for entry in self._renewed(released)}
+        numbers = (item.head.number for item, _ in stored if item.head.kind is not Kind.ARTIFACT)
+        released = self._released(numbers) if catalog.withheld else ()
         for key in list(filter(catalog.artifact_keys.__contains__, searchable)):
             item, locators = searchable[key]
             if (missing := self._missing_source(item)) is not None:
                 catalog.withheld.add(key, missing, locators)
                 del searchable[key]
+        searchable.update((entry[0].head.key, entry) for entry in released)
 
     def _missing_source(self, item: Item) -> int | None:
         has_content = item.head.sources and item.body and item.body.chunks
@@ -348,6 +428,7 @@ class Slice:
             self.index.hide(known)
             self.unconfirmed.discard(known)
             self.untagged.discard(known)
+            self.opened.discard(known)
             self.lost_artifacts.difference_update(known)
             for key in known:
                 self.catalog.remove(key)
@@ -414,6 +495,7 @@ class Slice:
         self.index.hide(keys + fresh)
         self.unconfirmed.discard(keys)
         self.untagged.discard(keys)
+        self.opened.discard(keys)
         if self.on_job:
             for key in chain(with_job, artifacts, sorted(reached)):
                 self.on_job(self, key)
@@ -441,6 +523,7 @@ class Slice:
         """In the step in which the log has changed it."""
         with self.closing_on_failure():
             self.index.retire_vectors()
+            self.opened.clear()
         self._unrenewed = chain(self.catalog.numbered_after(0, summarised_too=True), list(self.catalog.artifact_keys))
 
     @property
@@ -587,4 +670,5 @@ class Slice:
             self.closed = True
             self.unconfirmed, self._unhidden = Unconfirmed(), []
             self.untagged.clear()
+            self.opened.clear()
             self.index.close()

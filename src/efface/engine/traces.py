@@ -68,6 +68,15 @@ class Traces:
         self._digests, self._tenant = digests, tenant
         self.has_unparsed = self.has_near = False  # or had
 
+    @property
+    def flags(self) -> int:
+        """Each index frame keeps them, since a start that reads those makes no tags."""
+        return self.has_unparsed | self.has_near << 1
+
+    def recall(self, flags: int) -> None:
+        self.has_unparsed |= bool(flags & 1)
+        self.has_near |= bool(flags & 2)
+
     def tags(self, head: Head, body: Body) -> list[bytes]:
         if head.kind is Kind.ARTIFACT:
             named = self.mentions(body.id, is_id=True)
@@ -82,7 +91,7 @@ class Traces:
 
     def _subject_tags(self, subject: str) -> list[bytes]:
         forms = forms_of(subject)
-        near = [near_tag(form) for form in forms.filed if form != subject]
+        near = [near_tag(form) for form in sorted(forms.filed) if form != subject]
         self.has_near |= bool(near)
         if (sought := sought_in_text(subject, forms)) == subject:  # the index has it under its own digest
             return near

@@ -8,15 +8,17 @@ from collections.abc import Iterator, Mapping, Sequence
 from itertools import takewhile
 
 from efface.base.items import Item
+from efface.engine.storage.index_frames import IndexFrame
 
 Put = tuple[int, int]  # the term, and the primary's ticket
 New = Mapping[bytes, Put]  # by key. Only the primary can tell, since a member that is being copied lacks old ones too
 Stored = tuple[Item, Sequence[int]]  # with the locators of its chunks
+Held = tuple[Stored, IndexFrame | None]
 
 
 class Unconfirmed:
     def __init__(self) -> None:
-        self._held: dict[bytes, tuple[Put, Stored]] = {}  # in the order in which they were first put
+        self._held: dict[bytes, tuple[Put, Stored, IndexFrame | None]] = {}  # in the order in which they were first put
 
     def __len__(self) -> int:
         return len(self._held)
@@ -24,22 +26,22 @@ class Unconfirmed:
     def __contains__(self, key: bytes) -> bool:
         return key in self._held
 
-    def add(self, put: Put, stored: Stored) -> None:
+    def add(self, put: Put, stored: Stored, frame: IndexFrame | None) -> None:
         key = stored[0].head.key
         if key in self._held and self._held[key][0] != put:  # from a lost write; what came since must not wait for this
             del self._held[key]
-        self._held[key] = put, stored
+        self._held[key] = put, stored, frame
 
-    def replace(self, stored: Stored) -> None:
+    def replace(self, stored: Stored, frame: IndexFrame | None) -> None:
         """A later version waits only as long as the first."""
-        self.add(self._held[stored[0].head.key][0], stored)
+        self.add(self._held[stored[0].head.key][0], stored, frame)
 
     def discard(self, keys: Sequence[bytes]) -> None:
         for key in keys if self._held else ():
             self._held.pop(key, None)
 
     def put_in(self, term: int) -> list[bytes]:
-        return [key for key, (put, _) in self._held.items() if put[0] == term]
+        return [key for key, (put, _, _) in self._held.items() if put[0] == term]
 
-    def due(self, through: Put) -> Iterator[Stored]:
-        return (stored for _, stored in takewhile(lambda held: held[0] <= through, self._held.values()))
+    def due(self, through: Put) -> Iterator[Held]:
+        return ((stored, frame) for _, stored, frame in takewhile(lambda held: held[0] <= through, self._held.values()))

@@ -1,11 +1,16 @@
 """The only way in which content leaves a slice. A replica hands out a view, and each method leaves out what is dead."""
 
 import asyncio
+from collections.abc import AsyncGenerator
+from contextlib import aclosing, suppress
 
 from efface.base.errors import Unavailable
 from efface.base.items import Body, Chunk, Item, record_detail
+from efface.engine.opened import Opened
 from efface.engine.phrases import Phrases
 from efface.engine.slice import STEP_ITEMS, Slice
+from efface.engine.storage.errors import Corrupt
+from efface.engine.storage.parcels import Parcel as Parcel
 from efface.engine.traces import near_tag
 
 BATCH_BYTES = 1 << 20
@@ -25,6 +30,21 @@ class PeerView:
         used = self.batch_length(keys)
         return self._slice.copies(list(filter(self.catalog.heads.__contains__, keys[:used]))), used
 
+    async def parcels(self) -> AsyncGenerator[Parcel, None]:
+        """Most of the living records, oldest first. Each parcel is of the turn of the loop in which it is yielded.
+
+        It passes over what is damaged, which `export` then meets.
+        """
+        store = self._slice.segment_store
+        for segment in [each for each in store.segments if each.has_index_frames]:
+            with suppress(OSError, Corrupt):
+                async with aclosing(store.parcels(segment)) as parcels:
+                    async for parcel in parcels:
+                        if self._slice.closed:
+                            return
+                        self._slice.require_open()
+                        yield parcel
+
     def batch_length(self, keys: list[bytes]) -> int:
         size = used = 0
         for key in keys[: 8 * STEP_ITEMS]:
@@ -42,6 +62,10 @@ class View(PeerView):
     It may be kept across turns of the loop: its process applies later tombstones to the same slice, and it raises
     Unavailable once that has closed.
     """
+
+    @property
+    def opened(self) -> Opened:
+        return self._slice.opened
 
     def get(self, key: bytes) -> Item | None:
         return self._slice.stored(key) if self.catalog.readable(key) else None

@@ -9,6 +9,7 @@ from efface.base.items import Chunk, Item
 from efface.base.net.rpc import Call, Reply
 from efface.base.room import Room
 from efface.cluster.control.model import Move
+from efface.engine.view import Parcel
 
 
 class ToShard(Call[Reply], Generic[Reply]):
@@ -31,6 +32,8 @@ class Change(Struct, array_like=True, gc=False):
     new: list[bytes] = []  # the records that the primary did not have
     ticket: int = 0  # they are shown only once this is confirmed
     is_lazy: bool = False  # the drops need not be durable, so the commit waits for no purge
+    parcel: Parcel | None = None  # of a copy, in place of the rest. It is durable only after the next `Fingerprints`
+    chunks_in_all: int = 0  # that the copy will bring
 
 
 class Replicate(FromPrimary[Room]):

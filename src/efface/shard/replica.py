@@ -17,6 +17,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Shard, without
 from efface.engine.catalog import BUCKETS
+from efface.engine.loading import load
 from efface.engine.purge import destroy, destroy_files, purge
 from efface.engine.slice import EngineContext, Slice, steps
 from efface.engine.unconfirmed import New, Put
@@ -33,7 +34,7 @@ FAILED_DISK_PAUSE_S = 2.0
 class Replica:
     """While it is open, it holds nothing that a tombstone which its process has applied covers, except as dead.
 
-    - Content comes in only by `apply`, and leaves only by a view. A `View` needs a read index and an open gate.
+    - Content comes in only by `apply` or a parcel, and leaves only by a view. A `View` needs an open gate.
     - Any failure in a change, a read or a sync of a slice closes it. It opens again only after that slice has been
       loaded afresh from its files, and after the log has been told that it may have lost items.
     - It answers readers only while it is open, trusted by the log and vouched for (replication/vouching.py).
@@ -52,6 +53,7 @@ class Replica:
         self._departed: dict[bytes, Slice] = {}  # of erased tenants, until their files are destroyed
         self.open = False  # loaded, and not known to be damaged
         self.damaged: list[Slice] = []  # until it is whole again or given up, their files must go on showing that
+        self.unread: list[Slice] = []  # loaded from index frames, so that their content has yet to be checked
         self.has_loaded = False  # once, whatever came of it
         self.uncompared = without(self.shard.trusted, self.env.node)  # peers that may know its disk to be old
         self.unregained: dict[Slice, int] = {}  # those that may lack subjects logged before a position (regaining.py)
@@ -65,6 +67,7 @@ class Replica:
         self._seen = (0, 0, 0)
         self._stored = (0, 0, 0, 0)  # the last step of a batch that was applied
         self._nbytes, self._remeasure_s = 0, 0.0
+        self._syncing_copies: asyncio.Task[None] | None = None
         self._gate = Gate(mirror)
 
     @property
@@ -181,6 +184,7 @@ class Replica:
         """Opens the replica. If anything may have been lost, the log knows before it opens."""
         wanted = list(self._broken) or self._tenants_on_disk()
         suspect = any(self._broken.values())
+        is_doubted = bool(self._broken) or self.env.node in self.shard.suspect or self.is_listed_incomplete
         if self._broken:
             await self._declare_suspect(synced=suspect)
             await asyncio.sleep(0 if all(self._broken.values()) else FAILED_DISK_PAUSE_S)
@@ -188,7 +192,7 @@ class Replica:
         self._broken = {t: lost for t, lost in self._broken.items() if t not in wanted or (lost and not suspect)}
         loaded = []
         for tenant in wanted:
-            await attempt(self._load_slice(tenant))  # a slice that fails condemns itself to the next load
+            await attempt(self._load_slice(tenant, is_doubted))  # one that fails condemns itself to the next load
             loaded += [self._slices[tenant]] if tenant in self._slices else []
         if any(slice_.is_outdated for slice_ in loaded):
             log.error("this node's folder of shard %d is older than the rest of its disk, or lacks files", self.number)
@@ -198,6 +202,7 @@ class Replica:
             self.env.metrics["efface_corruption_total"] += 1
         if damaged or self.is_listed_incomplete:  # the files may be back
             await self.report_damage()
+        self.unread += [slice_ for slice_ in loaded if slice_.has_unread_content]
         self._is_level &= not loaded
         self.doubt_subjects(loaded)
         self.open, self.has_loaded = not self._broken, True
@@ -224,7 +229,7 @@ class Replica:
         found = [bytes.fromhex(name) for name in self.env.disk.listdir(self.folder) if _is_tenant(name)]
         return sorted({*found, *self.manifest.tenants()})
 
-    async def _load_slice(self, tenant: bytes) -> None:
+    async def _load_slice(self, tenant: bytes, is_doubted: bool) -> None:
         await self.destroy_departed(tenant)
         if old := self._slices.pop(tenant, None):
             async with old.upkeep:
@@ -241,15 +246,16 @@ class Replica:
                 return
             self._slices[tenant] = slice_ = Slice(self.context, self.number, tenant)
             async with slice_.upkeep:
-                await slice_.load()
+                await load(slice_, is_doubted)
         except OSError as error:
             log.error("a slice of shard %d cannot be loaded: %s", self.number, error)
             self._unreadable.add(tenant)
             raise self._disk_failed(tenant) from error
         self._unreadable.discard(tenant)
-        if slice_.is_damaged and not door.has_old_files:  # its records must pass the door again
+        # All its content must then be read, and its records must pass the door again.
+        if slice_.is_damaged and (slice_.has_unread_content or not door.has_old_files):
             door.has_old_files = True
-            await self._load_slice(tenant)
+            await self._load_slice(tenant, is_doubted=True)
             return
         async with slice_.upkeep:
             await slice_.sync()  # what a killed process left in the page cache now counts as held
@@ -325,9 +331,9 @@ class Replica:
     async def replicate(self, call: calls.Replicate) -> None:
         await self.follow(call, call.batch)
         order = (call.term, call.link, call.batch)
-        touched: dict[Slice, bool] = {}
+        touched, copied = dict[Slice, bool](), dict[Slice, bool]()
         for at, (change, step) in enumerate((each, step) for each in call.changes for step in steps(each.items)):
-            if touched:
+            if touched or copied:
                 await asyncio.sleep(0)
             new = dict.fromkeys(change.new, (call.term, change.ticket))
             items = change.items[step] if (*order, at) > self._stored else []
@@ -339,9 +345,18 @@ class Replica:
                     slice_ = self.slice(change.tenant)
                     if (*order, at) > self._stored:  # or a second copy of this batch would write over its later steps
                         self._overwrite(slice_, items, [] if step.start else change.drops, new)
+                        if change.parcel:
+                            slice_.admit_parcel(change.parcel, change.chunks_in_all)
                         self._stored = (*order, at)
-                    touched[slice_] = touched.get(slice_, False) or (bool(change.drops) and not change.is_lazy)
+                    if change.parcel:
+                        copied[slice_] = False
+                    else:
+                        touched[slice_] = touched.get(slice_, False) or (bool(change.drops) and not change.is_lazy)
         await self.sync(touched)
+        if copied:  # they are synced while the next ones come
+            if self._syncing_copies:
+                await asyncio.wait([self._syncing_copies])
+            self._syncing_copies = asyncio.create_task(attempt(self.sync(copied)))
         self._check_link(call)
 
     def _overwrite(self, slice_: Slice, items: list[Item], drops: list[bytes], new: New) -> None:

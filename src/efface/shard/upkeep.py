@@ -5,6 +5,8 @@ from typing import NoReturn
 
 from efface.base.tasks import attempt, every, together
 from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
+from efface.engine.list_numbers import lacks_list_numbers, write_list_numbers
+from efface.engine.loading import read_content
 from efface.engine.purge import compact, is_sparse, needs_purge
 from efface.shard.store import Store
 
@@ -12,6 +14,7 @@ SWEEP_S = 60.0
 PARSE_S = 5.0
 MENDED_S = 0.2
 LONG_STEP_S = 1.0
+UNREAD_S = 1.0
 
 
 async def build_indexes(store: Store) -> NoReturn:
@@ -53,6 +56,8 @@ async def sweep(store: Store) -> NoReturn:
             is_evidence = slice_ in replica.damaged  # after a compaction, a restart would find no damage
             if replica.open and not is_evidence and (is_sparse(slice_) or (needs_purge(slice_) and not erased_since)):
                 await attempt(store.env.pace.run(compact(slice_)))
+            if replica.open and not erased_since and lacks_list_numbers(slice_):
+                await attempt(store.env.pace.run(write_list_numbers(slice_)))
         for replica in store.replicas.values():
             for tenant in replica.tenants(departed=True):
                 if store.state.tenants[tenant].erased_at <= positions[0]:
@@ -65,9 +70,15 @@ async def sweep(store: Store) -> NoReturn:
             while replica.damaged and replica.open and store.env.node in replica.shard.trusted:
                 await replica.forget_damage(replica.damaged[0])
 
+    async def finish_starts() -> None:
+        replicas = list(store.replicas.values())
+        for replica in replicas if all(each.has_loaded for each in replicas) else ():
+            while replica.open and replica.unread:
+                await attempt(read_content(replica.unread.pop()))
+
     positions = [store.state.position]
     await asyncio.sleep(1.0)
-    await together(every(SWEEP_S, step), every(MENDED_S, forget_damage))
+    await together(every(SWEEP_S, step), every(MENDED_S, forget_damage), every(UNREAD_S, finish_starts))
     raise AssertionError("unreachable")
 
 

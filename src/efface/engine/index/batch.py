@@ -1,98 +1,134 @@
-"""Flattens items into the arrays that the kernel takes, so that a whole batch costs a few calls."""
+"""Joins index frames into the arrays that the kernel takes, so that a whole batch costs a few calls."""
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 
-import msgspec
+import numpy as np
+from msgspec import Struct
 
 from efface.base.digests import DIGEST_BYTES
-from efface.base.items import Body, Head, Item, Kind, record_detail
-from efface.engine.index.hits import RECORD_LABEL, ArtifactHit, ChunkHit, encode_hit_lines
-from efface.engine.index.kernel import lib
-from efface.engine.index.tags import label_tag, meta_tags
-from efface.engine.index.terms import batch_words
+from efface.base.items import Body, Head, Item, Kind
+from efface.engine.heads import Heads, keys_in
+from efface.engine.index.hits import RECORD_LABEL, ArtifactHit, ChunkHit, encode_hit_lines, make_hit
+from efface.engine.index.kernel import Array, Pointer, u32, u64
+from efface.engine.index.lanes import Code
+from efface.engine.index.terms import END, END_OF_CHUNK
+from efface.engine.storage.frames import decode_block
+from efface.engine.storage.index_frames import IndexFrame
 
 Entry = tuple[Item, Sequence[int]]  # with the locators of its chunks
-MoreTags = Callable[[Head, Body], list[bytes]]
 
 RECORD, ARTIFACT = 1, 2  # a live row's byte; a dead one's is 0
 ANY_KIND = RECORD | ARTIFACT
 
-_MOST_ROWS, _MOST_TEXT_CHARS = 4096, 2 << 20  # This keeps the working memory in the cache, and every run small.
+_MOST_ROWS, _MOST_WORD_BYTES = 4096, 2 << 20  # This keeps the working memory in the cache, and every run small.
+_COUNTED_BY_NUMPY = 4096
+
+
+class Fine(Struct, gc=False):
+    """What some rows keep in memory while there is room."""
+
+    vectors: bytes
+    hits: bytes  # a line for each row
+
+    @classmethod
+    def of(cls, items: Sequence[tuple[Head, Body]]) -> "Fine":
+        hits: list[ChunkHit | ArtifactHit] = []
+        for head, body in items:
+            id_, label, revision = body.id, body.label, body.revision
+            if label == RECORD_LABEL:
+                hits += [ChunkHit(id_, index, chunk.text, revision) for index, chunk in enumerate(body.chunks)]
+            else:
+                hits += [ArtifactHit(label, id_, head.version, chunk.text) for chunk in body.chunks]
+        return cls(b"".join([each.vector or b"" for _, body in items for each in body.chunks]), encode_hit_lines(hits))
+
+    @classmethod
+    def of_blocks(cls, plain: list[bytes], places: Array) -> "Fine":
+        """Of the chunks at these places among all that the opened blocks hold."""
+        hits, vectors = [], []
+        for block in map(decode_block, plain):
+            version, revision = block.version_and_revision()
+            for index, chunk in enumerate(block.chunks, block.first):
+                hits.append(make_hit(block.label, block.id or "", version, index, chunk.text, revision))
+                vectors.append(chunk.vector or b"")
+        if len(places) < len(hits):
+            hits, vectors = [hits[at] for at in places.tolist()], [vectors[at] for at in places.tolist()]
+        return cls(b"".join(vectors), encode_hit_lines(hits))
 
 
 class Batch:
-    """Takes entries with distinct keys until it is full. If `resident`, their text and fine vectors stay in memory."""
+    """Items with distinct keys, each with some chunks. `dim` is the slice's, if it has one yet."""
 
     __slots__ = (
-        *(
-            "chunk_counts",
-            "dim",
-            "has_vector",
-            "hits",
-            "is_full",
-            "items",
-            "keys",
-            "kinds",
-            "locators",
-            "most_postings",
-        ),
-        *("rowless", "rows", "tag_counts", "tags", "vector_count", "vectors", "words"),
+        *("chunk_counts", "codes", "dim", "fine", "has_vector", "items", "keys", "kinds", "locators", "most_postings"),
+        *("rows", "tag_counts", "tags", "vector_count", "words"),
     )
+    keys: bytes
+    kinds: bytes
+    chunk_counts: Pointer  # or a list, as the next two may be
+    tag_counts: Pointer
+    locators: Pointer
+    fine: Fine | None
 
-    def __init__(
-        self, entries: Iterator[Entry], dim: int, resident: bool, more_tags: MoreTags, parsed: Mapping[str, bytes]
-    ) -> None:
-        keys, kinds, chunk_counts, tags, tag_counts, texts, vectors = [], [], [], [], [], [], []
-        hits: list[ChunkHit | ArtifactHit] = []
-        self.locators: list[int] = []
-        self.rowless: list[Item] = []
-        self.is_full, chars, by_meta = False, 0, {b"{}": b"", b"": b""}
-        record = Kind.RECORD
-        for item, locators in entries:
-            head, body = item.head, item.body
-            if body is None or not body.chunks:
-                self.rowless.append(item)
-                continue
-            id_, label, revision, index = body.id, body.label, body.revision, 0
-            is_chunk = label == RECORD_LABEL
-            for chunk in body.chunks:
-                texts.append(text := chunk.text)
-                vectors.append(chunk.vector or b"")
-                if resident:
-                    hits.append(
-                        ChunkHit(id_, index, text, revision)
-                        if is_chunk
-                        else ArtifactHit(label, id_, head.version, text)
-                    )
-                chars, index = chars + len(text), index + 1
-            if head.kind is record:
-                if (meta := record_detail(body.detail).meta) not in by_meta:
-                    by_meta[meta] = meta_tags(msgspec.json.decode(meta))
-                own = head.subjects + by_meta[meta]
-                kinds.append(RECORD)
-            else:
-                own = label_tag(label)
-                kinds.append(ARTIFACT)
-            if more := more_tags(head, body):
-                own += b"".join(more)
-            keys.append(head.key)
-            tags.append(own)
-            tag_counts.append(len(own) // DIGEST_BYTES)
-            chunk_counts.append(index)
-            self.locators += locators
-            if len(texts) >= _MOST_ROWS or chars >= _MOST_TEXT_CHARS:
-                self.is_full = True
+    def __init__(self, frames: Sequence[IndexFrame], dim: int, has_vector: bytes, tags: bytes) -> None:
+        dims = {frame.dim for frame in frames}
+        self.dim, self.has_vector, self.tags = dim or max(dims), has_vector, tags
+        self.items, self.rows, self.vector_count = len(frames), len(has_vector), has_vector.count(1)
+        self.codes = b"".join([frame.codes for frame in frames])
+        self.words = words = b"".join([frame.words for frame in frames] + [END])
+        if len(words) < _COUNTED_BY_NUMPY:
+            zeros, ends = words.count(0), words.count(END_OF_CHUNK)
+        else:
+            letters = np.frombuffer(words, np.uint8)
+            zeros, ends = len(words) - int(np.count_nonzero(letters)), int(np.count_nonzero(letters == END_OF_CHUNK))
+        self.most_postings = zeros + len(tags) // DIGEST_BYTES
+        if not dims <= {0, self.dim}:  # The kernel trusts all these sizes.
+            raise ValueError("every vector of a slice must have the same size")
+        if ends != self.rows or len(self.codes) != 4 * Code.of(self.dim).lines * self.vector_count:
+            raise ValueError("an index frame was not made from its item")
+
+    @classmethod
+    def next_of(
+        cls, entries: Iterator[tuple[Head, Body, Sequence[int], IndexFrame]], dim: int, is_resident: bool
+    ) -> "Batch | None":
+        """Takes entries until it is full. If `is_resident`, their text and fine vectors stay in memory."""
+        items, frames, tags, locators, word_bytes = [], [], [], list[int](), 0
+        for head, body, its_locators, frame in entries:
+            items.append((head, body))
+            frames.append(frame)
+            tags.append(head.subjects + frame.tags if head.kind is Kind.RECORD else frame.tags)
+            locators += its_locators
+            word_bytes += len(frame.words)
+            if len(locators) >= _MOST_ROWS or word_bytes >= _MOST_WORD_BYTES:
                 break
-
-        self.items, self.rows, self.keys, self.kinds = len(keys), len(texts), b"".join(keys), bytes(kinds)
-        sizes = set(map(len, vectors))
-        self.dim = dim or max(sizes, default=0) // 4
-        if not sizes <= {0, 4 * self.dim} or self.dim > lib.MAX_DIM:
-            raise ValueError(f"every vector of a slice must have the same size, of at most {lib.MAX_DIM} dimensions")
-        if len(self.locators) != self.rows or len(self.keys) != DIGEST_BYTES * self.items:
+        if not items:
+            return None
+        has_vector = bytes([bool(chunk.vector) for _, body in items for chunk in body.chunks])
+        batch = cls(frames, dim, has_vector, b"".join(tags))
+        batch.keys = b"".join([head.key for head, _ in items])
+        if len(locators) != batch.rows or len(batch.keys) != DIGEST_BYTES * batch.items:
             raise ValueError("every item needs a digest as its key, and a locator for each chunk")
-        self.has_vector = bytes(map(bool, vectors)) if 0 in sizes else b"\1" * self.rows
-        self.vector_count, self.vectors = self.has_vector.count(1), b"".join(vectors)
-        self.chunk_counts, self.tags, self.tag_counts = chunk_counts, b"".join(tags), tag_counts
-        self.words, self.hits = batch_words(texts, parsed), encode_hit_lines(hits)
-        self.most_postings = self.words.count(0) + len(self.tags) // DIGEST_BYTES
+        batch.kinds = bytes([RECORD if head.kind is Kind.RECORD else ARTIFACT for head, _ in items])
+        batch.chunk_counts = [len(body.chunks) for _, body in items]
+        batch.tag_counts = [len(own) // DIGEST_BYTES for own in tags]
+        batch.locators, batch.fine = locators, Fine.of(items) if is_resident else None
+        return batch
+
+    @classmethod
+    def of_stored(cls, heads: Heads, frames: Sequence[IndexFrame], origins: Array, dim: int) -> "Batch":
+        """Of records whose content stays on disk."""
+        tags, counts, all_tags = (
+            [each.tags for each in frames],
+            heads.fields["subjects"].astype(np.uint32),
+            heads.subjects,
+        )
+        if any(tags):
+            more = np.fromiter(map(len, tags), np.uint32, len(tags)) // DIGEST_BYTES
+            all_tags = np.insert(all_tags, counts.cumsum(dtype=np.intp).repeat(more), keys_in(b"".join(tags)))
+            counts += more
+        chunks = heads.fields["chunks"].astype(np.uint32)
+        batch = cls(frames, dim, b"\1" * int(chunks.sum()), all_tags.tobytes())
+        within = np.frombuffer(b"".join([each.locators for each in frames]), np.uint32)
+        batch.keys, batch.kinds, batch.fine = heads.keys.tobytes(), bytes([RECORD]) * len(frames), None
+        batch.chunk_counts, batch.tag_counts = u32(chunks), u32(counts)
+        batch.locators = u64(origins.repeat(chunks) + within)
+        return batch

@@ -90,6 +90,12 @@ class Lists:
         self._spare = self.layout.lanes  # blocks that no list has yet
         self.layout_at = 0
 
+    def adopt(self, layout: Layout, sizes: Array, slab: int) -> None:
+        """In place of the first `insert`: rows that lie in their lists already."""
+        self.layout, self.averaged, self.slabs = layout, np.zeros(len(layout.lanes), np.uint16), [slab]
+        self.sizes[:] = self.arrivals[:] = sizes
+        self.average(0, self.centroids.count)
+
     def insert(self, rows: Array, homes: Array) -> None:
         (starts, lanes), lines = self.layout, self.centroids.code.lines
         coming = np.bincount(homes, minlength=len(self.sizes))

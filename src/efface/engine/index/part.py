@@ -14,20 +14,23 @@ import numpy as np
 
 from efface.engine.index import runs
 from efface.engine.index.arena import GENERATION, HAS_HIDDEN, LIVE, MANY, ROOT, SWAPS, THINNED, WORDS
-from efface.engine.index.batch import ANY_KIND, RECORD, Batch
+from efface.engine.index.batch import ANY_KIND, RECORD, Batch, Fine
 from efface.engine.index.calibration import PART_FORMAT, Rule, calibrate
 from efface.engine.index.heap import STEP_BYTES, Blocks
-from efface.engine.index.kernel import NUMBERS, SIGNS, Array, Pointer, ffi, lib, u8, u32, u64
+from efface.engine.index.kernel import NUMBERS, Array, Pointer, ffi, lib, u8, u32, u64
 from efface.engine.index.lanes import LANES, Code, Loose, rows_in
 from efface.engine.index.lists import LISTS_FORMAT, Lists
-from efface.engine.index.payloads import LOCATOR_BYTES, Payloads, fine_bytes
-from efface.engine.index.rows import MOST_ROWS, Rows, Sweep
+from efface.engine.index.payloads import ON_DISK, Payloads
+from efface.engine.index.restoring import Restoring, training_of
+from efface.engine.index.rows import MOST_ROWS, NO_ROW, Rows, Sweep
 from efface.engine.index.runs import RUN_FORMAT, RUN_POINTER, RUNS_A_MERGE, OpenRun, Run, Scratch, described
 from efface.engine.index.training import LEAST_TRAINED_ROWS, SAMPLE_ROWS_A_LIST, lists_for, train
+from efface.engine.storage.index_frames import NO_TRAINING
 
 T = TypeVar("T")
 
 STEP_ROWS = 4096
+NO_LIST = 0xFFFF
 
 _RETRAIN_AFTER = 2  # times as many rows added or removed as the lists were planned for
 _MOST_GROWTH_PLANNED = 9
@@ -52,7 +55,9 @@ class OnThread(Protocol):
 
 
 class Part:
-    def __init__(self, blocks: Blocks, scratch: Scratch, entry: int) -> None:
+    def __init__(self, blocks: Blocks, scratch: Scratch, entry: int, number: int) -> None:
+        self._number, self.training = number, NO_TRAINING  # which names its lists in the files
+        self.restoring: Restoring | None = None  # during a start. Until that ends, nothing may read or purge the part
         self._blocks, self._scratch, self.entry = blocks, scratch, entry // 8
         self.rows = Rows(blocks)
         self.payloads = Payloads(blocks, self.rows)
@@ -132,11 +137,14 @@ class Part:
         """A large part whose new rows are unlike its old ones would be trained again and again, at a great cost."""
         return self.is_retired or (self._drifted and self.rows.taken > _MOST_STRAYS / _MOST_STRAY_SHARE)
 
-    def add_hidden(self, batch: Batch) -> Pointer:
-        """Returns the first row of each item. A small batch usually fits, and costs no block and no new root."""
-        arena, rows, vectors = self._blocks.arena, self.rows, batch.vector_count
+    def add_hidden(self, batch: Batch, homes: Array | None = None) -> Pointer:
+        """Returns the first row of each item. A small batch usually fits, and costs no block and no new root.
+
+        While the lists are being restored, `homes` may give each row's.
+        """
+        arena, rows, vectors = self._blocks.arena, self.rows, batch.vector_count if homes is None else 0
         capacity, taken = rows.capacity, rows.take(batch.rows, batch.items)
-        loose, open_, payload = self.loose[-1], self._open, 0
+        loose, open_ = self.loose[-1], self._open
         fits = (
             open_ is not None
             and open_.has_room(batch)
@@ -144,23 +152,24 @@ class Part:
             and loose.count + vectors < self._sort_at
             and rows.capacity == capacity
             and batch.dim == self.code.dim
-            and (bool(batch.hits) or self.payloads.any_on_disk)
+            and (batch.fine is not None or self.payloads.any_on_disk)
         )
         if not fits or open_ is None:
-            loose, open_ = self._make_room(batch)
-        if batch.hits:
-            size = len(batch.hits) + (LOCATOR_BYTES - 1) * batch.rows + vectors * fine_bytes(batch.dim)
-            payload = self.payloads.place(size, taken)
-        else:
-            self.payloads.any_on_disk = True
+            loose, open_ = self._make_room(batch, vectors)
         numbers, firsts, blocks = u32(taken), ffi.new(NUMBERS, batch.items), loose.blocks
+        lanes = u64(loose.lanes) if vectors else ffi.NULL
         lib.write_rows(
             *(arena.base, rows.pointer, numbers, batch.items, batch.keys, batch.chunk_counts, batch.locators),
-            *(batch.has_vector, batch.vectors, *self.code, SIGNS, u64(loose.lanes), loose.count),
-            *(batch.hits, len(batch.hits), payload, firsts),
+            *(batch.has_vector, u32(batch.codes), self.code.lines, lanes, loose.count, firsts),
         )
+        if batch.fine:
+            self.payloads.write(taken, batch.fine, batch.vector_count, batch.dim)
+        else:
+            self.payloads.any_on_disk = True
+        if self.restoring and homes is not None:
+            self.restoring.scatter(batch.codes, np.frombuffer(taken, np.uint32), homes)
         loose.count += vectors
-        self.vectors, self._changes = self.vectors + vectors, self._changes + vectors
+        self.vectors, self._changes = self.vectors + batch.vector_count, self._changes + vectors
         open_.append(arena, self._shared_open if fits else described(bytearray(open_.packed())), batch, rows, numbers)
         if fits:
             self._shared.loose += loose.blocks - blocks
@@ -174,12 +183,12 @@ class Part:
         self.publish()
         return firsts
 
-    def _make_room(self, batch: Batch) -> tuple[Loose, OpenRun]:
+    def _make_room(self, batch: Batch, vectors: int) -> tuple[Loose, OpenRun]:
         self.code, open_ = Code.of(batch.dim), self._open
         if self.loose[-1].count >= STEP_ROWS:
             self._begin_loose()
-        if (loose := self.loose[-1]).count + batch.vector_count > LANES * len(loose.lanes):
-            loose.grow(self._blocks, batch.vector_count, self.code.lines)
+        if (loose := self.loose[-1]).count + vectors > LANES * len(loose.lanes):
+            loose.grow(self._blocks, vectors, self.code.lines)
         if not (open_ and open_.has_room(batch)):
             self._close_run()
             # Room for more batches like this one, but no more than a small part holds anyway.
@@ -187,6 +196,18 @@ class Part:
             documents = max(batch.rows, min(lib.OPEN_DOCS, 2 * times * batch.rows))
             self._open = open_ = OpenRun(self._blocks, documents, times * batch.most_postings, self.rows.hides)
         return loose, open_
+
+    def cache(self, keys: bytes, chunks: Array, fine_of: Callable[[Array], Fine]) -> None:
+        """Of the rows of these records, end to end, `fine_of` is given the places of those that are on disk here."""
+        numbers = self.rows.of_items(keys, chunks)
+        found = self.rows.table.take(numbers[places := np.flatnonzero(numbers != NO_ROW)])
+        if len(places := places[(found["place"] >= ON_DISK) & (found["chunk"] >= lib.HAS_VECTOR)]):
+            self.payloads.write(array("I", numbers[places].tobytes()), fine_of(places), len(places), self.code.dim)
+
+    def end_caching(self) -> None:
+        if self.payloads.any_on_disk and not ((self.rows.table["place"] >= ON_DISK) & (self.rows.live != 0)).any():
+            self.payloads.any_on_disk = False
+            self.publish()
 
     def release(self, numbers: "array[int]") -> Iterator[None]:
         for start in range(0, len(numbers), STEP_ROWS):
@@ -295,7 +316,46 @@ class Part:
         if old:
             self._retire([old.centroids.at, old.layout_at, *old.slabs])
         self.loose = [some for some in late + self.loose if some not in done]
-        self.lists, self.proven = lists, None
+        self._use(lists, rule, training_of(self._number, lists))
+
+    async def restore(self, run: OnThread) -> None:
+        """Once all its rows have been added. Those that came with no list are then sorted as new ones are."""
+        restoring, blocks, table = self.restoring, self._blocks, self.rows.table
+        assert restoring
+
+        def build() -> tuple[Lists | None, Rule]:
+            lists = restoring.lists()
+            return lists, calibrate(blocks, restoring.code, lists.layout, table, _NO_RULE) if lists else _NO_RULE
+
+        lists, rule = await run(build)
+        self.restoring, self.is_settled = None, False
+        if lists:
+            self._planned_rows = restoring.planned_rows
+            self._trained_rows = min(self._planned_rows, int(lists.sizes.sum()) + restoring.expected_rows)
+            unlisted, self._changes = self._changes, max(self._changes, self.vectors - self._planned_rows)
+            self._calibrated_at = self._changes - unlisted
+            self._use(lists, rule, restoring.training)
+
+    async def homes(self, run: OnThread) -> Array:
+        """The list of each row, or NO_LIST. It sorts the loose ones first, and needs lists."""
+        assert self.lists
+        for _ in range(len(self.loose)):
+            self._sort_oldest()
+            self.publish()
+            await asyncio.sleep(0)
+        layout, homes = self.lists.layout, np.full(self.rows.high_water, NO_LIST, np.uint16)
+
+        def find() -> Array:
+            owners = layout.owners()
+            for first in range(0, len(owners), STEP_ROWS):
+                _, numbers, places = rows_in(self._blocks.arena, layout.lanes[first : first + STEP_ROWS])
+                homes[numbers] = owners[first + places]
+            return homes
+
+        return await run(find)
+
+    def _use(self, lists: Lists, rule: Rule, training: int) -> None:
+        self.lists, self.proven, self.training = lists, None, training
         lists.store_layout()
         self._follow(rule)
 

@@ -5,8 +5,9 @@ from array import array
 import numpy as np
 from msgspec import Struct
 
+from efface.engine.index.batch import Fine
 from efface.engine.index.heap import Blocks
-from efface.engine.index.kernel import Array, lib, u64
+from efface.engine.index.kernel import SIGNS, Array, lib, u32, u64
 from efface.engine.index.lanes import padded
 from efface.engine.index.rows import Rows
 
@@ -37,9 +38,17 @@ class Payloads:
         self.pages: dict[int, Page] = {}
         self._open: Page | None = None
         self._kept_bytes = self._written_bytes = 0
-        self.any_on_disk = False  # ever
+        self.any_on_disk = False  # perhaps
 
-    def place(self, size: int, owners: "array[int]") -> int:
+    def write(self, numbers: "array[int]", fine: Fine, vectors: int, dim: int) -> None:
+        """For rows that are on disk, of which so many have a vector."""
+        if fine.hits.count(b"\n") != len(numbers) or len(fine.vectors) != 4 * dim * vectors:
+            raise ValueError("each row needs a hit, and each vector the slice's size")  # The kernel trusts both.
+        at = self._place(len(fine.hits) + (LOCATOR_BYTES - 1) * len(numbers) + vectors * fine_bytes(dim), numbers)
+        rows = self._rows.pointer, u32(numbers), len(numbers)
+        lib.write_payloads(self._blocks.arena.base, at, *rows, fine.vectors, dim, SIGNS, fine.hits)
+
+    def _place(self, size: int, owners: "array[int]") -> int:
         page = self._open
         if page is None or page.end + size > page.limit:
             self._close()
@@ -73,7 +82,7 @@ class Payloads:
             self.pages[page.at] = self.pages.pop(page.at)
             return
         if size:
-            targets = self.place(size, array("I", numbers.tobytes())) + np.cumsum(sizes) - sizes
+            targets = self._place(size, array("I", numbers.tobytes())) + np.cumsum(sizes) - sizes
             lib.copy_spans(self._blocks.arena.base, u64(starts), u64(targets), u64(sizes), len(starts))
             self._rows.table["place"][numbers] += targets - starts << lib.HIT_BITS
         self._drop(page, size)

@@ -62,6 +62,20 @@ class Rows:
             self._renew_slots(items)
         return numbers
 
+    def reserve(self, count: int, items: int) -> None:
+        """For so many more, so that no table is copied or filled again as they come."""
+        if self.high_water + count > self.capacity:
+            self._grow(min(MOST_ROWS, self.high_water + count))
+        if self._filled + items > _MOST_FILLED * self._slot_count:
+            self._renew_slots(int(items / _MOST_FILLED / _SLOTS_AN_ITEM * 1.25))
+
+    def of_items(self, keys: bytes, chunks: Array) -> Array:
+        """The rows of items with so many chunks each, end to end. NO_ROW for those of an item that is not live."""
+        numbers = np.full(int(chunks.sum()), NO_ROW, np.uint32)
+        if found := self.find(keys):
+            lib.list_rows(self.pointer, found, u32(chunks.astype(np.uint32)), len(chunks), u32(numbers))
+        return numbers
+
     def _grow(self, capacity: int) -> None:
         capacity += -capacity % 8
         self.at, self.live_at = self._grown(self.at, capacity, ROW.itemsize), self._grown(self.live_at, capacity, 1)

@@ -33,20 +33,21 @@ class _Signs(dict[int, str]):
 
 _SEPARATORS, _SIGNS = _Separators(), _Signs()
 _FOLD = bytes(byte if byte >= 128 or chr(byte).isalnum() or byte == ord("_") else 0 for byte in range(256)).lower()
-_END = bytes(8)  # the kernel reads eight bytes at a time
+END_OF_CHUNK = 0xFF
+END = bytes(8)  # the kernel reads eight bytes at a time
 
 
 def query_words(text: str) -> bytes:
     """Words in lower case, each followed by a zero."""
-    return _split(rendered(text) if may_have_escapes(text) else text).translate(_FOLD) + _END
+    return _split(rendered(text) if may_have_escapes(text) else text).translate(_FOLD) + END
 
 
-def batch_words(texts: list[str], parsed: Mapping[str, bytes] | None = None) -> bytes:
-    """The same, with the byte 0xFF after each text. `parsed` has what `delimited` gave for some of them."""
-    if all(map(str.isascii, texts)) and not may_have_escapes(joined := "\0\xff".join([*texts, "\0" * len(_END)])):
+def chunk_words(texts: list[str], parsed: Mapping[str, bytes] | None = None) -> bytes:
+    """The same, with the byte 0xFF after each text and no END. `parsed` has what `delimited` gave for some of them."""
+    if all(map(str.isascii, texts)) and not may_have_escapes(joined := "\0\xff".join([*texts, ""])):
         return joined.encode("latin-1").translate(_FOLD)
     each = [(parsed and parsed.get(text)) or delimited(text) for text in texts]
-    return b"\0\xff".join([*each, _END]).translate(_FOLD)
+    return b"\0\xff".join([*each, b""]).translate(_FOLD)
 
 
 def delimited(text: str) -> bytes:

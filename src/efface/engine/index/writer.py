@@ -5,7 +5,7 @@ from a row that was hidden before it is left in the arena. No reader can hold th
 """
 
 import asyncio
-from collections.abc import Callable, Container, Coroutine, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Coroutine, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import chain, count, filterfalse, repeat
 from typing import Any, TypeVar
@@ -13,15 +13,22 @@ from typing import Any, TypeVar
 import numpy as np
 
 from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.items import Item
+from efface.engine.heads import Keys
 from efface.engine.index.arena import NAME, NAME_FORMAT, NEXT, Arena, scope_of
-from efface.engine.index.batch import Batch, Entry, MoreTags
+from efface.engine.index.batch import Batch, Entry, Fine
+from efface.engine.index.framing import MoreTags, frames_of
 from efface.engine.index.heap import STEP_BYTES, Blocks, Heap
 from efface.engine.index.inspection import Findings, Inspection
-from efface.engine.index.kernel import ffi, lib
+from efface.engine.index.kernel import Array, ffi, lib
+from efface.engine.index.lanes import Code
 from efface.engine.index.parser import Parser
-from efface.engine.index.part import STEP_ROWS, OnThread, Part
+from efface.engine.index.part import NO_LIST, STEP_ROWS, OnThread, Part
+from efface.engine.index.restoring import Restoring, worth_restoring
 from efface.engine.index.rows import MOST_ROWS, NO_ROW, Sweep
 from efface.engine.index.runs import Scratch, mark_tagged
+from efface.engine.storage.index_frames import NO_TRAINING, IndexFrame, ListNumbers
+from efface.engine.storage.survey import Framed
 
 T = TypeVar("T")
 
@@ -107,7 +114,7 @@ class SliceIndex:
         self._blocks = Blocks(writer.heap, scope_of(tenant))
         self._parts: list[Part] = []
         self._more_tags, self._rowless = more_tags, _Rowless()
-        self._dim = 0
+        self._dim = self._expected_rows = 0
         self._published = True
         self._closed = False
         self._has_thread = self._inspecting = False
@@ -117,7 +124,7 @@ class SliceIndex:
     def _add_part(self) -> Part:
         arena, (shard, tenant), folder = self._arena, self._name, self._folder.encode()
         entry = self._blocks.store(bytes(8 * NAME) + NAME_FORMAT.pack(tenant, shard, len(folder)) + folder)
-        self._parts.append(part := Part(self._blocks, self._writer.scratch, entry))
+        self._parts.append(part := Part(self._blocks, self._writer.scratch, entry, len(self._parts)))
         part.announce(next(self._writer.generations))
         bucket = arena.bucket(self._writer.slot, shard, tenant)
         arena.words[part.entry + NEXT] = arena.words[bucket]
@@ -131,36 +138,134 @@ class SliceIndex:
         for part in self._parts:
             part.announce(generation)
 
-    def add(self, entries: Sequence[Entry]) -> None:
-        """Replaces by key. An item with no body or no chunks has no rows, and hides those that its key had."""
+    def frames_of(self, items: Sequence[Item]) -> list[IndexFrame]:
+        """Of items that have chunks."""
+        whole = [(item.head, item.body) for item in items if item.body]
+        return frames_of(whole, self._dim, self._more_tags, self._writer.parser.parsed) if whole else []
+
+    def add(self, entries: Sequence[Entry], frames: Mapping[bytes, IndexFrame] = {}) -> None:
+        """Replaces by key. An item with no body or no chunks has no rows, and hides those that its key had.
+
+        `frames` has, by key, those that were made of these very items already.
+        """
         if not self._published:
             return
-        latest = {entry[0].head.key: entry for entry in entries} if len(entries) > 1 else None
         if self._rowless.tags:
             self._rowless.remove([item.head.key for item, _ in entries])
-        left, is_full = iter(latest.values() if latest else entries), bool(entries)
-        while is_full:
-            batch = Batch(left, self._dim, self._arena.spare_bytes > 0, self._more_tags, self._writer.parser.parsed)
-            is_full = batch.is_full
-            if batch.rows:
-                self._add(batch)
-            if batch.rowless:
-                self.hide([item.head.key for item in batch.rowless])
-            for item in batch.rowless:
+        if len(entries) > 1:
+            entries = list({entry[0].head.key: entry for entry in entries}.values())
+        whole = [(item, body, locators) for item, locators in entries if (body := item.body) and body.chunks]
+        if lacking := [item for item, _, _ in whole if item.head.key not in frames]:
+            frames = {**frames, **{frame.key: frame for frame in self.frames_of(lacking)}}
+        left = ((item.head, body, locators, frames[item.head.key]) for item, body, locators in whole)
+        while whole and (batch := Batch.next_of(left, self._dim, self.has_spare_memory)):
+            self._add(self._part_for(batch), batch)
+        if len(whole) < len(entries):
+            rowless = [item for item, _ in entries if not (item.body and item.body.chunks)]
+            self.hide([item.head.key for item in rowless])
+            for item in rowless:
                 if item.body:
                     self._rowless.add(item.head.key, self._more_tags(item.head, item.body))
         self._reclaim_some()
 
-    def _add(self, batch: Batch) -> None:
-        self._dim, scratch = batch.dim, self._writer.scratch.rows
+    def add_frames(self, framed: Framed) -> None:
+        """Their text and fine vectors stay on disk."""
+        for part in self._parts if self._published else ():
+            if (restoring := part.restoring) and framed.frames and (numbers := framed.whereabouts.list_numbers):
+                chunks = framed.heads.fields["chunks"].astype(np.intp)
+                listed = np.logical_and.reduceat(numbers.trainings == restoring.training, chunks.cumsum() - chunks)
+                if len(homes := numbers.lists[listed.repeat(chunks)]) and restoring.has_room(homes):
+                    self._add(part, self._batch_of(framed.only(listed)), homes)
+                    framed = framed.only(~listed)
+        if self._published and framed.frames:
+            self._add(self._part_for(batch := self._batch_of(framed)), batch)
+        self._reclaim_some()
+
+    def _batch_of(self, framed: Framed) -> Batch:
+        return Batch.of_stored(framed.heads, framed.frames, framed.whereabouts.origins, self._dim)
+
+    @property
+    def has_spare_memory(self) -> bool:
+        return self._arena.spare_bytes > 0
+
+    def cache(self, keys: Keys, chunks: Array, fine_of: Callable[[Array], Fine]) -> None:
+        """Brings rows that `add_frames` has left on disk into memory. See `Part.cache`."""
+        for part in self._parts if self._published else ():
+            if part.payloads.any_on_disk and not part.is_retired:
+                part.cache(keys.tobytes(), chunks, fine_of)
+
+    def end_caching(self) -> None:
+        """Tells the readers of each part that has no row on disk any more."""
+        for part in self._parts if self._published else ():
+            part.end_caching()
+
+    async def begin_restoring(self, census: Mapping[int, Array], rows_an_item: float, dim: int) -> None:
+        """Before a start adds anything. `census` has, for each training, how many rows on disk name each list."""
+        for number, training in sorted(worth_restoring(census).items()):
+            await self._in_turn(partial(self._begin_restoring, number, training, census[training], rows_an_item, dim))
+
+    async def _begin_restoring(self, number: int, training: int, sizes: Array, rows_an_item: float, dim: int) -> None:
+        if self._published:
+            while len(self._parts) <= number:
+                self._add_part()
+            (part := self._parts[number]).code, self._dim = Code.of(dim), dim
+            # On a thread, since the first touch of a gigabyte takes seconds.
+            part.restoring = await self._run_holding_blocks(
+                partial(Restoring, self._blocks, part.code, training, sizes)
+            )
+            rows = part.restoring.expected_rows
+            await self._run_holding_blocks(partial(part.rows.reserve, rows, int(rows / rows_an_item)))
+
+    async def finish_restoring(self) -> None:
+        async def restore(part: Part) -> None:
+            if self._published:
+                await part.restore(self._run_holding_blocks)
+
+        for part in [part for part in self._parts if part.restoring]:
+            await self._in_turn(partial(restore, part))
+
+    def expect(self, rows: int) -> None:
+        """A copy says how many it will bring in all, so that the lists are trained for that many at once."""
+        self._expected_rows = rows
+
+    @property
+    def trainings(self) -> set[int]:
+        """Those by which rows are in their lists now."""
+        return {part.training for part in self._parts if self._published and not part.is_retired} - {NO_TRAINING}
+
+    async def list_numbers(self) -> Callable[[Keys, Array], ListNumbers]:
+        """What gives those of items, from their keys and chunk counts. It holds until the next upkeep or purge."""
+        homes: dict[Part, Array] = {}
+
+        async def find() -> None:
+            for part in list(self._parts):
+                if part.training in self.trainings:
+                    homes[part] = await part.homes(self._run_holding_blocks)
+
+        def numbers_of(keys: Keys, chunks: Array) -> ListNumbers:
+            numbers = ListNumbers(np.zeros(count := int(chunks.sum()), np.uint32), np.zeros(count, np.uint16))
+            for part, of_rows in homes.items() if self._published else ():
+                rows = part.rows.of_items(keys.tobytes(), chunks)
+                known = np.flatnonzero(rows < len(of_rows))
+                known = known[of_rows[rows[known]] != NO_LIST]
+                numbers.trainings[known], numbers.lists[known] = part.training, of_rows[rows[known]]
+            return numbers
+
+        await self._in_turn(find)
+        return numbers_of
+
+    def _part_for(self, batch: Batch) -> Part:
         for part in self._parts:
-            if part.rows.taken + batch.rows <= _PART_ROWS and not part.is_closed:
-                break
-        else:
-            part = self._add_part()
+            expected = part.restoring.expected_rows if part.restoring else 0
+            if part.rows.taken + expected + batch.rows <= _PART_ROWS and not part.is_closed:
+                return part
+        return self._add_part()
+
+    def _add(self, part: Part, batch: Batch, homes: Array | None = None) -> None:
+        self._dim, scratch = batch.dim, self._writer.scratch.rows
         if replaced := [(other, old) for other in self._parts if (old := other.rows.find(batch.keys))]:
             part.expect_replacements()
-        firsts = part.add_hidden(batch)
+        firsts = part.add_hidden(batch, homes)
         if replaced:
             part.count_swap()
         for other, old in replaced:
@@ -351,12 +456,14 @@ class SliceIndex:
             return None
         run = self._run_holding_blocks
         for part in self._parts:
-            if len(part.rows.hidden) > max(_LEAST_HIDDEN_ROWS, _MOST_HIDDEN_SHARE * part.rows.taken):
+            is_cluttered = len(part.rows.hidden) > max(_LEAST_HIDDEN_ROWS, _MOST_HIDDEN_SHARE * part.rows.taken)
+            if is_cluttered and not any(each.restoring for each in self._parts):
                 return self._purge
             if part.is_settled:
                 continue
-            if part.needs_training:
-                return partial(part.train, growth, run)
+            if part.needs_training and not part.restoring:
+                coming = self._expected_rows / max(1, sum(each.rows.high_water for each in self._parts))
+                return partial(part.train, max(growth, coming), run)
             if part.needs_sorting:
                 return part.sort_some
             if part.needs_merge:

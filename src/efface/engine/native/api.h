@@ -91,14 +91,17 @@ uint32_t check_lanes(const char *arena, const Lanes *lanes, uint32_t count, uint
 
 /* rows.c */
 int swap_word(uint64_t *word, uint64_t expected, uint64_t value);
-uint64_t write_rows(char *arena, Row *rows, const uint32_t *numbers, uint32_t items, const char *keys,
-                    const uint32_t *chunk_counts, const uint64_t *locators, const char *has_vector, const char *vectors,
-                    uint32_t dim, uint32_t bits, const float *signs, const Lanes *blocks, uint32_t lane,
-                    const char *hits, uint64_t hits_bytes, Offset payload, uint32_t *firsts);
+void encode_rows(const char *vectors, uint32_t count, uint32_t dim, uint32_t bits, const float *signs, uint32_t *codes);
+void write_rows(char *arena, Row *rows, const uint32_t *numbers, uint32_t items, const char *keys,
+                const uint32_t *chunk_counts, const uint64_t *locators, const char *has_vector, const uint32_t *codes,
+                uint32_t lines, const Lanes *blocks, uint32_t lane, uint32_t *firsts);
+void write_payloads(char *arena, Offset payload, Row *rows, const uint32_t *numbers, uint32_t count,
+                    const char *vectors, uint32_t dim, const float *signs, const char *hits);
 void note_items(const Row *rows, uint32_t *slots, uint32_t slot_count, const uint32_t *firsts, uint32_t count);
 uint32_t forget_items(const Row *rows, uint32_t *slots, uint32_t slot_count, const uint32_t *numbers, uint32_t count);
 uint32_t find_items(const Row *rows, const uint8_t *live, const uint32_t *slots, uint32_t slot_count, const char *keys,
                     uint32_t count, uint32_t *firsts);
+void list_rows(const Row *rows, const uint32_t *firsts, const uint32_t *chunks, uint32_t count, uint32_t *numbers);
 void switch_items(const Row *rows, uint8_t *live, const uint32_t *firsts, uint32_t count, const char *values,
                   uint32_t *switched, int64_t *tally);
 void leave_out(const Row *rows, uint8_t *live, uint32_t count, uint8_t kind, uint32_t first, uint32_t end,

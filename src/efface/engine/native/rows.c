@@ -8,35 +8,51 @@ int swap_word(uint64_t *word, uint64_t expected, uint64_t value) {
     return __atomic_thread_fence(__ATOMIC_SEQ_CST), swapped;
 }
 
-/* Codes go to `blocks`, from `lane` on. `hits` has a line for each row, or is empty. Returns the payloads' end. */
-uint64_t write_rows(char *arena, Row *rows, const uint32_t *numbers, uint32_t items, const char *keys,
-                    const uint32_t *chunk_counts, const uint64_t *locators, const char *has_vector, const char *vectors,
-                    uint32_t dim, uint32_t bits, const float *signs, const Lanes *blocks, uint32_t lane,
-                    const char *hits, uint64_t hits_bytes, Offset payload, uint32_t *firsts) {
+/* The codes lie end to end, and name no row. */
+void encode_rows(const char *vectors, uint32_t count, uint32_t dim, uint32_t bits, const float *signs, uint32_t *codes) {
     float turned[MAX_DIM] __attribute__((aligned(LINE)));
-    const char *hits_end = hits + hits_bytes;
+    uint32_t block[LANES * (1 + MAX_DIM / 8)];
+    FOR(i, count) {
+        rotate(vectors + 4 * (size_t)dim * i, dim, signs, turned), encode(turned, dim, bits, 0, block);
+        FOR(line, block_lines(dim, bits)) *codes++ = block[LANES * line];
+    }
+}
+
+/* The rows are on disk. Their codes go to `blocks`, from `lane` on, unless there are no blocks. */
+void write_rows(char *arena, Row *rows, const uint32_t *numbers, uint32_t items, const char *keys,
+                const uint32_t *chunk_counts, const uint64_t *locators, const char *has_vector, const uint32_t *codes,
+                uint32_t lines, const Lanes *blocks, uint32_t lane, uint32_t *firsts) {
     FOR(item, items)
         FOR(chunk, chunk_counts[item]) {
             Row row = {{eight(keys + 16 * item), eight(keys + 16 * item + 8)},
-                       ON_DISK | *locators,
+                       ON_DISK | *locators++,
                        numbers[chunk + 1 < chunk_counts[item]],
                        .chunk = chunk | (*has_vector ? HAS_VECTOR : 0)};
             if (!chunk) firsts[item] = *numbers;
-            if (*has_vector++) {
-                rotate(vectors, dim, signs, turned), vectors += 4 * dim;
-                encode(turned, dim, bits, *numbers, (uint32_t *)(arena + (blocks[lane / LANES] >> 16)) + lane % LANES),
-                    lane++;
-                if (hits_bytes) encode_fine(turned, dim, arena + payload), payload += fine_bytes(dim);
+            if (*has_vector++ && blocks) {
+                uint32_t *to = (uint32_t *)(arena + (blocks[lane / LANES] >> 16)) + lane % LANES;
+                for (uint32_t line = 1; line < lines; line++) to[LANES * line] = codes[line];
+                *to = *numbers << 8 | *codes % 256, codes += lines, lane++;
             }
-            if (hits_bytes) {
-                size_t length = (const char *)memchr(hits, '\n', hits_end - hits) - hits;
-                memcpy(arena + payload, locators, 8), memcpy(arena + payload + 8, hits, length);
-                row.place = (payload + 8) << HIT_BITS | length;
-                hits += length + 1, payload += 8 + length;
-            }
-            rows[*numbers++] = row, locators++;
+            rows[*numbers++] = row;
         }
-    return payload;
+}
+
+/* Brings rows that are on disk into memory. `hits` has a line for each. */
+void write_payloads(char *arena, Offset payload, Row *rows, const uint32_t *numbers, uint32_t count,
+                    const char *vectors, uint32_t dim, const float *signs, const char *hits) {
+    float turned[MAX_DIM] __attribute__((aligned(LINE)));
+    FOR(i, count) {
+        Row *row = rows + numbers[i];
+        if (row->chunk & HAS_VECTOR) {
+            rotate(vectors, dim, signs, turned), vectors += 4 * dim;
+            encode_fine(turned, dim, arena + payload), payload += fine_bytes(dim);
+        }
+        uint64_t locator = row->place - ON_DISK, length = strchr(hits, '\n') - hits;
+        memcpy(arena + payload, &locator, 8), memcpy(arena + payload + 8, hits, length);
+        __atomic_store_n(&row->place, (payload + 8) << HIT_BITS | length, __ATOMIC_RELEASE);
+        hits += length + 1, payload += 8 + length;
+    }
 }
 
 INLINE uint32_t slot_of(uint64_t key, uint32_t slot_count) { return (key >> 32) * slot_count >> 32; }
@@ -89,6 +105,13 @@ uint32_t find_items(const Row *rows, const uint8_t *live, const uint32_t *slots,
         }
     }
     return found;
+}
+
+/* Fills in so many of each item's rows, and leaves the places of an item that is missing or shorter as they are. */
+void list_rows(const Row *rows, const uint32_t *firsts, const uint32_t *chunks, uint32_t count, uint32_t *numbers) {
+    for (uint32_t i = 0; i < count; numbers += chunks[i++])
+        for (uint32_t at = 0, row = firsts[i], last = UINT32_MAX; at < chunks[i] && row != last; row = rows[row].next)
+            numbers[at++] = last = row;
 }
 
 /* Gives each item's rows its value, and lists them. `tally` has the words of the live rows, then the rows by value. */

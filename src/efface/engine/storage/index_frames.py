@@ -20,7 +20,7 @@ from efface.engine.heads import Mask, spans
 from efface.engine.storage.cipher import NONCE_BYTES, Cipher
 from efface.engine.storage.frames import Locators
 
-LEAST_FRAMED_DIM = 1
+LEAST_FRAMED_DIM = 8192  # With narrower vectors, index frames would nearly double the files.
 NO_TRAINING = 0
 
 # List numbers are sealed four at a time, as one block of the slots' cipher. A block names its own place, so that no two
@@ -64,7 +64,7 @@ _decode_all = msgspec.msgpack.Decoder(list[IndexFrame]).decode
 
 
 def wants_index_frame(item: Item) -> bool:
-    """Only a living record does, and only once all its chunks have their vectors."""
+    """Only a living record does, and only once all its chunks have their vectors, and those are wide."""
     head, body = item.head, item.body
     if head.kind is not Kind.RECORD or head.job or head.purged or head.deleted or not (body and body.chunks):
         return False

@@ -41,9 +41,13 @@ class Parcel(Struct, array_like=True, gc=False):
     def nbytes(self) -> int:
         return len(self.slots) + int(np.frombuffer(self.slots, SLOT_FIELDS)["length"].sum())
 
+    def heads(self) -> Heads:
+        """But for their versions."""
+        slots = np.frombuffer(self.slots, SLOT_FIELDS)
+        return heads_in(slots, np.flatnonzero(slots["kind"] < layout.INDEX_FRAME))
+
     def records(self) -> tuple[Heads, list[IndexFrame]]:
-        slots, frames = np.frombuffer(self.slots, SLOT_FIELDS), decode_frames(self.index_frames)
-        heads = heads_in(slots, np.flatnonzero(slots["kind"] < layout.INDEX_FRAME))
+        heads, frames = self.heads(), decode_frames(self.index_frames)
         heads.fields["version"] = [frame.version for frame in frames]
         return heads, frames
 

@@ -34,7 +34,7 @@ def coalesce(ranges: Iterable[Range]) -> list[Range]:
 class Segment:
     __slots__ = (
         *("capacity", "content_start", "end", "id", "index_end", "listed_by", "live_bytes", "path", "slots"),
-        *("syncing", "unframed_bytes"),
+        *("listed_slots", "syncing", "unframed_bytes"),
     )
 
     def __init__(self, folder: str, segment: int, index_room: int = 0) -> None:
@@ -45,6 +45,7 @@ class Segment:
         self.index_end = self.start  # the next index frame goes here, if it fits before the content
         self.end = self.content_start = self.start + index_room
         self.listed_by: Set[int] = frozenset()  # the trainings that its list numbers are of
+        self.listed_slots = 0  # how many were used when those were written
         self.unframed_bytes = 0  # of the records that its load had to parse for want of a current index frame
         self.live_bytes = 0  # a stub with no frame counts as one
         self.syncing = threading.Lock()  # the kernel reports a lost write to only one of two concurrent callers

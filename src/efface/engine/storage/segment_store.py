@@ -7,7 +7,7 @@ that was dropped since the last `shred`, but never one older than that. Corrupt 
 import asyncio
 import errno
 import threading
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence, Set
+from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import chain
 
@@ -71,7 +71,6 @@ class SegmentStore:
             False  # a sync failed: nothing more is written, and only a new SegmentStore can tell what is stored
         )
         self.shredded: Extent | None = None  # what lay here when the last finished `shred` began
-        self.loaded_share = 1.0  # about how far `load` has come
         self.unchecked: list[Segment] = []  # with content that the load did not read
         self.notes = Notes()  # verification's
 
@@ -104,9 +103,7 @@ class SegmentStore:
 
     def load(self) -> Iterator[Stored]:
         """The last-written item of each key, read from its content. Raises Unreadable on another key or format."""
-        segments = self.begin_load()
-        for done, segment in enumerate(segments, 1):
-            self.loaded_share = done / len(segments)
+        for segment in self.begin_load():
             yield from self._recover(segment)
 
     def begin_load(self) -> list[Segment]:
@@ -216,7 +213,7 @@ class SegmentStore:
         """Oldest first."""
         return [self._segments[number] for number in sorted(self._segments)]
 
-    async def parcels(self, segment: Segment) -> AsyncIterator[Parcel]:
+    async def parcels(self, segment: Segment) -> AsyncGenerator[Parcel, None]:
         """Raises Corrupt, which may be wrong unless the caller keeps purges away meanwhile."""
         try:
             async for parcel in read_parcels(self._disk, self._cipher, segment, partial(self._are_live, segment)):
@@ -232,24 +229,20 @@ class SegmentStore:
         live &= ~self._table.dead_at(rows)
         return live
 
-    def unlisted(self, trainings: Set[int]) -> list[Segment]:
-        """The closed segments whose list numbers are missing, or are not of these trainings."""
-        segments = (each for each in self._segments.values() if each is not self._active and each.has_index_frames)
-        return [segment for segment in segments if segment.listed_by != trainings]
-
     async def write_list_numbers(self, segment: Segment, numbers_of: Callable[[Keys, Rows], ListNumbers]) -> None:
-        """Of a closed one's items, given their keys and chunk counts. They are hints, so nothing waits for a sync."""
+        """Of its items, given their keys and chunk counts. They are hints, so nothing waits for a sync."""
         async with self._shredding:  # or this could write a frame back that was zeroed meanwhile
             if segment.id not in self._segments:
                 return
             await self.notes.before_shredding(self._disk, self._cipher, self._folder, {segment.id: []})
-            before = await self._disk.run(partial(segment.read_front, self._disk))
+            used, before = segment.slots, await self._disk.run(partial(segment.read_front, self._disk))
             self._refuse_if_failed()
-            if survey := Survey.of(self._cipher, segment, before, segment.slots):
+            if survey := Survey.of(self._cipher, segment, before, used):
                 items, front = survey.is_framed.nonzero()[0], bytearray(before)
                 survey.region(items, front).set_list_numbers(numbers_of(survey.keys[items], survey.chunks(items)))
-                if front != before:  # on the loop, since a thread would outlive the lock if this were cancelled
-                    self._disk.write(segment.path, segment.start, bytes(front[segment.start : survey.index_end]))
+                if first := int((np.frombuffer(front, np.uint8) != np.frombuffer(before, np.uint8)).argmax()):
+                    # On the loop, since a thread would outlive the lock if this were cancelled.
+                    self._disk.write(segment.path, first, bytes(front[first : survey.index_end]))
 
     def get(self, key: bytes) -> Item:
         """Raises KeyError or Corrupt."""
@@ -443,7 +436,7 @@ class SegmentStore:
             self._segments[segment.id] = self._unsynced[segment.id] = segment
             segment.live_bytes += append.end - segment.end
             segment.slots, segment.end, segment.index_end = append.slots, append.end, append.index_end
-            segment.listed_by, self._serial = frozenset(), layout.serial_of(segment.id)
+            self._serial = layout.serial_of(segment.id)
 
     def _write(self, appends: list[Append]) -> None:
         disk = self._disk

@@ -8,6 +8,7 @@ the stream with new writes and reads each item as it queues it, so a later chang
 import asyncio
 from collections import deque
 from collections.abc import AsyncIterator, Callable
+from contextlib import aclosing
 from typing import Any, NoReturn, TypeVar
 
 from efface.base.errors import Unavailable
@@ -17,7 +18,7 @@ from efface.base.room import Room
 from efface.base.tasks import Signal, now_s
 from efface.engine.catalog import BUCKETS, is_given_up, seqno_in
 from efface.engine.effort import parsing_us
-from efface.engine.slice import size_of
+from efface.engine.slice import Slice, size_of
 from efface.engine.view import BATCH_BYTES
 from efface.shard import calls
 from efface.shard.replica import Replica
@@ -35,6 +36,8 @@ COMPARE_S = 30.0
 LONGEST_TURN_S = 0.5  # a batch that took longer was held up, and did not keep the nodes busy
 RECOUNT_S = 1.0
 STATES_A_CALL = 100_000
+LEAST_PARCELLED_RECORDS = 64
+LEAST_PARCELLED_SHARE = 1 / 4  # that the member lacks. Parcels bring all records, each for about that share of the cost
 
 
 class Follower:
@@ -118,11 +121,11 @@ class Follower:
             await self._drained.wait(1.0)
 
     async def _differences(
-        self, tenants: set[bytes] | None = None
+        self, tenants: set[bytes] | None = None, theirs: dict[bytes, int] | None = None
     ) -> AsyncIterator[tuple[bytes, dict[bytes, int], dict[bytes, int]]]:
         """For parts of these tenants, or of all, that differ: the tenant, our states and the member's."""
         replica = self._replica
-        theirs = await self._call(calls.Fingerprints)
+        theirs = await self._call(calls.Fingerprints) if theirs is None else theirs
         for tenant in sorted(tenants or {*theirs, *replica.tenants()}):
             slice_ = replica.find(tenant)
             if (slice_.catalog.fingerprint() if slice_ else 0) == theirs.get(tenant, 0):
@@ -177,8 +180,10 @@ class Follower:
 
     async def _send_records(self) -> tuple[int, set[bytes]]:
         """All but artifacts. Returns how many items differed, and the tenants among them that have artifacts."""
-        replica, differed, tenants = self._replica, 0, set[bytes]()
-        async for tenant, ours, theirs in self._differences():
+        replica, fingerprints = self._replica, await self._call(calls.Fingerprints)
+        sent = {slice_.tenant: await self._send_parcels(slice_, fingerprints) for slice_ in replica.slices()}
+        differed, tenants = sum(sent.values()), set(filter(sent.__getitem__, sent))
+        async for tenant, ours, theirs in self._differences(theirs=None if differed else fingerprints):
             if replica.state.tenants[tenant].gone:
                 continue
             catalog = replica.slice(tenant).catalog
@@ -190,6 +195,24 @@ class Follower:
             await self._send(tenant, [key for key in lacking if key not in catalog.artifact_keys])
         await self.drain()
         return differed, {each.tenant for each in map(replica.find, tenants) if each and each.catalog.artifact_keys}
+
+    async def _send_parcels(self, slice_: Slice, fingerprints: dict[bytes, int]) -> int:
+        """If the member lacks much of the slice. Returns how many items that was."""
+        tenant, catalog = slice_.tenant, slice_.catalog
+        if catalog.records < LEAST_PARCELLED_RECORDS or fingerprints.get(tenant) == catalog.fingerprint():
+            return 0
+        held = (await self._call(calls.Buckets, tenant))[1] if tenant in fingerprints else 0
+        if (lacking := len(catalog.heads) - held) <= LEAST_PARCELLED_SHARE * len(catalog.heads) or slice_.closed:
+            return 0
+        began_s = now_s()
+        async with aclosing(self._replica.peer_view(tenant).parcels()) as parcels:
+            async for parcel in parcels:
+                self.push(calls.Change(tenant, [], [], parcel=parcel, chunks_in_all=catalog.chunks), parcel.nbytes)
+                self._replica.env.metrics["efface_parcel_bytes_total"] += parcel.nbytes
+                await self._take_turn(began_s)
+                began_s = now_s()
+        await self.drain()
+        return lacking
 
     async def _send_artifacts(self, tenants: set[bytes]) -> set[tuple[bytes, bytes]]:
         """Returns the tenant and key of each that the member had given up, and the primary has not."""
@@ -212,8 +235,11 @@ class Follower:
             items, used = replica.peer_view(tenant).export(keys[at : at + 512])
             self.push(calls.Change(tenant, items, []), sum(map(size_of, items)))
             at += used
-            await self.drain(but=0 if self._crowd > 1 else 1)  # alone, it reads the next batch while this one is stored
-            await self._give_way(now_s() - began_s)
+            await self._take_turn(began_s)
+
+    async def _take_turn(self, began_s: float) -> None:
+        await self.drain(but=0 if self._crowd > 1 else 1)  # alone, it reads the next batch while this one is stored
+        await self._give_way(now_s() - began_s)
 
     async def _give_way(self, busy_s: float) -> None:
         """Rests for as long as the other copies at either end need for their turns."""

@@ -1,0 +1,97 @@
+"""Puts a part's lists together again at a start, from each row's code and the number of its list.
+
+No centroid was kept, so each is averaged anew from the rows that are left.
+"""
+
+from bisect import bisect_left
+from collections.abc import Mapping
+from zlib import crc32
+
+import numpy as np
+
+from efface.engine.heads import spans
+from efface.engine.index.arena import LINE
+from efface.engine.index.heap import STEP_BYTES, Blocks
+from efface.engine.index.kernel import Array
+from efface.engine.index.lanes import LANES, Code, lanes_at, masks_of
+from efface.engine.index.lists import Centroids, Layout, Lists
+from efface.engine.index.rows import MOST_ROWS
+from efface.engine.index.training import lists_for
+from efface.engine.storage.index_frames import NO_TRAINING
+
+_PART_SHIFT, _COUNT_SHIFT, _MOST_PARTS = 28, 16, 16
+_LEAST_ROWS_A_LIST = 8  # With fewer, their means are worse centroids than a training would give.
+
+
+def training_of(part: int, lists: Lists) -> int:
+    """Names a training by its part, its number of lists, and 16 bits that tell it from others."""
+    if part >= _MOST_PARTS or not lists.centroids.count:
+        return NO_TRAINING
+    return part << _PART_SHIFT | lists.centroids.count // LANES << _COUNT_SHIFT | crc32(lists.sizes.data) % (1 << 16)
+
+
+def _lists_in(training: int) -> int:
+    return training % (1 << _PART_SHIFT) // (1 << _COUNT_SHIFT) * LANES
+
+
+def worth_restoring(census: Mapping[int, Array]) -> dict[int, int]:
+    """For each part, the training that placed most rows. Numbers of an earlier one remain until they are replaced."""
+    rows = {training: int(sizes.sum()) for training, sizes in census.items()}
+    return {
+        training >> _PART_SHIFT: training
+        for training in sorted(rows, key=rows.__getitem__)
+        if 0 < _LEAST_ROWS_A_LIST * _lists_in(training) <= rows[training] <= MOST_ROWS
+    }
+
+
+class Restoring:
+    """Codes lie end to end where their lists will be, since a row then touches two lines and not one for each word.
+
+    `sizes` may count rows that never come.
+    """
+
+    def __init__(self, blocks: Blocks, code: Code, training: int, sizes: Array) -> None:
+        self._blocks, self.code, self.training, self._count = blocks, code, training, _lists_in(training)
+        self._room = np.pad(sizes, (0, max(0, self._count + 1 - len(sizes))))[: self._count + 1]
+        self._starts = np.append(0, np.cumsum(-(-self._room // LANES)))
+        self._sizes = np.zeros_like(self._room)
+        self.expected_rows = int(self._room.sum())
+        self._at = blocks.take(int(self._starts[-1]) * code.lines * LINE)
+
+    @property
+    def planned_rows(self) -> int:
+        return bisect_left(range(MOST_ROWS), self._count, key=lambda rows: lists_for(rows, self.code))
+
+    def has_room(self, homes: Array) -> bool:
+        coming = np.bincount(homes, minlength=len(self._room))
+        return len(coming) == len(self._room) and bool((self._sizes + coming <= self._room).all())
+
+    def scatter(self, codes: bytes, numbers: Array, homes: Array) -> None:
+        code, lanes = self.code, int(self._starts[-1]) * LANES
+        order, coming = homes.argsort(kind="stable"), np.bincount(homes, minlength=len(self._room))
+        places = np.empty(len(homes), np.intp)
+        places[order] = spans(LANES * self._starts[:-1] + self._sizes, coming)
+        tagged = np.frombuffer(codes, np.uint32).copy()
+        tagged[:: code.lines] |= numbers << 8
+        whole = np.dtype((np.void, 4 * code.lines))
+        self._blocks.arena.array(self._at, lanes, whole)[places] = tagged.view(whole)
+        tagged.fill(0)
+        self._sizes += coming
+        self.expected_rows -= len(homes)
+
+    def lists(self) -> Lists | None:
+        """Unpublished. It may run on a thread."""
+        if not self._sizes.any():
+            self._blocks.free(self._at)
+            return None
+        code = self.code
+        count, step = int(self._starts[-1]), max(1, STEP_BYTES // 8 // (code.lines * LINE))
+        words = self._blocks.arena.array(self._at, count * code.lines * LANES, np.uint32).reshape(count, -1)
+        for first in range(0, count, step):
+            some = words[first : first + step]
+            some[:] = some.reshape(-1, LANES, code.lines).transpose(0, 2, 1).reshape(some.shape)
+        lists, blocks = Lists(self._blocks, Centroids(self._blocks, code, self._count)), np.diff(self._starts)
+        lanes, left = lanes_at(self._at, count, code.lines), (self._sizes + LANES * self._starts[:-1]).repeat(blocks)
+        masks_of(lanes)[:] = (1 << (left - LANES * np.arange(count)).clip(0, LANES)) - 1
+        lists.adopt(Layout(self._starts.astype(np.uint32), lanes), self._sizes, self._at)
+        return lists

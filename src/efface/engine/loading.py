@@ -1,0 +1,177 @@
+"""A slice's start: count the rows of each list, take the segments in turn, and finish the index.
+
+A record with a current index frame enters without its content, which `read_content` reads once the replica serves.
+Threads only read ahead and run the kernel. journal/index-frames.md has where the time goes.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncGenerator, Iterator, Sequence
+from contextlib import aclosing
+from functools import partial
+
+import numpy as np
+
+from efface.base.disk import Disk
+from efface.base.tasks import paced
+from efface.engine.effort import STEP_US
+from efface.engine.heads import Rows, distinct
+from efface.engine.index.batch import Fine
+from efface.engine.slice import STEP_ITEMS, Slice, effort_us
+from efface.engine.storage.errors import Corrupt
+from efface.engine.storage.index_frames import NO_TRAINING, wants_index_frame
+from efface.engine.storage.segment import Segment
+from efface.engine.storage.survey import Framed
+from efface.engine.unconfirmed import Stored
+
+LEAST_SURVEYED_SLOTS = 32  # the records of a smaller segment are parsed sooner than its arrays are set up
+_READ_AHEAD = 4  # segments
+_READ_ON_A_THREAD_BYTES = 256 << 10
+
+
+async def load(slice_: Slice, is_doubted: bool = False) -> None:
+    """Files that are doubted are read whole, so that the slice knows all that it has lost when this returns."""
+    await _Loading(slice_).run(is_doubted)
+
+
+async def read_content(slice_: Slice) -> None:
+    """Opens every block that the load did not, and brings its rows into memory while there is room.
+
+    Damage closes the replica, whose next load doubts the files.
+    """
+    store, index, env = slice_.segment_store, slice_.index, slice_.context.env
+
+    async def check(segment: Segment) -> None:
+        async with aclosing(store.parcels(segment)) as parcels:
+            async for parcel in parcels:
+                slice_.require_open()
+                env.metrics["efface_start_checked_bytes_total"] += parcel.nbytes
+                if index.has_spare_memory:
+                    heads = parcel.heads()
+                    index.cache(heads.keys, heads.fields["chunks"], partial(Fine.of_blocks, parcel.blocks))
+
+    with slice_.closing_on_failure():
+        while store.unchecked and not slice_.closed:
+            try:
+                # It does not give way to searches while it fills the memory, since a row on disk costs them far more.
+                checking = check(store.unchecked[-1])
+                await (checking if index.has_spare_memory else env.pace.run(checking))
+            except Corrupt:
+                async with slice_.upkeep:  # a purge may have been writing to the table
+                    await check(store.unchecked[-1])
+            store.unchecked.pop()
+        index.end_caching()
+
+
+class _Loading:
+    def __init__(self, slice_: Slice) -> None:
+        self._slice, self._store, self._index = slice_, slice_.segment_store, slice_.index
+        self._disk, self._metrics = slice_.context.env.disk, slice_.context.env.metrics
+        self._unsourced: dict[bytes, Sequence[int]] = {}  # files are read newest first, so sources tend to come later
+        self._read: list[Stored] = []  # and not yet entered
+        self._effort_us = 0
+
+    async def run(self, is_doubted: bool) -> None:
+        index, segments = self._index, self._store.begin_load()
+        surveyed = [
+            each for each in segments if each.index_room and each.slots >= LEAST_SURVEYED_SLOTS and not is_doubted
+        ]
+        listed = await self._take_census(surveyed) if surveyed else {}
+        building: asyncio.Future[bool] | None = None  # training takes a thread, and reading need not wait for it
+        async with aclosing(_fronts(self._disk, surveyed)) as fronts:
+            for done, segment in enumerate(segments, 1):
+                front = await anext(fronts) if segment in listed else b""
+                for _ in () if self._slice.closed else self._steps(segment, front, done == len(segments)):
+                    if (building is None or building.done()) and index.due:
+                        if building:
+                            building.result()
+                        building = asyncio.ensure_future(index.maintain(growth=len(segments) / done))
+                    await asyncio.sleep(0)
+                    if self._slice.closed:
+                        break
+        async for keys in paced(self._unsourced, STEP_ITEMS):
+            if not self._slice.closed:
+                self._slice.withhold_unsourced({key: self._unsourced[key] for key in keys})
+        if building:
+            await building
+        await index.finish_restoring()
+        while await index.maintain():  # a search of rows that wait for training scans them all
+            pass
+        for segment, (trainings, slots) in listed.items():
+            if trainings <= index.trainings:
+                segment.listed_by, segment.listed_slots = index.trainings, slots
+
+    def _steps(self, segment: Segment, front: bytes, is_last: bool) -> Iterator[None]:
+        """Each step's items meet the door and enter in one turn of the loop."""
+        for found in self._store.load_segment(segment, front):
+            if isinstance(found, Framed):
+                left = self._enter_framed(found)
+                yield
+            for stored in self._store.load_content(left) if isinstance(found, Framed) else [found]:
+                self._read.append(stored)
+                self._effort_us += effort_us(stored[0])
+                if self._effort_us >= 4 * STEP_US:
+                    self._enter_read()
+                    yield
+        if is_last and self._read:
+            self._enter_read()
+            yield
+
+    def _enter_framed(self, framed: Framed) -> list[bytes]:
+        """Returns the keys of those whose content is needed after all."""
+        slice_, passing = self._slice, self._slice.passing(framed.heads, framed.frames)
+        slice_.enter_framed(framed.only(passing))
+        self._metrics['efface_start_items_total{from="index_frame"}'] += int(np.count_nonzero(passing))
+        left = [framed.frames[at] for at in np.flatnonzero(~passing).tolist()]
+        self._store.note_unframed([frame.key for frame in left if frame.parser != slice_.parser], is_stale=True)
+        return [frame.key for frame in left]
+
+    def _enter_read(self) -> None:
+        stored, self._read, self._effort_us = self._read, [], 0
+        self._store.note_unframed([item.head.key for item, _ in stored if wants_index_frame(item)], is_stale=False)
+        self._unsourced |= self._slice.enter_loaded(stored)
+        self._metrics['efface_start_items_total{from="content"}'] += len(stored)
+
+    async def _take_census(self, segments: list[Segment]) -> dict[Segment, tuple[set[int], int]]:
+        """Readies the index for the rows that name a list.
+
+        Returns the trainings that each segment names, and about how many of its slots have list numbers.
+        """
+        census: dict[int, Rows] = {}
+        listed, items, rows, dim = {segment: (set[int](), 0) for segment in segments}, 0, 0, 0
+        async with aclosing(_fronts(self._disk, segments)) as fronts:
+            for segment in segments:
+                survey = self._store.survey(segment, await anext(fronts))
+                if survey is None or not len(framed := survey.is_framed.nonzero()[0]):
+                    continue
+                items += len(framed)
+                if not (newest := survey.region(framed[-1:]).frames()[0]) or not self._slice.are_current([newest]):
+                    continue
+                numbers, dim = survey.region(framed).list_numbers(), newest.dim
+                rows += len(numbers.lists)
+                trainings = set(distinct(numbers.trainings).tolist()) - {NO_TRAINING}
+                listed[segment] = trainings, round(len(survey.slots) * np.mean(numbers.trainings != NO_TRAINING))
+                for training in trainings:
+                    before = census.get(training, np.zeros(0, np.intp))
+                    census[training] = np.bincount(numbers.lists[numbers.trainings == training], minlength=len(before))
+                    census[training][: len(before)] += before
+        self._slice.catalog.heads.reserve(items)
+        if census:
+            await self._index.begin_restoring(census, max(1, rows / items), dim)
+        return listed
+
+
+async def _fronts(disk: Disk, segments: list[Segment]) -> AsyncGenerator[bytes, None]:
+    large = deque(segment for segment in segments if segment.content_start > _READ_ON_A_THREAD_BYTES)
+    reads: dict[Segment, asyncio.Future[bytes]] = {}
+    try:
+        for segment in segments:
+            while large and len(reads) < _READ_AHEAD:
+                later = large.popleft()
+                reads[later] = asyncio.ensure_future(disk.run(partial(later.read_front, disk)))
+            await asyncio.sleep(0)
+            yield await reads.pop(segment) if segment in reads else segment.read_front(disk)
+    finally:
+        for unused in reads.values():
+            if not unused.cancel() and not unused.cancelled():
+                unused.exception()
