@@ -11,7 +11,7 @@ from click.testing import CliRunner
 
 from efface.cli.main import main
 from efface.client import Artifact, Chunk, Client, HasErasedSubject, Parent, Record
-from efface.client.worker import Worker
+from efface.client.worker import Content, Worker
 from efface.node.local import LocalCluster
 
 
@@ -165,3 +165,47 @@ def test_a_tenant_gets_a_larger_model_in_place_and_keeps_its_erasures(client, ow
     eventually(lambda: new.drain() is not None and not client.get_tenant(tenant).reembedding)
     found = efface("search", tenant, "--vector", "[0,0,1]", "--model", "large", "--json")
     assert ([hit["record"] for hit in found["hits"]], found["partial"]) == (["cy", "bob"], False)
+
+
+def post_builds(client, tenant, count):
+    client.put_records(tenant, [Record(f"r{n}", ["u"], [Chunk(f"t{n}", [3, 4])]) for n in range(count + 1)])
+    parents = [[Parent(record=f"r{n + 1}"), Parent(record="r0")] for n in range(count)]
+    client.put_artifacts(tenant, [Artifact(f"a{n}", "note", parents[n], "own") for n in range(count)])
+
+
+def test_quick_builds_are_handed_in_together(client, own, tenant, monkeypatch):
+    post_builds(client, tenant, 8)
+    monkeypatch.setattr("efface.client.worker.GATHER_S", 3600)
+    worker, complete, calls = Worker(own), own.complete_jobs, []
+    monkeypatch.setattr(own, "complete_jobs", lambda results: calls.append(results) or complete(results))
+    worker.recipe("own")(lambda parents: " ".join(f"{one.text}:{one.vector[1]:.1f}" for one in parents))
+    assert worker.run_once() == {"stored": len(calls[0])}
+    assert client.get_artifact(tenant, "a0").text == "t1:0.8 t0:0.8"
+
+
+def test_a_build_that_is_refused_fails_alone(client, own, tenant):
+    post_builds(client, tenant, 3)
+    worker = Worker(own)
+    worker.recipe("own")(lambda parents: Content("text", [1, 2, 3] if parents[0].text == "t2" else [1, 2]))
+    outcomes = worker.drain()
+    assert (outcomes["stored"], set(outcomes)) == (2, {"stored", "failed"})
+
+
+def test_a_result_does_not_wait_for_a_slow_build_after_it(client, own, tenant):
+    post_builds(client, tenant, 2)
+    worker = Worker(own, timeout_s=60)
+
+    @worker.recipe("own")
+    def build(parents):
+        return "first" if parents[0].text == "t1" else eventually(lambda: client.get_artifact(tenant, "a0")).text
+
+    assert worker.drain() == {"stored": 2}
+
+
+def test_a_packed_lease_sends_a_shared_parent_once(client, own, tenant):
+    post_builds(client, tenant, 3)
+    [plain] = own.lease_jobs(["own"], count=1)
+    assert plain.inputs[1].vector == pytest.approx([0.6, 0.8])
+    first, second = own.lease_jobs(["own"], packed=True)
+    assert (first.places, second.places) == ([0, 1], [2, 1])
+    assert [(one.record, len(one.vector)) for one in second.inputs] == [("r3", 8), ("r0", 8)]

@@ -344,13 +344,16 @@ class Lease(Request):
     """`worker`: any name that tells this worker from others with the same token, so that a broken one is not taken for
     a bad input.
 
-    `model`: the name of its embedding model. It gets jobs only of the tenants whose `model` is the same."""
+    `model`: the name of its embedding model. It gets jobs only of the tenants whose `model` is the same.
+
+    `packed`: the reply lists each distinct input once, with its vector in base64, and each job has only `places`."""
 
     recipes: Labels
     max: Annotated[int, Meta(ge=1, le=limits.BATCH)] = 10
     lease_s: LeaseTime = 30.0
     worker: Id | None = None
     model: Label | None = None
+    packed: bool = False
 
 
 class JobInput(Reply):
@@ -368,17 +371,23 @@ class JobInput(Reply):
 
 
 class Job(Reply):
-    """`truncated`: the inputs were over a job's limits, so the longest texts are cut or the last lack vectors."""
+    """`truncated`: the inputs were over a job's limits, so the longest texts are cut or the last lack vectors.
+
+    `places`: in a packed lease, where each of the job's inputs is in the reply's `inputs`."""
 
     token: str
     recipe: str
     tenant: str
     inputs: list[JobInput]
     truncated: bool = False
+    places: list[int] = []
 
 
 class Jobs(Reply):
+    """`inputs`: in a packed lease, those of all the jobs."""
+
     jobs: list[Job]
+    inputs: list[JobInput] = []
 
 
 class JobOutput(Request):

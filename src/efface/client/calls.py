@@ -455,10 +455,17 @@ class AsyncClient:
         lease_s: float = 30,
         worker: str | None = None,
         model: str | None = None,
+        packed: bool = False,
     ) -> list[schemas.Job]:
-        """Takes up to `count` waiting jobs. `efface.client.worker.Worker` does this for you."""
-        body = encode({"recipes": recipes, "max": count, "lease_s": lease_s, "worker": worker, "model": model})
-        return (await self._session.call(b"POST", "/v1/jobs/lease", schemas.Jobs, body)).jobs
+        """Takes up to `count` waiting jobs. `efface.client.worker.Worker` does this for you.
+
+        With `packed`, each vector is the bytes of little-endian float32, and a parent of several jobs is sent once.
+        """
+        asked = {"recipes": recipes, "max": count, "lease_s": lease_s, "worker": worker, "model": model}
+        reply = await self._session.call(b"POST", "/v1/jobs/lease", schemas.Jobs, encode(asked | {"packed": packed}))
+        for job in reply.jobs:
+            job.inputs += map(reply.inputs.__getitem__, job.places)
+        return reply.jobs
 
     async def complete_jobs(self, results: Iterable[schemas.JobResult | Mapping[str, Any]]) -> list[schemas.JobStatus]:
         """Hands in results. Each is `stored`, `erased` or `expired`."""

@@ -31,6 +31,7 @@ log = logging.getLogger(__name__)
 IDLE_PAUSE_S = 0.5
 EXTENSIONS_A_LEASE = 3
 TIMEOUT_LEASES = 5
+GATHER_S = 0.25  # the results of builds that end within this time are handed in together
 
 
 @dataclass(frozen=True)
@@ -96,13 +97,19 @@ class Worker:
             raise ValueError("the worker has no function; register one with Worker.embed or Worker.recipe")
         began_s = time.monotonic()
         jobs = self._client.lease_jobs(
-            list(self._recipes), count=self._jobs_per_lease, lease_s=self._lease_s, worker=self._name, model=self._model
+            list(self._recipes),
+            count=self._jobs_per_lease,
+            lease_s=self._lease_s,
+            worker=self._name,
+            model=self._model,
+            packed=True,
         )
         leases = _Leases(self._client, jobs, self._lease_s, began_s)
         self._run([job for job in jobs if job.recipe == "embed"], leases)
         for job in jobs:
             if job.recipe != "embed":
                 self._run([job], leases)
+        leases.hand_in()
         if expired := leases.outcomes["expired"]:
             log.warning("%d of %d jobs expired: an input changed, or the lease was lost", expired, len(jobs))
         if jobs and time.monotonic() - began_s < self._timeout_s / 4:
@@ -139,20 +146,16 @@ class Worker:
         elif isinstance(error := call.exception(), Exception):
             cause = str(error) if isinstance(error, _BadOutput) else type(error).__name__
             cause += "\n" + "".join(traceback.format_tb(error.__traceback__))
-        else:
-            try:
-                leases.complete(call.result())
-                return
-            except Refused as refusal:
-                if refusal.status in (401, 403):
-                    raise
-                cause = f"the cluster refused its result: {refusal.message}"
+        elif recipe != "embed":
+            leases.gather(jobs[0], *call.result())
+            return
+        elif not (cause := leases.complete(call.result())):
+            return
         if len(jobs) > 1:  # one at a time, so that a bad job cannot hold back those leased with it
             for job in jobs:
                 self._run([job], leases)
         else:
-            log.error("a job of the recipe %r failed (`efface jobs list` names what keeps failing): %s", recipe, cause)
-            leases.fail(jobs[0])
+            leases.fail(jobs[0], cause)
 
     def _call(self, recipe: Recipe, jobs: list[Job], leases: "_Leases") -> Future[list[JobResult]]:
         """On a thread of its own, so that this one can extend the leases, and go on if the function never returns."""
@@ -179,29 +182,59 @@ class _Leases:
     def __init__(self, client: Client, jobs: list[Job], lease_s: float, began_s: float) -> None:
         self._client, self._lease_s = client, lease_s
         self._tokens = dict.fromkeys(job.token for job in jobs)
-        self.due_s = began_s + lease_s / EXTENSIONS_A_LEASE
+        self._extend_s = began_s + lease_s / EXTENSIONS_A_LEASE
+        self._built: list[tuple[Job, JobResult]] = []
+        self._hand_in_s = time.monotonic() + GATHER_S
         self.outcomes: Outcomes = Counter()
+
+    @property
+    def due_s(self) -> float:
+        """When `keep` has something to do."""
+        return min(self._extend_s, self._hand_in_s) if self._built else self._extend_s
 
     def holds(self, job: Job) -> bool:
         return job.token in self._tokens
 
     def keep(self) -> None:
-        """Extends them if that is due. One that is lost needs no more work."""
-        if time.monotonic() < self.due_s:
+        """Hands in results and extends the other leases, if that is due. One that is lost needs no more work."""
+        if self._built and time.monotonic() >= self.due_s:
+            self.hand_in()
+        if time.monotonic() < self._extend_s:
             return
-        self.due_s = time.monotonic() + self._lease_s / EXTENSIONS_A_LEASE
+        self._extend_s = time.monotonic() + self._lease_s / EXTENSIONS_A_LEASE
         with suppress(Unavailable, Refused):  # handing in the results then tells
             tokens = list(self._tokens)
             for token, status in zip(tokens, self._client.extend_leases(tokens, lease_s=self._lease_s), strict=True):
                 if status == "erased" or status == "expired":
                     self._end(token, status)
 
-    def complete(self, results: list[JobResult]) -> None:
-        """Late ones too: they show the cluster that their inputs can be done."""
-        for result, status in zip(results, self._client.complete_jobs(results), strict=True):
-            self._end(result.token, status)
+    def gather(self, job: Job, result: JobResult) -> None:
+        self._built.append((job, result))
 
-    def fail(self, job: Job) -> None:
+    def hand_in(self) -> None:
+        """The gathered results, in one call. If that is refused, they go one at a time to find the bad ones."""
+        built, self._built, self._hand_in_s = self._built, [], time.monotonic() + GATHER_S
+        if len(built) > 1 and not self.complete([result for _, result in built]):
+            return
+        for job, result in built:
+            if cause := self.complete([result]):
+                self.fail(job, cause)
+
+    def complete(self, results: list[JobResult]) -> str:
+        """Returns why they were refused, if they were. Late ones go too: they show that their inputs can be done."""
+        try:
+            statuses = self._client.complete_jobs(results)
+        except Refused as refusal:
+            if refusal.status in (401, 403):
+                raise
+            return f"the cluster refused its result: {refusal.message}"
+        for result, status in zip(results, statuses, strict=True):
+            self._end(result.token, status)
+        return ""
+
+    def fail(self, job: Job, cause: str) -> None:
+        log.error("a job of the recipe %r failed (`efface jobs list` names what keeps failing): %s", job.recipe, cause)
+        self.hand_in()  # the cluster judges a failure by the worker's successes before it
         self._end(job.token, "failed")
         with suppress(Unavailable, Refused):  # a lease that runs out says the same
             self._client.fail_jobs([job.token])

@@ -27,6 +27,9 @@ SLOW_S = 0.1
 STEP_BYTES = 256 << 10  # of inputs that are written as JSON
 INPUT_BYTES = 128  # what one costs apart from its text and vector
 _GAP = b"\0"  # no JSON holds it
+_GAP_INPUT = cast(s.JobInput, msgspec.Raw(_GAP))
+
+VectorForm = Callable[[bytes | None], s.Vector | None]
 
 
 class Working(Front):
@@ -67,25 +70,25 @@ class Working(Front):
                     self.readers.shun(store.node)
         if bug and not leased:  # jobs that are leased must reach their worker, or they would count as failed
             raise bug
-        return await self._as_json(leased)
+        reply = await (self._as_packed_json(leased) if request.packed else self._as_json(leased))
+        env.metrics["efface_job_input_bytes_total"] += len(reply) if leased else 0
+        return reply
 
     async def _as_json(self, leased: list[calls.Leased]) -> bytes:
-        """A few inputs at a time: as a list, a vector takes eight times its bytes, and a job may have thousands."""
-        first, *after_each = msgspec.json.encode(s.Jobs(list(map(self._job_with_gap, leased)))).split(_GAP)
-        reply = io.BytesIO()
-        reply.write(first)
-        for one, after in zip(leased, after_each, strict=True):
-            comma = b""
-            async for some in paced_by(one.inputs, STEP_BYTES, _bytes_of):
-                reply.write(comma + msgspec.json.encode(list(map(_job_input, some)))[1:-1])
-                comma = b","
-            reply.write(after)
-        return reply.getvalue()
+        jobs = s.Jobs([self._job(one, [_GAP_INPUT], []) for one in leased])
+        return await _fill_gaps(jobs, [one.inputs for one in leased], numbers)
 
-    def _job_with_gap(self, leased: calls.Leased) -> s.Job:
+    async def _as_packed_json(self, leased: list[calls.Leased]) -> bytes:
+        distinct: dict[calls.Input, int] = {}
+        jobs: list[s.Job] = []
+        async for some in paced_by(leased, STEP_BYTES, lambda one: INPUT_BYTES * len(one.inputs)):
+            for one in some:
+                jobs.append(self._job(one, [], [distinct.setdefault(given, len(distinct)) for given in one.inputs]))
+        return await _fill_gaps(s.Jobs(jobs, [_GAP_INPUT]), [list(distinct)], lambda vector: vector)
+
+    def _job(self, leased: calls.Leased, inputs: list[s.JobInput], places: list[int]) -> s.Job:
         tenant = self.sealer.open_name(self.state.tenants[leased.ticket.tenant].sealed_name)
-        inputs = [cast(s.JobInput, msgspec.Raw(_GAP))]
-        return s.Job(leased.ticket.seal(self.sealer), leased.recipe, tenant, inputs, leased.truncated)
+        return s.Job(leased.ticket.seal(self.sealer), leased.recipe, tenant, inputs, leased.truncated, places)
 
     async def extend_leases(self, grant: s.Grant, request: s.ExtendLeases) -> s.LeaseOutcomes:
         return await self._extend(grant, request.tokens, request.lease_s)
@@ -155,12 +158,26 @@ def _check_outputs(at: int, ticket: calls.Ticket, result: s.JobResult) -> None:
         raise Refused(400, "bad_outputs", f"each output of result {at} needs a `vector`, since its recipe is embed")
 
 
+async def _fill_gaps(jobs: s.Jobs, lists: list[list[calls.Input]], form: VectorForm) -> bytes:
+    """A few inputs at a time: as a list, a vector takes eight times its bytes, and a job may have thousands."""
+    first, *after_each = msgspec.json.encode(jobs).split(_GAP)
+    reply = io.BytesIO()
+    reply.write(first)
+    for inputs, after in zip(lists, after_each, strict=True):
+        comma = b""
+        async for some in paced_by(inputs, STEP_BYTES, _bytes_of):
+            reply.write(comma + msgspec.json.encode([_job_input(given, form) for given in some])[1:-1])
+            comma = b","
+        reply.write(after)
+    return reply.getvalue()
+
+
 def _bytes_of(given: calls.Input) -> int:
     return INPUT_BYTES + len(given.text) + len(given.vector or b"")
 
 
-def _job_input(given: calls.Input) -> s.JobInput:
-    made = s.JobInput(given.text, numbers(given.vector), given.label)
+def _job_input(given: calls.Input, form: VectorForm) -> s.JobInput:
+    made = s.JobInput(given.text, form(given.vector), given.label)
     if given.label == "chunk":
         made.record, made.version, made.chunk = given.id, given.version, given.chunk
         made.kind = "record" if given.chunk is None else "chunk"
