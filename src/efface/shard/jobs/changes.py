@@ -25,7 +25,7 @@ def _store_counted(primary: Primary, slice_: Slice, items: list[Item], counted: 
     """Each part that travels to the replicas by itself carries its own count."""
     while items:
         tally = tallies.raised(slice_, request, 1)
-        length = next(steps([*tally, *items])).stop - len(tally) if tally else len(items)
+        length = max(1, next(steps([*tally, *items])).stop - len(tally)) if tally else len(items)
         some, items = items[:length], items[length:]
         count = sum(item.head.key in counted for item in some)
         store(primary, slice_, [*tallies.raised(slice_, request, count), *some])
