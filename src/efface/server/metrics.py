@@ -43,6 +43,7 @@ HELP = {
     "efface_jobs_set_aside": "Records and artifacts with an input that kept failing, in the shards that it leads.",
     "efface_summaries_invalidated_total": "Built artifacts with a recipe that an erasure took.",
     "efface_summaries_rebuilt_total": "Artifacts rebuilt after an erasure.",
+    "efface_job_input_bytes_total": "Bytes of jobs sent to workers, the simulated ones included.",
     "efface_purge_bytes_written_total": "Bytes written by purges.",
     "efface_purge_bytes_erased_total": "Stored bytes of the items that purges removed.",
     "efface_start_items_total": "Items loaded at starts, from their index frames or from their content.",
