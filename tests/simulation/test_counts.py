@@ -166,11 +166,11 @@ async def test_a_receipt_that_is_logged_after_its_sender_gave_up_counts_no_copy_
     propose, late = StateFollower.propose, []
 
     async def log_the_first_with_the_next(mirror, *commands):
-        if isinstance(commands[0], c.Receipted) and not late:
-            late.append(commands[0])
+        if isinstance(commands[-1], c.Receipted) and not late:
+            late.extend(commands)
             await shop.erase("ben")
             raise Unavailable("no reply")
-        return await propose(mirror, *(late if isinstance(commands[0], c.Receipted) else ()), *commands)
+        return await propose(mirror, *(late if isinstance(commands[-1], c.Receipted) else ()), *commands)
 
     with mock.patch.object(StateFollower, "propose", log_the_first_with_the_next):
         assert (await shop.certificate(await shop.erase("ada")))["removed"]["records"] == 40
@@ -357,3 +357,14 @@ async def test_a_burst_follows_the_lineage_once_for_each_erasure_and_judges_each
         removed = [(await shop.certificate(erasure))["removed"] for erasure in erasures]
     assert judged.call_count == 2
     assert {(each["summaries_removed"], each["summaries_rebuilt"]) for each in removed} == {(2, 1)}
+
+
+@simulated(nodes=1)
+async def test_a_lone_erasure_shows_every_stage_though_none_has_an_entry_of_its_own(shop):
+    await shop.store(*ADAS)
+    before = len(shop.world.etcd.entries.raw)
+    status = await shop.status_after(10, await shop.erase("ada"))
+    assert [step.state for step in status.timeline][-3:] == ["purging", "verifying", "complete"]
+    entries = [[type(each) for each in c.decode(raw).commands] for raw in shop.world.etcd.entries.raw[before:]]
+    stages = [[c.Erase], [c.LogReached], [c.Counted, c.Progress], [c.Progress, c.Receipted]]
+    assert [kinds for kinds in entries if kinds != [c.Bundled]] == stages

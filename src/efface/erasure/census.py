@@ -13,9 +13,13 @@ With its count, a witness vouches that the erasure took no record of another per
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import suppress
+from itertools import groupby
+from operator import itemgetter
 from typing import NamedTuple, NoReturn
+
+import numpy as np
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.errors import Unavailable
@@ -32,7 +36,7 @@ from efface.shard.calls import REMOVED
 from efface.shard.replica import Replica
 from efface.shard.store import Store
 
-TARGETS_A_STEP = 256
+TARGETS_A_STEP = 64
 HEADS_A_STEP = 1024
 _RECORD = c.TARGET_KINDS.index("record")
 _REBUILT = REMOVED.index("summaries_rebuilt")
@@ -69,7 +73,7 @@ class Census:
             self._count_some()
             await asyncio.sleep(0)
 
-    async def report(self, replica: Replica, debt: Debt) -> None:
+    async def report(self, replica: Replica, debt: Debt, also: Sequence[c.Command] = ()) -> None:
         """Before the purge, after which no stub says whose it was. So the log has the counts if this process ends."""
         copies, (records, shared) = await self._copies(replica, debt), await self._records(replica, debt)
         (position, logged), counts, fresh = self._logged.get(debt.shard, (0, {})), Counts(), Counts()
@@ -79,7 +83,7 @@ class Census:
         if fresh or position != debt.position:  # a purge that fails is tried again every second
             first = min((asked[0].position for asked in debt.asked.values()), default=debt.position + 1)
             exact = max(first - 1, self._witness_after[debt.shard]), debt.position
-            await log_counts(self._store.mirror, self._me, debt.shard, fresh, exact, shared)
+            await log_counts(self._store.mirror, self._me, debt.shard, fresh, exact, shared, also)
             self._logged[debt.shard] = debt.position, counts
 
     async def _copies(self, replica: Replica, debt: Debt) -> dict[bytes, list[int]]:
@@ -104,6 +108,7 @@ class Census:
             if slice_ := replica.find(tenant):
                 await _count_rebuilt(slice_, counted, targets)
                 removed |= {target: counted[target].copies for target in targets}
+                await asyncio.sleep(0)
         for target in [t for t, count in counted.items() if count.position <= debt.position and t not in owed]:
             del counted[target]
         return removed
@@ -115,9 +120,10 @@ class Census:
         """
         found, shared = dict[bytes, int](), dict[bytes, int]()
         async for some in paced(_erasures(debt), TARGETS_A_STEP):
-            for tenant, target, asked in some:
+            for (tenant, target, asked), size in zip(some, _sizes(replica, some), strict=True):
                 copies, slice_ = self._kept(debt.shard, target, asked), replica.find(tenant)
-                keys, count, stubs = _covered(slice_, debt, target) if slice_ else [], copies[0] if copies else 0, 0
+                count, stubs = copies[0] if copies else 0, 0
+                keys = _covered(slice_, debt, target) if slice_ and (size > count or target in debt.struck) else []
                 is_shared = bool(copies) and self._counted[debt.shard][target].is_shared
                 if keys == [target] and (copies == [] or asked.position <= self._witness_after[debt.shard]):
                     keys = []  # the stub does not say which erasure made it
@@ -193,6 +199,16 @@ def _erasures(debt: Debt) -> Iterator[tuple[bytes, bytes, Asked]]:
             end = at + asked.count * DIGEST_BYTES
             yield from ((tenant, target, asked) for target in unpack(digests[at:end]))
             at = end
+
+
+def _sizes(replica: Replica, erasures: list[tuple[bytes, bytes, Asked]]) -> list[int]:
+    """How many items each covers, dead ones too. One search of the catalog serves all those of a tenant."""
+    sizes: list[int] = []
+    for tenant, theirs in groupby(erasures, itemgetter(0)):
+        targets, slice_ = [target for _, target, _ in theirs], replica.find(tenant)
+        places = slice_.catalog.heads.covering(b"".join(targets))[0] if slice_ else np.empty(0, np.intp)
+        sizes += np.bincount(places, minlength=len(targets)).tolist()
+    return sizes
 
 
 def _covered(slice_: Slice, debt: Debt, target: bytes) -> list[bytes]:

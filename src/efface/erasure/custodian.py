@@ -41,9 +41,7 @@ class NodeCustodian:
             signer,
         )
         self._busy: set[int] = set()
-        self._shut_out_s: dict[
-            int, float
-        ] = {}  # by shard: since when this node has kept an erasure waiting from outside
+        self._shut_out_s: dict[int, float] = {}  # by shard: since when it has kept an erasure waiting from outside
         self._first_s: float | None = None  # when the oldest erasure that no pass has taken came
         self._last_s = self._looked_s = -RETRY_S
         mirror.on_command.append(self._on_command)
@@ -137,7 +135,9 @@ class NodeCustodian:
     async def _sign(self, positions: list[int], clean: list[Clean]) -> None:
         """One verification serves for all the receipts."""
         for position in positions:
-            await self._mirror.propose(c.Receipted(self._receipt(clean, position), self._env.boot))
+            is_told = position <= self._ledger.tally.stages.get("verifying", 0)
+            progress = [] if is_told else [c.Progress("verifying", positions[-1])]
+            await self._mirror.propose(*progress, c.Receipted(self._receipt(clean, position), self._env.boot))
 
     def _shut_out(self) -> set[int]:
         """The shards of which this node is a holder and no member, with an erasure that all in sync have signed for."""

@@ -23,6 +23,7 @@ from efface.shard.store import Store
 
 AUDIT_BYTES_PER_S = 4 << 20
 AUDIT_SLICE_S = 60.0
+SHORT_VERIFICATION_S = 0.5
 
 
 class _Mark(NamedTuple):
@@ -58,13 +59,17 @@ class ReplicaCustodian:
 
     async def _discharge(self, call: calls.DischargeReplica) -> Clean:
         await self._store.mirror.reach(call.position)
-        await self._begin("purging", call.debt.position)
-        return await discharge(self._env, self, call.debt, lambda: self._begin("verifying", call.debt.position))
+        return await discharge(self._env, self, call.debt)
 
-    async def _begin(self, stage: Literal["purging", "verifying"], position: int) -> None:
-        if position > self._stages.get(stage, 0):
-            self._stages[stage] = position
-            await attempt(self._store.mirror.propose(c.Progress(stage, position)))
+    def _progress(self, stage: Literal["purging", "verifying"], debt: Debt) -> list[c.Command]:
+        return [c.Progress(stage, debt.position)] if debt.position > self._stages.get(stage, 0) else []
+
+    async def _tell_of_long_verification(self, debt: Debt) -> None:
+        """A short one is logged with its receipt, since an entry of its own would cost more than it does."""
+        await asyncio.sleep(SHORT_VERIFICATION_S)
+        if commands := self._progress("verifying", debt):
+            self._stages["verifying"] = debt.position
+            await attempt(self._store.mirror.propose(*commands))
 
     def _replica(self, shard: int, term: int | None = None) -> Replica:
         """Only a replica in sync knows every subject of every record, so only it can vouch for an erasure.
@@ -88,7 +93,7 @@ class ReplicaCustodian:
 
     async def purge(self, debt: Debt) -> None:
         replica = self._replica(debt.shard)
-        await self._census.report(replica, debt)
+        await self._census.report(replica, debt, also=self._progress("purging", debt))
         for tenant, erasures in debt.erasures.items():
             if slice_ := replica.find(tenant, departed=True):
                 forgotten = set(unpack(erasures))
@@ -96,6 +101,14 @@ class ReplicaCustodian:
             await replica.context.heap.wipe_closed(debt.shard, tenant)
 
     async def verify(self, debt: Debt, mark: _Mark) -> Clean | Leftovers:
+        telling = asyncio.ensure_future(self._tell_of_long_verification(debt))
+        try:
+            return verdict(debt, await self._leftovers(debt, mark))
+        finally:
+            telling.cancel()
+
+    async def _leftovers(self, debt: Debt, mark: _Mark) -> dict[str, int]:
+        """Those of the first slice that has any, which is then repaired."""
         for tenant in debt.erasures:
             replica, before = self._replica(debt.shard), mark.slices.get(tenant)
             if tenant in mark.gone:
@@ -109,9 +122,9 @@ class ReplicaCustodian:
                 found = find_remains(replica.context, debt.shard, tenant)
             if any(found.values()):
                 await self._repair(self._replica(debt.shard, mark.term), tenant, found)
-                return verdict(debt, found)
+                return found
         self._replica(debt.shard, mark.term)
-        return verdict(debt, {})
+        return {}
 
     async def _repair(self, replica: Replica, tenant: bytes, found: dict[str, int]) -> None:
         """The slice is loaded afresh: all that it holds passes the door again, and its peers fill any gap."""

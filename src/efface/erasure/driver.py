@@ -5,7 +5,7 @@ does is handed to the verifier, so a purge that skips any step gets no receipt.
 """
 
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 from typing import Protocol, TypeVar
 
 from efface.base.environment import Environment
@@ -38,14 +38,10 @@ class Custodian(Protocol[Mark]):
         """Looks for all of the debt in what is stored, and ends with `verdict`."""
 
 
-async def discharge(
-    env: Environment, custodian: Custodian[Mark], debt: Debt, purged: Callable[[], Awaitable[object]] | None = None
-) -> Clean:
-    """Raises Unavailable if anything is left. `purged` is awaited between the purge and the verification."""
+async def discharge(env: Environment, custodian: Custodian[Mark], debt: Debt) -> Clean:
+    """Raises Unavailable if anything is left."""
     mark = await custodian.mark(debt)
     await custodian.purge(debt)
-    if purged:
-        await purged()
     result = await custodian.verify(debt, mark)
     if isinstance(result, Leftovers):
         report(env, debt.shard, result)
@@ -76,9 +72,10 @@ async def log_counts(
     counts: Counts,
     exact: tuple[int, int] = (0, 0),
     shared: dict[bytes, int] | None = None,
+    also: Sequence[c.Command] = (),
 ) -> None:
-    """Any number of them."""
+    """Any number of them. The commands `also` share the last one's entry."""
     *ahead, last = list(in_parts(counts.items(), COUNTS_BYTES)) or [[]]
     for part in ahead:
         await mirror.propose(c.Counted(custodian, shard, dict(part)))
-    await mirror.propose(c.Counted(custodian, shard, dict(last), exact, shared or {}))
+    await mirror.propose(c.Counted(custodian, shard, dict(last), exact, shared or {}), *also)

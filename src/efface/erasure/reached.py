@@ -6,11 +6,13 @@ The snapshots are purged of these records too, since a saved row may be older th
 
 import asyncio
 from collections import defaultdict
+from itertools import compress, filterfalse
 
 from efface.base.digests import unpack
 from efface.base.items import Kind
 from efface.base.tasks import paced
 from efface.cluster.control import commands as c
+from efface.engine.heads import keys_in
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.store import Store
@@ -36,8 +38,8 @@ class ReachedRecords:
                 commands, size = list[c.Command](), 0
                 for tenant, targets in call.erasures.items():
                     async for some in paced((await _reached(primary, tenant, targets, done)).items(), RECORDS_AN_ENTRY):
-                        records = b"".join(key for key, kind in some if kind is Kind.RECORD)
-                        remote_records = b"".join(key for key, kind in some if kind is Kind.REMOTE_RECORD)
+                        records = b"".join(key for key, kind in some if kind == Kind.RECORD)
+                        remote_records = b"".join(key for key, kind in some if kind == Kind.REMOTE_RECORD)
                         commands.append(c.LogReached(tenant, records, remote_records=remote_records, after=done))
                         if (size := size + len(some) + 2) >= RECORDS_AN_ENTRY:
                             await self._propose(primary, commands)
@@ -52,14 +54,15 @@ class ReachedRecords:
             await primary.mirror.propose(*commands)
 
 
-async def _reached(primary: Primary, tenant: bytes, targets: bytes, done: int) -> dict[bytes, Kind]:
-    """By those of the targets that were erased after the position `done`. A record that is a target needs no more."""
-    found: dict[bytes, Kind] = {}
+async def _reached(primary: Primary, tenant: bytes, targets: bytes, done: int) -> dict[bytes, int]:
+    """With their kinds, by the targets that were erased after `done`. A record that is a target needs no more."""
+    found: dict[bytes, int] = {}
     if slice_ := primary.replica.find(tenant):
         heads, logged, named = slice_.catalog.heads, slice_.context.door.logged, set(unpack(targets))
         async for some in paced(unpack(targets), TARGETS_A_STEP):
             earlier = logged.among(some, done)
             covered = heads.covered(b"".join(target for target in some if target not in earlier), True)
-            async for keys in paced(covered, RECORDS_AN_ENTRY):
-                found |= {key: head.kind for key in keys if key not in named and (head := heads.get(key))}
+            async for keys in paced(filterfalse(named.__contains__, covered), RECORDS_AN_ENTRY):
+                kinds = heads.column("kind", heads.find(keys_in(b"".join(keys)))).tolist()
+                found.update(compress(zip(keys, kinds, strict=True), kinds))
     return found
