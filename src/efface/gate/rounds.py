@@ -15,7 +15,6 @@ from itertools import repeat
 from efface.base.errors import Overloaded
 from efface.base.net.rpc import ANY, Address
 from efface.base.read_index import ReadIndex
-from efface.cluster.control import local_log
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.marks import Marks, position_of
 from efface.cluster.control.model import majority
@@ -55,7 +54,7 @@ class Rounds:
     def __init__(self, mirror: StateFollower) -> None:
         self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
         self._loop = asyncio.get_running_loop()
-        self._marks = Marks(self._env.open_database(local_log.DATABASE))
+        self._marks = Marks.of(self._env)
         self._urgent: list[Callback] = []
         self._waiting: list[Callback] = []
         self._busy = False
@@ -204,13 +203,16 @@ class Rounds:
             self._schedule()
         if fresh:
             self.succeeded_s = self._loop.time()
-            if not self._cleared:
-                self._loop.call_soon(self._release)
+            is_releasing = bool(self._cleared)
             if self._state.bundle.shared:
                 may_be_replaced = self._env.uptime_s() >= self._env.board.lease_ends_s()
             else:  # nothing outside can show that the disks are current, but a new cluster has nothing to give away
                 may_be_replaced = bool(self._state.tenants)
             self._cleared += zip(callbacks, repeat(ReadIndex(this.head, may_be_replaced)))
+            if not is_releasing and self._busy:
+                self._loop.call_soon(self._release)
+            elif not is_releasing:
+                self._release()
         else:
             self._env.metrics["efface_freshness_failures_total"] += 1
             for callback in callbacks:

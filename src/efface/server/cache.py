@@ -10,6 +10,7 @@ of it. So an entry is made only from this node's replicas, and is void once the 
 from collections.abc import Callable
 from typing import NamedTuple
 
+from efface.engine.query import Query
 from efface.engine.search import SearchView
 
 GENERATION_BYTES = 8 << 20
@@ -27,6 +28,11 @@ class Entry(NamedTuple):
     hits: bytes
 
 
+def hint_of(query: Query) -> int:
+    """Equal for equal queries, and far cheaper than their key, which holds the whole vector."""
+    return hash((query.text, query.vector and query.vector[:16]))
+
+
 class ResultCache:
     """Two generations bound its size: when the young one is full, the old one is dropped."""
 
@@ -35,6 +41,8 @@ class ResultCache:
         self._young: dict[bytes, dict[bytes, Entry]] = {}
         self._old: dict[bytes, dict[bytes, Entry]] = {}
         self._young_bytes = 0
+        self.hints: set[int] = set()  # of all entries, so a query that has none of them need not be looked up
+        self._young_hints: set[int] = set()
 
     def get(self, view: SearchView, query: bytes) -> bytes | None:
         key = view.key
@@ -54,15 +62,18 @@ class ResultCache:
         self._credit -= 1
         return self._credit >= -1
 
-    def put(self, view: SearchView, query: bytes, writes: int, hits: bytes) -> None:
+    def put(self, view: SearchView, query: bytes, writes: int, hits: bytes, hint: int = 0) -> None:
         """`writes` is from before the search."""
         key, entry = view.key, Entry(view.erased_at, view.opened, writes, self._now_s(), hits)
         if key not in self._young:
             self._young[key] = {}
         self._young[key][query] = entry
+        self.hints.add(hint)
+        self._young_hints.add(hint)
         self._young_bytes += len(query) + len(entry.hits) + 200
         if self._young_bytes > GENERATION_BYTES:
             self._young, self._old, self._young_bytes = {}, self._young, 0
+            self.hints, self._young_hints = self._young_hints, set()
 
     def drop(self, key: bytes) -> None:
         self._young.pop(key, None)

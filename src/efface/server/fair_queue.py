@@ -9,7 +9,7 @@ figures are in journal/search-queue.md.
 import asyncio
 import math
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from heapq import heapify, heappop, heappush, heapreplace
 from itertools import count
 from typing import Generic, Protocol, TypeVar
@@ -22,6 +22,7 @@ WIDEST_BATCH = 64
 CREDIT_S = 0.01  # of work that a tenant which has been quiet may have done ahead of the busy ones
 _TURNS_BETWEEN_SLICES = 6  # of the loop; a call between processes takes several, and an erasure makes several calls
 _REST_S = 0.0002  # work that comes sooner after the last belongs to the same slice
+_A_CALL_S = 0.0002  # of the time that one call of `do` takes on cold caches is no tenant's
 _FADING = 0.9  # what is left of a tenant's cost after each cheaper search
 
 
@@ -53,9 +54,23 @@ class FairQueue(Generic[W]):
         self._ends_s = self._ended_s = self._cutting_until_s = -math.inf
         self._late_since_s = self._oldest_s = math.inf
 
-    def add(self, work: Iterable[W]) -> None:
+    def add(self, work: list[W]) -> None:
         """An idle process does the first slice in this call."""
-        now_s, waiting = self._now_s(), self._waiting
+        now_s = self._now_s()
+        if self._is_serving or not work:
+            self._line_up(work, now_s)
+            return
+        self._is_serving, self._oldest_s = True, now_s
+        if now_s >= self._ended_s + _REST_S:
+            self._ends_s = now_s + SLICE_S
+        dear = [each for each in work if not each.is_plain or each.key in self._dear_s]
+        if dear or len(work) > self._width(now_s):  # within one batch, no order is needed
+            self._line_up(work, now_s)
+            work = []
+        self._serve(now_s, work)
+
+    def _line_up(self, work: list[W], now_s: float) -> None:
+        waiting = self._waiting
         for each in work:
             each.since_s = now_s
             if own := waiting.get(key := each.key):
@@ -63,22 +78,23 @@ class FairQueue(Generic[W]):
             else:
                 waiting[key] = deque((each,))
                 heappush(self._turns, self._turn_of(each, self._virtual_s - CREDIT_S))
-        if waiting and not self._is_serving:
-            self._is_serving, self._oldest_s = True, now_s
-            self._serve(0, self._ends_s if now_s < self._ended_s + _REST_S else None)
 
     def _turn_of(self, work: W, earliest_s: float) -> tuple[float, int, bytes]:
         if (begins_s := self._served_s.get(key := work.key, earliest_s)) < earliest_s:
             begins_s = earliest_s
         return begins_s + (self._dear_s.get(key, self._cheap_s) if work.is_plain else DEAR_S), next(self._order), key
 
-    def _serve(self, turns_to_wait: int, ends_s: float | None = None) -> None:
-        if turns_to_wait:
-            self._call_soon(self._serve, turns_to_wait - 1)
-            return
-        now_s = self._now_s()
-        self._ends_s = now_s + SLICE_S if ends_s is None else ends_s
+    def _rest(self, turns: int) -> None:
+        if turns:
+            self._call_soon(self._rest, turns - 1)
+        else:
+            self._ends_s = (now_s := self._now_s()) + SLICE_S
+            self._serve(now_s, [])
+
+    def _serve(self, now_s: float, first: list[W]) -> None:
         try:
+            if first:
+                now_s = self._do_batch(first, now_s)
             while self._turns and now_s < self._ends_s - SLICE_S / 4:
                 now_s = self._do_next(now_s)
             self._ended_s = now_s
@@ -86,20 +102,26 @@ class FairQueue(Generic[W]):
                 self._cut(now_s)
         finally:
             if self._turns:
-                self._call_soon(self._serve, _TURNS_BETWEEN_SLICES)
+                self._call_soon(self._rest, _TURNS_BETWEEN_SLICES)
             else:
                 self._is_serving, self._late_since_s, self._virtual_s = False, math.inf, 0.0
                 self._served_s.clear()
 
+    def _width(self, now_s: float) -> int:
+        return min(WIDEST_BATCH, math.ceil((self._ends_s - now_s) / self._cheap_s))
+
+    def _do_batch(self, batch: list[W], began_s: float) -> float:
+        self._do(batch)
+        each_s = ((now_s := self._now_s()) - began_s - _A_CALL_S) / len(batch)
+        self._cheap_s += (min(max(each_s, SLICE_S / WIDEST_BATCH), DEAR_S) - self._cheap_s) / 4
+        if each_s > DEAR_S or now_s - began_s > 3 * SLICE_S:  # each tenant's next search will show if it was its
+            self._dear_s.update({each.key: max(each_s / len(batch), DEAR_S) for each in batch})
+        return now_s
+
     def _do_next(self, began_s: float) -> float:
         """Returns the time afterwards."""
-        if batch := self._take_batch(min(WIDEST_BATCH, math.ceil((self._ends_s - began_s) / self._cheap_s))):
-            self._do(batch)
-            each_s = ((now_s := self._now_s()) - began_s) / len(batch)
-            self._cheap_s += (min(max(each_s, SLICE_S / WIDEST_BATCH), DEAR_S) - self._cheap_s) / 4
-            if each_s > DEAR_S or now_s - began_s > 3 * SLICE_S:  # each tenant's next search will show if it was its
-                self._dear_s.update({each.key: max(each_s / len(batch), DEAR_S) for each in batch})
-            return now_s
+        if batch := self._take_batch(self._width(began_s)):
+            return self._do_batch(batch, began_s)
         ends_s, _, key = heappop(self._turns)
         work = (own := self._waiting[key]).popleft()
         if not (has_more := bool(own)):

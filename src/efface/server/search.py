@@ -6,7 +6,7 @@ One that proves long waits its turn for a thread, and passes the gate again then
 """
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
 from itertools import compress, groupby
@@ -26,7 +26,7 @@ from efface.engine.query import Gathered, Query, Statistics, TooLong
 from efface.engine.search import Finished, LocalIndex, SearchView, merged, statistics_wanted
 from efface.gate.gate import Standings, Verdict, carried
 from efface.placement.load import CountSearches, SliceId
-from efface.server.cache import ResultCache
+from efface.server.cache import ResultCache, hint_of
 from efface.server.cache_custodian import CacheCustodian
 from efface.server.fair_queue import FairQueue
 from efface.server.forwarding import Forwarder, is_plain, pass_on
@@ -43,6 +43,7 @@ MOVE_POLLS = 4000
 LONG_PATIENCE_S = 5.0  # of a client's long search, for its turn
 OMISSION_S = 5.0  # for so long after a search has left a shard out, the node is not healthy
 
+_UNCOUNTED = 4096  # searches, before they are added to their slices' counts
 _REPLY = b'{"hits":%b,"partial":false,"cached":false}'
 _PARTIAL = b'{"hits":%b,"partial":true,"cached":false}'
 _REEMBEDDING = b'{"hits":%b,"partial":true,"cached":false,"reembedding":true}'
@@ -123,6 +124,7 @@ class Searcher:
         self._long = LongSearches[Share]()
         self._omitting: asyncio.TimerHandle | None = None
         self._searches: defaultdict[SliceId, int] = defaultdict(int)
+        self._searched: list[bytes] = []  # the tenants of further ones, which were of all their shards
         self.cache = ResultCache(index.writes, self._loop.time)
         front.mirror.on_command.append(self._on_command)
         self._env.net.handle(CountSearches, self._count_searches)
@@ -197,7 +199,7 @@ class Searcher:
     def _again(self, search: _Search) -> None:
         """It gets a turn by itself."""
         search.is_plain = False
-        self._queue.add((search,))
+        self._queue.add([search])
 
     def _search_together(self, searches: list[_Search]) -> None:
         """Answers those whose tenants are here, whole and open."""
@@ -226,31 +228,33 @@ class Searcher:
 
     def _replies(self, searches: _Gated, find: Callable[[_Gated], list[bytes]], may_recall: bool = True) -> list[bytes]:
         """From the cache, or else by `find`. Empty where that gives nothing."""
-        cache, replies, missed, reembedding = self.cache, [], [], self._state.reembedding
-        fills = {}  # by place, for the results that the cache wants: the query, and the writes before the search
+        cache, hints, reembedding = self.cache, self.cache.hints, self._state.reembedding
+        recalled, lacking, fills = {}, [], []  # the last for the results that the cache wants
         for place, (view, query) in enumerate(searches):
-            asked = _encode(query)
-            is_partial = reembedding and self._lacks_vectors(view.key, query)
-            if may_recall and not is_partial and (hits := cache.get(view, asked)):
-                self._metrics["efface_cache_hits_total"] += 1
-                replies.append(_CACHED % hits)
-                continue
-            replies.append(b"")
-            missed.append(place)
-            if not is_partial and cache.has_appetite():
-                fills[place] = asked, self._index.writes(view)
-        if not missed:
-            return replies
-        for place, hits in zip(missed, find([searches[place] for place in missed]), strict=True):
-            if hits:
-                view, query = searches[place]
-                replies[place] = (
-                    _REEMBEDDING if reembedding and self._lacks_vectors(view.key, query) else _REPLY
-                ) % hits
-                for shard in view.shards:
-                    self._searches[shard, view.key] += 1
-                if place in fills:
-                    cache.put(view, *fills[place], hits)
+            if reembedding and self._lacks_vectors(view.key, query):
+                lacking.append(place)
+            elif (hint := hint_of(query)) in hints and may_recall and (hits := cache.get(view, _encode(query))):
+                recalled[place] = _CACHED % hits
+            elif cache.has_appetite():
+                fills.append((place, hint, self._index.writes(view)))
+        if recalled:
+            self._metrics["efface_cache_hits_total"] += len(recalled)
+            missed = [search for place, search in enumerate(searches) if place not in recalled]
+            rest = iter(find(missed) if missed else ())
+            found = [b"" if place in recalled else next(rest) for place in range(len(searches))]
+        else:
+            found = find(searches) if searches else []
+        self._searched += [view.key for view, _ in compress(searches, found)]
+        if len(self._searched) >= _UNCOUNTED:
+            self._tally()
+        replies = [hits and _REPLY % hits for hits in found]
+        for place in lacking:
+            replies[place] = found[place] and _REEMBEDDING % found[place]
+        for place, reply in recalled.items():
+            replies[place] = reply
+        for place, hint, writes in fills:
+            if found[place]:
+                cache.put(searches[place][0], _encode(searches[place][1]), writes, found[place], hint)
         return replies
 
     def _search_singly(self, searches: _Gated) -> list[bytes]:
@@ -311,7 +315,14 @@ class Searcher:
                 due.append(search)
         self._queue.add(due)
 
+    def _tally(self) -> None:
+        for key, count in Counter(self._searched).items():
+            for shard in self._state.tenants[key].shards:
+                self._searches[shard, key] += count
+        self._searched.clear()
+
     def _count_searches(self, _: CountSearches) -> list[tuple[SliceId, int]]:
+        self._tally()
         counted, self._searches = self._searches, defaultdict(int)
         return list(counted.items())
 
