@@ -37,7 +37,7 @@ ONLY = {
     "SearchView": {"engine/search:view"},
     "slice_.admit": {
         "shard/replica:apply",
-        "engine/purge:_write_stubs",
+        "engine/purge:_append_stubs",
         "engine/purge:forget",
         "engine/purge:_empty_sparse_files",
     },

@@ -3,8 +3,11 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
-from efface.engine.purge import purge
+from efface.base.items import Item
+from efface.engine.purge import _without, purge
+from efface.engine.storage.segment_store import SegmentStore
 from efface.engine.verify import find_leftovers, mark
 from tests.engine.rig import Rig, artifact, record
 from tests.storage.samples import digest
@@ -38,7 +41,7 @@ async def test_a_lone_erasure_takes_one_call_to_overwrite_and_one_to_verify(rig)
     rig.slice.admit([record(number, f"p{number % 20}") for number in range(1, 41)])
     size = rig.slice.segment_store.nbytes
     for person in "p1", "p7":
-        assert await work_of_erasing(rig, person) == {"run": 2, "sync": 2, "write": 4, "read": 3}
+        assert await work_of_erasing(rig, person) == {"run": 2, "sync": 2, "write": 3, "read": 4}
     assert rig.slice.segment_store.nbytes == size
 
 
@@ -47,5 +50,22 @@ async def test_a_burst_shares_its_syncs_and_reads_a_summary_once_to_purge_and_on
     rig.slice.admit([artifact(f"s{first}", *range(first, 1001, 50), recipe="summary") for first in range(1, 51)])
     work = await work_of_erasing(rig, *(f"p{person}" for person in range(50)))
     # Two for the summaries' stubs, one for the slots, and five for the frames, since the file still takes appends.
-    assert (work["run"], work["sync"]) == (3, 8)
-    assert work["read"] <= 2 * 2 * 50 + 20
+    assert (work["run"], work["sync"]) == (4, 8)
+    assert work["read"] <= 2 * 2 * 50 + 30
+
+
+@pytest.mark.parametrize("forgotten", [(), ("ada",), ("ada", "ben", "r5")])
+async def test_a_stub_in_its_slot_is_the_one_that_the_door_would_make_and_a_load_finds_it(rig, forgotten):
+    items = [record(1, "ada"), record(2, "ada", "ben"), record(3, "cy", "ada"), record(4, "ben"), record(5, "cy")]
+    items[0] = Item(replace(items[0].head, deleted=True, job="set aside"), items[0].body)
+    items.append(Item(replace((huge := record(6, "ada")).head, version=1 << 60), huge.body))
+    rig.slice.admit(items)
+    rig.erase("ada", "ben")
+    rig.erase("r5", kind="record")
+    keys, gone, catalog = [item.head.key for item in items], set(map(digest, forgotten)), rig.slice.catalog
+    wanted, fingerprint = [_without(stub, gone) for stub in rig.slice.copies(keys)], catalog.fingerprint()
+    await purge(rig.slice, gone)
+    assert [Item(catalog.heads[key], None) for key in keys] == wanted == rig.slice.copies(keys)
+    assert catalog.fingerprint() == fingerprint and not catalog.hidden
+    assert set(catalog.naming_stubs) == {stub.head.key for stub in wanted if stub.head.subjects}
+    assert {item for item, _ in SegmentStore(rig.disk, rig.slice.folder, rig.slice.context.cipher).load()} == {*wanted}

@@ -249,6 +249,13 @@ class Catalog:
         for last in numbers[np.diff(numbers >> TERM_SHIFT, append=np.uint64(_WORD)) != 0].tolist():
             self._note_number(last)
 
+    def enter_stubs(self, stubs: Heads, rows: Rows) -> None:
+        """As `enter`, for hidden records and remote records. Each stub has all the subjects of its row, or none."""
+        self.heads.purge_rows(rows, is_naming := stubs.fields["subjects"] != 0)
+        self.naming_stubs |= dict.fromkeys(stubs.keys[is_naming].tolist())
+        for key in stubs.keys.tolist():
+            del self.hidden[key]
+
     def _note_number(self, number: int) -> None:
         if number > self.last_numbers.get(number >> TERM_SHIFT, 0):
             self.last_numbers[number >> TERM_SHIFT] = number

@@ -5,10 +5,9 @@ It runs in the same step of the event loop as the write that follows it, and so 
 a tombstone either here or in the slice, never in neither.
 """
 
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Protocol
 
-import numpy as np
 from msgspec.structs import replace
 
 from efface.base.digests import united, unpack
@@ -17,7 +16,7 @@ from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.state import ClusterState
 from efface.engine.catalog import DeadNumbers
 from efface.engine.coverage import causes, covers, digests_of
-from efface.engine.heads import Heads, Mask
+from efface.engine.heads import Heads, Mask, among
 from efface.engine.lineage.encoding import decode
 
 
@@ -59,12 +58,12 @@ class Door:
     def stops(self, inside: Surroundings, heads: Heads) -> Mask:
         """Which of these living records `screen` must see. It would let the others through as they are."""
         keys = heads.keys.tolist()
-        stopped = _among(keys, self.gained_subjects(inside, keys))
+        stopped = among(keys, self.gained_subjects(inside, keys))
         if self._state.tenants[inside.tenant].erased_at:
             subjects = heads.subjects.tolist()
             erased = self._erased(inside.tenant, {*keys, *subjects}, keys)
-            stopped |= _among(keys, erased)
-            stopped[heads.owners()[_among(subjects, erased)]] = True
+            stopped |= among(keys, erased)
+            stopped[heads.owners()[among(subjects, erased)]] = True
         return stopped
 
     def _erased(self, tenant: bytes, digests: set[bytes], keys: list[bytes]) -> set[bytes]:
@@ -133,10 +132,6 @@ class Door:
             tainted = head.sources and not inside.dead_numbers.isdisjoint(decode(head.sources))
             return artifact_stub(inside, item) if tainted else item
         return record_stub(head, erased) if erased and not head.purged and covers(erased, head) else item
-
-
-def _among(digests: list[bytes], wanted: Collection[bytes]) -> Mask:
-    return np.fromiter(map(wanted.__contains__, digests), bool) if wanted else np.zeros(len(digests), bool)
 
 
 def _by_record(pairs: Iterable[tuple[bytes, bytes, int]]) -> dict[bytes, bytes]:

@@ -1,6 +1,6 @@
 """Many heads as columns: the form in which a start, a copy or a purge takes them through the door and the catalog."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -37,6 +37,10 @@ def keys_in(packed: bytes) -> Keys:
 def words_of(keys: Keys) -> NDArray[np.uint64]:
     """Two for each key. Arrays of numbers compare ten times as fast as arrays of bytes."""
     return keys[:, None].view(np.uint64)
+
+
+def among(digests: list[bytes], wanted: Collection[bytes]) -> Mask:
+    return np.fromiter(map(wanted.__contains__, digests), bool) if wanted else np.zeros(len(digests), bool)
 
 
 def distinct(values: NDArray[T]) -> NDArray[T]:

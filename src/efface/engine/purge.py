@@ -1,23 +1,22 @@
 """Removes the bytes of all that is dead or replaced in a slice, from its files and from its index."""
 
 import asyncio
-from collections.abc import Set
+from collections.abc import Iterator, Set
 from itertools import filterfalse, islice
 
 from msgspec.structs import replace
 
 from efface.base.digests import unpack
-from efface.base.items import Item
+from efface.base.items import Item, Kind
 from efface.base.room import may_compact, room_on
 from efface.base.tasks import paced, paced_by
-from efface.engine.coverage import covers, digests_of
-from efface.engine.door import record_stub
+from efface.engine.heads import among, keys_in
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, EngineContext, Slice
 from efface.engine.storage.appending import SEGMENT_BYTES
-from efface.engine.storage.layout import SLOT_BYTES, fits_in_slot
+from efface.engine.storage.layout import SLOT_BYTES, fit_in_slots
 from efface.engine.storage.segment_store import SegmentStore
 
-STUBS_A_STEP = 2 * STEP_ITEMS
+STUBS_A_STEP = 8 * STEP_ITEMS
 _MOVED_AT_ONCE = 8  # segments. After an upgrade all of them may be due, and would double the slice
 
 
@@ -58,20 +57,30 @@ def _without(stub: Item, subjects: Set[bytes]) -> Item:
 
 
 async def _write_stubs(slice_: Slice, forgotten: Set[bytes]) -> None:
-    hidden, metrics = slice_.catalog.hidden, slice_.context.env.metrics
+    hidden, store = slice_.catalog.hidden, slice_.segment_store
+    is_first = True  # later rounds wait for no thread, or a slow disk and steady erasures might never let it end
     while hidden and not slice_.closed:
+        # From a copy: each look at the front of a dict walks past all that has been deleted there.
         async for keys in paced(filterfalse(slice_.catalog.artifact_keys.__contains__, list(hidden)), STUBS_A_STEP):
+            if is_first:
+                await store.warm(keys, with_frames=False)
             if not slice_.closed:
                 _stub_in_slots(slice_, list(filter(hidden.__contains__, keys)), forgotten)
-        # From a copy: each look at the front of a dict walks past all that has been deleted there.
-        due = filter(hidden.__contains__, list(hidden))
-        while not slice_.closed and (keys := list(islice(due, STEP_ITEMS // 2))):
-            before = sum(map(slice_.segment_store.stored_bytes, keys))
-            slice_.admit([_without(stub, forgotten) for stub in slice_.copies(keys)])
-            stubs = sum(map(slice_.segment_store.stored_bytes, keys))
-            metrics["efface_purge_bytes_erased_total"] += before
-            metrics["efface_purge_bytes_written_total"] += stubs
-            await asyncio.sleep(0)
+        async for keys in paced(list(hidden), STUBS_A_STEP):
+            if is_first:
+                await store.warm(keys, with_frames=True)
+            await _append_stubs(slice_, filter(hidden.__contains__, keys), forgotten)
+        is_first = False
+
+
+async def _append_stubs(slice_: Slice, due: Iterator[bytes], forgotten: Set[bytes]) -> None:
+    metrics = slice_.context.env.metrics
+    while not slice_.closed and (keys := list(islice(due, STEP_ITEMS // 2))):
+        before = sum(map(slice_.segment_store.stored_bytes, keys))
+        slice_.admit([_without(stub, forgotten) for stub in slice_.copies(keys)])
+        metrics["efface_purge_bytes_erased_total"] += before
+        metrics["efface_purge_bytes_written_total"] += sum(map(slice_.segment_store.stored_bytes, keys))
+        await asyncio.sleep(0)
 
 
 def _stub_in_slots(slice_: Slice, keys: list[bytes], forgotten: Set[bytes]) -> None:
@@ -82,16 +91,22 @@ def _stub_in_slots(slice_: Slice, keys: list[bytes], forgotten: Set[bytes]) -> N
     """
     slice_.require_open()
     catalog, context = slice_.catalog, slice_.context
-    heads = list(map(catalog.heads.__getitem__, keys))
-    others = [digest for head in heads if head.subjects not in forgotten for digest in digests_of(head)]
-    named = context.door.logged.among(others, context.state.position) - forgotten if others else set()
-    covered = (head for head in heads if covers(forgotten, head) or covers(named, head))
-    stubs = [stub for head in covered if fits_in_slot((stub := record_stub(head, named)).head)]
-    erased_bytes = slice_.segment_store.put_stubs(stub.head for stub in stubs)
-    for stub in stubs:
-        catalog.enter(stub)
-        slice_.lost_with.pop(stub.head.key, None)
-        slice_.phrases.remove(stub.head.key)
+    rows = catalog.heads.find(keys_in(b"".join(keys)))
+    heads = catalog.heads.heads_at(rows)
+    subjects, kinds = heads.subjects.tolist(), heads.fields["kind"]
+    others = list(filterfalse(forgotten.__contains__, dict.fromkeys(subjects)))
+    named = context.door.logged.among(others, context.state.position) if others else set()
+    stubs, is_covered = heads.stubs(is_named := among(subjects, named)), among(keys, forgotten)
+    is_covered[heads.owners()[is_named | among(subjects, forgotten)]] = True
+    fits = is_covered & fit_in_slots(stubs) & (kinds != int(Kind.WATERMARK))
+    fits &= (stubs.fields["subjects"] == 0) | (heads.fields["subjects"] == 1)
+    if not fits.all():
+        stubs, rows = stubs.take(fits.nonzero()[0]), rows[fits]
+    erased_bytes = slice_.segment_store.put_stubs(stubs)
+    catalog.enter_stubs(stubs, rows)
+    for key in stubs.keys.tolist() if slice_.lost_with else ():
+        slice_.lost_with.pop(key, None)
+        slice_.phrases.remove(key)
     context.env.metrics["efface_purge_bytes_erased_total"] += erased_bytes
     context.env.metrics["efface_purge_bytes_written_total"] += len(stubs) * SLOT_BYTES
 

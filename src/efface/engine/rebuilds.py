@@ -10,7 +10,7 @@ import numpy as np
 
 from efface.base.errors import Unavailable
 from efface.base.items import Item, artifact_detail
-from efface.base.tasks import paced_by
+from efface.base.tasks import paced, paced_by
 from efface.engine.catalog import Catalog, DeadNumbers
 from efface.engine.door import Surroundings, can_rebuild
 from efface.engine.lineage.encoding import Numbers, decode
@@ -55,6 +55,8 @@ async def coming_back(slice_: Slice, artifacts: set[bytes]) -> set[bytes]:
 
     with suppress(Unavailable):  # the slice has been closed, and the count is a lower bound
         in_order = catalog.parents_first(sorted(artifacts), along=catalog.waiting.by_key)
+        async for keys in paced(in_order, 16 * STEP_ITEMS):
+            await slice_.segment_store.warm(keys, with_frames=True)
         async for keys in paced_by(filter(catalog.recipes.__contains__, in_order), STEP_BYTES, weight_of):
             for key in keys:
                 is_back = catalog.alive(key) is not None

@@ -65,7 +65,7 @@ class SubjectLinks:
         if (own := self._own[row]) >= _SEVERAL:
             if self.of(row) == subjects:
                 return
-            self._clear(np.array([row]))
+            self.clear(np.array([row]))
         elif own:
             self.count -= 1
         count = len(subjects) // DIGEST_BYTES
@@ -78,7 +78,7 @@ class SubjectLinks:
             self._rows.extend([count] + [row] * count)
 
     def set_all(self, rows: Rows, counts: Rows, subjects: Keys) -> None:
-        self._clear(rows)
+        self.clear(rows)
         self.count += len(subjects)
         ids, each = self._subjects.add_all(subjects), counts.repeat(counts)
         column(self._own)[rows[counts == 1]] = ids[each == 1]
@@ -127,7 +127,7 @@ class SubjectLinks:
         column(self._ids)[places], column(self._rows)[places] = ids, rows.repeat(counts)
         column(self._own)[rows], column(self._rows)[lists] = lists | _SEVERAL, counts
 
-    def _clear(self, rows: Rows) -> None:
+    def clear(self, rows: Rows) -> None:
         own = column(self._own).take(rows)
         column(self._own)[rows] = 0
         self.count -= int(np.count_nonzero(own))

@@ -413,6 +413,14 @@ class Table:
                 numbering.rows[slot] |= DEAD
         return numbering.number_in(slot)
 
+    def purge_rows(self, rows: Rows, keeps_subjects: Mask) -> None:
+        """Makes stubs of hidden records and remote records. They are dead already, so no count or state changes."""
+        flags = self._array()["flags"]
+        flags[rows] = flags[rows] & PLACED + DELETED | PURGED
+        for row in rows.tolist() if self._jobs else ():
+            self._jobs.pop(row, None)
+        self._links.clear(rows[~keeps_subjects])
+
     # Ways to rows
 
     def covering(self, targets: bytes) -> tuple[Rows, Rows]:

@@ -21,7 +21,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from efface.base.digests import DIGEST_BYTES
-from efface.base.items import Head, Kind
+from efface.base.items import Head
+from efface.engine import heads
+from efface.engine.heads import KEY, Heads, Mask
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Unreadable
 
@@ -133,16 +135,26 @@ def pack_slots(head: Head, flags: int, offset: int, length: int, cipher: Cipher)
     return b"".join(_finished(fields, cipher) for fields in (first, *more))
 
 
-def fits_in_slot(stub: Head) -> bool:
-    is_small = not (stub.version >> VERSION_BITS or stub.chunks >> 64 - VERSION_BITS)
-    return is_small and len(stub.subjects) <= DIGEST_BYTES and stub.kind in (Kind.RECORD, Kind.REMOTE_RECORD)
+def fit_in_slots(stubs: Heads) -> Mask:
+    """Of records and remote records."""
+    fields = stubs.fields
+    fits: Mask = (
+        fields["version"] >> VERSION_BITS | fields["chunks"] >> 64 - VERSION_BITS | fields["subjects"] >> 1
+    ) == 0
+    return fits
 
 
-def pack_stub(stub: Head, cipher: Cipher) -> bytes:
-    """A slot that needs no frame."""
-    high, low = divmod(stub.chunks << VERSION_BITS | stub.version, 1 << 32)
-    rest = low, high, bool(stub.subjects), stub.kind, IN_SLOT | PURGED | stub.deleted * DELETED
-    return _finished(SLOT.pack(stub.key, stub.subjects, stub.number, stub.seqno, *rest), cipher)
+def pack_stubs(stubs: Heads, cipher: Cipher) -> bytes:
+    """A slot for each, which needs no frame."""
+    fields, slots = stubs.fields, np.zeros(len(stubs), SLOT_FIELDS)
+    digests = slots.view(KEY).reshape(-1, DIGESTS_A_SLOT)
+    digests[:, 0], digests[fields["subjects"] != 0, 1] = stubs.keys, stubs.subjects
+    for name in "number", "seqno", "subjects", "kind":
+        slots[name] = fields[name]
+    both = fields["chunks"].astype(np.uint64) << VERSION_BITS | fields["version"]
+    slots["offset"], slots["length"] = both, both >> 32
+    slots["flags"] = np.where(fields["flags"] & heads.DELETED, IN_SLOT | PURGED | DELETED, IN_SLOT | PURGED)
+    return pack_table(slots, cipher)
 
 
 def ranges_of(slots: NDArray[np.void]) -> tuple[NDArray[np.int64], NDArray[np.int64]]:

@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Callable, Iterable, Iterator, Set
+from itertools import groupby
 
 from efface.base.digests import DIGEST_BYTES
 from efface.base.disk import STEP_BYTES, ZEROS, Disk, write_zeros
@@ -19,6 +20,7 @@ Place = tuple[int, int, int, int, int]
 Range = tuple[int, int]
 
 _READ_AHEAD_BYTES = 1 << 18
+_SLOTS_A_WRITE = 256
 
 
 def coalesce(ranges: Iterable[Range]) -> list[Range]:
@@ -34,7 +36,7 @@ def coalesce(ranges: Iterable[Range]) -> list[Range]:
 class Segment:
     __slots__ = (
         *("capacity", "content_start", "end", "id", "index_end", "listed_by", "live_bytes", "path", "slots"),
-        *("listed_slots", "syncing", "unframed_bytes"),
+        *("listed_slots", "rewriting", "syncing", "unframed_bytes"),
     )
 
     def __init__(self, folder: str, segment: int, index_room: int = 0) -> None:
@@ -48,6 +50,7 @@ class Segment:
         self.listed_slots = 0  # how many were used when those were written
         self.unframed_bytes = 0  # of the records that its load had to parse for want of a current index frame
         self.live_bytes = 0  # a stub with no frame counts as one
+        self.rewriting = threading.Lock()  # of slots. Only the thread of a cancelled shred can meet another holder
         self.syncing = threading.Lock()  # the kernel reports a lost write to only one of two concurrent callers
 
     @property
@@ -77,23 +80,34 @@ class Segment:
     def shred_slots(self, disk: Disk, places: Iterable[Place]) -> int:
         """With the index frames that they name. Returns the bytes written, as does `zero`."""
         runs = coalesce((slot, slot + slots) for _, slot, slots, _, _ in places)
-        written = self._zero_index_frames(disk, runs) if runs and self.index_room else 0
-        for first, end in runs:
-            disk.write(self.path, slot_offset(first), SHREDDED_SLOT * (end - first))
-        return written + sum(end - first for first, end in runs) * SLOT_BYTES
+        old = self._rewrite_slots(disk, [(first, SHREDDED_SLOT * (end - first)) for first, end in runs])
+        return len(old) + self._zero_index_frames(disk, old)
 
-    def _zero_index_frames(self, disk: Disk, runs: list[Range]) -> int:
-        """Only their slots know them. A power loss may leave a slot without its index frame, which costs nothing."""
-        slots = b"".join([disk.read(self.path, slot_offset(first), (end - first) * SLOT_BYTES) for first, end in runs])
+    def _zero_index_frames(self, disk: Disk, slots: bytes) -> int:
+        """Only their slots know them. A crash may leave either without the other, and a load copes with both."""
         named = [
             (start, end) for start, end in layout.index_ranges(slots) if self.start <= start < end <= self.index_end
         ]
         return self.zero(disk, [(self.id, 0, 0, start, end - start) for start, end in named]) if named else 0
 
-    def write_stubs(self, disk: Disk, stubs: dict[int, bytes]) -> None:
-        """By slot. A slot is never torn, so a power loss leaves the record or its stub."""
-        for first, end in coalesce((slot, slot + 1) for slot in stubs):
-            disk.write(self.path, slot_offset(first), b"".join(map(stubs.__getitem__, range(first, end))))
+    def write_stubs(self, disk: Disk, stubs: list[tuple[int, bytes]]) -> None:
+        """Each over a slot. A slot is never torn, so a power loss leaves the record or its stub."""
+        self._rewrite_slots(disk, sorted(stubs))
+
+    def _rewrite_slots(self, disk: Disk, runs: list[tuple[int, bytes]]) -> bytes:
+        """Each from its first slot, in rising order. Returns what was there. Near ones share a read and a write."""
+        old = bytearray()
+        with self.rewriting:
+            for _, group in groupby(runs, lambda run: run[0] // _SLOTS_A_WRITE):
+                near = list(group)
+                first, size = near[0][0], (near[-1][0] - near[0][0]) * SLOT_BYTES + len(near[-1][1])
+                table = bytearray(disk.read(self.path, slot_offset(first), size).ljust(size, b"\0"))
+                for slot, new in near:
+                    at = (slot - first) * SLOT_BYTES
+                    old += table[at : at + len(new)]
+                    table[at : at + len(new)] = new
+                disk.write(self.path, slot_offset(first), bytes(table))
+        return bytes(old)
 
     def zero(self, disk: Disk, places: Iterable[Place]) -> int:
         runs = coalesce((offset, offset + length) for _, _, _, offset, length in places)

@@ -8,15 +8,16 @@ import asyncio
 import errno
 import threading
 from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import chain
 
 import numpy as np
 
 from efface.base.disk import Disk, write_zeros
-from efface.base.items import Chunk, Head, Item
+from efface.base.items import Chunk, Item
 from efface.base.pace import without_rests
-from efface.engine.heads import Keys, Mask, Rows
+from efface.engine.heads import Heads, Keys, Mask, Rows, keys_in
 from efface.engine.storage import layout
 from efface.engine.storage.appending import Append, Plan
 from efface.engine.storage.cipher import Cipher
@@ -27,13 +28,15 @@ from efface.engine.storage.layout import SLOT_BYTES, Extent, slot_offset
 from efface.engine.storage.manifest import Listing
 from efface.engine.storage.notes import Notes
 from efface.engine.storage.parcels import Parcel, add_parcel, read_parcels
-from efface.engine.storage.segment import Place, Recovery, Segment
+from efface.engine.storage.segment import Place, Range, Recovery, Segment, coalesce
 from efface.engine.storage.shredding import Shredder, by_segment
 from efface.engine.storage.survey import Framed, Survey, origins_of
 from efface.engine.table import Table
 
 Stored = tuple[Item, Locators]
 
+_PAGE_BYTES = 4096
+_FEW = 64  # items, which the loop reads in one step even off a cold disk
 _WORTH_MOVING_BYTES = 64 << 10
 
 
@@ -260,6 +263,29 @@ class SegmentStore:
     def get_many(self, keys: Sequence[bytes]) -> list[Item]:
         return [self.get(key) for key in keys]
 
+    async def warm(self, keys: Sequence[bytes], with_frames: bool) -> None:
+        """Has a thread fetch these items' slots, and perhaps their frames, so that the loop waits for no disk."""
+        disk, ranges = self._disk, dict[str, list[Range]]()
+        places = self._table.places_at(self._table.find(keys_in(b"".join(keys)))).tolist() if len(keys) > _FEW else ()
+        for segment, slot, slots, offset, length in places:
+            if slots and segment in self._segments:
+                theirs = ranges.setdefault(self._segments[segment].path, [])
+                theirs.append((slot_offset(slot) & -_PAGE_BYTES, slot_offset(slot + slots)))
+                if with_frames:
+                    theirs.append((offset & -_PAGE_BYTES, offset + length))
+
+        def fetch() -> None:
+            runs = {path: coalesce(some) for path, some in ranges.items()}
+            for path, some in runs.items():
+                disk.prefetch(path, some)
+            for path, some in runs.items():
+                for _, end in some:
+                    disk.read(path, end - 1, 1)
+
+        if ranges:
+            with suppress(OSError):  # a file may have been deleted meanwhile, and the real read reports a bad disk
+                await disk.run(fetch)
+
     def get_chunks(self, key: bytes) -> list[Chunk]:
         """Only an item's chunks, for one read in place of two. Raises KeyError or Corrupt."""
         segment, _, _, offset, length = self._place(key)
@@ -290,20 +316,21 @@ class SegmentStore:
         self._table.set_places(rows := self._table.add(keys), places)
         return rows, Whereabouts(origins_of(places), None)
 
-    def put_stubs(self, stubs: Iterable[Head]) -> int:
+    def put_stubs(self, stubs: Heads) -> int:
         """Writes each over the slot of its record, where it must fit. Returns the bytes of the frames they replace.
 
         They are durable after the next `shred`, so that no `sync` of a write has to wait for old files.
         """
         self._refuse_if_failed()
-        table, slots, replaced_bytes = self._table, dict[int, dict[int, bytes]](), 0
-        for stub in stubs:
-            segment, slot, count, offset, length = self._place(stub.key)
-            slots.setdefault(segment, {})[slot] = layout.pack_stub(stub, self._cipher)
-            table.set_place(stub.key, (segment, slot, 1, 0, 0))
+        rows, packed = self._table.add(stubs.keys), layout.pack_stubs(stubs, self._cipher)
+        places, slots, replaced_bytes = self._table.places_at(rows), dict[int, list[tuple[int, bytes]]](), 0
+        for at, (segment, slot, count, offset, length) in enumerate(places.tolist()):
+            slots.setdefault(segment, []).append((slot, packed[at * SLOT_BYTES : (at + 1) * SLOT_BYTES]))
             self._stubbed.append((segment, slot + 1, count - 1, offset, length))
             self._segments[segment].live_bytes -= (length or 1) - 1
             replaced_bytes += length
+        places["slots"], places["offset"], places["length"] = 1, 0, 0
+        self._table.set_places(rows, places)
         try:
             for segment, some in slots.items():
                 self._segments[segment].write_stubs(self._disk, some)
