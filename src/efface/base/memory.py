@@ -33,6 +33,10 @@ def give_back_free_pages() -> None:
         trim(0)
 
 
+def resident_bytes() -> int:
+    return int(Path("/proc/self/statm").read_bytes().split()[1]) * resource.getpagesize()
+
+
 def lock_all() -> bool:
     """Keeps every page that this process touches out of swap, if it may. A fork does not inherit that."""
     limit = resource.getrlimit(resource.RLIMIT_MEMLOCK)[1]

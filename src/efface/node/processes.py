@@ -26,6 +26,7 @@ from efface.node import enrolment, roles, swap, wal_indexes
 from efface.node.busy import report_busy_share
 from efface.node.context import BOARD_BYTES, Context
 from efface.node.databases import Databases
+from efface.node.trimming import trim_after_growth
 from efface.server import console
 from efface.server.http import server as http
 from efface.server.http.balancing import Siblings
@@ -67,9 +68,9 @@ async def run(context: Context) -> None:
     gc.set_threshold(20_000, 20, 1000)
     beside = [enrolment.report_roll(network, me.node)] if me.role == "log" else []
     beside += [enrolment.report_dismissal(network, me.node)] if me.role == "steward" else []
+    beside += [trim_after_growth(env.disk)] if me.role != "store" else []
     try:
-        role = _run_role(context, env)
-        await (together(role, *beside) if beside else role)
+        await together(_run_role(context, env), *beside)
     except Reboot as reason:
         log.warning("restarting: %s", reason.args[0])
         if reason.forget_log:
@@ -97,7 +98,8 @@ async def _run_role(context: Context, env: Environment) -> None:
         case "steward":
             await roles.run_steward(env, on_removed=enrolment.stop_node)
         case "store":
-            await roles.run_store(env, IndexHeap(context.arena_fd, slot, env.disk.run))
+            index = IndexHeap(context.arena_fd, slot, env.disk.run)
+            await together(roles.run_store(env, index), trim_after_growth(env.disk, index.heap.trim))
         case "serve":
             await roles.run_serve(env, partial(IndexReader, context.arena_fd, slot), partial(_listen, context))
 

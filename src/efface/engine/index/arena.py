@@ -115,8 +115,11 @@ class Arena:
         self.bytes[page * HUGE_PAGE]  # there must be a small page to start from
         _libc.madvise(self.base + page * HUGE_PAGE, HUGE_PAGE, _MADV_COLLAPSE)
 
-    def give_back(self, page: int) -> None:
-        _libc.madvise(self.base + page * HUGE_PAGE, HUGE_PAGE, mmap.MADV_REMOVE)
+    def give_back(self, start: int, end: int) -> None:
+        """The whole pages between them."""
+        start += -start % mmap.PAGESIZE
+        if (size := (end - start) // mmap.PAGESIZE * mmap.PAGESIZE) > 0:
+            _libc.madvise(self.base + start, size, mmap.MADV_REMOVE)
 
     # The directory
 

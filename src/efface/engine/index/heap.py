@@ -11,6 +11,7 @@ STEP_BYTES = 2 << 20  # about what can be copied or wiped in half a millisecond
 
 _OFFSET_BITS = 44
 _SMALL_BYTES = 8 << 20  # A heap starts with small pages, and a free stretch keeps as much, since it is used next.
+_LEAST_HOLE_BYTES = 64 << 10
 _ZEROS = memoryview(bytes(16 << 10))
 
 
@@ -73,10 +74,26 @@ class Heap:
                 near = 2 * _SMALL_BYTES + HUGE_PAGE
                 self._give_back(max(low + _SMALL_BYTES, start - near), min(high, start + size + near))
 
+    def trim(self) -> None:
+        """Gives back the huge pages that `give` has kept for reuse. It may take long, so it is for a thread.
+
+        Once the budget is spent it gives back narrow holes too, though the pages around those are then small.
+        """
+        is_short = self.arena.spare_bytes <= 0
+        with self._lock:
+            least = _LEAST_HOLE_BYTES if is_short else HUGE_PAGE
+            wide = self._by_size[bisect_left(self._by_size, least << _OFFSET_BITS) :]
+        for start in (stretch % (1 << _OFFSET_BITS) for stretch in wide):
+            with self._lock:
+                self._give_back(start, end := self._ends.get(start, start))
+                if is_short:
+                    self.arena.give_back(start, min(end, start + HUGE_PAGE))
+                    self.arena.give_back(max(start, end - HUGE_PAGE), end)
+
     def _give_back(self, start: int, end: int) -> None:
         for page in self._huge.intersection(range(-(-start // HUGE_PAGE), end // HUGE_PAGE)):
             self._huge.remove(page)
-            self.arena.give_back(page)
+            self.arena.give_back(page * HUGE_PAGE, (page + 1) * HUGE_PAGE)
 
     def _add(self, start: int, end: int) -> None:
         self._ends[start], self._starts[end] = end, start
