@@ -25,6 +25,7 @@ from efface.base.disk import RealDisk
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.bench.people import Roster
 from efface.bench.workload import CHUNKS_PER_RECORD, Workload, record_id
+from efface.cluster.control.model import Tenant
 from efface.cluster.control.state import ClusterState
 from efface.engine.door import Door
 from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
@@ -73,7 +74,7 @@ class Rig:
 
     def __init__(self, root: Path) -> None:
         self.erased: set[bytes] = set()
-        self.tenant = SimpleNamespace(erased_at=0, gone=False, move=None)
+        self.tenant = Tenant(b"")
         state = ClusterState(tenants=defaultdict(lambda: self.tenant))
         board = SimpleNamespace(unsettle=lambda _: None)
         env = SimpleNamespace(disk=RealDisk(root), metrics=defaultdict(float), board=board, digests=Digests(bytes(32)))

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from efface.engine.heads import KEY, Keys, Rows, words_of
 
 _FEW = 48  # a round of array operations costs as much as this many single look-ups
+_FIRST_CHAINS = 91  # Linking the entries anew takes a tenth of a millisecond however few they are.
 _MOST_LOAD = 1.4  # entries a chain
 _SPLIT_CHAINS = 16_384  # at a time, which takes a few milliseconds
 _words = Struct("=QQ").unpack
@@ -38,7 +39,7 @@ class DigestIndex:
 
     def __init__(self, width: int) -> None:
         self.entries, self._width = bytearray(width), width
-        self._firsts, self._next, self._free = array("I", [0] * 3), array("I", [0]), array("I")
+        self._firsts, self._next, self._free = array("I", [0]) * _FIRST_CHAINS, array("I", [0]), array("I")
         # There are up to twice as many chains. One that is missing has yet to be split off.
         self._half = len(self._firsts)
 

@@ -103,7 +103,7 @@ class Traces:
         found = self.mentions(id_, is_id=True)
         if marks <= MOST_MARKS:
             in_texts: list[bytes] = []
-            for text in texts:
+            for text in texts if not found or _count(" | ".join(texts)) else ():  # often only the id has a number
                 in_texts += self.mentions(text)
                 if len(in_texts) > MOST_READINGS:
                     break
