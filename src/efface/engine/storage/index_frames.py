@@ -20,7 +20,7 @@ from efface.engine.heads import Mask, spans
 from efface.engine.storage.cipher import NONCE_BYTES, Cipher
 from efface.engine.storage.frames import Locators
 
-LEAST_FRAMED_DIM = 8192  # With narrower vectors, index frames would nearly double the files.
+LEAST_FRAMED_DIM = 64  # With narrower vectors, index frames would nearly double the files.
 NO_TRAINING = 0
 
 # List numbers are sealed four at a time, as one block of the slots' cipher. A block names its own place, so that no two
