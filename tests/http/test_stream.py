@@ -9,7 +9,7 @@ import pytest
 
 from efface.api import limits, stream
 from efface.api.schemas import Grant
-from tests.http.wire import request, search, until
+from tests.http.wire import erasure, request, search, until
 
 TEXT = b'{"text":"a"}'
 
@@ -57,6 +57,9 @@ async def test_searches_share_a_round_and_each_reply_leaves_when_it_is_made(site
         answer([each], [b"%d" % each.number])
         assert await streamed.reply() == (each.number, 200, b"%d" % each.number)
     assert (site.running, site.server._desk.reply_bytes) == (0, 0)
+    await site.ask(erasure())
+    timed = site.server.latencies()
+    assert [timed[f"efface_{name}_duration_seconds{{+Inf}}"] for name in ("search", "blocked", "write")] == [3, 1, 0]
 
 
 async def test_the_replies_of_a_batch_leave_in_one_write(site, streamed):

@@ -1,6 +1,7 @@
 import re
 from pathlib import Path
 
+from efface.server.http.latencies import Histogram
 from efface.server.metrics import HELP, render
 
 ROOT = Path(__file__).parents[2]
@@ -11,6 +12,15 @@ def test_processes_are_summed_and_ages_are_not():
     lines = render([report, report]).splitlines()
     assert {"efface_chunks 4", "efface_oldest_job_seconds 5", 'efface_lineage_bytes{where="disk"} 14'} <= set(lines)
     assert {"# TYPE efface_probe_leaks_total counter", "efface_probe_leaks_total 0"} <= set(lines)
+
+
+def test_the_histograms_of_processes_are_added_up():
+    histogram, name = Histogram(), "efface_search_duration_seconds"
+    histogram.note([0.5] * 5000)
+    histogram.note([0.0, 60.0])
+    lines = set(render([histogram.report(name)] * 2).splitlines())
+    ends = '_bucket{le="0.25"} 2.0', '_bucket{le="0.5"} 10002.0', "_count 10004.0", "_sum 5120.0"
+    assert {name + end for end in ends} | {"efface_blocked_duration_seconds_count 0.0"} <= lines
 
 
 def test_every_metric_in_the_source_and_the_alerts_is_described():

@@ -2,9 +2,14 @@
 
 from collections.abc import Iterable
 
+from prometheus_client import Metric, generate_latest
+from prometheus_client.core import HistogramMetricFamily
+from prometheus_client.registry import Collector
+
 from efface.base.environment import Environment
 from efface.base.tasks import attempt_all
 from efface.cluster.control.calls import Stats
+from efface.server.http.latencies import HISTOGRAMS, Histogram
 
 STATS_S = 2.0
 
@@ -16,6 +21,9 @@ HELP = {
     "efface_tls_expiry_timestamp_seconds": "When the node's TLS certificate expires. etcd needs it even with tls off.",
     "efface_processes_silent": "Processes of this node that did not report their metrics.",
     "efface_http_replies_total": "Replies, by operation and status.",
+    "efface_search_duration_seconds": "From reading a search to its reply. Under load, reading waits up to 12 ms.",
+    "efface_write_duration_seconds": "From reading a write of records to its acknowledgement.",
+    "efface_blocked_duration_seconds": "From reading an erasure to the reply that its targets are blocked.",
     "efface_log_position": "How much of the control log the node has.",
     "efface_bundle_position": "How much of it the node knows the recovery bundle to hold.",
     "efface_bundle_writes_total": "Times that the node has replaced the recovery bundle's tail.",
@@ -90,10 +98,22 @@ def render(reports: Iterable[dict[str, float]]) -> str:
     families: dict[str, dict[str, float]] = {name: {} for name in HELP}
     for report in reports:
         for series, value in report.items():
-            values = families[name := series.partition("{")[0]]
+            values = families.setdefault(name := series.partition("{")[0], {})
             values[series] = max(values.get(series, 0), value) if name in _HIGHEST else values.get(series, 0) + value
-    lines = []
+    lines, histograms = [], _Histograms({name: families.pop(name) for name in HISTOGRAMS.values()})
     for name, values in families.items():
-        lines += [f"# HELP {name} {HELP[name]}", f"# TYPE {name} {'counter' if name.endswith('_total') else 'gauge'}"]
+        kind = "counter" if name.endswith("_total") else "gauge"
+        lines += [f"# HELP {name} {HELP.get(name, '')}", f"# TYPE {name} {kind}"]
         lines += [f"{series} {value:.15g}" for series, value in sorted(values.items()) or [(name, 0)]]
-    return "\n".join(lines) + "\n"
+    return "\n".join(lines) + "\n" + generate_latest(histograms).decode()
+
+
+class _Histograms(Collector):
+    def __init__(self, reports: dict[str, dict[str, float]]) -> None:
+        self._reports = reports
+
+    def collect(self) -> Iterable[Metric]:
+        for name, report in self._reports.items():
+            values = Histogram().report(name) | report
+            sum_s, buckets = values.pop(name), [(series[len(name) + 1 : -1], n) for series, n in values.items()]
+            yield HistogramMetricFamily(name, HELP[name], buckets, sum_s)

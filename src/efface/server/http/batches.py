@@ -5,6 +5,7 @@ or that the service does not take in a batch, goes on as an ordinary exchange, w
 """
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -16,6 +17,7 @@ from efface.api.service import Service
 from efface.base.errors import Overloaded
 from efface.base.failures import failure_of
 from efface.base.read_index import ReadIndex
+from efface.server.http.latencies import Histogram
 from efface.server.http.router import SEARCH, Match
 
 DECODED_A_TURN_BYTES = 1 << 20
@@ -45,13 +47,14 @@ class Search(Struct, eq=False):
     vector: bytes = b""  # on a stream, in place of the body's
     number: int = 0  # on a stream
     abandoned: bool = False
+    began_s: float = 0.0
     tenant: str = ""
     request: Any = None
 
 
 class Batches:
-    def __init__(self, service: Service) -> None:
-        self._service = service
+    def __init__(self, service: Service, latencies: Histogram) -> None:
+        self._service, self._latencies, self._read_s = service, latencies, 0.0
         self._arrived: list[Search] = []
         self._cleared: deque[tuple[list[Search], ReadIndex | None]] = deque()  # their round has ended
         self.unflushed: list[Callable[[], None]] = []  # of the streams that hold replies back for one write
@@ -59,6 +62,8 @@ class Batches:
     def add(self, search: Search) -> None:
         if not self._arrived:
             asyncio.get_running_loop().call_soon(self.begin_round)
+            self._read_s = time.monotonic()
+        search.began_s = self._read_s
         self._arrived.append(search)
 
     def begin_round(self) -> int:
@@ -115,12 +120,15 @@ class Batches:
             return searches
 
     def _answer(self, searches: Sequence[Search], replies: Sequence[bytes | Exception]) -> None:
+        now_s, times_s = time.monotonic(), []
         for search, reply in zip(searches, replies, strict=True):
             if type(reply) is bytes:
-                is_sent = not search.abandoned and search.asker.answer(search, reply)
+                if is_sent := not search.abandoned and search.asker.answer(search, reply):
+                    times_s.append(now_s - search.began_s)
             else:
                 is_sent = not search.abandoned and isinstance(reply, Overloaded) and search.asker.answer(search, None)
             if not is_sent:
                 search.asker.single(search).settle(reply)
+        self._latencies.note(times_s)
         while self.unflushed:
             self.unflushed.pop()()

@@ -7,6 +7,7 @@ goes wrong, the exchange ends with a response, which is a 500 for a bug of ours 
 import asyncio
 import contextlib
 import inspect
+import time
 from collections import Counter
 from collections.abc import Callable
 from types import CoroutineType
@@ -22,6 +23,7 @@ from efface.base.read_index import ReadIndex
 from efface.base.tasks import attempt
 from efface.server.http.batches import Batches, Search
 from efface.server.http.capacity import Allowance, Capacity
+from efface.server.http.latencies import HISTOGRAMS, Histogram
 from efface.server.http.line import Line
 from efface.server.http.piecemeal import decode_batch, is_long_batch
 from efface.server.http.responses import Response, failure, head
@@ -55,7 +57,8 @@ class ServerState:
 
     def __init__(self, service: Service, router: Router, capacity: Capacity) -> None:
         self.service, self.router, self.capacity = service, router, capacity
-        self.batches = Batches(service)
+        self.latencies = {route: Histogram() for route in HISTOGRAMS}
+        self.batches = Batches(service, self.latencies[SEARCH.name])
         self.ordinary = Allowance(capacity.requests, capacity.body_bytes)
         self.urgent = Allowance(capacity.urgent_requests, capacity.urgent_body_bytes)
         self.line = Line(capacity.requests // 8)
@@ -89,6 +92,7 @@ class Exchange(msgspec.Struct, eq=False):
     _write: asyncio.Task[Any] | None = None
     _allowance: Allowance | None = None
     _reserved_bytes: int = 0
+    _began_s: float = 0.0
 
     def is_permitted(self) -> bool:
         """A first look at the token, by state that may be stale. It decides only what is spent on the request."""
@@ -142,6 +146,7 @@ class Exchange(msgspec.Struct, eq=False):
         """Works out `response`, then calls `done`."""
         match, allowance = self.match, self._allowance or self._choose_allowance()
         allowance.requests -= 1
+        self._began_s = time.monotonic()
         if not isinstance(match, Match):
             self._finish(match)
         elif match.route.roles is None:
@@ -175,7 +180,7 @@ class Exchange(msgspec.Struct, eq=False):
 
     def single(self, search: Search) -> "Exchange":
         """For a search that has left its batch, with the place that it has there among the allowed requests."""
-        self._allowance, self._search = self.desk.ordinary, None
+        self._allowance, self._search, self._began_s = self.desk.ordinary, None, search.began_s
         return self
 
     def settle(self, reply: bytes | Exception) -> None:
@@ -280,7 +285,10 @@ class Exchange(msgspec.Struct, eq=False):
         self._allowance.requests += 1  # type: ignore[union-attr]  # start() has chosen it
         if self._reserved_bytes:
             self.release()
-        desk.replies[match.route.name if type(match) is Match else "other", response.status] += 1
+        name = match.route.name if type(match) is Match else "other"
+        desk.replies[name, response.status] += 1
+        if response.status == 200 and name in desk.latencies:
+            desk.latencies[name].note([time.monotonic() - self._began_s])
         self.done()
 
 

@@ -15,6 +15,7 @@ from efface.server.http.capacity import Capacity
 from efface.server.http.connection import Connection
 from efface.server.http.exchange import ServerState
 from efface.server.http.greeter import Greeter, listen_on
+from efface.server.http.latencies import HISTOGRAMS
 from efface.server.http.pacing import Pacer
 from efface.server.http.peer import Peer
 from efface.server.http.responses import Response, head
@@ -43,6 +44,10 @@ class Server:
     def reply_counts(self) -> dict[tuple[str, int], int]:
         """How many replies this process has given, by route name and status."""
         return dict(self._desk.replies)
+
+    def latencies(self) -> dict[str, float]:
+        reports = (histogram.report(HISTOGRAMS[route]) for route, histogram in self._desk.latencies.items())
+        return {series: value for report in reports for series, value in report.items()}
 
     def report_load(self, busy: float, over_s: float) -> None:
         before, self._searches = self._searches, self._desk.replies[SEARCH.name, 200]
