@@ -4,13 +4,15 @@ import asyncio
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from efface import AsyncClient, Client
 from efface.api import stream as wire
-from efface.client import Chunk, Record, Refused
+from efface.client import Chunk, Record, Refused, streams
+from efface.client.searches import Search
 from efface.client.stream import Stream
 from tests.cluster.live import own_cluster, within
 from tests.proxies import KINDS, proxy
@@ -136,7 +138,7 @@ def test_a_forked_child_leaves_its_parents_stream_alone_and_closing_ends_the_thr
     crowd, threads = Crowd(Client, monkeypatch), set(threading.enumerate())
     crowd.connect(cluster.client_toml)
     assert within(60, lambda: crowd.finds_all(tenant))
-    streams = set(crowd.streamed)
+    used = set(crowd.streamed)
     if not (child := os.fork()):
         try:
             with crowd.client as client:
@@ -146,7 +148,7 @@ def test_a_forked_child_leaves_its_parents_stream_alone_and_closing_ends_the_thr
             os._exit(2)
     assert os.waitpid(child, 0)[1] == 0
     crowd.finds_all(tenant)
-    assert all(stream.is_open for stream in streams)
+    assert all(stream.is_open for stream in used)
     crowd.close()
     assert within(60, lambda: "efface-streams" not in {each.name for each in set(threading.enumerate()) - threads})
 
@@ -163,3 +165,16 @@ async def test_a_caller_that_gives_up_cancels_its_search_and_no_other_gets_its_r
             for call in calls[1::2]:
                 call.cancel()
             assert [(await call).hits[0].record for call in calls[::2]] == [f"r{n}" for n in range(0, COUNT, 2)]
+
+
+@pytest.mark.parametrize(("pause_s", "flags"), [(0.0001, wire.HURRIED), (0.001, 0)])
+async def test_only_callers_that_ask_again_at_once_are_hurried(monkeypatch, pause_s, flags):
+    async def answer(*_):
+        clock.now_s += 0.005
+
+    clock, search, shared = SimpleNamespace(now_s=0.0), Search(b"t", b"{}", b""), streams.Streams(print)
+    monkeypatch.setattr(streams, "time", SimpleNamespace(monotonic=lambda: clock.now_s))
+    for _ in range(200):
+        clock.now_s += pause_s
+        await shared.search(SimpleNamespace(search=answer), search, 1, None)
+    assert search.flags == flags

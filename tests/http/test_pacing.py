@@ -32,6 +32,12 @@ def test_beats_grow_with_the_load_while_the_clients_have_connections_for_that(at
     assert last == pytest.approx(beats * BEAT_S, 0.01)
 
 
+def test_beats_stay_short_for_a_while_after_a_slow_search():
+    pacer = Pacer(BEAT_S, 2 * BEAT_S)
+    beats = [pacer.rest_s(BEAT_S * n, 60, 1000, 0.0) for n in range(1, 120)]
+    assert (set(beats[10:99]), beats[-1]) == ({BEAT_S}, 2 * BEAT_S)
+
+
 @pytest.mark.parametrize("each_s", [BEAT_S / 5, BEAT_S / 20])
 @pytest.mark.parametrize("clients", [1, 8])
 def test_quick_clients_among_idle_ones_are_hardly_slowed(clients, each_s):

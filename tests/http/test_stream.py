@@ -9,6 +9,7 @@ import pytest
 
 from efface.api import limits, stream
 from efface.api.schemas import Grant
+from efface.server.http.pacing import Pacer
 from tests.http.wire import erasure, request, search, until
 
 TEXT = b'{"text":"a"}'
@@ -173,3 +174,12 @@ async def test_it_is_declined_without_the_upgrade_or_behind_another_request(site
     wire = await site.connect()
     wire.send(search() + stream.opening(b"", b""))
     assert [(await wire.reply()).status for _ in range(2)] == [200, 426]
+
+
+@pytest.mark.parametrize(("flags", "counted"), [(0, 10), (stream.HURRIED, 0)])
+async def test_each_search_counts_towards_a_beat_unless_it_is_hurried(streamed, monkeypatch, flags, counted):
+    seen = []
+    monkeypatch.setattr(Pacer, "rest_s", lambda *given: seen.append(given[2:4]) or 0.0)
+    streamed.wire.send(b"".join(stream.search_frame(number, b"t", TEXT, flags=flags) for number in range(10)))
+    await streamed.reply()
+    assert seen == [(counted, 11)]

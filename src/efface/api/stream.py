@@ -9,8 +9,9 @@ PROTOCOL = b"efface-search/1"
 SWITCHING = b"HTTP/1.1 101 "
 UPGRADE = b"Connection: Upgrade\r\nUpgrade: %b\r\n" % PROTOCOL
 
-SEARCH = struct.Struct("<IHHH")  # its number, and the sizes of the tenant's name, the JSON body and the vector
+SEARCH = struct.Struct("<IHHHH")  # its number and flags, and the sizes of the tenant's name, JSON body and vector
 REPLY = struct.Struct("<IHI")  # the search's number, the HTTP status, and the size of the JSON body
+HURRIED = 1  # a flag: its client waits for each reply before it asks again, so a beat would only slow it
 FIELD_BYTES = 0xFFFF
 VECTOR_BYTES = 4 * DIMENSIONS
 STAND_IN = b'"vector":[1]'  # in the body of a search whose vector follows it
@@ -23,12 +24,12 @@ def opening(base_path: bytes, headers: bytes) -> bytes:
     return b"GET %b%b HTTP/1.1\r\n%b%b\r\n" % (base_path, PATH.encode(), headers, UPGRADE)
 
 
-def search_frame(number: int, tenant: bytes, body: bytes, vector: bytes = b"") -> bytes:
-    return b"".join((SEARCH.pack(number, len(tenant), len(body), len(vector)), tenant, body, vector))
+def search_frame(number: int, tenant: bytes, body: bytes, vector: bytes = b"", flags: int = 0) -> bytes:
+    return b"".join((SEARCH.pack(number, flags, len(tenant), len(body), len(vector)), tenant, body, vector))
 
 
 def cancel_frame(number: int) -> bytes:
-    return SEARCH.pack(number, 0, 0, 0)
+    return SEARCH.pack(number, 0, 0, 0, 0)
 
 
 class Replies:

@@ -107,10 +107,10 @@ class Attempts:
         transport = self._transport
         if not isinstance(search := call.body, Search):
             return await transport.exchange(node, node.request(call.method, call.path, search), wait_s, vigil)
-        if search.fits_a_frame and (stream := transport.streams().to(node)):
-            return await stream.search(search, wait_s, vigil)
-        request, overlaps = node.request(call.method, call.path, search.http_body()), bool(self._unstreamed)
         streams = transport.streams()
+        if search.fits_a_frame and (stream := streams.to(node)):
+            return await streams.search(stream, search, wait_s, vigil)
+        request, overlaps = node.request(call.method, call.path, search.http_body()), bool(self._unstreamed)
         try:
             self._unstreamed.add(vigil)
             response = await transport.exchange(node, request, wait_s, vigil)

@@ -18,6 +18,7 @@ class Search(msgspec.Struct, gc=False):
     tenant: bytes
     body: bytes
     vector: bytes  # if not empty, the body has only a stand-in
+    flags: int = 0
 
     @property
     def fits_a_frame(self) -> bool:

@@ -80,7 +80,7 @@ class Stream(asyncio.Protocol):
         if not self._owed:
             self.oldest_s = now_s
         self._owed[number] = waiter, now_s
-        self._write(wire.search_frame(number, search.tenant, search.body, search.vector))
+        self._write(wire.search_frame(number, search.tenant, search.body, search.vector, search.flags))
         return number
 
     def cancel(self, number: int) -> None:

@@ -12,6 +12,7 @@ from contextlib import suppress
 from operator import attrgetter
 from typing import Protocol
 
+from efface.api.stream import HURRIED
 from efface.client.access import Node
 from efface.client.response import Response
 from efface.client.searches import Search
@@ -22,6 +23,8 @@ BEHIND_S = 0.04
 STREAMS_A_NODE = 8
 DIAL_GAP_S = 0.1
 DECLINED_S = 30.0
+AT_ONCE_S = 0.0003  # a search that comes so soon after a reply has probably waited for it
+HURRIED_SHARE = 0.75  # of the recent searches
 
 
 class Carrier(Protocol):
@@ -45,6 +48,7 @@ class Streams:
         self._open: dict[Node, tuple[Carrier, ...]] = {}
         self._dial_at: dict[Node, float] = {}
         self._is_closed = False
+        self._answered_s, self._waited_share = -math.inf, 0.0
 
     @property
     def are_in_use(self) -> bool:
@@ -62,6 +66,14 @@ class Streams:
         if len(streams) < STREAMS_A_NODE:
             self.want(node)
         return max(streams, key=attrgetter("oldest_s"))
+
+    async def search(self, stream: Carrier, search: Search, timeout_s: float, vigil: Vigil) -> Response:
+        """Tells the node if the callers ask again as soon as they are answered."""
+        self._waited_share += ((time.monotonic() < self._answered_s + AT_ONCE_S) - self._waited_share) / 64
+        search.flags = HURRIED if self._waited_share > HURRIED_SHARE else 0
+        response = await stream.search(search, timeout_s, vigil)
+        self._answered_s = time.monotonic()
+        return response
 
     def want(self, node: Node) -> None:
         if time.monotonic() >= self._dial_at.get(node, -math.inf) and not self._is_closed:

@@ -21,7 +21,7 @@ HELP = {
     "efface_tls_expiry_timestamp_seconds": "When the node's TLS certificate expires. etcd needs it even with tls off.",
     "efface_processes_silent": "Processes of this node that did not report their metrics.",
     "efface_http_replies_total": "Replies, by operation and status.",
-    "efface_search_duration_seconds": "From reading a search to its reply. Under load, reading waits up to 12 ms.",
+    "efface_search_duration_seconds": "From reading a search to its reply. Under load, reading waits up to 10 ms.",
     "efface_write_duration_seconds": "From reading a write of records to its acknowledgement.",
     "efface_blocked_duration_seconds": "From reading an erasure to the reply that its targets are blocked.",
     "efface_log_position": "How much of the control log the node has.",

@@ -5,6 +5,7 @@ or that the service does not take in a batch, goes on as an ordinary exchange, w
 """
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -20,6 +21,7 @@ from efface.base.read_index import ReadIndex
 from efface.server.http.latencies import Histogram
 from efface.server.http.router import SEARCH, Match
 
+SLOW_S = 0.02
 DECODED_A_TURN_BYTES = 1 << 20
 _A_SEARCH_BYTES = 2048  # what any search counts for, beside its body
 
@@ -57,6 +59,7 @@ class Batches:
         self._service, self._latencies, self._read_s = service, latencies, 0.0
         self._arrived: list[Search] = []
         self._cleared: deque[tuple[list[Search], ReadIndex | None]] = deque()  # their round has ended
+        self.slow_at_s = -math.inf  # when a search last took long
         self.unflushed: list[Callable[[], None]] = []  # of the streams that hold replies back for one write
 
     def add(self, search: Search) -> None:
@@ -130,5 +133,7 @@ class Batches:
             if not is_sent:
                 search.asker.single(search).settle(reply)
         self._latencies.note(times_s)
+        if times_s and times_s[0] > SLOW_S:
+            self.slow_at_s = now_s
         while self.unflushed:
             self.unflushed.pop()()

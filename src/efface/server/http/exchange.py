@@ -64,6 +64,7 @@ class ServerState:
         self.line = Line(capacity.requests // 8)
         self.backlog_bytes = self.reply_bytes = 0
         self.streamed_at_once = 0  # the most searches that each open stream has had under way, added up
+        self.hurried = 0  # the searches with that flag, since the sockets were last read
         self.known_heads: dict[bytes, tuple[Match, bytes, int]] = {}  # with each one's token and body size
         self.replies: Counter[tuple[str, int]] = Counter()  # by route name and status
         self.tasks: set[asyncio.Task[None]] = set()

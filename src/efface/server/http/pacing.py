@@ -6,7 +6,8 @@ no beats while most connections are in use, or if the rate falls when they begin
 """
 
 _WORTH_A_BEAT = 2.5  # requests in the time of one
-_A_FULL_BEAT = 12  # with more requests in the time of one, the beats grow longer in proportion
+_SHORT_S = 1.0  # after a slow search, there is no time to spare for longer beats
+_A_FULL_BEAT = 18  # with more requests in the time of one, the beats grow longer in proportion
 _BEATS_A_COUNT = 5
 _SHY_S = 1.0  # after beats that slowed the clients
 
@@ -18,7 +19,7 @@ class Pacer:
         self._counted_from_s, self._requests = 0.0, 0
         self._rate_before = self._shy_until_s = 0.0
 
-    def rest_s(self, now_s: float, requests: int, connections: int) -> float:
+    def rest_s(self, now_s: float, requests: int, connections: int, slow_at_s: float = -_SHORT_S) -> float:
         """For how long to be deaf, having just read so many requests."""
         self._requests += requests
         if (beats := (now_s - self._counted_from_s) / self._beat_s) >= _BEATS_A_COUNT:
@@ -29,4 +30,6 @@ class Pacer:
             least = _WORTH_A_BEAT / 2 if self._is_beating else _WORTH_A_BEAT
             self._is_beating = least <= rate < connections / 2 and now_s >= self._shy_until_s
             self._stretch = max(1.0, min(rate / _A_FULL_BEAT, connections / (2 * rate + 1), self._most_stretch))
+        if now_s < slow_at_s + _SHORT_S:
+            self._stretch = 1.0
         return self._beat_s * self._stretch if self._is_beating else 0.0

@@ -101,7 +101,12 @@ async def serve(
     desk = ServerState(service, router, capacity)
     listeners = await listen_on(host, port, _BACKLOG)
     pacer = Pacer(capacity.beat_s, capacity.longest_beat_s)
-    clients = Sockets(pacer, lambda: (desk.batches.begin_round(), desk.streamed_at_once))
+
+    def all_read(now_s: float, ready: int, sockets: int) -> float:
+        requests, desk.hurried = max(max(ready, desk.batches.begin_round()) - desk.hurried, 0), 0
+        return pacer.rest_s(now_s, requests, sockets + desk.streamed_at_once, desk.batches.slow_at_s)
+
+    clients = Sockets(all_read)
 
     def make(token: bytes | None) -> Peer:
         return Connection(desk, connections) if token is None else Stream(desk, connections, token)

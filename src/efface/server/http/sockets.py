@@ -14,7 +14,6 @@ from time import monotonic
 from typing import Any, cast
 
 from efface.base.failures import failure_of
-from efface.server.http.pacing import Pacer
 
 _SOCKETS_A_TURN = 256
 _FULL_TURN_REST_S = 0.004
@@ -30,9 +29,9 @@ class Client(asyncio.Protocol):
 
 
 class Sockets:
-    def __init__(self, pacer: Pacer, all_read: Callable[[], tuple[int, int]]) -> None:
-        """`all_read` returns how many searches have come, and how many connections the streams stand for."""
-        self._pacer, self._all_read = pacer, all_read
+    def __init__(self, all_read: Callable[[float, int, int], float]) -> None:
+        """`all_read` is told the time and how many sockets were ready and are open. It says for how long to rest."""
+        self._all_read = all_read
         self._loop, self._epoll = asyncio.get_running_loop(), select.epoll()
         self._watched: dict[int, Plain] = {}
         self._beat: asyncio.Handle | None = None
@@ -68,8 +67,7 @@ class Sockets:
         for transport, data in zip(transports, list(map(Plain.receive, transports)), strict=True):
             if data is not None and transport.deliver(data):
                 has_more = True
-        searches, streamed = self._all_read()
-        rest_s = self._pacer.rest_s(began_s, max(len(ready), searches), len(self._watched) + streamed)
+        rest_s = self._all_read(began_s, len(ready), len(self._watched))
         if len(ready) == _SOCKETS_A_TURN:  # reading without a pause would leave no time for serving
             began_s, rest_s, has_more = monotonic(), _FULL_TURN_REST_S, False
         if rest_s and not self._beat:

@@ -135,7 +135,7 @@ class Stream(Peer):
         desk, data, at, room = self._desk, self._unread, 0, self._room()
         size, numbered, allowance, match_of = len(data), self._numbered, desk.ordinary, desk.router.search_of
         while room and (tenant_at := at + _HEADER_BYTES) <= size:
-            number, tenant_bytes, body_bytes, vector_bytes = _unpack(data, at)
+            number, flags, tenant_bytes, body_bytes, vector_bytes = _unpack(data, at)
             vector_at = (body_at := tenant_at + tenant_bytes) + body_bytes
             if (end := vector_at + vector_bytes) > size:
                 break
@@ -153,6 +153,7 @@ class Stream(Peer):
             else:
                 allowance.requests -= 1
                 self._running += 1
+                desk.hurried += flags & wire.HURRIED
                 room -= 1
                 search = Search(self, match, self._own_token, data[body_at:vector_at], data[vector_at:end], number)
                 numbered[number] = search
