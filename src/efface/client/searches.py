@@ -35,7 +35,9 @@ def make_search(tenant: str, fields: dict[str, Any], vector: Any) -> Search:
     if vector is not None and not 4 <= len(packed) <= wire.VECTOR_BYTES:
         fields, packed = fields | {"vector": vector}, b""
     body = msgspec.json.encode(fields) if _PLAIN.issuperset(map(type, fields.values())) else encode(fields)
-    return Search(tenant.encode(), b"{%b,%b" % (wire.STAND_IN, body[1:]) if packed else body, packed)
+    if packed:
+        body = b"{%b%b%b" % (wire.STAND_IN, b"," if fields else b"", body[1:])
+    return Search(tenant.encode(), body, packed)
 
 
 def _packed(vector: Any) -> bytes:
