@@ -29,7 +29,7 @@ async def test_a_batch_leaves_out_what_it_cannot_finish(node):
         ((0,), digest("nobody"), query(text="word")),
     ]
     found = node.reader.search_plain([*others, *[plain] * 40])
-    assert not any(found[: len(others)])
+    assert found[: len(others)] == [b"[]", b"[]", b"[]", b""]
     assert found[len(others)] == node.reader.search([(0, TENANT)], plain[2])[0]
     assert not found[-1]  # the replies of one call are bounded
 

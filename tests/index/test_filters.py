@@ -8,9 +8,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from efface.api.conditions import check_conditions
-from efface.base.digests import unpack
-from efface.engine.index.tags import filter_tags, meta_tags, meta_test
-from tests.index.harness import TENANT, clustered, digest, record
+from efface.engine.index.tags import meta_test
+from tests.index.harness import TENANT, Node, clustered, digest, record
 
 COMPARE = {"$gt": operator.gt, "$gte": operator.ge, "$lt": operator.lt, "$lte": operator.le}
 
@@ -45,19 +44,43 @@ def meets(value, condition):
     return all(kind(value) is kind(bound) and COMPARE[name](value, bound) for name, bound in condition.items())
 
 
+def passes(meta, condition):
+    operator, operand = next(iter(condition.items())) if isinstance(condition, dict) else (None, None)
+    if operator == "$exists":
+        return ("f" in meta) is operand
+    if operator in ("$ne", "$nin"):
+        return not passes(meta, operand if operator == "$ne" else {"$in": operand})
+    value = meta.get("f", [])
+    return any(meets(each, condition) for each in (value if isinstance(value, list) else [value]))
+
+
+def operation(operator, operands):
+    return st.fixed_dictionaries({operator: operands})
+
+
 @settings(deadline=None, max_examples=400)
 @given(
     st.lists(scalars | st.lists(scalars, max_size=3), min_size=10),
-    ranges() | scalars | st.fixed_dictionaries({"$in": st.lists(scalars, max_size=4)}),
+    st.one_of(
+        ranges(),
+        ranges(),
+        scalars,
+        operation("$ne", scalars) | operation("$exists", st.booleans()),
+        st.sampled_from(["$in", "$nin"]).flatmap(lambda operator: operation(operator, st.lists(scalars, max_size=4))),
+    ),
 )
-def test_tags_match_exactly_what_meets_the_condition(stored, condition):
-    check_conditions({"f": condition})
-    asked = set(unpack(*filter_tags(None, {"f": condition})))
-    for value in stored + (list(condition.values()) if isinstance(condition, dict) else []):
-        expected = any(meets(each, condition) for each in (value if isinstance(value, list) else [value]))
-        assert asked.isdisjoint(unpack(meta_tags({"f": value}))) is not expected, value
-        assert asked.isdisjoint(unpack(meta_tags({"g": value})))
-        assert [meta_test({"f": condition})({name: value}) for name in "fg"] == [expected, False], value
+def test_the_index_keeps_exactly_what_meets_the_condition(stored, condition):
+    check_conditions(asked := {"f": condition})
+    values = stored + (list(condition.values()) if isinstance(condition, dict) else [])
+    metas, node = [{name: value} for value in values for name in "gf"], Node()
+    expected = [number for number, meta in enumerate(metas) if passes(meta, condition)]
+    try:
+        for number, meta in enumerate(metas):  # The last are in an open run, and the others in sorted ones.
+            node.add([record(str(number), ("word", None), meta=meta)])
+        assert sorted(map(int, node.ids(text="word", meta=asked, k=1000))) == expected
+    finally:
+        node.close()
+    assert [number for number, meta in enumerate(metas) if meta_test(asked)(meta)] == expected
 
 
 async def test_a_range_keeps_its_recall_however_little_it_matches(node, rng):
@@ -83,7 +106,11 @@ async def test_a_range_keeps_its_recall_however_little_it_matches(node, rng):
         ({"f": {"$in": [None]}}, "null"),
         ({"f": ["open", "pending"]}, r"\$in"),
         ({"$or": {"f": 1}}, r"\$or"),
-        ({"f": {"$ne": 1}}, r"\$ne"),
+        ({"f": {"$regex": 1}}, r"\$regex"),
+        ({"f": {"$ne": None}}, "null"),
+        ({"f": {"$ne": [1]}}, "takes one value"),
+        ({"f": {"$nin": 1}}, "takes a list"),
+        ({"f": {"$exists": 1}}, "true or false"),
         ({"f": {"g": {"$gt": 1}}}, r"\$gt"),
         ({"f": {"$gt": 1, "lt": 5}}, "`lt`"),
         ({"f": {"$in": "open"}}, "takes a list"),

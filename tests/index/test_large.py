@@ -6,6 +6,7 @@ import os
 import numpy as np
 import pytest
 
+from efface.engine.index import runs
 from efface.engine.index.kernel import lib
 from tests.index.harness import clustered, digest, numbered, record, unit
 
@@ -119,8 +120,8 @@ async def test_a_shallow_inspection_reads_the_postings_of_a_rewritten_run(node, 
     assert (await node.index.inspect(bool, audit=False)).clean
     node.hide(3)
     await node.index.purge()
-    (run,) = node.index._parts[0].runs
-    os.pwrite(node.fd, (99 << 16).to_bytes(4, "little"), run.at + 8 * run.documents)
+    (run,) = node.index._parts[0].postings.runs
+    os.pwrite(node.fd, (99 << 16).to_bytes(4, "little"), run.at + runs._size(run.documents, 0, 0))
     for _ in range(2):
         assert (await node.index.inspect(bool, audit=False)).orphans == 1
 
@@ -167,4 +168,4 @@ async def test_a_load_that_leaves_upkeep_few_turns_is_trained_on_the_way(node, r
             await node.index.maintain()
     (part,) = node.index._parts
     assert part.lists.centroids.count > 1
-    assert len(part.runs) < 20
+    assert len(part.postings.runs) < 20

@@ -110,7 +110,7 @@ def test_searches_that_wait_for_a_slow_node_hold_only_so_many_hits(monkeypatch):
 
 def test_each_of_a_crowd_of_large_searches_is_sent_or_refused_before_the_next_is_made(monkeypatch):
     steps, make, finish = [], LocalIndex.search, Batches._answer
-    requests = [s.Search(text="common", k=100 + n, kinds=["chunk", "summary"]) for n in range(5)]
+    requests = [s.Search(text="common", k=100 + n, candidates=1000) for n in range(5)]
 
     async def script(clients: Clients) -> None:
         world = clients.world
@@ -126,7 +126,7 @@ def test_each_of_a_crowd_of_large_searches_is_sent_or_refused_before_the_next_is
 
 def test_so_is_each_of_a_crowd_that_has_waited_for_the_gate(monkeypatch):
     steps, make, finish = [], LocalIndex.search, Batches._answer
-    requests = [s.Search(text="common", k=100 + n, kinds=["chunk", "summary"]) for n in range(5)]
+    requests = [s.Search(text="common", k=100 + n, candidates=1000) for n in range(5)]
 
     async def script(clients: Clients) -> None:
         world = clients.world

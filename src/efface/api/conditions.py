@@ -6,7 +6,7 @@ from typing import Any
 from efface.api import limits
 
 LOWER, UPPER = ("$gt", "$gte"), ("$lt", "$lte")
-OPERATORS = ("$in", *LOWER, *UPPER)
+OPERATORS = ("$in", "$ne", "$nin", "$exists", *LOWER, *UPPER)
 
 
 def is_operation(condition: object) -> bool:
@@ -28,8 +28,9 @@ def check_conditions(meta: Mapping[str, Any]) -> None:
             raise ValueError(f"`{unknown[0]}` in the filter on `{name}` is none of {', '.join(OPERATORS)}")
         if "$in" in condition:
             _check_choice(name, condition)
-        else:
-            _check_range(name, condition)
+        _check_exclusions(name, condition)
+        if bounds := {key: bound for key, bound in condition.items() if key in (*LOWER, *UPPER)}:
+            _check_range(name, bounds)
             ranges += 1
     if ranges > limits.FILTER_RANGES:
         raise ValueError(f"a filter may have at most {limits.FILTER_RANGES} ranges")
@@ -62,6 +63,17 @@ def _check_choice(name: str, condition: dict[str, Any]) -> None:
     if len(condition) > 1 or not isinstance(condition["$in"], list):
         raise ValueError(f"`$in` on `{name}` takes a list, and no other operator beside it")
     for value in condition["$in"]:
+        _check_value(name, value)
+
+
+def _check_exclusions(name: str, condition: dict[str, Any]) -> None:
+    if not isinstance(condition.get("$exists", True), bool):
+        raise ValueError(f"`$exists` on `{name}` takes true or false")
+    if not isinstance(excluded := condition.get("$nin", []), list):
+        raise ValueError(f"`$nin` on `{name}` takes a list")
+    if isinstance(other := condition.get("$ne", ""), list):
+        raise ValueError(f"`$ne` on `{name}` takes one value, and `$nin` a list")
+    for value in other, *excluded:
         _check_value(name, value)
 
 

@@ -42,6 +42,9 @@ class Query(Struct, array_like=True):
     subject: bytes | None = None  # a digest
     meta: dict[str, Any] | None = None
     statistics: Statistics | None = None  # the whole tenant's, for a search of only some of its shards
+    language: str = ""  # the tenant's
+    all_words: bool = False  # a hit must hold every word
+    only_count: bool = False  # it asks for the statistics alone
 
 
 class Matches(Struct, array_like=True):

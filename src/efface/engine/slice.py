@@ -22,7 +22,7 @@ from efface.engine.catalog import Catalog
 from efface.engine.door import Door, artifact_stub, record_stub
 from efface.engine.effort import STEP_US, parsing_us
 from efface.engine.heads import Heads, Mask
-from efface.engine.index.framing import PARSER
+from efface.engine.index.framing import parser_of
 from efface.engine.index.writer import IndexHeap
 from efface.engine.lineage.encoding import decode
 from efface.engine.opened import Opened, OpenedBudget
@@ -98,9 +98,12 @@ class EngineContext:
     opened: OpenedBudget = field(default_factory=OpenedBudget, init=False)
     _manifests: dict[int, Manifest] = field(default_factory=dict, init=False)
 
-    def parsing(self, items: Iterable[Item]) -> AbstractAsyncContextManager[None]:
+    def parsing(self, tenant: bytes, items: Iterable[Item]) -> AbstractAsyncContextManager[None]:
         """Around the step that shows these items, which is then short however long their text is."""
-        return self.heap.parser.ahead(items)
+        return self.heap.parser.ahead(items, self.language_of(tenant))
+
+    def language_of(self, tenant: bytes) -> str:
+        return known.language if (known := self.state.tenants.get(tenant)) else ""
 
     def manifest(self, shard: int) -> Manifest:
         if shard not in self._manifests:
@@ -129,7 +132,7 @@ class Slice:
         listing = Listing(context.manifest(shard), tenant)
         self.segment_store = SegmentStore(context.env.disk, self.folder, context.cipher, self.catalog.heads, listing)
         self.traces = Traces(context.env.digests, tenant)
-        self.index = context.heap.open(shard, tenant, self.folder, self.traces.tags)
+        self.index = context.heap.open(shard, tenant, self.folder, self.traces.tags, context.language_of(tenant))
         self.phrases = Phrases()
         self.untagged = Untagged()
         self.opened = Opened(context.opened)
@@ -193,7 +196,7 @@ class Slice:
 
     @property
     def parser(self) -> int:
-        return PARSER
+        return parser_of(self.index.language)
 
     def passing(self, heads: Heads, frames: Sequence[IndexFrame]) -> Mask:
         """Which records may enter by their index frames: those are current, and the door would change nothing."""
@@ -247,7 +250,9 @@ class Slice:
     def _frames_of(self, items: Sequence[Item]) -> list[IndexFrame | None]:
         """There are none if their words take long to find, and nobody has found them ahead."""
         wanted = list(map(wants_index_frame, items))
-        if not (records := list(compress(items, wanted))) or not self.context.heap.parser.is_ready_for(records):
+        if not (records := list(compress(items, wanted))) or not self.context.heap.parser.is_ready_for(
+            records, self.index.language
+        ):
             return []
         frames = self.index.frames_of(records)
         for frame in frames if self.traces.flags else ():
@@ -274,7 +279,7 @@ class Slice:
         """Shows the new records that are committed."""
         async with self._confirming:
             while due := self._due(through):
-                async with self.context.parsing(item for (item, _), frame in due if not frame):
+                async with self.context.parsing(self.tenant, (item for (item, _), frame in due if not frame)):
                     if due := self._due(through):  # an erasure or an update may have come meanwhile
                         self._show(due)
                 if self.unconfirmed:
@@ -571,7 +576,7 @@ class Slice:
     def parsing(self, keys: Iterable[bytes]) -> AbstractAsyncContextManager[None]:
         """Around the step that stores these items again with the text that they have."""
         long = (key for key in keys if self.catalog.readable(key) and self.stored_bytes(key) >= STEP_BYTES)
-        return self.context.parsing(map(self.stored, long))
+        return self.context.parsing(self.tenant, map(self.stored, long))
 
     def untagged_addresses(self, key: bytes) -> Addresses | None:
         """Of a record that is tagged UNPARSED. None if it has died."""

@@ -337,7 +337,7 @@ class Replica:
                 await asyncio.sleep(0)
             new = dict.fromkeys(change.new, (call.term, change.ticket))
             items = change.items[step] if (*order, at) > self._stored else []
-            async with self.context.parsing(item for item in items if item.head.key not in new):
+            async with self.context.parsing(change.tenant, (item for item in items if item.head.key not in new)):
                 self._check_link(call)
                 if order < self._seen:
                     raise Unavailable("a later batch has come")

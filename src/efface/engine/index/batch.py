@@ -60,7 +60,7 @@ class Batch:
 
     __slots__ = (
         *("chunk_counts", "codes", "dim", "fine", "has_vector", "items", "keys", "kinds", "locators", "most_postings"),
-        *("rows", "tag_counts", "tags", "vector_count", "words"),
+        *("rows", "tag_counts", "tags", "value_count", "values", "vector_count", "words"),
     )
     keys: bytes
     kinds: bytes
@@ -80,6 +80,8 @@ class Batch:
         else:
             letters = np.frombuffer(words, np.uint8)
             zeros, ends = len(words) - int(np.count_nonzero(letters)), int(np.count_nonzero(letters == END_OF_CHUNK))
+        self.values = [frame.values for frame in frames]
+        self.value_count = b"".join(self.values).count(0)
         self.most_postings = zeros + len(tags) // DIGEST_BYTES
         if not dims <= {0, self.dim}:  # The kernel trusts all these sizes.
             raise ValueError("every vector of a slice must have the same size")

@@ -1,40 +1,53 @@
-"""Works out which of a part's rows a filtered search may return, as a byte for each that the scans test."""
+"""A search's filter, as the kernel takes it."""
+
+import struct
+
+import numpy as np
 
 from efface.engine.index.arena import Arena
 from efface.engine.index.batch import ANY_KIND, RECORD
 from efface.engine.index.hits import RECORD_LABEL
-from efface.engine.index.kernel import Pointer, ffi, u8
-from efface.engine.index.runs import mark_tagged
-from efface.engine.index.tags import filter_tags, label_tag
+from efface.engine.index.kernel import Array, ffi, lib
+from efface.engine.index.rows import Rows
+from efface.engine.index.runs import RUN_FORMAT, Scratch
+from efface.engine.index.tags import ARTIFACT_TAG, Condition, label_tag, meta_conditions
 from efface.engine.query import Query
 
+ANY_BUDGET = 1 << 62
+
+_CONDITION = struct.Struct("2I52s52s")  # as in native/api.h
 _ONLY_RECORDS = [RECORD_LABEL]
-_RECORDS_OF = bytes(byte & RECORD for byte in range(256))
-_MOST_LISTED = 2048
 
 
-def plain_kinds(query: Query) -> int:
-    """The bits of a row's own byte that say whether it may be returned, or 0 if it takes a `Filter` to know."""
-    if query.subject is not None or query.meta:
-        return 0
-    return ANY_KIND if query.kinds is None else RECORD if query.kinds == _ONLY_RECORDS else 0
+def kinds_of(query: Query) -> int:
+    """The bits of a row's own byte that say whether it may be returned, as far as that byte can."""
+    return RECORD if query.kinds == _ONLY_RECORDS else ANY_KIND
 
 
-class Filter:
-    def __init__(self, query: Query) -> None:
-        kinds = _ONLY_RECORDS if query.kinds is None else query.kinds
-        self._groups = filter_tags(query.subject, query.meta)  # Only records carry any of these.
-        self._labels = b"".join([label_tag(kind) for kind in kinds if kind != RECORD_LABEL])
-        self._with_records = RECORD_LABEL in kinds
+def packed_filter(query: Query) -> bytes:
+    """The subject comes first, since most runs have none of its rows and are then asked nothing more."""
+    conditions = [Condition((query.subject,))] if query.subject else []
+    if query.kinds is not None and query.kinds != _ONLY_RECORDS:
+        labels = tuple([label_tag(kind) for kind in query.kinds if kind != RECORD_LABEL])
+        conditions.append(Condition(labels, (ARTIFACT_TAG,) * (RECORD_LABEL in query.kinds)))
+    return pack_conditions(conditions + meta_conditions(query.meta or {}))
 
-    def allowed(self, arena: Arena, live: bytearray, runs: bytes) -> tuple[Pointer, int, Pointer | None]:
-        """A byte for each row, how many are set, and which those are, if they are few."""
-        among, rows, listed = u8(live), len(live), ffi.new("uint32_t[]", _MOST_LISTED)
-        if self._with_records and not self._groups:
-            marks = live.translate(_RECORDS_OF)
-            mark_tagged(arena, runs, self._labels, among, marks, listed)
-            return u8(marks), rows - marks.count(0), None
-        for tags in (self._groups if self._with_records else [b""]) if self._groups else [self._labels]:
-            count = mark_tagged(arena, runs, tags, among, marks := bytearray(rows), listed)
-            among = u8(marks)
-        return among, count, listed if count <= _MOST_LISTED else None
+
+def pack_conditions(conditions: list[Condition]) -> bytes:
+    packed: list[bytes] = []
+    for tags, without, low, high in conditions:
+        packed += _CONDITION.pack(len(without) + len(tags), len(without), low, high), *without, *tags
+    return b"".join(packed)
+
+
+def tagged_rows(arena: Arena, scratch: Scratch, rows: Rows, runs: bytes, tag: bytes) -> Array:
+    """For the writer, which needs no pin: the live ones."""
+    if not rows.live_count:
+        return np.zeros(0, np.uint32)
+    pin, asked, listed = ffi.new("uint64_t *"), pack_conditions([Condition((tag,))]), ffi.from_buffer(runs)
+    reader = ffi.new("Reader *", {"arena": arena.base, "pin": pin, "seed": arena.seed, "work": scratch.work})
+    source = ffi.new("Source *", {"allowed": rows.live_pointer, "rows": rows.capacity})
+    source.runs, source.run_count = (listed + 0 - arena.base) % (1 << 64), len(runs) // RUN_FORMAT.size
+    reader.budget = ANY_BUDGET
+    count = lib.passing_rows(reader, source, asked, len(asked), scratch.rows)
+    return np.frombuffer(ffi.buffer(scratch.rows, 4 * count), np.uint32)

@@ -1,27 +1,33 @@
 """Makes what the index takes of an item, from its body alone: once when it is written, and for every later start."""
 
 import unicodedata
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
+from functools import cache
 from zlib import crc32
 
 import msgspec
 
 from efface.base.items import Body, Head, Kind, record_detail
+from efface.base.languages import STEMMER_VERSION
 from efface.engine.index.kernel import SIGNS, lib, u32
 from efface.engine.index.lanes import Code
-from efface.engine.index.tags import label_tag, meta_tags
-from efface.engine.index.terms import chunk_words
+from efface.engine.index.tags import ARTIFACT_TAG, label_tag, meta_terms
+from efface.engine.index.terms import Parsed, chunk_words
 from efface.engine.storage.index_frames import IndexFrame
 
 MoreTags = Callable[[Head, Body], list[bytes]]
 
 # Raise this with any change to an item's codes, words or tags. Stored frames of another number are made again.
-_RULES = 1
-PARSER = crc32(f"{_RULES} {unicodedata.unidata_version}".encode())
+_RULES = 2
+
+
+@cache
+def parser_of(language: str) -> int:
+    return crc32(f"{_RULES} {unicodedata.unidata_version} {language and language + STEMMER_VERSION}".encode())
 
 
 def frames_of(
-    items: Sequence[tuple[Head, Body]], dim: int, more_tags: MoreTags, parsed: Mapping[str, bytes]
+    items: Sequence[tuple[Head, Body]], dim: int, more_tags: MoreTags, parsed: Parsed, language: str
 ) -> list[IndexFrame]:
     """Of items that have chunks. They lack their locators. `dim` is the slice's, if it has one yet."""
     vectors = [[chunk.vector for chunk in body.chunks if chunk.vector] for _, body in items]
@@ -33,20 +39,27 @@ def frames_of(
     code = Code.of(dim)
     encoded = bytearray((code_bytes := 4 * code.lines) * len(in_a_row))
     lib.encode_rows(b"".join(in_a_row), len(in_a_row), *code, SIGNS, u32(encoded))
-    frames, codes, end, by_meta = [], bytes(encoded), 0, {b"{}": b"", b"": b""}
+    frames, codes, end, by_meta = [], bytes(encoded), 0, dict.fromkeys([b"{}", b""], (b"", b""))
     for (head, body), own in zip(items, vectors, strict=True):
         kept = b""
         if head.kind is Kind.RECORD:
             detail = record_detail(body.detail)
-            if (tags := by_meta.get(detail.meta)) is None:
-                tags = by_meta[detail.meta] = meta_tags(msgspec.json.decode(detail.meta))
+            meta, tags = detail.meta, b""
             if detail.suggest or detail.unreported or detail.pending:
                 kept = body.detail
         else:
-            tags = label_tag(body.label)
+            meta, tags = b"", label_tag(body.label) + ARTIFACT_TAG
+        if meta not in by_meta:
+            of_meta, values = meta_terms(msgspec.json.decode(meta))
+            by_meta[meta] = b"".join(of_meta), b"\0".join([*values, b""])
+        tags += by_meta[meta][0]
         if more := more_tags(head, body):
             tags += b"".join(more)
-        start, end, words = end, end + len(own) * code_bytes, chunk_words([chunk.text for chunk in body.chunks], parsed)
-        parts = codes[start:end], words, tags, kept, b"", body.chunks[0].model, PARSER
+        start, end, words = (
+            end,
+            end + len(own) * code_bytes,
+            chunk_words([chunk.text for chunk in body.chunks], parsed, language),
+        )
+        parts = codes[start:end], words, tags, kept, by_meta[meta][1], body.chunks[0].model, parser_of(language)
         frames.append(IndexFrame(head.key, head.seqno, head.version, dim if own else 0, b"", *parts))
     return frames

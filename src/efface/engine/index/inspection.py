@@ -79,11 +79,11 @@ class Inspection:
             yield some.count
         if part.lists:
             yield from self._check_lists(part.lists)
-        if open_run := part.open_run:
-            findings.orphans += lib.check_run(base, described(open_run), self._known(), False)
-        for run in list(part.runs):
+        if open_run := part.postings.open:
+            findings.orphans += lib.check_run(base, described(open_run.packed()), self._known(), False)
+        for run in list(part.postings.runs):
             with_postings = self._audit or not run.proven
-            wrong = lib.check_run(base, described(run.packed), self._known(), with_postings)
+            wrong = lib.check_run(base, described(run.packed()), self._known(), with_postings)
             findings.orphans, run.proven = findings.orphans + wrong, not wrong
             yield run.documents + with_postings * run.postings // 16
         keys = ffi.cast("char *", self._scratch.rows)

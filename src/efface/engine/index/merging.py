@@ -25,6 +25,8 @@ def statistics_wanted(parts: Sequence[Gathered], query: Query) -> Statistics | N
     Each has sent its best under its own statistics, and a term may be rare on one and common in the tenant.
     """
     nodes, deep = [matches for part in parts for matches in part.matches], max(query.k, query.candidates)
+    if query.only_count:
+        return _summed(nodes)
     cut = [matches for matches in nodes if len(matches.hits) >= deep]
     if query.statistics or len(nodes) < 2 or not cut:
         return None

@@ -6,33 +6,39 @@ from contextlib import asynccontextmanager
 from efface.base.items import Item
 from efface.base.tasks import paced_by
 from efface.engine.effort import STEP_US, words_us
-from efface.engine.index.terms import delimited
+from efface.engine.index.terms import words_of
 
 _LEAST_SLOW_CHARS = 16_384
+_STEMMED_CHARS_A_US = 8
+
+_Text = tuple[str, str]  # with its language
 
 
-def _slow_texts(items: Iterable[Item]) -> list[str]:
+def _effort_us(text: _Text) -> int:
+    return words_us(text[0]) + (len(text[0]) // _STEMMED_CHARS_A_US if text[1] else 0)
+
+
+def _slow_texts(items: Iterable[Item], language: str) -> list[_Text]:
     """None, unless they would make a long step together."""
-    texts = [chunk.text for item in items if item.body for chunk in item.body.chunks]
-    if sum(map(len, texts)) < _LEAST_SLOW_CHARS or sum(map(words_us, texts)) < 4 * STEP_US:
-        return []
-    return list(filter(words_us, texts))
+    plain = [chunk.text for item in items if item.body for chunk in item.body.chunks]
+    texts = [(text, language) for text in plain] if sum(map(len, plain)) >= _LEAST_SLOW_CHARS else []
+    return list(filter(_effort_us, texts)) if sum(map(_effort_us, texts)) >= 4 * STEP_US else []
 
 
 class Parser:
     def __init__(self) -> None:
-        self.parsed: dict[str, bytes] = {}
+        self.parsed: dict[_Text, bytes] = {}
 
-    def is_ready_for(self, items: Iterable[Item]) -> bool:
-        return all(map(self.parsed.__contains__, _slow_texts(items)))
+    def is_ready_for(self, items: Iterable[Item], language: str) -> bool:
+        return all(map(self.parsed.__contains__, _slow_texts(items, language)))
 
     @asynccontextmanager
-    async def ahead(self, items: Iterable[Item]) -> AsyncIterator[None]:
+    async def ahead(self, items: Iterable[Item], language: str) -> AsyncIterator[None]:
         """The words are kept only inside. It may wait, so the decision to store the items goes inside too."""
-        texts = _slow_texts(items)
+        texts = _slow_texts(items, language)
         try:
-            async for some in paced_by((text for text in texts if text not in self.parsed), STEP_US, words_us):
-                self.parsed.update(zip(some, map(delimited, some), strict=True))
+            async for some in paced_by((text for text in texts if text not in self.parsed), STEP_US, _effort_us):
+                self.parsed.update({text: words_of(*text) for text in some})
             yield
         finally:
             for text in texts:

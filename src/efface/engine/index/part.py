@@ -8,26 +8,23 @@ import asyncio
 from array import array
 from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
-from typing import Protocol, TypeVar
 
 import numpy as np
 
-from efface.engine.index import runs
 from efface.engine.index.arena import GENERATION, HAS_HIDDEN, LIVE, MANY, ROOT, SWAPS, THINNED, WORDS
 from efface.engine.index.batch import ANY_KIND, RECORD, Batch, Fine
 from efface.engine.index.calibration import PART_FORMAT, Rule, calibrate
-from efface.engine.index.heap import STEP_BYTES, Blocks
+from efface.engine.index.heap import Blocks
 from efface.engine.index.kernel import NUMBERS, Array, Pointer, ffi, lib, u8, u32, u64
 from efface.engine.index.lanes import LANES, Code, Loose, rows_in
 from efface.engine.index.lists import LISTS_FORMAT, Lists
 from efface.engine.index.payloads import ON_DISK, Payloads
+from efface.engine.index.postings import OnThread, Postings
 from efface.engine.index.restoring import Restoring, training_of
 from efface.engine.index.rows import MOST_ROWS, NO_ROW, Rows, Sweep
-from efface.engine.index.runs import RUN_FORMAT, RUN_POINTER, RUNS_A_MERGE, OpenRun, Run, Scratch, described
+from efface.engine.index.runs import RUN_FORMAT, RUN_POINTER, Scratch
 from efface.engine.index.training import LEAST_TRAINED_ROWS, SAMPLE_ROWS_A_LIST, lists_for, train
 from efface.engine.storage.index_frames import NO_TRAINING
-
-T = TypeVar("T")
 
 STEP_ROWS = 4096
 NO_LIST = 0xFFFF
@@ -40,18 +37,8 @@ _LEAST_LOOSE_ROWS, _LOOSE_SHARE = 160, 1 / 12  # of the rows that a search scans
 _THINNED_SHARE = 0.25  # With more rows than this dead, a search counts its effort in live ones.
 _CATCH_UP_ROUNDS = 8
 
-_MOST_OPEN_POSTINGS = 4096  # Every search of words reads them all.
-_RUNS_A_STEP = 16
-_INLINE_POSTINGS = 1 << 15  # smaller merges are cheaper than a hand-over to a thread
-_ON_LOOP_POSTINGS = 4 * _INLINE_POSTINGS
-_ON_LOOP_SWEEP_POSTINGS = 1 << 20
-
 _PART_POINTER, KNOWN_POINTER = ffi.typeof("Part *"), ffi.typeof("Known *")
 _NO_CODE, _NO_RULE, _NO_LISTS = Code.of(0), Rule(), bytes(LISTS_FORMAT.size)
-
-
-class OnThread(Protocol):
-    def __call__(self, work: Callable[[], T], /) -> Awaitable[T]: ...
 
 
 class Part:
@@ -65,11 +52,9 @@ class Part:
         self.lists: Lists | None = None
         self.loose = [Loose()]  # rows are added to the last
         self.is_frozen = False  # while the lists are purged or inspected, new rows stay loose
-        self.runs: dict[Run, bytes] = {}
-        self._open: OpenRun | None = None
+        self.postings = Postings(blocks, self.rows)
         self.is_settled = True  # no upkeep can have come due since it was last asked for
         self.proven: Array | None = None  # only for the inspection
-        self._tiers: dict[int | None, list[Run]] = {}  # the runs that wait for others of their size
         self._late: list[Loose] | None = None  # during a training, what has been sorted into the old lists
         self._root, self._described, self._sort_at = 0, b"", STEP_ROWS
         self._shared: Pointer = None
@@ -81,16 +66,8 @@ class Part:
 
     # What readers see
 
-    @property
-    def open_run(self) -> bytes:
-        """As far as it has been written."""
-        return RUN_FORMAT.pack(self._open.at, self._open.documents, 0, 0, 0) if self._open else b""
-
-    def packed_runs(self) -> bytes:
-        return b"".join([self._open.packed() if self._open else b"", *self.runs.values()])
-
     def root(self) -> bytes:
-        rows, runs, loose = self.rows, self.packed_runs(), self.loose
+        rows, runs, loose = self.rows, self.postings.packed(), self.loose
         self._described = self._described or (
             (self.lists.packed() if self.lists else _NO_LISTS) + self.rule.packed(self.code, self.vectors)
         )
@@ -102,7 +79,7 @@ class Part:
         )
 
     def publish(self) -> None:
-        """Only two counts in a root ever change, as rows are appended: its loose blocks, and its open postings."""
+        """Only counts in a root ever change, as rows are appended: of its loose blocks, and those of its open run."""
         arena, old = self._blocks.arena, self._root
         self._root, self.is_settled = self._blocks.store(self.root()), False
         arena.publish(self.entry + ROOT, self._root)
@@ -144,18 +121,17 @@ class Part:
         """
         arena, rows, vectors = self._blocks.arena, self.rows, batch.vector_count if homes is None else 0
         capacity, taken = rows.capacity, rows.take(batch.rows, batch.items)
-        loose, open_ = self.loose[-1], self._open
+        loose = self.loose[-1]
         fits = (
-            open_ is not None
-            and open_.has_room(batch)
+            self.postings.has_room(batch)
             and loose.count + vectors <= LANES * len(loose.lanes)
             and loose.count + vectors < self._sort_at
             and rows.capacity == capacity
             and batch.dim == self.code.dim
             and (batch.fine is not None or self.payloads.any_on_disk)
         )
-        if not fits or open_ is None:
-            loose, open_ = self._make_room(batch, vectors)
+        if not fits:
+            loose = self._make_room(batch, vectors)
         numbers, firsts, blocks = u32(taken), ffi.new(NUMBERS, batch.items), loose.blocks
         lanes = u64(loose.lanes) if vectors else ffi.NULL
         lib.write_rows(
@@ -170,12 +146,10 @@ class Part:
             self.restoring.scatter(batch.codes, np.frombuffer(taken, np.uint32), homes)
         loose.count += vectors
         self.vectors, self._changes = self.vectors + batch.vector_count, self._changes + vectors
-        open_.append(arena, self._shared_open if fits else described(bytearray(open_.packed())), batch, rows, numbers)
+        self.postings.append(batch, numbers, self._shared_open if fits else None)
         if fits:
             self._shared.loose += loose.blocks - blocks
             return firsts
-        if open_.most_documents > lib.OPEN_DOCS or open_.room > _MOST_OPEN_POSTINGS:
-            self._close_run()
         if self.needs_sorting:
             self._sort_oldest()
         if self.vectors < LEAST_TRAINED_ROWS + vectors:
@@ -183,19 +157,22 @@ class Part:
         self.publish()
         return firsts
 
-    def _make_room(self, batch: Batch, vectors: int) -> tuple[Loose, OpenRun]:
-        self.code, open_ = Code.of(batch.dim), self._open
+    def _make_room(self, batch: Batch, vectors: int) -> Loose:
+        self.code = Code.of(batch.dim)
         if self.loose[-1].count >= STEP_ROWS:
             self._begin_loose()
         if (loose := self.loose[-1]).count + vectors > LANES * len(loose.lanes):
             loose.grow(self._blocks, vectors, self.code.lines)
-        if not (open_ and open_.has_room(batch)):
-            self._close_run()
-            # Room for more batches like this one, but no more than a small part holds anyway.
-            times = max(1, min(_MOST_OPEN_POSTINGS // batch.most_postings, self.rows.taken // (2 * batch.rows)))
-            documents = max(batch.rows, min(lib.OPEN_DOCS, 2 * times * batch.rows))
-            self._open = open_ = OpenRun(self._blocks, documents, times * batch.most_postings, self.rows.hides)
-        return loose, open_
+        return loose
+
+    def show(self, firsts: Pointer, batch: Batch) -> None:
+        self.rows.show(firsts, batch.kinds, switched := self._scratch.rows)
+        self.postings.switch(switched, batch.rows, False)
+
+    def hide(self, firsts: Pointer) -> None:
+        before = self.rows.hides
+        self.rows.hide(firsts, switched := self._scratch.rows)
+        self.postings.switch(switched, self.rows.hides - before, True)
 
     def cache(self, keys: bytes, chunks: Array, fine_of: Callable[[Array], Fine]) -> None:
         """Of the rows of these records, end to end, `fine_of` is given the places of those that are on disk here."""
@@ -380,82 +357,11 @@ class Part:
 
     # Words
 
-    def _close_run(self) -> None:
-        if open_ := self._open:
-            self._open = None
-            self._replace_runs([], open_.sorted(self._blocks))
-            self._blocks.retire(open_.at)
-            self._merge_small_runs()
-
-    def _merge_small_runs(self) -> None:
-        """Larger ones too if they pile up, as they do while a slice is loaded: each add publishes all runs."""
-        while waiting := self._mergeable():
-            some = waiting[:RUNS_A_MERGE]
-            piled = len(waiting) >= 2 * RUNS_A_MERGE
-            if sum([run.postings for run in some]) > (_ON_LOOP_POSTINGS if piled else _INLINE_POSTINGS):
-                return
-            self._replace_runs(some, runs.merge(self._blocks, some))
-
-    def _mergeable(self) -> list[Run]:
-        full = [tier for tier, waiting in self._tiers.items() if len(waiting) >= RUNS_A_MERGE and tier]
-        return self._tiers[min(full)] if full else []
-
-    @property
-    def needs_merge(self) -> bool:
-        return bool(self._mergeable())
-
     async def merge(self, run: OnThread) -> None:
-        if some := self._mergeable()[:RUNS_A_MERGE]:
-            if sum([each.postings for each in some]) <= _ON_LOOP_POSTINGS:
-                self._replace_runs(some, runs.merge(self._blocks, some))
-            else:
-                await self._rewrite(some, partial(runs.merge, self._blocks, some), run)
-            self.publish()
+        await self.postings.merge(run, self.publish)
 
-    async def sweep_runs(self, sweep: Sweep, run: OnThread, pause: Callable[[], Awaitable[None]]) -> None:
-        """Until no run holds any of the sweep's rows, though small ones merge meanwhile."""
-        effort, hides, base = 0, sweep.hides, self._blocks.arena.base
-        if self._open and self._open.swept < hides:
-            self._close_run()
-        while stale := [each for each in self.runs if each.swept < hides]:
-            for each in filter(self.runs.__contains__, stale):
-                stays = sweep.stays
-                known = ffi.new(KNOWN_POINTER, (stays, stays, self.rows.high_water))
-                effort += STEP_BYTES // _RUNS_A_STEP
-                if not lib.check_run(base, described(each.packed), known, False):
-                    each.swept = hides
-                elif each.postings <= _ON_LOOP_SWEEP_POSTINGS:
-                    self._replace_runs([each], runs.without_dead(self._blocks, each, stays, hides))
-                    effort += 4 * each.postings
-                else:
-                    await self._rewrite([each], partial(runs.without_dead, self._blocks, each, stays, hides), run)
-                if effort >= STEP_BYTES:
-                    self.publish()
-                    await pause()
-                    effort = 0
-        self.publish()
-
-    async def _rewrite(self, old: list[Run], work: Callable[[], Run], run: OnThread) -> None:
-        self._withdraw(old)
-        self.publish()
-        self._replace_runs(old, await run(work))
-
-    def _withdraw(self, old: list[Run]) -> None:
-        for run in old:
-            if run in (waiting := self._tiers.get(run.tier, [])):
-                waiting.remove(run)
-
-    def _replace_runs(self, old: list[Run], new: Run) -> None:
-        self._withdraw(old)
-        for run in old:
-            del self.runs[run]
-            self._blocks.retire(run.at)
-        if not new.documents:
-            self._blocks.free(new.at)
-            return
-        self.runs[new] = new.packed
-        if tier := new.tier:
-            self._tiers.setdefault(tier, []).append(new)
+    async def sweep_runs(self, run: OnThread, pause: Callable[[], Awaitable[None]]) -> None:
+        await self.postings.sweep(run, self.publish, pause)
 
 
 def _lanes_of(loose: list[Loose]) -> Array:

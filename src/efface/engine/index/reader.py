@@ -1,9 +1,9 @@
 """A serving process's side of the index: searches run straight from shared memory, with no lock and no hop.
 
 A search sees every add and hide that returned before it began. It reads the disk only for rows that did not fit in the
-memory budget. One reader serves one thread. A search that is asked to be brief raises `TooLong` if it has many words
-and many rows to look for them in, or many rows to read from the disk. One that is given a number of `starts` raises
-`Interrupted` if the writer spoils them all.
+memory budget. One reader serves one thread. A search that is asked to be brief raises `TooLong` if its words and its
+filter have many postings to read, or it has many rows to read from the disk. One that is given a number of `starts`
+raises `Interrupted` if the writer spoils them all.
 """
 
 import math
@@ -21,12 +21,12 @@ import numpy as np
 from efface.api.limits import HITS
 from efface.engine.index.arena import ANY_TENANT, GENERATION, LIVE, ROOT, SWAPS, WORDS, Arena, scope_of
 from efface.engine.index.batch import ANY_KIND, RECORD
-from efface.engine.index.filters import Filter, plain_kinds
+from efface.engine.index.filters import ANY_BUDGET, kinds_of, packed_filter
 from efface.engine.index.hits import encode_hit, make_hit
 from efface.engine.index.kernel import SIGNS, Array, Pointer, ffi, lib, u8, u16
 from efface.engine.index.merging import PRECISE, final_reply, merge
 from efface.engine.index.payloads import ON_DISK
-from efface.engine.index.runs import RUN_FORMAT
+from efface.engine.index.rows import MOST_ROWS
 from efface.engine.index.terms import query_words
 from efface.engine.query import TIE, Gathered, Guests, Interrupted, Matches, Query, Ranking, Statistics, TooLong
 
@@ -40,12 +40,12 @@ _REPLY_BYTES = 1 << 20
 _USUAL_CANDIDATES = 100  # The rule is calibrated for this many. Asking for more buys more effort.
 _ROWS_A_HIT = 16
 _LEAST_THINNED_ROWS = 4096  # Thinned out, a query's neighbours lie farther from its centroids.
-_SCANS_A_RESCORING = 24  # what scoring one fine vector costs, in codes scanned
 _BRIEF_READS = 512  # of rows on disk, beyond those that the answer takes
 _FEW_TERMS = 32
-_BRIEF_PAIRS = 2_000_000  # of a term and a row, or of two terms, if there are more than a few
+_BRIEF_PAIRS, _ROWS_A_PAIR = 2_000_000, 64  # of a term and some rows, or of two terms, if there are more than a few
+_BRIEF_POSTINGS = 6_000_000  # about four milliseconds
 
-_REQUEST, _SOURCE = struct.Struct("8If2If2I"), struct.Struct("6Q2I")  # as in native/api.h
+_REQUEST, _SOURCE = struct.Struct("9If2If2I"), struct.Struct("7Q2I")  # as in native/api.h
 _SKIPPED = bytes(_REQUEST.size)
 _PART_BYTES = ffi.sizeof("Part")
 _FOUND = np.dtype([("rank", "i8"), *((name, "u8") for name in ("row", "place", "origin", "id"))])
@@ -73,6 +73,7 @@ class Work(NamedTuple):
 
     scanned: int
     rescored: int
+    postings: int  # as many as take as long as all the work for words and filters
 
 
 class Chunks(Protocol):
@@ -93,6 +94,7 @@ class _Live(NamedTuple):
     marks: bytearray  # a byte for each row
     rows: int
     words: int
+    runs: tuple[int, int]  # where they were listed then, and how many: a merge leaves out the rows hidden since
 
 
 class _Found(NamedTuple):
@@ -110,9 +112,10 @@ class IndexReader:
         self._arena = arena = Arena(arena_fd)
         self._pin = arena.pin_word(slot, thread)
         self._work, self._replies = ffi.new("Work *"), ffi.new("char[]", _REPLY_BYTES)
+        self._marks, self._postings_read = u8(np.empty(MOST_ROWS, np.uint8)), 0  # most of it is never touched
         self._written = ffi.buffer(self._replies)
         shared = {"arena": arena.base, "signs": SIGNS, "pin": arena.word_pointer + self._pin, "seed": arena.seed}
-        self._reader = ffi.new("Reader *", {**shared, "work": self._work})
+        self._reader = ffi.new("Reader *", {**shared, "work": self._work, "marks": self._marks})
         self._chunks = chunks
         self._changes = arena.changes
         self._entries: dict[Name, list[int]] = {}
@@ -125,7 +128,7 @@ class IndexReader:
     def search_plain(self, searches: Sequence[tuple[Sequence[int], bytes, Query]]) -> list[bytes]:
         """The hits of many (shards, tenant, query) in one call. Empty for each that needs `search` after all.
 
-        Those are long, or filter by more than whether a hit is a record's, or have their rows on disk.
+        Those are long, or come after the batch has taken long, or have their rows on disk.
         """
         packed: list[bytes] = []
         pin = self._enter(ANY_TENANT)
@@ -133,23 +136,20 @@ class IndexReader:
         try:
             for shards, tenant, query in searches:
                 is_plain = query.kinds is None and query.subject is None and not query.meta
-                if not (kinds := ANY_KIND if is_plain else plain_kinds(query)) or (on_disk and tenant in on_disk):
+                kinds, filter_ = (ANY_KIND, b"") if is_plain else (kinds_of(query), packed_filter(query))
+                if on_disk and tenant in on_disk:
                     packed.append(_SKIPPED)
                     continue
                 sources = known.get((shards[0], tenant)) if len(shards) == 1 else None
                 sources = sources or b"".join([self._sources_of((shard, tenant)) for shard in shards])
-                vector, text = query.vector or b"", query_words(query.text) if query.text else b""
+                vector, text = query.vector or b"", query_words(query.text, query.language) if query.text else b""
                 if text and self._is_long(text, (at for shard in shards for at in self._entries_of((shard, tenant)))):
                     packed.append(_SKIPPED)
                     continue
-                packed += (
-                    _head(len(sources), len(vector), len(text), 0, query.k, query.candidates, 0, kinds),
-                    sources,
-                    vector,
-                    text,
-                )
+                sizes, flags = (len(sources), len(vector), len(text), 0, len(filter_)), lib.ALL_WORDS * query.all_words
+                packed += _head(*sizes, query.k, query.candidates, flags, kinds), sources, vector, text, filter_
             ends = ffi.new("uint32_t[]", len(searches) + 1)
-            lib.search(self._reader, b"".join(packed), len(searches), self._replies, _REPLY_BYTES, ends + 1)
+            self._ask(b"".join(packed), len(searches), ends + 1, _BRIEF_POSTINGS)
         finally:
             is_valid = self._leave(pin)
         if not is_valid or self._arena.changes != self._changes:
@@ -234,7 +234,7 @@ class IndexReader:
     @property
     def work(self) -> Work:
         """What this reader has done since it was opened."""
-        return Work(self._reader.scanned, self._reader.rescored)
+        return Work(self._reader.scanned, self._reader.rescored, self._postings_read)
 
     # The directory and the pin
 
@@ -271,7 +271,7 @@ class IndexReader:
         """A search that overlaps a replacement could see both versions, or neither. So it is made again, of the rows
         that were live at one moment between two. None if the writer leaves no such moment."""
         arena, scopes = self._arena, {scope_of(tenant) for _, tenant in slices}
-        is_steady = guests is not None or not plain_kinds(query)  # these work on a copy anyway
+        is_steady = guests is not None  # it works on a copy anyway
         spoiled = 0
         while spoiled < self._starts:
             pin = self._enter(min(scopes) if len(scopes) == 1 else ANY_TENANT)
@@ -325,16 +325,16 @@ class IndexReader:
         return None
 
     def _live(self, entry: int) -> _Live:
-        arena, (part, _) = self._arena, self._part(entry)
+        arena, (part, runs_at) = self._arena, self._part(entry)
         marks = bytearray(arena.bytes[part.live : part.live + part.capacity])
-        return _Live(marks, arena.words[entry // 8 + LIVE], arena.words[entry // 8 + WORDS])
+        return _Live(marks, arena.words[entry // 8 + LIVE], arena.words[entry // 8 + WORDS], (runs_at, part.runs))
 
     def _without(self, guests: Guests, entry: int, live: _Live) -> _Live:
         """It is counted anew, since guests come and go while nothing changes for the tenant."""
         (part, _), tally = self._part(entry), ffi.new("uint64_t[2]")
         rows, count = ffi.cast("Row *", self._arena.base + part.rows), min(len(live.marks), part.capacity)
         lib.leave_out(rows, u8(live.marks), count, RECORD, guests.first, guests.end, tally)
-        return _Live(live.marks, *tally)
+        return _Live(live.marks, tally[0], tally[1], live.runs)
 
     def _part(self, entry: int) -> tuple[Pointer, int]:
         """A copy of it, and where its runs are."""
@@ -355,22 +355,22 @@ class IndexReader:
     def _search(self, entries: list[int], lives: list[_Live] | None, query: Query, flags: int) -> bytes | _Found:
         if not entries:
             return b"[]"
-        vector, text = query.vector or b"", query_words(query.text) if query.text else b""
+        vector, text = query.vector or b"", query_words(query.text, query.language) if query.text else b""
         if self._is_brief and self._is_long(text, entries):
             raise TooLong
-        kinds, kept = plain_kinds(query), list[Pointer]()
-        filter_ = None if kinds else Filter(query)
+        kinds, filter_, kept = kinds_of(query), packed_filter(query), list[Pointer]()
         if lives is None:
             sources = list(map(_shared_source, entries))
         else:
-            sources = [self._source(*each, kinds, filter_, kept) for each in zip(entries, lives, strict=True)]
+            sources = [self._source(*each, kinds, kept) for each in zip(entries, lives, strict=True)]
         given = query.statistics
         statistics = array("Q", [given.rows, given.words, *given.rows_by_term]).tobytes() if given else b""
-        asked = query.k, query.candidates, flags | lib.DESPITE_SWAPS, kinds or ANY_KIND
-        head = _head(len(entries) * _SOURCE.size, len(vector), len(text), len(statistics), *asked)
-        end, work = ffi.new("uint32_t *"), self._work
-        request = b"".join([head, *sources, vector, text, statistics])
-        lib.search(self._reader, request, 1, self._replies, _REPLY_BYTES, end)
+        asked = flags | lib.DESPITE_SWAPS | lib.ALL_WORDS * query.all_words | lib.ONLY_COUNT * query.only_count
+        sizes = len(entries) * _SOURCE.size, len(vector), len(text), len(statistics), len(filter_)
+        head, end, work = _head(*sizes, query.k, query.candidates, asked, kinds), ffi.new("uint32_t *"), self._work
+        request = b"".join([head, *sources, vector, text, statistics, filter_])
+        if not self._ask(request, 1, end, _BRIEF_POSTINGS if self._is_brief else ANY_BUDGET):
+            raise TooLong
         if end[0]:
             return bytes(self._written[: end[0]])
         counts = np.empty(work.matches.count * work.terms if flags else 0, np.uint16)
@@ -382,26 +382,25 @@ class IndexReader:
         nearest, matches = (self._rows(best, entries) for best in (work.nearest, work.matches))
         return _Found(nearest, estimates, folders, matches, counts.tobytes())
 
+    def _ask(self, requests: bytes, count: int, ends: Pointer, budget: int) -> bool:
+        """Whether the budget was enough."""
+        self._reader.budget = budget
+        lib.search(self._reader, requests, count, self._replies, _REPLY_BYTES, ends)
+        self._postings_read += budget - (left := self._reader.budget)
+        return bool(left > 0)
+
     def _is_long(self, words: bytes, entries: Iterable[int]) -> bool:
         if len(words) <= 2 * _FEW_TERMS or (terms := len({*words.split(b"\0")} - {b""})) <= _FEW_TERMS:
             return False
         rows: int = sum(self._arena.words[entry // 8 + LIVE] for entry in entries)
-        return terms * (terms + rows) > _BRIEF_PAIRS
+        return terms * (terms + rows // _ROWS_A_PAIR) > _BRIEF_PAIRS
 
-    def _source(self, entry: int, live: _Live, kinds: int, filter_: Filter | None, kept: list[Pointer]) -> bytes:
+    def _source(self, entry: int, live: _Live, kinds: int, kept: list[Pointer]) -> bytes:
         """`kept` keeps the arrays that the source points to."""
         marks = live.marks
         kept.append(u8(marks))
-        counted = _address(kept[-1]), live.rows, live.words, len(marks)
-        if filter_ is None:
-            count = len(marks) - marks.count(0) if kinds == ANY_KIND else marks.count(kinds)
-            return _SOURCE.pack(entry, _address(kept[-1]), 0, *counted, count)
-        part, runs_at = self._part(entry)
-        allowed, count, few = filter_.allowed(self._arena, marks, self._copy_held(runs_at, part.runs * RUN_FORMAT.size))
-        kept += allowed, few
-        scanned = min(1, max(part.rule.usual_rows, _LEAST_THINNED_ROWS) / (count + 1)) * part.capacity
-        is_exact = few and not part.on_disk and count * _SCANS_A_RESCORING < scanned
-        return _SOURCE.pack(entry, _address(allowed), _address(few) if is_exact else 0, *counted, count)
+        count, at = len(marks) - marks.count(0) if kinds == ANY_KIND else marks.count(kinds), _address(kept[-1])
+        return _SOURCE.pack(entry, at, at, live.rows, live.words, *live.runs, len(marks), count)
 
     def _rows(self, best: Pointer, entries: list[int]) -> list[_Row]:
         if not best.count:
@@ -457,6 +456,7 @@ def _head(
     vector_bytes: int,
     text_bytes: int,
     statistics_bytes: int,
+    filter_bytes: int,
     k: int,
     candidates: int,
     flags: int,
@@ -466,12 +466,13 @@ def _head(
     k, deep = max(k, 1), max(k, candidates, 1)
     if deep > HITS:
         raise ValueError(f"a search has at most {HITS} hits and candidates")
-    depth = deep if text_bytes and (vector_bytes or flags & lib.FOR_MERGE) else k  # in a fusion, each rank counts
+    # In a fusion each rank counts, and under another node's statistics the order may change.
+    depth = deep if text_bytes and (vector_bytes or (flags & lib.FOR_MERGE and not statistics_bytes)) else k
     effort = max(candidates / _USUAL_CANDIDATES, math.sqrt(depth / lib.REHEARSED))
     rows = max(candidates, _ROWS_A_HIT * depth)
     usual = (0.25, rows, False) if effort <= 1 else (1.5 * effort, rows, True)
     thinned = 1.5 * max(effort, 1), max(_LEAST_THINNED_ROWS, _ROWS_A_HIT * depth), True
-    sizes = source_bytes // _SOURCE.size, vector_bytes, text_bytes, statistics_bytes
+    sizes = source_bytes // _SOURCE.size, vector_bytes, text_bytes, statistics_bytes, filter_bytes
     return _REQUEST.pack(*sizes, k, depth, flags, kinds, *usual, *thinned)
 
 
@@ -481,7 +482,7 @@ def _found(found: Pointer, count: int) -> Array:
 
 def _shared_source(entry: int) -> bytes:
     """The kernel reads all else from the arena."""
-    return _SOURCE.pack(entry, 0, 0, 0, 0, 0, 0, 0)
+    return _SOURCE.pack(entry, 0, 0, 0, 0, 0, 0, 0, 0)
 
 
 def _address(pointer: Pointer) -> int:

@@ -1,27 +1,26 @@
-"""A run is an immutable inverted index over some rows, which it numbers from 0 as its documents.
+"""A run is an inverted index over some rows, which it numbers from 0 as its documents. Only hashes of words are kept.
 
-New rows are appended to an open run, whose words are not yet sorted. When that is full it becomes a run, and four of a
-size are merged. Filters are terms too.
+New rows are appended to an open run, whose words are not yet sorted. In any other, only the bits that say which
+documents are hidden ever change. Tags are terms too. native/runs.h has the layout.
 """
 
 import struct
 from functools import partial
+from itertools import accumulate
 
 import numpy as np
 from msgspec import Struct
 
-from efface.base.digests import DIGEST_BYTES
 from efface.engine.index.arena import Arena
 from efface.engine.index.batch import Batch
 from efface.engine.index.heap import Blocks
-from efface.engine.index.kernel import Pointer, ffi, lib, u8, u32, u64
+from efface.engine.index.kernel import Array, Pointer, ffi, lib, u32, u64
 from efface.engine.index.rows import MOST_ROWS, Rows
+from efface.engine.index.values import OPEN_ENTRY, Values, open_entries, rewrite_values, write_values
 
-RUNS_A_MERGE = 4
-RUN_FORMAT = struct.Struct("Q4I")  # Run in native/api.h
-
-_FULL_POSTINGS, _FULL_DOCUMENTS = 1 << 18, 16_000  # Never merged again, which bounds what erasing one row rewrites.
-RUN_POINTER, _RUNS = ffi.typeof("Run *"), ffi.typeof("Run[]")
+RUN_FORMAT, RUN_POINTER = struct.Struct("2Q8I"), ffi.typeof("Run *")
+_TERM_BYTES = 12
+_POSTINGS_A_VALUE = 16  # in the time that rewriting takes
 
 described = partial(ffi.from_buffer, RUN_POINTER)
 
@@ -29,18 +28,24 @@ described = partial(ffi.from_buffer, RUN_POINTER)
 class Run(Struct, eq=False, gc=False):
     at: int
     documents: int
-    postings: int
+    postings: int  # the room that they take, with the columns, in postings
     terms: int
-    room: int
-    swept: int  # it holds none of the first so many rows that the part hid
-    packed: bytes
+    values: Values
+    words: int  # at least as many as it would have postings if it had no columns
     proven: bool = False  # only for the inspection
 
     @property
-    def tier(self) -> int | None:
-        if self.postings >= _FULL_POSTINGS or self.documents >= _FULL_DOCUMENTS:
-            return None
-        return max(self.postings, self.documents, 64).bit_length() // 2
+    def effort(self) -> int:
+        """Of rewriting it, in postings."""
+        return self.postings + self.values.holders + _POSTINGS_A_VALUE * self.values.distinct
+
+    @property
+    def most_documents(self) -> int:
+        return self.documents
+
+    def packed(self) -> bytes:
+        counts = self.documents, self.documents, self.postings, self.terms, self.postings
+        return RUN_FORMAT.pack(self.at, *self.values, *counts)
 
 
 class Scratch:
@@ -52,69 +57,110 @@ class Scratch:
 
 
 class OpenRun:
-    __slots__ = ("at", "documents", "most_documents", "postings", "room", "swept")
+    __slots__ = ("at", "documents", "most_documents", "most_values", "postings", "room", "values", "values_at")
 
-    def __init__(self, blocks: Blocks, documents: int, postings: int, swept: int) -> None:
-        self.most_documents, self.room, self.swept = documents, postings + -postings % 32, swept
-        self.at = blocks.take(_size(documents, self.room, self.room))
-        self.documents = self.postings = 0
+    def __init__(self, blocks: Blocks, documents: int, postings: int, values: int) -> None:
+        self.most_documents, self.room, self.most_values = documents, postings + -postings % 32, values
+        size = _size(documents, self.room, 8 * self.room)
+        self.at = blocks.take(size + values * OPEN_ENTRY.itemsize)
+        self.values_at = self.at + size
+        self.documents = self.postings = self.values = 0
 
     def packed(self) -> bytes:
-        return RUN_FORMAT.pack(self.at, self.most_documents, self.postings, lib.OPEN, self.room)
+        counts = self.most_documents, self.documents, self.postings, lib.OPEN, self.room
+        return RUN_FORMAT.pack(self.at, self.values_at, self.values, 0, lib.VALUE_BYTES, *counts)
 
     def has_room(self, batch: Batch) -> bool:
-        return self.documents + batch.rows <= self.most_documents and self.postings + batch.most_postings <= self.room
+        return (
+            self.documents + batch.rows <= self.most_documents
+            and self.postings + batch.most_postings <= self.room
+            and self.values + batch.value_count <= self.most_values
+        )
 
-    def append(self, arena: Arena, run: Pointer, batch: Batch, rows: Rows, numbers: Pointer) -> None:
+    def append(
+        self, arena: Arena, run: Pointer, batch: Batch, rows: Rows, numbers: Pointer, homes: Pointer, place: int
+    ) -> None:
         """`run` points to a copy of `packed`, which is brought up to date last."""
+        if batch.value_count:
+            firsts = accumulate(batch.chunk_counts, initial=self.documents)
+            entries = b"".join(map(open_entries, batch.values, firsts))
+            start = self.values_at + self.values * OPEN_ENTRY.itemsize
+            arena.bytes[start : start + batch.value_count * OPEN_ENTRY.itemsize] = entries
+            run.values = self.values = self.values + batch.value_count
         words = batch.words, batch.tags, batch.tag_counts, arena.seed
-        lib.append_words(arena.base, run, self.documents, *words, rows.pointer, numbers, batch.rows)
-        self.documents, self.postings = self.documents + batch.rows, run.postings
+        lib.append_words(arena.base, run, *words, rows.pointer, numbers, batch.rows, homes, place)
+        self.documents, self.postings = run.filled, run.postings
 
     def sorted(self, blocks: Blocks) -> Run:
-        hashes = blocks.arena.array(self.at + _size(self.most_documents, self.room, 0), self.postings, np.uint64)
-        order = hashes & 0xFFFFFFFF << 32
-        order |= np.arange(self.postings, dtype=np.uint64)
+        arena, postings = blocks.arena, self.postings
+        order = arena.array(self.at + _size(self.most_documents, self.room, 0), postings, np.uint64) & 0xFFFFFFFF << 32
+        order |= np.arange(postings, dtype=np.uint64)
         order.sort()
-        run = _begin(blocks, self.documents, self.postings, self.postings)
-        lib.pack_run(blocks.arena.base, run, described(self.packed()), u64(order))
+        run = _begin(blocks, self.documents, postings, postings, self.values * (OPEN_ENTRY.itemsize + 2))
+        lib.pack_run(arena.base, run, described(self.packed()), u64(order))
         order.fill(0)
-        return _finish(blocks, run, self.swept)
+        values = Values()
+        if self.values:
+            entries, ends = arena.array(self.values_at, self.values, OPEN_ENTRY), np.arange(1, self.values + 1)
+            values = write_values(arena, _end(run), entries["value"], ends, entries["end"].astype(np.uint16))
+        return _finish(blocks, run, values, postings)
 
 
-def merge(blocks: Blocks, runs: list[Run]) -> Run:
-    documents, postings, terms, swept, packed = zip(
-        *[(run.documents, run.postings, run.terms, run.swept, run.packed) for run in runs], strict=True
-    )
-    run = _begin(blocks, sum(documents), sum(postings), sum(terms))
-    lib.merge_runs(blocks.arena.base, run, described(b"".join(packed)))
-    return _finish(blocks, run, min(swept))
+def hidden_in(arena: Arena, run: Run | OpenRun) -> bytes:
+    """A bit for each document, as they are now."""
+    return bytes(arena.bytes[run.at : run.at + 8 * blocks_of(run.documents)])
 
 
-def without_dead(blocks: Blocks, old: Run, live: Pointer, swept: int) -> Run:
-    """A copy with only the live documents, and only the terms that those hold."""
-    run = _begin(blocks, old.documents + 1, old.postings, old.terms + 1)
-    scratch = np.empty(old.documents + old.postings + 1, np.uint32)
-    lib.filter_run(blocks.arena.base, run, described(old.packed), live, u32(scratch))
-    return _finish(blocks, run, swept)
+def as_flags(bits: bytes, documents: int) -> Array:
+    return np.unpackbits(np.frombuffer(bits, np.uint8), count=documents, bitorder="little").view(bool)
 
 
-def mark_tagged(arena: Arena, runs: bytes, tags: bytes, among: Pointer, marks: bytearray, listed: Pointer) -> int:
-    """Copies the byte in `among` of each row that carries any of the tags. Counts the new marks, and lists some."""
-    some, asked = ffi.from_buffer(_RUNS, runs), (tags, len(tags) // DIGEST_BYTES, arena.seed)
-    return int(lib.tagged_rows(arena.base, some, len(some), *asked, among, u8(marks), len(marks), listed, len(listed)))
+def rows_of(arena: Arena, run: Run | OpenRun) -> Array:
+    return arena.array(run.at + 16 * blocks_of(run.most_documents), 2 * run.documents, np.uint32)[::2]
 
 
-def _size(documents: int, room: int, terms: int) -> int:
-    return 8 * documents + 4 * room + 12 * terms
+def rewrite(blocks: Blocks, olds: list[Run], gone: list[bytes]) -> Run:
+    """One run without the documents whose bits are set, and with only the terms and values that the others hold."""
+    arena, words = blocks.arena, sum([old.words for old in olds])
+    stays = ~np.concatenate([as_flags(bits, old.documents) for old, bits in zip(olds, gone, strict=True)])
+    documents = int(np.count_nonzero(stays))
+    # A term is written out before it is known whether a column would be smaller, or the other way round.
+    room = (words if len(olds) > 1 else olds[0].postings + lib.COLUMN_SAVING * _most_columns(olds[0])) + documents + 16
+    widest = max([old.values.width for old in olds])
+    value_bytes = sum([old.values._replace(width=widest).size for old in olds])
+    run = _begin(blocks, documents, room, sum([old.terms for old in olds]), value_bytes)
+    packed = described(b"".join([old.packed() for old in olds]))
+    lib.rewrite_runs(arena.base, run, packed, len(olds), u64(b"".join(gone)))
+    firsts = accumulate([old.documents for old in olds], initial=0)
+    values = rewrite_values(arena, _end(run), list(zip([old.values for old in olds], firsts, strict=False)), stays)
+    return _finish(blocks, run, values, min(words, 17 * run.postings))
 
 
-def _begin(blocks: Blocks, documents: int, room: int, most_terms: int) -> Pointer:
-    return ffi.new(RUN_POINTER, (blocks.take(_size(documents, room, most_terms)), documents, 0, 0, room))
+def blocks_of(documents: int) -> int:
+    return (documents + 63) // 64
 
 
-def _finish(blocks: Blocks, run: Pointer, swept: int) -> Run:
-    packed = ffi.buffer(run)[:]
-    at, documents, postings, terms, room = RUN_FORMAT.unpack(packed)
-    blocks.shrink(at, _size(documents, room, terms))
-    return Run(at, documents, postings, terms, room, swept, packed)
+def _most_columns(run: Run) -> int:
+    return min(run.terms, run.postings // (4 * blocks_of(run.documents)))
+
+
+def _size(documents: int, room: int, term_bytes: int) -> int:
+    return 16 * blocks_of(documents) + 9 * documents + -documents % 8 + 4 * room + term_bytes
+
+
+def _term_bytes(terms: int) -> int:
+    return int(_TERM_BYTES * terms + 4 * (terms // lib.BUCKET_TERMS + 2))
+
+
+def _begin(blocks: Blocks, documents: int, room: int, most_terms: int, value_bytes: int) -> Pointer:
+    at = blocks.take(_size(documents, room, _term_bytes(most_terms)) + value_bytes)
+    return ffi.new(RUN_POINTER, {"at": at, "documents": documents, "filled": documents, "room": room})
+
+
+def _end(run: Pointer) -> int:
+    return int(run.at + _size(run.documents, run.postings, _term_bytes(run.terms)))
+
+
+def _finish(blocks: Blocks, run: Pointer, values: Values, words: int) -> Run:
+    blocks.shrink(run.at, _end(run) - run.at + values.size)
+    return Run(run.at, run.documents, run.postings, run.terms, values, words)

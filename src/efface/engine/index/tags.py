@@ -1,120 +1,112 @@
-"""The tags that filters match. An item carries some, and a filter asks for one of each group of them.
+"""What filters match: an item's tags, for what it equals and which keys it has, and its values, for ranges.
 
-A number or a text also carries a tag for each of its first bytes, in an encoding that keeps its order. A range is then
-a bounded group of tags, whatever it holds, and the scan sees only rows that match (journal/filters.md).
+A value is a digest of its key and type, then bytes that sort as the number or the text does. None of them is zero.
 """
 
 import hashlib
 import struct
-from collections.abc import Callable, Iterator, Mapping
-from typing import Any
+from collections.abc import Callable, Mapping
+from typing import Any, NamedTuple
 
 import msgspec
 
-from efface.api.conditions import is_operation
+from efface.api.conditions import LOWER, UPPER, is_operation
 from efface.api.limits import BOUND_BYTES
 from efface.base.digests import DIGEST_BYTES
 
-_DEPTH = 1 + BOUND_BYTES + 1  # the type, a bound, and the zero that makes it the next value after itself
-_BYTES = [bytes([byte]) for byte in range(256)]
+_FIELD_BYTES = 7
+_RAISED = bytes([*range(1, 256), 255])  # no text has the byte 255
+_PAST_ALL = b"\xff"
 _encode_sorted = msgspec.json.Encoder(order="sorted").encode
+
+
+class Condition(NamedTuple):
+    """An item meets it with one of the `tags`, with none of those that it is `without`, or with a value in a range."""
+
+    tags: tuple[bytes, ...] = ()
+    without: tuple[bytes, ...] = ()
+    low: bytes = b""
+    high: bytes = b""  # the first that is too high
 
 
 def tag(family: bytes, value: bytes) -> bytes:
     return hashlib.blake2b(value, digest_size=DIGEST_BYTES, person=family).digest()
 
 
+ARTIFACT_TAG = tag(b"artifact", b"")
+
+
 def label_tag(label: str) -> bytes:
     return tag(b"label", label.encode())
 
 
-def meta_tags(meta: Mapping[str, Any]) -> bytes:
-    """What a record carries. A list matches if an element does."""
-    tags = []
+def meta_terms(meta: Mapping[str, Any]) -> tuple[list[bytes], list[bytes]]:
+    """The tags and the values that an item carries. A list matches if an element does."""
+    tags, values = [], []
     for name, stored in meta.items():
-        field = tag(b"field", name.encode())
+        tags.append(field := _field_tag(name))
         for value in stored if isinstance(stored, list) else (stored,):
-            path = _path(value)
-            tags.append(tag(b"equal", field + path))
+            tags.append(tag(b"equal", field + (path := _path(value))))
             if type(value) in (str, int, float):
-                state = _trie(field + path[:1])
-                for byte in path[1:_DEPTH]:
-                    tags.append(state.digest() + _BYTES[byte])
-                    state.update(_BYTES[byte])
-    return b"".join(tags)
+                values.append(_ordered(field, path))
+    return tags, values
 
 
-def filter_tags(subject: bytes | None, meta: Mapping[str, Any] | None) -> list[bytes]:
-    """What a filter asks for: one tag of each of these groups."""
-    groups = [subject] if subject else []
-    for name, condition in (meta or {}).items():
-        field = tag(b"field", name.encode())
-        if _is_range(condition):
-            groups.append(b"".join(_range(field, condition)))
-        else:
-            groups.append(b"".join([tag(b"equal", field + _path(value)) for value in _choices(condition)]))
-    return groups
+def meta_conditions(meta: Mapping[str, Any]) -> list[Condition]:
+    """What a filter asks for. An item must meet them all."""
+    conditions = []
+    for name, asked in meta.items():
+        field = _field_tag(name)
+        operands = asked if is_operation(asked) else {"$in": [asked]}
+        if "$in" in operands:
+            conditions.append(Condition(_equal_tags(field, operands["$in"])))
+        if others := [*operands.get("$nin", ()), *([operands["$ne"]] if "$ne" in operands else ())]:
+            conditions.append(Condition(without=_equal_tags(field, others)))
+        if "$exists" in operands:
+            conditions.append(Condition((field,)) if operands["$exists"] else Condition(without=(field,)))
+        if bounds := {operator: _path(operands[operator]) for operator in (*LOWER, *UPPER) if operator in operands}:
+            conditions.append(_range(field, bounds))
+    return conditions
 
 
-def meta_test(conditions: Mapping[str, Any]) -> Callable[[Mapping[str, Any]], bool]:
-    """Tells whether a record's `meta` meets the conditions, as its tags would, and without making them."""
-    tests = [(name, _path_test(condition)) for name, condition in conditions.items()]
+def meta_test(asked: Mapping[str, Any]) -> Callable[[Mapping[str, Any]], bool]:
+    """Tells whether an item's `meta` meets the conditions, as the index would."""
+    conditions = [(set(tags), set(without), low, high) for tags, without, low, high in meta_conditions(asked)]
 
     def passes(meta: Mapping[str, Any]) -> bool:
-        for name, test in tests:
-            stored = meta.get(name, [])
-            if not any(test(_path(value)) for value in (stored if isinstance(stored, list) else (stored,))):
-                return False
-        return True
+        own, values = meta_terms({name: meta[name] for name in asked if name in meta})
+        return all(
+            not tags.isdisjoint(own)
+            or (without and without.isdisjoint(own))
+            or any(low <= each < high for each in values)
+            for tags, without, low, high in conditions
+        )
 
     return passes
 
 
-def _path_test(condition: Any) -> Callable[[bytes], bool]:
-    if not _is_range(condition):
-        return frozenset(map(_path, _choices(condition))).__contains__
-    kind, low, high = _limits(condition)
-    return lambda path: path[:1] == kind and (low is None or low <= path) and (high is None or path < high)
+def _field_tag(name: str) -> bytes:
+    return tag(b"field", name.encode())
 
 
-def _is_range(condition: Any) -> bool:
-    return is_operation(condition) and "$in" not in condition
+def _equal_tags(field: bytes, values: list[Any]) -> tuple[bytes, ...]:
+    return tuple([tag(b"equal", field + _path(value)) for value in values])
 
 
-def _choices(condition: Any) -> list[Any]:
-    return list(condition["$in"]) if is_operation(condition) else [condition]
+def _range(field: bytes, bounds: dict[str, bytes]) -> Condition:
+    ends = {
+        operator: _ordered(field, path) + b"\1" * (operator in ("$gt", "$lte")) for operator, path in bounds.items()
+    }
+    first = next(iter(ends.values()))[:_FIELD_BYTES]
+    return Condition(
+        low=ends.get("$gt") or ends.get("$gte") or first, high=ends.get("$lt") or ends.get("$lte") or first + _PAST_ALL
+    )
 
 
-def _limits(bounds: dict[str, Any]) -> tuple[bytes, bytes | None, bytes | None]:
-    """The type of a range's values, its first path, and the first path after it."""
-    paths = {operator: _path(bound) + b"\0" * (operator in ("$gt", "$lte")) for operator, bound in bounds.items()}
-    return next(iter(paths.values()))[:1], paths.get("$gt") or paths.get("$gte"), paths.get("$lt") or paths.get("$lte")
-
-
-def _range(field: bytes, bounds: dict[str, Any]) -> Iterator[bytes]:
-    kind, low, high = _limits(bounds)
-    return _between(field + kind, low[1:] if low else b"", high[1:] if high else None)
-
-
-def _between(stem: bytes, low: bytes, high: bytes | None) -> Iterator[bytes]:
-    """The tags of the paths that begin with the stem, and whose rest is at least `low` and less than `high`."""
-    if high is not None and high <= low:
-        return
-    if not low:
-        yield tag(b"equal", stem)
-    if low and high and low[0] == high[0]:
-        yield from _between(stem + low[:1], low[1:], high[1:])
-        return
-    if len(low) > 1:
-        yield from _between(stem + low[:1], low[1:], None)
-    if whole := _BYTES[low[0] + (len(low) > 1) if low else 0 : high[0] if high else None]:
-        yield _trie(stem).digest().join([b"", *whole])
-    if high:
-        yield from _between(stem + high[:1], b"", high[1:])
-
-
-def _trie(stem: bytes) -> hashlib.blake2b:
-    return hashlib.blake2b(stem, digest_size=DIGEST_BYTES - 1, person=b"prefix")
+def _ordered(field: bytes, path: bytes) -> bytes:
+    """One byte more than a bound has tells a text from every bound."""
+    of_type = field[:_FIELD_BYTES] if path.startswith(b"t") else field[-_FIELD_BYTES:]
+    return (of_type + path[1 : BOUND_BYTES + 2]).translate(_RAISED)
 
 
 def _path(value: object) -> bytes:
@@ -127,7 +119,7 @@ def _path(value: object) -> bytes:
     magnitude = int.from_bytes(struct.pack(">d", abs(nearest)))
     lost = value - int(nearest) if isinstance(value, int) else 0  # a float holds 53 of an integer's 64 bits
     ordered = ((1 << 63) + (-magnitude if nearest < 0 else magnitude) << 16) + lost
-    return b"n" + ordered.to_bytes(10).rstrip(b"\0")
+    return (b"n%020x" % ordered).rstrip(b"0")
 
 
 def _whole_numbers(value: object) -> object:

@@ -5,6 +5,7 @@ import unicodedata
 from collections.abc import Mapping
 
 from efface.base.escapes import has_escapes, may_have_escapes, rendered, unescaped
+from efface.base.languages import stems_of
 from efface.base.text import UNSPACED, caseless
 
 _UNSPACED = re.compile(UNSPACED + "+")
@@ -37,17 +38,29 @@ END_OF_CHUNK = 0xFF
 END = bytes(8)  # the kernel reads eight bytes at a time
 
 
-def query_words(text: str) -> bytes:
-    """Words in lower case, each followed by a zero."""
-    return _split(rendered(text) if may_have_escapes(text) else text).translate(_FOLD) + END
+Parsed = Mapping[tuple[str, str], bytes]  # what `words_of` gave for some texts and languages
 
 
-def chunk_words(texts: list[str], parsed: Mapping[str, bytes] | None = None) -> bytes:
-    """The same, with the byte 0xFF after each text and no END. `parsed` has what `delimited` gave for some of them."""
-    if all(map(str.isascii, texts)) and not may_have_escapes(joined := "\0\xff".join([*texts, ""])):
+def query_words(text: str, language: str = "") -> bytes:
+    """Words in lower case, or their stems, each followed by a zero."""
+    return _stemmed(_split(rendered(text) if may_have_escapes(text) else text).translate(_FOLD), language) + END
+
+
+def chunk_words(texts: list[str], parsed: Parsed | None = None, language: str = "") -> bytes:
+    """The same, with the byte 0xFF after each text and no END."""
+    if not language and all(map(str.isascii, texts)) and not may_have_escapes(joined := "\0\xff".join([*texts, ""])):
         return joined.encode("latin-1").translate(_FOLD)
-    each = [(parsed and parsed.get(text)) or delimited(text) for text in texts]
-    return b"\0\xff".join([*each, b""]).translate(_FOLD)
+    return b"\0\xff".join(
+        [*[(parsed and parsed.get((text, language))) or words_of(text, language) for text in texts], b""]
+    )
+
+
+def words_of(text: str, language: str) -> bytes:
+    return _stemmed(delimited(text).translate(_FOLD), language)
+
+
+def _stemmed(words: bytes, language: str) -> bytes:
+    return "\0".join(stems_of([*filter(None, words.decode().split("\0"))], language)).encode() if language else words
 
 
 def delimited(text: str) -> bytes:

@@ -17,16 +17,18 @@ from efface.base.items import Item
 from efface.engine.heads import Keys
 from efface.engine.index.arena import NAME, NAME_FORMAT, NEXT, Arena, scope_of
 from efface.engine.index.batch import Batch, Entry, Fine
+from efface.engine.index.filters import tagged_rows
 from efface.engine.index.framing import MoreTags, frames_of
 from efface.engine.index.heap import STEP_BYTES, Blocks, Heap
 from efface.engine.index.inspection import Findings, Inspection
 from efface.engine.index.kernel import Array, ffi, lib
 from efface.engine.index.lanes import Code
 from efface.engine.index.parser import Parser
-from efface.engine.index.part import NO_LIST, STEP_ROWS, OnThread, Part
+from efface.engine.index.part import NO_LIST, STEP_ROWS, Part
+from efface.engine.index.postings import OnThread
 from efface.engine.index.restoring import Restoring, worth_restoring
 from efface.engine.index.rows import MOST_ROWS, NO_ROW, Sweep
-from efface.engine.index.runs import Scratch, mark_tagged
+from efface.engine.index.runs import Scratch
 from efface.engine.storage.index_frames import NO_TRAINING, IndexFrame, ListNumbers
 from efface.engine.storage.survey import Framed
 
@@ -53,12 +55,14 @@ class IndexHeap:
     def used_bytes(self) -> int:
         return self.heap.used_bytes
 
-    def open(self, shard: int, tenant: bytes, folder: str, more_tags: MoreTags = lambda *_: []) -> "SliceIndex":
+    def open(
+        self, shard: int, tenant: bytes, folder: str, more_tags: MoreTags = lambda *_: [], language: str = ""
+    ) -> "SliceIndex":
         """`more_tags` gives an item's tags for `SliceIndex.tagged`."""
         name = shard, tenant
         if len(tenant) != DIGEST_BYTES or name in self._open:
             raise ValueError("a slice is named by a tenant's digest, and can be open only once")
-        self._open[name] = SliceIndex(self, shard, tenant, folder, more_tags)
+        self._open[name] = SliceIndex(self, shard, tenant, folder, more_tags, language)
         return self._open[name]
 
     def note_closed(self, shard: int, tenant: bytes) -> None:
@@ -109,11 +113,13 @@ class _Rowless:
 
 
 class SliceIndex:
-    def __init__(self, writer: IndexHeap, shard: int, tenant: bytes, folder: str, more_tags: MoreTags) -> None:
+    def __init__(
+        self, writer: IndexHeap, shard: int, tenant: bytes, folder: str, more_tags: MoreTags, language: str
+    ) -> None:
         self._writer, self._arena, self._name, self._folder = writer, writer.arena, (shard, tenant), folder
         self._blocks = Blocks(writer.heap, scope_of(tenant))
         self._parts: list[Part] = []
-        self._more_tags, self._rowless = more_tags, _Rowless()
+        self._more_tags, self._rowless, self.language = more_tags, _Rowless(), language
         self._dim = self._expected_rows = 0
         self._published = True
         self._closed = False
@@ -141,7 +147,7 @@ class SliceIndex:
     def frames_of(self, items: Sequence[Item]) -> list[IndexFrame]:
         """Of items that have chunks."""
         whole = [(item.head, item.body) for item in items if item.body]
-        return frames_of(whole, self._dim, self._more_tags, self._writer.parser.parsed) if whole else []
+        return frames_of(whole, self._dim, self._more_tags, self._writer.parser.parsed, self.language) if whole else []
 
     def add(self, entries: Sequence[Entry], frames: Mapping[bytes, IndexFrame] = {}) -> None:
         """Replaces by key. An item with no body or no chunks has no rows, and hides those that its key had.
@@ -262,15 +268,15 @@ class SliceIndex:
         return self._add_part()
 
     def _add(self, part: Part, batch: Batch, homes: Array | None = None) -> None:
-        self._dim, scratch = batch.dim, self._writer.scratch.rows
+        self._dim = batch.dim
         if replaced := [(other, old) for other in self._parts if (old := other.rows.find(batch.keys))]:
             part.expect_replacements()
         firsts = part.add_hidden(batch, homes)
         if replaced:
             part.count_swap()
         for other, old in replaced:
-            other.rows.hide(old, scratch)
-        part.rows.show(firsts, batch.kinds, scratch)
+            other.hide(old)
+        part.show(firsts, batch)
         self._announce()
         if replaced:
             part.count_swap()
@@ -283,7 +289,7 @@ class SliceIndex:
                 self._rowless.remove(unpack(packed))
             for part in self._parts if packed else ():
                 if firsts := part.rows.find(packed):
-                    part.rows.hide(firsts, self._writer.scratch.rows)
+                    part.hide(firsts)
                     self._announce()
 
     def retire_vectors(self) -> None:
@@ -301,11 +307,9 @@ class SliceIndex:
         if not self._published:
             return []
         keys: list[bytes] = []
-        scratch = self._writer.scratch.rows
         for part in self._parts:
-            marks, live = bytearray(part.rows.capacity), part.rows.live_pointer
-            if marks and (tagged := mark_tagged(self._arena, part.packed_runs(), tag, live, marks, scratch)):
-                found = part.rows.table.take(np.frombuffer(ffi.buffer(scratch, 4 * tagged), np.uint32))
+            if len(numbers := tagged_rows(self._arena, self._writer.scratch, part.rows, part.postings.packed(), tag)):
+                found = part.rows.table.take(numbers)
                 keys += unpack(found["key"][found["chunk"] % lib.HAS_VECTOR == 0].tobytes())
         return [*keys, *self._rowless.keys.get(tag, ())]
 
@@ -466,7 +470,7 @@ class SliceIndex:
                 return partial(part.train, max(growth, coming), run)
             if part.needs_sorting:
                 return part.sort_some
-            if part.needs_merge:
+            if part.postings.needs_merge:
                 return partial(part.merge, run)
             if part.needs_calibration:
                 return partial(part.recalibrate, run)
@@ -506,7 +510,7 @@ class SliceIndex:
                 part.is_frozen = True
                 for _ in part.sweep_lists(sweep):
                     await self._pause()
-                await part.sweep_runs(sweep, self._run_holding_blocks, self._pause)
+                await part.sweep_runs(self._run_holding_blocks, self._pause)
             await self._reclaim_all()
         finally:
             for part in self._parts:  # Only now may a lane be used again: a reader's older table still counted it.

@@ -5,17 +5,22 @@ typedef uint64_t Offset; /* from the start of the arena; 0 is "none" */
 typedef uint64_t Lanes;  /* a block's offset << 16 | a bit for each of its 16 lanes that counts */
 
 enum { MAX_DIM = 4096, MAX_LISTS = 32768, MAX_HITS = 1000, MAX_TERMS = 8192, MAX_CANDIDATES = 16384, MAX_DOCS = 65536 };
-enum { GROUP_LISTS = 32, QUEUE_BLOCKS = 256, REHEARSED = 10, HIT_BITS = 20, HAS_VECTOR = 32768, ONE = 1048576 };
-enum { MAX_ON_DISK = 32768, OPEN = 2147483647, OPEN_DOCS = 256, FOR_MERGE = 1, DESPITE_SWAPS = 2 };
+enum { GROUP_LISTS = 32, QUEUE_BLOCKS = 256, REHEARSED = 10, HIT_BITS = 20, HAS_VECTOR = 32768, ONE = 1048576,
+       MAX_FEW = 2048 };
+enum { MAX_ON_DISK = 32768, OPEN = 2147483647, OPEN_DOCS = 256, FOR_MERGE = 1, DESPITE_SWAPS = 2, ALL_WORDS = 4 };
+enum { ONLY_COUNT = 8, OPEN_POSTINGS = 4096, VALUE_BYTES = 48, BUCKET_TERMS = 4, RUNS_A_MERGE = 4, COLUMN_SAVING = 16 };
 
 /* `place` is the hit's offset << HIT_BITS | its length, or else the top bit | its locator. Before a hit lie the fine
    vector, if there is one, and the locator. `next` is the item's next row, or its own number in the last. */
 typedef struct { uint64_t key[2], place; uint32_t next; uint16_t words, chunk; } Row;
 
-/* A run is its documents, `room` for its postings (document << 16 | count << 8 | length code), and its sorted terms.
-   While `terms` is OPEN, rows are still appended, and there is a hash for each posting, which counts one word. */
-typedef struct { Offset at; uint32_t documents, postings, terms, room; } Run;
-typedef struct { uint32_t row, tie; } Document; /* the top bit of `row`: it has the tags of the one before */
+/* A posting is a document << 16 | a count << 8 | a length code; runs.h and index/values.py have the layout. While
+   `terms` is OPEN, only `filled` documents are there yet, and each posting counts one word and has a hash. */
+typedef struct { Offset at, values_at; uint32_t values, holders, width, documents, filled, postings, terms, room; } Run;
+typedef struct { uint32_t row, tie; } Document;
+typedef struct { const struct Counts *column; const uint32_t *from; size_t count; } Postings;
+/* Its tags follow it. It is met by a value in the range, by lacking all the first `negated` tags, or by any other. */
+typedef struct { uint32_t tags, negated; char low[52], high[52]; } Condition;
 
 /* List `count` holds the strays, and has no centroid. The centroids of the `groups` follow those of the lists. */
 typedef struct { Offset centroids, starts, lanes; uint32_t count, groups, blocks, spare; } Lists;
@@ -30,18 +35,15 @@ typedef struct { Offset next, root; uint64_t swaps, generation, live, words, has
 
 typedef struct { float share; uint32_t rows, any_group; } Effort; /* at least share * usual_rows, and `rows` */
 typedef struct {
-    uint32_t sources, vector_bytes, text_bytes, statistics_bytes, k, depth, flags, kinds;
+    uint32_t sources, vector_bytes, text_bytes, statistics_bytes, filter_bytes, k, depth, flags, kinds;
     Effort usual, thinned;
 } Request;
-/* With a filter, `allowed` has a byte for each of `rows` rows, of which `count` are set. If `few` lists those, nothing
-   is scanned. A byte must share a bit with the request's `kinds`. `counted` then has a byte for each row too, and
-   BM25's statistics are of the `live` rows that are set there, which have `words` in all. */
+/* If it fixes a part as it was at one moment, `allowed` has a byte for each of `rows` rows, of which `count` share a
+   bit with the request's `kinds`. BM25's statistics are then of the `live` rows that are `counted`, with their `words`. */
 typedef struct {
     Offset entry;
-    const uint8_t *allowed;
-    const uint32_t *few;
-    const uint8_t *counted;
-    uint64_t live, words;
+    const uint8_t *allowed, *counted;
+    uint64_t live, words, runs, run_count;
     uint32_t rows, count;
 } Source;
 
@@ -49,27 +51,29 @@ typedef struct {
 typedef struct { int64_t rank; uint64_t row, place, origin, id; } Found;
 typedef struct { uint32_t count, room; Found found[MAX_HITS]; } Best;
 typedef struct { float scale; int32_t sum; int8_t values[MAX_DIM]; } Probe;
-typedef struct { uint64_t hash, holders; float bound; uint32_t order; } Weight;
+typedef struct { uint64_t hash, holders; float bound; } Weight;
 
 /* A reader's working memory. It must be zero at first. */
 typedef struct {
     float turned[MAX_DIM];
     int32_t scores[MAX_DOCS], sums[MAX_DOCS], ranks[MAX_LISTS], estimates[MAX_CANDIDATES];
-    uint32_t touched[MAX_DOCS], made[OPEN_DOCS];
-    uint64_t candidates[MAX_CANDIDATES], ids[2000];
+    uint32_t touched[MAX_DOCS], made[OPEN_POSTINGS], later[MAX_TERMS], few[MAX_FEW];
+    uint64_t candidates[MAX_CANDIDATES], ids[2000], passing[1024];
+    Postings of[MAX_TERMS];
     Lanes route[2048], queue[QUEUE_BLOCKS];
     Weight weights[MAX_TERMS];
     Best nearest, matches, fused;
     Found on_disk[MAX_ON_DISK]; /* the best estimates of rows that are not in memory, in no order */
     Probe probe;
     uint64_t rows, words;
-    uint32_t terms, sources, on_disk_count;
+    uint32_t terms, sources, on_disk_count, made_count;
     float error, word_scale;
 } Work;
 
-/* Offsets that were read from the arena are trusted only while `*pin` is still `mine`. */
+/* Offsets that were read from the arena are trusted only while `*pin` is still `mine`. A search gives up once it has
+   done the work of `budget` postings. `marks` has room for a byte for each row of a part. */
 typedef struct { const char *arena; const float *signs; const uint64_t *pin; uint64_t mine, seed, scanned, rescored;
-                 Work *work; } Reader;
+                 int64_t budget; Work *work; uint8_t *marks; } Reader;
 
 /* For an inspection: a row may be named if it is live or excused. */
 typedef struct { const uint8_t *live, *excused; uint32_t rows; } Known;
@@ -112,17 +116,16 @@ uint64_t check_rows(const Row *rows, uint32_t from, uint32_t to, const Known *kn
 uint32_t check_page(const char *arena, Offset from, Offset to, const Row *rows, const uint32_t *owners,
                        uint32_t count, uint32_t dim);
 
-/* words.c */
-void append_words(char *arena, Run *run, uint32_t document, const char *text, const char *tags,
-                  const uint32_t *tag_counts, uint64_t seed, Row *rows, const uint32_t *numbers, uint32_t count);
+/* runs.c, filters.c and words.c */
+void append_words(char *arena, Run *run, const char *text, const char *tags, const uint32_t *tag_counts, uint64_t seed,
+                  Row *rows, const uint32_t *numbers, uint32_t count, uint32_t *homes, uint32_t place);
 void pack_run(char *arena, Run *run, const Run *open, uint64_t *order);
-void merge_runs(char *arena, Run *run, const Run *four);
-void filter_run(char *arena, Run *run, const Run *old, const uint8_t *live, uint32_t *scratch);
+void rewrite_runs(char *arena, Run *run, const Run *olds, uint32_t count, const uint64_t *gone);
+void switch_documents(char *arena, const Offset *runs, const uint32_t *homes, const uint32_t *rows, uint32_t count,
+                      int is_hidden);
 uint32_t check_run(const char *arena, const Run *run, const Known *known, int with_postings);
-uint32_t tagged_rows(const char *arena, const Run *runs, uint32_t run_count, const char *tags, uint32_t tag_count,
-                     uint64_t seed, const uint8_t *among, uint8_t *marks, uint32_t capacity, uint32_t *rows,
-                     uint32_t room);
-void read_counts(const Reader *reader, uint16_t *counts);
+uint32_t passing_rows(Reader *reader, const Source *source, const char *filter, uint32_t bytes, uint32_t *rows);
+void read_counts(Reader *reader, uint16_t *counts);
 double score_counts(Weight *weights, uint32_t terms, uint64_t rows, uint64_t words, const uint16_t *counts,
                     uint32_t hits, int32_t *scores);
 

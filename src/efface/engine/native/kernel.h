@@ -6,6 +6,9 @@
 #include <stdbool.h>
 #include <stdint.h>
 #include <string.h>
+#ifdef __AVX2__
+#include <immintrin.h>
+#endif
 
 #pragma GCC visibility push(default)
 #include "api.h"
@@ -21,10 +24,16 @@
 #define PRECISE 0x1p30f /* a final score of 1 */
 
 enum { LANES = 16, LINE = 64, ALL_LANES = 0xFFFF, CENTROID_BITS = 4, LOWEST = -4 * ONE, NOTHING = -5 * ONE };
-typedef struct __attribute__((packed)) { uint64_t hash; uint32_t end; } Term; /* its postings begin at the last's end */
+enum { LOOKUP_COST = 40, SCANS_A_RESCORING = 24 }; /* in postings, and in codes */
 
 /* One part, as a search found it. */
-typedef struct { Part part; Source source; Offset runs; uint64_t number; uint8_t kinds; bool thinned, only_live; } View;
+typedef struct {
+    Part part;
+    Source source;
+    const char *filter;
+    const uint32_t *few; /* if it lists the rows that pass, nothing is scanned */
+    uint64_t runs, number, filter_bytes, kinds, thinned, only_live, all_words;
+} View;
 
 INLINE uint32_t padded(uint32_t dim) { return (MAX(dim, 1) + 31) / 32 * 32; }
 INLINE size_t block_lines(uint32_t dim, uint32_t bits) { return 1 + padded(dim) * bits / 32; }
@@ -65,6 +74,7 @@ uint32_t places_between(const int32_t *values, size_t count, int32_t low, int32_
 int32_t floor_for(const int32_t *values, size_t count, uint32_t least, uint32_t most, int32_t low);
 void offer(const Reader *reader, Best *best, Found found);
 void read_terms(const Reader *reader, const char *text, size_t length);
-void count_holders(const Reader *reader, const View *view);
-void weigh_terms(Work *work);
-void find_matches(const Reader *reader, const View *view);
+void count_holders(Reader *reader, const View *view);
+float weigh(Weight *weights, uint32_t terms, uint64_t rows);
+void find_matches(Reader *reader, const View *view);
+void filter_for_scan(Reader *reader, View *view, uint32_t least_rows);

@@ -335,7 +335,8 @@ static View view_of(const Reader *reader, const char *sources, size_t number, ui
     view.source.rows = view.source.allowed ? MIN(view.source.rows, view.part.capacity) : view.part.capacity;
     if (view.source.allowed) view.only_live = true;
     else {
-        view.source.allowed = view.source.counted = (const uint8_t *)reader->arena + view.part.live;
+        view.source.allowed = (const uint8_t *)reader->arena + view.part.live;
+        view.source.runs = view.runs, view.source.run_count = view.part.runs;
         view.source.live = entry->live, view.source.words = entry->words;
     }
     return view;
@@ -372,22 +373,29 @@ static char *search_one(Reader *reader, Request asked, const char *sources, char
             work->rows += view.source.live, work->words += view.source.words;
             count_holders(reader, &view);
         }
-    if (work->terms) weigh_terms(work);
+    if (asked.flags & ONLY_COUNT) return out;
+    if (work->terms) work->word_scale = weigh(work->weights, work->terms, work->rows);
     if (dim) rotate(vector, dim, reader->signs, work->turned), make_probe(work->turned, dim, &work->probe);
     Scan scan = {reader, .k = MAX(asked.depth, REHEARSED), .floor = LOWEST};
     scan.depth = MAX(asked.depth, REHEARSED) * (asked.sources > 1 ? 2 : 1);
     work->sources = asked.sources;
     FOR(s, asked.sources) {
         View view = view_of(reader, sources, s, asked.kinds, &entry);
+        view.filter = vector + asked.vector_bytes + asked.text_bytes + asked.statistics_bytes;
+        view.filter_bytes = asked.filter_bytes, view.all_words = asked.flags & ALL_WORDS;
         if (work->terms) find_matches(reader, &view);
-        if (!dim || view.part.dim != dim) continue;
-        if (!view.source.few) {
+        bool has_vectors = dim && view.part.dim == dim;
+        if (has_vectors && (view.filter_bytes || view.all_words))
+            filter_for_scan(reader, &view, asked.thinned.rows), view.thinned |= view.source.count < entry.many;
+        if (reader->budget <= 0) return out;
+        if (!has_vectors) continue;
+        if (!view.few) {
             work->error = view.part.rule.scored, scan_part(&scan, &view, view.thinned ? asked.thinned : asked.usual);
             continue;
         }
         settle(&scan, dim);
         FOR(i, view.source.count) /* these are scored at once */
-            work->candidates[scan.count] = view.number << 48 | (view.part.rows + view.source.few[i] * sizeof(Row)),
+            work->candidates[scan.count] = view.number << 48 | (view.part.rows + view.few[i] * sizeof(Row)),
             work->estimates[scan.count++] = LOWEST;
         rescore(&scan, LOWEST, dim), scan.count = 0;
     }
@@ -409,11 +417,11 @@ INLINE const char *read_request(const char *at, Request *asked, const char *aren
     memcpy(asked, at, sizeof *asked);
     *first = (const Entry *)(arena + (asked->sources ? eight(at + sizeof *asked) : 0));
     return at + sizeof *asked + asked->sources * sizeof(Source) + asked->vector_bytes + asked->text_bytes +
-           asked->statistics_bytes;
+           asked->statistics_bytes + asked->filter_bytes;
 }
 
-/* Each request is followed by its sources, its vector, its words, and any statistics to score by in place of
-   the sources' own: rows, words, and each term's rows. An empty reply is left for Python to finish. */
+/* Each request is followed by its sources, its vector, its words, any statistics to score by in place of the sources'
+   own (rows, words, and each term's rows), and its filter. An empty reply is left for Python to finish. */
 void search(Reader *reader, const char *requests, uint32_t count, char *replies, uint32_t room, uint32_t *ends) {
     const char *at = requests;
     const Entry *entry;

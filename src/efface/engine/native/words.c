@@ -1,221 +1,19 @@
-/* Loops over postings: making runs, merging and filtering them, and BM25. Only hashes of words and tags are kept. */
-#include "kernel.h"
+/* A reader's loops for BM25: counting each term's holders, and finding the best matches. */
+#include "runs.h"
 
 #define K1 1.2f
 #define B 0.75f
-#define CONTINUES (1u << 31)
-typedef struct {
-    const uint32_t *from, *to;
-} Postings;
+enum { LOOKUPS_ABREAST = 64, COLUMNS_A_PASS = 64, SCORED_ABREAST = 2048 };
 
-INLINE Document *documents_of(const char *arena, const Run *run) { return (Document *)(arena + run->at); }
-INLINE uint32_t *postings_of(const char *arena, const Run *run) {
-    return (uint32_t *)(documents_of(arena, run) + run->documents);
-}
-INLINE Term *terms_of(const char *arena, const Run *run) { return (Term *)(postings_of(arena, run) + run->room); }
-INLINE uint64_t *hashes_of(const char *arena, const Run *open) {
-    return (uint64_t *)(postings_of(arena, open) + open->room);
-}
-INLINE uint32_t once_more(uint32_t posting) { return posting + ((posting >> 8 & 255) < 255) * 256; }
-INLINE uint64_t mix(uint64_t value) {
-    unsigned __int128 product = (unsigned __int128)value * 0x9E3779B97F4A7C15;
-    return (uint64_t)product ^ (uint64_t)(product >> 64);
-}
-INLINE uint64_t tag_hash(const char *tag, uint64_t seed) {
-    return mix(mix(mix(~seed ^ eight(tag)) ^ eight(tag + 8))) & ~1ull;
-}
-
-/* Hashes the word at `*text`, which ends with a zero that seven more bytes follow, and moves past it. */
-INLINE uint64_t next_word(const char **text, uint64_t seed) {
-    uint64_t some, zeros;
-    for (; some = eight(*text), !(zeros = (some - 0x0101010101010101) & ~some & 0x8080808080808080); *text += 8)
-        seed = mix(seed ^ some);
-    *text += __builtin_ctzll(zeros) / 8 + 1;
-    return mix(mix(seed ^ (some & (zeros ^ (zeros - 1))))) & ~1ull;
-}
-
-/* A length is exact up to 127, and has five bits above that. */
-INLINE uint32_t length_code(uint32_t n) {
-    uint32_t shift = 27 - __builtin_clz(n | 128);
-    return n < 128 ? n : MIN(255, 64 + 16 * shift + (n >> shift));
-}
-INLINE int32_t length_of(int32_t code) { return code < 128 ? code : (33 + code % 16 * 2) << ((code / 16 - 6) & 15); }
-
-/* Appends rows to an open run, from `document` on. Each row's words end with the byte 0xFF. */
-void append_words(char *arena, Run *run, uint32_t document, const char *text, const char *tags,
-                  const uint32_t *tag_counts, uint64_t seed, Row *rows, const uint32_t *numbers, uint32_t count) {
-    uint64_t *hashes = hashes_of(arena, run);
-    size_t end = run->postings;
-    FOR(i, count) {
-        Row *row = rows + numbers[i];
-        size_t start = end, is_first = !(row->chunk % HAS_VECTOR);
-        while ((uint8_t)*text != 0xFF)
-            if (*text) hashes[end++] = next_word(&text, seed);
-            else text++;
-        uint32_t posting = document << 16 | 1 << 8 | length_code(row->words = MIN(end - start, UINT16_MAX));
-        FOR(tag, is_first ? *tag_counts++ : 0) hashes[end++] = tag_hash(tags, seed), tags += 16;
-        for (text++; start < end; start++) postings_of(arena, run)[start] = posting;
-        documents_of(arena, run)[document++] = (Document){numbers[i] | (is_first ? 0 : CONTINUES), tie_of(row)};
-    }
-    __atomic_store_n(&run->postings, end, __ATOMIC_RELEASE);
-}
-
-/* `order` has a hash's first half << 32 | its place for each posting of the open run, sorted. So few are out of order.
- */
-void pack_run(char *arena, Run *run, const Run *open, uint64_t *order) {
-    const uint64_t *hashes = hashes_of(arena, open);
-    const uint32_t *postings = postings_of(arena, open);
-    memcpy(documents_of(arena, run), documents_of(arena, open), run->documents * sizeof(Document));
-    FOR(i, run->room) {
-        uint64_t moving = order[i], place = i;
-        for (; place && hashes[(uint32_t)order[place - 1]] > hashes[(uint32_t)moving]; place--)
-            order[place] = order[place - 1];
-        order[place] = moving;
-    }
-    uint32_t *out = postings_of(arena, run), end = 0, terms = 0, posting = 0;
-    Term *dictionary = terms_of(arena, run);
-    uint64_t last = 1;
-    FOR(i, run->room) {
-        uint64_t hash = hashes[(uint32_t)order[i]];
-        bool again = (hash == last) & (postings[(uint32_t)order[i]] >> 16 == posting >> 16);
-        posting = again ? once_more(posting) : postings[(uint32_t)order[i]];
-        end += !again, terms += hash != last;
-        out[end - 1] = posting, dictionary[terms - 1] = (Term){last = hash, end};
-    }
-    run->postings = end, run->terms = terms;
-}
-
-void merge_runs(char *arena, Run *run, const Run *four) {
-    struct {
-        const Term *term, *end;
-        const uint32_t *postings;
-        uint32_t from, base;
-    } ins[4];
-    uint64_t heads[4], last = 1;
-    uint32_t *out = postings_of(arena, run), end = 0, terms = 0, base = 0, left = 0;
-    Term *dictionary = terms_of(arena, run);
-    FOR(i, 4) {
-        const Term *first = terms_of(arena, four + i);
-        ins[i] = (__typeof__(*ins)){first, first + four[i].terms, postings_of(arena, four + i), 0, base << 16};
-        memcpy(documents_of(arena, run) + base, documents_of(arena, four + i), four[i].documents * sizeof(Document));
-        heads[i] = four[i].terms ? first->hash : UINT64_MAX, base += four[i].documents, left += four[i].terms;
-    }
-    for (; left; left--) {
-        size_t low = heads[1] < heads[0], high = 2 + (heads[3] < heads[2]), i = heads[high] < heads[low] ? high : low;
-        uint32_t count = ins[i].term->end - ins[i].from, shift = ins[i].base;
-        const uint32_t *from = ins[i].postings + ins[i].from;
-        /* Most terms have few postings, so eight are copied whatever the count, where that stays inside both runs. */
-        if (count <= 8 && end + 8 <= run->room && ins[i].from + 8 <= four[i].room) {
-            uint32_t some[8];
-            FOR(p, 8) some[p] = from[p] + shift;
-            memcpy(out + end, some, sizeof some);
-        } else
-            FOR(p, count) out[end + p] = from[p] + shift;
-        terms += heads[i] != last, ins[i].from += count;
-        dictionary[terms - 1] = (Term){last = heads[i], end += count};
-        heads[i] = ++ins[i].term < ins[i].end ? ins[i].term->hash : UINT64_MAX;
-    }
-    run->postings = end, run->terms = terms;
-}
-
-/* Copies the live documents, their postings, and the terms that still have any. `scratch` has room for both. */
-void filter_run(char *arena, Run *run, const Run *old, const uint8_t *live, uint32_t *scratch) {
-    uint32_t *renumbered = scratch, *kept_before = scratch + old->documents, kept = 0, terms = 0, last = 0;
-    FOR(i, old->documents) {
-        bool stays = live[(documents_of(arena, run)[kept] = documents_of(arena, old)[i]).row & ~CONTINUES];
-        renumbered[i] = stays ? kept << 16 : UINT32_MAX, kept += stays;
-    }
-    documents_of(arena, run)[run->documents = kept] = (Document){0, 0}, kept = 0;
-    uint32_t *in = postings_of(arena, old), *out = postings_of(arena, run);
-    FOR(i, old->postings) {
-        uint32_t number = renumbered[in[i] >> 16];
-        kept_before[i] = kept, out[kept] = number | (uint16_t)in[i], kept += number != UINT32_MAX;
-    }
-    run->postings = run->room = kept_before[old->postings] = kept;
-    Term *dictionary = terms_of(arena, run), *from = terms_of(arena, old);
-    FOR(i, old->terms) {
-        uint32_t end = kept_before[from[i].end];
-        dictionary[terms] = (Term){from[i].hash, end}, terms += end > last, last = end;
-    }
-    dictionary[run->terms = terms] = (Term){0, 0};
-}
-
-/* Counts the documents of unknown rows, and perhaps also the postings of no document and the terms with no posting. */
-uint32_t check_run(const char *arena, const Run *run, const Known *known, int with_postings) {
-    uint32_t wrong = 0, last = 0;
-    FOR(i, run->documents) wrong += !is_known(known, documents_of(arena, run)[i].row & ~CONTINUES);
-    if (!with_postings) return wrong;
-    FOR(i, run->postings) wrong += postings_of(arena, run)[i] >> 16 >= run->documents;
-    FOR(i, run->terms) wrong += terms_of(arena, run)[i].end <= last, last = terms_of(arena, run)[i].end;
-    return wrong + (last != run->postings);
-}
-
-/* An open run has no postings by term, so they are made in `room`. */
-static Postings collect_postings(const char *arena, const Run *run, uint64_t hash, uint32_t room[OPEN_DOCS]) {
-    const uint64_t *hashes = hashes_of(arena, run);
-    size_t count = 0;
-    for (size_t start = 0; start < run->postings; start += 32) {
-        uint64_t any = 0;
-        FOR(i, 32) any += hashes[start + i] == hash;
-        for (size_t i = start; any && i < MIN(start + 32, run->postings); i++) {
-            uint32_t posting = hashes[i] == hash ? postings_of(arena, run)[i] : 0;
-            if (posting && count && posting >> 16 == room[count - 1] >> 16)
-                room[count - 1] = once_more(room[count - 1]);
-            else if (posting && count < OPEN_DOCS) room[count++] = posting;
-        }
-    }
-    return (Postings){room, room + count};
-}
-
-/* Hashes are evenly spread, so a few steps of interpolation land within a line or two of the term. */
-INLINE int64_t guess(const Term *terms, int64_t count, uint64_t hash, size_t steps) {
-    int64_t place = (hash >> 32) * count >> 32;
-    FOR(step, steps) {
-        place += ((int64_t)(hash >> 33) - (int64_t)(terms[place].hash >> 33)) * count >> 31;
-        place = MIN(count - 1, MAX(0, place));
-    }
-    return place;
-}
-
-static Postings find_postings(const char *arena, const Run *run, uint64_t hash, uint32_t *room) {
-    if (run->terms == OPEN) return collect_postings(arena, run, hash, room);
-    if (!run->terms) return (Postings){0};
-    const Term *terms = terms_of(arena, run);
-    int64_t count = run->terms, place = guess(terms, count, hash, 2);
-    while (place > 0 && terms[place].hash > hash) place--;
-    while (place < count - 1 && terms[place].hash < hash) place++;
-    uint32_t from = place ? ((const volatile Term *)terms)[place - 1].end : 0,
-             to = ((const volatile Term *)terms)[place].end;
-    if (terms[place].hash != hash || from > to || to > run->postings) return (Postings){0};
-    return (Postings){postings_of(arena, run) + from, postings_of(arena, run) + to};
-}
-
-static uint16_t find_document(Postings postings, uint32_t document) {
-    const uint32_t *place = postings.from;
-    for (size_t left = postings.to - place; left > 1; left -= left / 2)
-        place += place[left / 2] >> 16 <= document ? left / 2 : 0;
-    return postings.from < postings.to && *place >> 16 == document ? *place : 0;
-}
-
-/* Copies the bytes of the rows that have any of the tags to `marks`, and returns how many were not 0 there before.
-   The first `room` of those are listed. */
-uint32_t tagged_rows(const char *arena, const Run *runs, uint32_t run_count, const char *tags, uint32_t tag_count,
-                     uint64_t seed, const uint8_t *among, uint8_t *marks, uint32_t capacity, uint32_t *rows,
-                     uint32_t room) {
-    uint32_t count = 0, made[OPEN_DOCS];
-    FOR(r, run_count)
-        FOR(t, tag_count) {
-            const Document *documents = documents_of(arena, runs + r);
-            for (Postings left = find_postings(arena, runs + r, tag_hash(tags + 16 * t, seed), made);
-                 left.from < left.to; left.from++)
-                for (uint32_t first = LOAD(*left.from) >> 16, d = first; d < runs[r].documents; d++) {
-                    if (d > first && !(documents[d].row & CONTINUES)) break;
-                    uint32_t row = LOAD(documents[d].row) & ~CONTINUES;
-                    if (row >= capacity || marks[row] || !(marks[row] = among[row])) continue;
-                    if (count++ < room) rows[count - 1] = row;
-                }
-        }
-    return count;
+/* Adds to each of 64 bytes whose bit is set. None may overflow. */
+INLINE void add_where(uint8_t *bytes, uint64_t bits, uint8_t value) {
+#if defined(__AVX512BW__)
+    __m512i before = _mm512_loadu_si512(bytes);
+    _mm512_storeu_si512(bytes, _mm512_mask_add_epi8(before, bits, before, _mm512_set1_epi8(value)));
+#else
+    FOR(half, 2) FOR(i, 8)
+        ((uint32_t *)bytes)[8 * half + i] += (((uint32_t)(bits >> 32 * half) >> 4 * i & 15) * 0x204081 & 0x01010101) * value;
+#endif
 }
 
 /* The distinct terms of a query, in the order of the text, which is the same on every node. */
@@ -223,50 +21,67 @@ void read_terms(const Reader *reader, const char *text, size_t length) {
     Work *work = reader->work;
     work->rows = work->words = work->terms = 0;
     for (const char *end = text + length; text < end && work->terms < MAX_TERMS;) {
-        if (!*text) {
-            text++;
-            continue;
-        }
-        uint64_t hash = next_word(&text, reader->seed), known = 0;
-        FOR(i, work->terms) known |= work->weights[i].hash == hash;
+        uint64_t known = !*text, hash = known ? text++, 0 : next_word(&text, reader->seed);
+        FOR(i, known ? 0 : work->terms) known |= work->weights[i].hash == hash;
         if (!known) work->weights[work->terms++] = (Weight){.hash = hash};
     }
 }
 
-INLINE bool is_set(const uint8_t *flags, uint32_t count, uint32_t row) { return row < count && flags[row]; }
-INLINE Run open_run(const Reader *reader, const View *view, size_t index) {
-    Run run;
-    return copy_held(reader, &run, view->runs + index * sizeof run, sizeof run), run;
+/* Loads what the look-ups will need with no branch between, so that the waits for memory overlap. Some processors drop
+   most of a burst of prefetches. */
+static void touch_terms(const char *arena, const Run *runs, size_t count, const Work *work) {
+    FOR(step, 2) FOR(r, count) {
+        const Run run = runs[r];
+        const volatile uint32_t *buckets = buckets_of(arena, &run);
+        const volatile char *before = (char *)terms_of(arena, &run) - 1;
+        FOR(t, run.terms == OPEN ? 0 : work->terms) FOR(i, 2) {
+            uint32_t place = buckets[bucket_of(&run, work->weights[t].hash) + i];
+            if (step) (void)before[MIN(place, run.terms) * sizeof(Term)];
+        }
+    }
+}
+INLINE void touch_postings(Postings some) { FOR(i, MIN(some.count + 15, 1024) / 16) (void)LOAD(some.from[16 * i]); }
+
+/* Takes the documents that do not count off the holders. `of` has the run's postings. */
+static void discount(Reader *reader, const Source *source, const Run *run) {
+    Work *work = reader->work;
+    uint64_t out[MAX_DOCS / 64], *hidden = source->counted ? memset(out, 0, sizeof out) : hidden_of(reader->arena, run);
+    uint32_t blocks[MAX_DOCS / 64 + 1], count = 0;
+    FOR(d, source->counted ? run->filled : 0) {
+        uint32_t row = LOAD(documents_of(reader->arena, run)[d].row);
+        if (row >= source->rows || !source->counted[row]) set_bit(out, d, 1);
+    }
+    FOR(b, blocks_of(run)) blocks[count] = b, count += hidden[b] != 0;
+    FOR(t, count ? work->terms : 0) if (!work->of[t].column) touch_postings(work->of[t]);
+    FOR(t, count ? work->terms : 0) {
+        Postings some = work->of[t];
+        uint32_t gone = 0;
+        FOR(i, some.column ? count : 0)
+            gone += __builtin_popcountll((some.column[blocks[i]].low | some.column[blocks[i]].high) & hidden[blocks[i]]);
+        FOR(p, some.column ? 0 : some.count) gone += ((uint32_t *)hidden)[some.from[p] >> 21] >> (some.from[p] >> 16) % 32 & 1;
+        work->weights[t].holders -= gone, reader->budget -= some.column ? count : some.count / 2;
+    }
+    reader->budget -= source->counted ? run->filled / 2 : 0;
 }
 
-void count_holders(const Reader *reader, const View *view) {
+void count_holders(Reader *reader, const View *view) {
     Work *work = reader->work;
-    FOR(steps, work->terms <= 16 ? 3 : 0)
-        FOR(r, MIN(view->part.runs, 32)) { /* so that the waits for memory overlap */
-            Run run = open_run(reader, view, r);
-            const Term *terms = terms_of(reader->arena, &run);
-            if (run.terms == OPEN) fetch((const char *)terms, steps ? 0 : MIN(8 * run.postings, 32 * LINE));
-            else
-                FOR(t, run.terms ? work->terms : 0)
-                    __builtin_prefetch(terms + guess(terms, run.terms, work->weights[t].hash, steps));
-        }
-    FOR(r, view->part.runs) {
-        Run run = open_run(reader, view, r);
-        const Document *documents = documents_of(reader->arena, &run);
-        FOR(t, work->terms) {
-            Postings all = find_postings(reader->arena, &run, work->weights[t].hash, work->made);
-            uint32_t holders = view->only_live ? 0 : all.to - all.from;
-            if (all.from) fetch((const char *)all.from, MIN(4 * (all.to - all.from) + LINE, 6 * LINE));
-            FOR(p, view->only_live ? all.to - all.from : 0)
-                holders += is_set(view->source.counted, view->source.rows,
-                                  documents[MIN(LOAD(all.from[p]) >> 16, run.documents)].row & ~CONTINUES);
-            work->weights[t].holders += holders;
+    Run runs[LOOKUPS_ABREAST + 1];
+    for (size_t done = 0; done < view->source.run_count && reader->budget > 0;) {
+        size_t count = MIN(view->source.run_count - done, 1 + LOOKUPS_ABREAST / work->terms);
+        FOR(r, count) runs[r] = run_at(reader, view->source.runs + done++ * sizeof(Run));
+        touch_terms(reader->arena, runs, count, work);
+        FOR(r, count) {
+            work->made_count = 0;
+            FOR(t, work->terms) work->of[t] = find_term(reader, runs + r, work->weights[t].hash);
+            FOR(t, work->terms) work->weights[t].holders += holders_of(work->of[t]);
+            if (view->only_live) discount(reader, &view->source, runs + r);
         }
     }
 }
 
 /* BM25. Scores are integers, so a sum does not depend on its order. Returns what a score of 1 becomes. */
-static float weigh(Weight *weights, uint32_t terms, uint64_t rows) {
+float weigh(Weight *weights, uint32_t terms, uint64_t rows) {
     float sum = 0;
     FOR(t, terms) rows = MAX(rows, weights[t].holders); /* rows may have been added since they were counted */
     FOR(t, terms)
@@ -275,124 +90,160 @@ static float weigh(Weight *weights, uint32_t terms, uint64_t rows) {
     return PRECISE / sum;
 }
 INLINE float per_word(uint64_t rows, uint64_t words) { return K1 * B * rows / MAX(1, words); }
+INLINE int32_t length_of(int32_t code) { return code < 128 ? code : (33 + code % 16 * 2) << ((code / 16 - 6) & 15); }
+/* It is whole, so that every kernel rounds it alike. */
+INLINE int32_t damping(float per_word, int32_t code) {
+    float of_length = 1024 * per_word * length_of(code);
+    return (int32_t)(1024 * K1 * (1 - B)) + (int32_t)MIN(0x1p30f, of_length);
+}
 INLINE int32_t weight(float bound, float per_word, uint32_t posting) {
-    int32_t count = (posting & 0xFF00) << 2; /* The damping is whole, so that every kernel rounds it alike. */
-    int32_t damping = (int32_t)(1024 * K1 * (1 - B)) + (int32_t)MIN(0x1p30f, 1024 * per_word * length_of(posting & 255));
-    return 1 + (int32_t)(bound * ((float)count / (count + damping)));
+    int32_t count = (posting & 0xFF00) << 2;
+    return (count > 0) + (int32_t)(bound * ((float)count / (count + damping(per_word, posting & 255))));
+}
+
+/* The lower half of the document's posting, with a count of 0 if it has none. Two guesses mostly come close to it. */
+INLINE uint16_t find_document(Postings some, int32_t document, uint32_t length, uint32_t documents) {
+    if (some.column && count_in(some.column, document) < 3) return count_in(some.column, document) << 8 | length;
+    int64_t left = some.count, near = 0;
+    FOR(guess, left > 4 * LANES ? 2 : 0) {
+        near += (document - (int32_t)(guess ? some.from[near + LANES / 2] >> 16 : 0)) * (float)left / documents;
+        near = MAX(0, MIN(left - LANES - 1, near));
+    }
+    bool is_near = left > 4 * LANES && some.from[near] >> 16 <= document && document < some.from[near + LANES] >> 16;
+    const uint32_t *place = some.from + near * is_near;
+    for (left = is_near ? LANES : left; left > 1; left -= left / 2) place += left / 2 & -(place[left / 2] >> 16 <= document);
+    return some.count && *place >> 16 == document ? *place : 0;
+}
+
+/* For each of the last search's matches, its posting for every term: all that `score_counts` needs of it. */
+void read_counts(Reader *reader, uint16_t *counts) {
+    Work *work = reader->work;
+    FOR(i, work->matches.count) {
+        Run run = run_at(reader, work->matches.found[i].origin >> 16);
+        uint16_t d = work->matches.found[i].origin, length = lengths_of(reader->arena, &run)[d];
+        work->made_count = 0;
+        FOR(t, work->terms) *counts++ = find_document(find_term(reader, &run, work->weights[t].hash), d, length, run.filled);
+    }
 }
 
 double score_counts(Weight *weights, uint32_t terms, uint64_t rows, uint64_t words, const uint16_t *counts,
                     uint32_t hits, int32_t *scores) {
     float scale = weigh(weights, terms, rows);
-    FOR(hit, hits)
-        FOR(t, terms)
-            scores[hit] +=
-                counts[hit * terms + t] ? weight(weights[t].bound, per_word(rows, words), counts[hit * terms + t]) : 0;
+    FOR(hit, hits) FOR(t, terms) scores[hit] += weight(weights[t].bound, per_word(rows, words), *counts++);
     return scale;
 }
 
-/* `order` then lists the terms, rarest first. */
-void weigh_terms(Work *work) {
-    Weight *all = work->weights;
-    work->word_scale = weigh(all, work->terms, work->rows);
-    FOR(t, work->terms) {
-        size_t place = t;
-        for (; place && all[all[place - 1].order].bound < all[t].bound; place--)
-            all[place].order = all[place - 1].order;
-        all[place].order = t;
-    }
-}
+INLINE int32_t least_match(const Work *work) { return MAX(1, bar(&work->matches) >> 32); }
 
-/* MaxScore: terms too common to lift a row into the best on their own are looked up only for rows that others found. */
-static size_t score_run(const Reader *reader, const Run *run, int32_t least) {
-    Work *work = reader->work;
-    const Weight *all = work->weights;
-    size_t scanned = work->terms, count = 0;
-    float length_cost = per_word(work->rows, work->words);
-    int32_t rest = 0;
-    for (; scanned && rest + (int32_t)all[all[scanned - 1].order].bound + 1 < least; scanned--)
-        rest += (int32_t)all[all[scanned - 1].order].bound + 1;
-    FOR(t, scanned) {
-        Weight term = all[all[t].order];
-        Postings some = find_postings(reader->arena, run, term.hash, work->made);
-        size_t length = MIN(some.to - some.from, MAX_DOCS);
-        FOR(p, (length + LANES - 1) / LANES * LANES) work->scores[p] = weight(term.bound, length_cost, some.from[p]);
-        FOR(p, length) {
-            uint32_t document = LOAD(some.from[p]) >> 16;
-            work->touched[count % MAX_DOCS] = document, count += !work->sums[document],
-                                  work->sums[document] += work->scores[p];
-        }
-    }
-    size_t kept = 0;
-    FOR(i, MIN(count, MAX_DOCS - LANES)) {
-        uint32_t document = work->touched[kept] = work->touched[i];
-        work->scores[kept] = work->sums[document], work->sums[document] = 0;
-        kept += (work->scores[kept] >= least - rest) & (document < run->documents);
-    }
-    for (size_t t = scanned; kept && t < work->terms; t++) {
-        Weight term = all[all[t].order];
-        Postings some = find_postings(reader->arena, run, term.hash, work->made);
-        FOR(i, kept) {
-            uint16_t posting = work->scores[i] >= least - rest ? find_document(some, work->touched[i]) : 0;
-            work->scores[i] += posting ? weight(term.bound, length_cost, posting) : 0;
-        }
-        rest -= (int32_t)term.bound + 1;
-    }
-    return kept;
-}
-
-void find_matches(const Reader *reader, const View *view) {
-    Work *work = reader->work;
-    Best *best = &work->matches;
-    uint32_t *places = (uint32_t *)work->ranks;
-    FOR(r, MIN(view->part.runs, 32)) { /* most winners hold the rarest term */
-        Run run = open_run(reader, view, r);
-        Postings some = run.terms == OPEN
-                            ? (Postings){0}
-                            : find_postings(reader->arena, &run, work->weights[work->weights->order].hash, 0);
-        FOR(p, MIN(some.to - some.from, 32))
-            __builtin_prefetch(documents_of(reader->arena, &run) + (some.from[p] >> 16));
-    }
-    FOR(turn, view->part.runs) {
-        size_t r = (turn + 1) % view->part.runs; /* the first is open, and too small to set a threshold */
-        Run run = open_run(reader, view, r);
-        const Document *documents = documents_of(reader->arena, &run);
-        int32_t least = MAX(1, bar(best) >> 32);
-        size_t count = score_run(reader, &run, least);
-        while (count % LANES) work->scores[count++] = 0;
-        /* The best first, so that few others need be looked at. `places` has room for half a run. */
-        for (size_t from = 0, some; (some = MIN(count - from, MAX_DOCS / 2)); from += some)
-            for (int32_t above = INT32_MAX, wanted = best->room; above > least; wanted = MIN(4 * wanted, MAX_DOCS)) {
-                int32_t low = floor_for(work->scores + from, some, wanted, 2 * wanted, least);
-                uint32_t found = places_between(work->scores + from, some, low, above, places), passed = 0;
-                FOR(i, found) __builtin_prefetch(documents + work->touched[from + places[i]]);
-                FOR(i, found) {
-                    size_t at = from + (places[passed] = places[i]);
-                    __builtin_prefetch(view->source.allowed + (documents[work->touched[at]].row & ~CONTINUES));
-                    passed += rank_of(work->scores[at], documents[work->touched[at]].tie) >= bar(best);
-                }
-                FOR(i, passed) {
-                    uint32_t number = work->touched[from + places[i]], row = LOAD(documents[number].row) & ~CONTINUES;
-                    if (!is_allowed(view, row)) continue;
-                    offer(reader, best,
-                          (Found){rank_of(work->scores[from + places[i]], documents[number].tie),
-                                  view->number << 48 | (view->part.rows + row * sizeof(Row)), 0,
-                                  (view->runs + r * sizeof run) << 16 | number,
-                                  id_of((const Row *)(reader->arena + view->part.rows) + row)});
-                }
-                above = low, least = MAX(least, bar(best) >> 32);
+/* Sets `scores` to the sums and a little more than some columns add to them. Each term's bound is rounded up to a few
+   bits, so that one instruction adds it for 64 documents. Only counts over 2 are taken as higher than they are. */
+static void estimate(Work *work, const uint8_t *lengths, size_t blocks, const uint32_t *columns, size_t count) {
+    uint8_t *lows = (uint8_t *)work->ranks, *highs = lows + 64 * blocks;
+    for (size_t first = 0, end; first < (end = MIN(count, first + COLUMNS_A_PASS)); first = end) {
+        float most = 0, cost = per_word(work->rows, work->words);
+        for (size_t i = first; i < end; i++) most += 1.001f * work->weights[columns[i]].bound + 2;
+        float unit = most / (254 - (end - first));
+        memset(lows, 0, 128 * blocks);
+        for (size_t i = first; i < end; i++) {
+            const Counts *column = work->of[columns[i]].column, *next = work->of[columns[MIN(i + 1, count - 1)]].column;
+            uint8_t units = 1 + (int32_t)(work->weights[columns[i]].bound / unit);
+            FOR(b, blocks) {
+                __builtin_prefetch(next + b);
+                add_where(lows + 64 * b, column[b].low, units), add_where(highs + 64 * b, column[b].high, units);
             }
+        }
+        int32_t *uppers = first ? work->scores : memcpy(work->scores, work->sums, 4 * 64 * blocks);
+        FOR(d, 64 * blocks) {
+            float k = damping(cost, lengths[d]) * (1.0f / 1024), both = unit * 1.001f / ((1 + k) * (2 + k));
+            float once = 2 + k, twice = 2 + 2 * k, beyond = k * once;
+            float added = lows[d] * (once * both + 2) + highs[d] * (MAX(twice, beyond) * both + 2);
+            uppers[d] += (int32_t)MIN(added, most);
+        }
     }
 }
 
-/* For each of the last search's matches, its posting for every term: all that `score_counts` needs of it. */
-void read_counts(const Reader *reader, uint16_t *counts) {
+/* Adds the `later` terms to the sums of the touched documents, and offers those. A first round reads only columns, and
+   takes each other count as the highest, so that few documents are left to be sought in postings. */
+static void offer_touched(Reader *reader, const View *view, const Run *run, Offset at, size_t later, size_t touched) {
     Work *work = reader->work;
-    FOR(i, work->matches.count) {
-        Run run;
-        copy_held(reader, &run, work->matches.found[i].origin >> 16, sizeof run);
-        FOR(t, work->terms)
-            *counts++ = find_document(find_postings(reader->arena, &run, work->weights[t].hash, work->made),
-                                      (uint16_t)work->matches.found[i].origin);
+    const uint8_t *lengths = lengths_of(reader->arena, run);
+    int32_t scores[SCORED_ABREAST], postings[SCORED_ABREAST];
+    for (size_t first = 0, count; first < touched && reader->budget > 0; first += SCORED_ABREAST) {
+        uint32_t *documents = work->touched + first, kept = MIN(touched - first, SCORED_ABREAST);
+        for (int is_exact = 0; is_exact < 2 && (count = kept); is_exact++) {
+            FOR(i, count) scores[i] = work->sums[documents[i]];
+            FOR(t, later) {
+                Postings some = work->of[work->later[t]];
+                float bound = work->weights[work->later[t]].bound, cost = per_word(work->rows, work->words);
+                FOR(i, count) {
+                    uint32_t d = documents[i], times = some.column ? count_in(some.column, d) : 3;
+                    postings[i] = is_exact ? find_document(some, d, lengths[d], run->filled)
+                                           : (times < 3 ? times : 255) << 8 | lengths[d];
+                }
+                FOR(i, (count + LANES - 1) / LANES * LANES) scores[i] += weight(bound, cost, postings[i]);
+            }
+            kept = 0, reader->budget -= 4 * count * (later + 1);
+            FOR(i, count) documents[kept] = documents[i], scores[kept] = scores[i], kept += scores[i] >= least_match(work);
+        }
+        FOR(i, kept) {
+            Document own = ((const volatile Document *)documents_of(reader->arena, run))[documents[i]];
+            if (rank_of(scores[i], own.tie) < bar(&work->matches) || !is_allowed(view, own.row)) continue;
+            Offset row = view->part.rows + own.row * sizeof(Row), id = id_of((const Row *)(reader->arena + row));
+            Found found = {rank_of(scores[i], own.tie), view->number << 48 | row, 0, at << 16 | documents[i], id};
+            offer(reader, &work->matches, found);
+        }
     }
+}
+
+/* Adds up the terms that have few postings, and leaves the others for later: `rest` is the most that those can add. */
+static void match_run(Reader *reader, const View *view, Offset at) {
+    Work *work = reader->work;
+    Run run = run_at(reader, at);
+    Postings *of = work->of;
+    bool is_filtered = view->filter_bytes || view->all_words;
+    size_t passed = is_filtered ? pass_filter(reader, view, &run) : run.filled, size = (run.filled + 63) / 64 * 64;
+    bool is_few = is_filtered && 64 * passed <= size;
+    uint32_t *touched = work->touched, count = 0, later = 0, reaching = 0, columns = 0;
+    int32_t *sums = work->sums, most = 0, rest = 0, least = least_match(work);
+    work->made_count = 0, touch_terms(reader->arena, &run, passed > 0, work);
+    FOR(t, passed ? work->terms : 0) {
+        of[t] = find_term(reader, &run, work->weights[t].hash);
+        int32_t bound = of[t].column || of[t].count ? (int32_t)work->weights[t].bound + 1 : 0;
+        if (most += bound, of[t].column || (is_few && of[t].count > 16 * passed))
+            work->later[later++] = t, rest += bound;
+        else touched[count] = t, count += bound > 0;
+    }
+    if (most < least) return;
+    FOR(i, count) touch_postings(of[touched[i]]);
+    for (; count; count--) {
+        Postings some = of[touched[count - 1]];
+        float bound = work->weights[touched[count - 1]].bound, cost = per_word(work->rows, work->words);
+        FOR(p, (some.count + LANES - 1) / LANES * LANES) work->scores[p] = weight(bound, cost, some.from[p]);
+        FOR(p, some.count) sums[some.from[p] >> 16] += work->scores[p];
+        reader->budget -= some.count;
+    }
+    if (is_few) {
+        FOR(b, size / 64) EACH_BIT(d, b, work->passing[b]) touched[count] = d, count += sums[d] + rest >= least;
+        offer_touched(reader, view, &run, at, later, count);
+    } else { /* then only columns are left */
+        FOR(d, size) reaching += sums[d] >= least - rest;
+        if (later && 32 * reaching * passed > size * size)
+            estimate(work, lengths_of(reader->arena, &run), size / 64, work->later, columns = later), rest = 0;
+        const int32_t *uppers = columns ? work->scores : sums;
+        size_t wanted = work->matches.room * size / passed; /* The best first, so that few others need be looked at. */
+        for (int32_t above = reaching ? INT32_MAX : least - rest, low; above > least - rest; above = low, wanted *= 4) {
+            low = reaching < 2 * wanted ? least - rest : floor_for(uppers, size, wanted, 3 * wanted, least - rest);
+            FOR(i, places_between(uppers, size, low, above, touched)) {
+                uint32_t d = touched[count] = touched[i];
+                count += is_filtered ? bit_at(work->passing, d) : d < run.filled;
+            }
+            offer_touched(reader, view, &run, at, later, count), count = 0, least = least_match(work);
+        }
+    }
+    memset(sums, 0, 4 * run.documents), reader->budget -= size * (columns + 8) / 64;
+}
+
+void find_matches(Reader *reader, const View *view) {
+    size_t runs = view->source.run_count; /* The first is open, and too small to set a threshold. */
+    FOR(r, runs) if (reader->budget > 0) match_run(reader, view, view->source.runs + (r + 1) % runs * sizeof(Run));
 }

@@ -76,7 +76,7 @@ async def _store_drafts(primary: Primary, slice_: Slice, logged: dict[bytes, byt
         return max(STEP_BYTES // STEP_ITEMS, slice_.stored_bytes(key))
 
     async for keys in paced_by(filter(is_due, logged), STEP_BYTES, weight_of):
-        async with slice_.context.parsing(_draft_in(slice_.stored(key)) for key in keys):
+        async with slice_.context.parsing(slice_.tenant, (_draft_in(slice_.stored(key)) for key in keys)):
             reviser, numbered = Reviser(slice_), enumerate(filter(is_due, keys), primary.last_seqno(slice_) + 1)
             primary.put(slice_, items := [_second_half(reviser, slice_.stored(key), seqno) for seqno, key in numbered])
         stored += items

@@ -122,7 +122,7 @@ class _Write:
         slice_ = self._primary.slice(self._tenant)
         updates = {item.head.key: item for item, _ in drafts if item.head.key in slice_.catalog.heads}
         kept = (item.head.key for item, terms in drafts if terms.patch and terms.patch.keeps_chunks)
-        async with slice_.parsing(dict.fromkeys(kept)), slice_.context.parsing(updates.values()):
+        async with slice_.parsing(dict.fromkeys(kept)), slice_.context.parsing(slice_.tenant, updates.values()):
             yield
 
     async def _store_step(self, drafts: list[Draft], lost: set[bytes]) -> Plan:

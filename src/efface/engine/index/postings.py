@@ -1,0 +1,175 @@
+"""A part's runs of postings, and their upkeep: four of a size are merged, and a purge rewrites those with hidden rows.
+
+Methods run on the event loop. A thread only reads runs that have been withdrawn from merging, and builds a new one.
+"""
+
+from array import array
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Protocol, TypeVar
+
+import numpy as np
+
+from efface.engine.index.batch import Batch
+from efface.engine.index.heap import Blocks
+from efface.engine.index.kernel import Pointer, lib, u32, u64
+from efface.engine.index.rows import Rows
+from efface.engine.index.runs import OpenRun, Run, as_flags, described, hidden_in, rewrite, rows_of
+
+T = TypeVar("T")
+
+_FULL_EFFORT, _FULL_DOCUMENTS = 1 << 19, 16_000  # Never merged again, which bounds what erasing one row rewrites.
+_MOST_OPEN_POSTINGS = lib.OPEN_POSTINGS  # Every search of words reads them all.
+_INLINE_EFFORT = 1 << 15  # smaller merges are cheaper than a hand-over to a thread
+_ON_LOOP_EFFORT = 4 * _INLINE_EFFORT
+_ON_LOOP_SWEEP_EFFORT, _STEP_EFFORT = 1 << 20, 1 << 18
+_RUNS_A_STEP = 16
+
+
+class OnThread(Protocol):
+    def __call__(self, work: Callable[[], T], /) -> Awaitable[T]: ...
+
+
+class Postings:
+    def __init__(self, blocks: Blocks, rows: Rows) -> None:
+        self._blocks, self._arena, self._rows = blocks, blocks.arena, rows
+        self.runs: dict[Run, bytes] = {}
+        self.open: OpenRun | None = None
+        self._tiers: dict[int, list[Run]] = {}  # the runs that wait for others of their size
+        self._homes = array("I")  # of each row: the place of its run in `_places` << 16 | its document
+        self._places = array("Q")  # where each run lies, or 0
+
+    def packed(self) -> bytes:
+        return b"".join([self.open.packed() if self.open else b"", *self.runs.values()])
+
+    def has_room(self, batch: Batch) -> bool:
+        return self.open is not None and self.open.has_room(batch)
+
+    def append(self, batch: Batch, numbers: Pointer, shared: Pointer | None) -> None:
+        """As hidden rows, which the caller shows at once, or else a merge would take them for gone.
+
+        `shared` is the open run as readers see it, if it has room. Otherwise the caller must publish.
+        """
+        if not (open_ := self.open) or not (shared or open_.has_room(batch)):
+            open_ = self._begin(batch)
+        if (lacking := self._rows.high_water - len(self._homes)) > 0:
+            self._homes.frombytes(bytes(4 * lacking))
+        run, place = shared or described(bytearray(open_.packed())), self._places.index(open_.at)
+        open_.append(self._arena, run, batch, self._rows, numbers, u32(self._homes), place)
+        if open_.most_documents > lib.OPEN_DOCS or open_.room > _MOST_OPEN_POSTINGS:
+            self._close()
+
+    def switch(self, numbers: Pointer, count: int, is_hidden: bool) -> None:
+        lib.switch_documents(self._arena.base, u64(self._places), u32(self._homes), numbers, count, is_hidden)
+
+    def _begin(self, batch: Batch) -> OpenRun:
+        """With room for more batches like this one, but no more than a small part holds anyway."""
+        self._close()
+        self._merge_small()
+        times = max(1, min(_MOST_OPEN_POSTINGS // batch.most_postings, self._rows.taken // (2 * batch.rows)))
+        documents = max(batch.rows, min(lib.OPEN_DOCS, 2 * times * batch.rows))
+        self.open = OpenRun(self._blocks, documents, times * batch.most_postings, (2 * times - 1) * batch.value_count)
+        self._give_place(self.open)
+        return self.open
+
+    def _close(self) -> None:
+        if open_ := self.open:
+            self.open = None
+            self._replace([open_], open_.sorted(self._blocks))
+
+    def _merge_small(self) -> None:
+        """Larger ones too if they pile up, as they do while a slice is loaded: each add publishes all runs."""
+        while some := self._mergeable():
+            piled = len(self._tiers[_tier(some[0])]) >= 2 * lib.RUNS_A_MERGE
+            if _effort(some) > (_ON_LOOP_EFFORT if piled else _INLINE_EFFORT):
+                return
+            self._rewrite_now(some)
+
+    def _mergeable(self) -> list[Run]:
+        """Four of a size, or as many as make a full one."""
+        for _, waiting in sorted(self._tiers.items()):
+            for end in range(2, len(waiting) + 1):
+                if end == lib.RUNS_A_MERGE or _is_full(waiting[:end]):
+                    return waiting[:end]
+        return []
+
+    @property
+    def needs_merge(self) -> bool:
+        return bool(self._mergeable())
+
+    async def merge(self, run: OnThread, publish: Callable[[], None]) -> None:
+        if some := self._mergeable():
+            await self._rewrite(some, run, publish, _ON_LOOP_EFFORT)
+            publish()
+
+    async def sweep(self, run: OnThread, publish: Callable[[], None], pause: Callable[[], Awaitable[None]]) -> None:
+        """Until no run holds a row that is hidden now. Small ones that merge meanwhile lose theirs by that."""
+        arena, effort = self._arena, 0
+        if self.open and any(hidden_in(arena, self.open)):
+            self._close()
+        for each in filter(self.runs.__contains__, [each for each in self.runs if hidden_in(arena, each).strip(b"\0")]):
+            await self._rewrite([each], run, publish, _ON_LOOP_SWEEP_EFFORT)
+            effort += each.effort + _STEP_EFFORT // _RUNS_A_STEP
+            if effort >= _STEP_EFFORT:
+                publish()
+                await pause()
+                effort = 0
+        publish()
+
+    def _rewrite_now(self, olds: list[Run]) -> None:
+        gone = [hidden_in(self._arena, old) for old in olds]
+        self._replace([*olds], rewrite(self._blocks, olds, gone))
+
+    async def _rewrite(self, olds: list[Run], run: OnThread, publish: Callable[[], None], most_on_loop: int) -> None:
+        if _effort(olds) <= most_on_loop:
+            self._rewrite_now(olds)
+            return
+        for old in olds:
+            self._withdraw(old)
+        publish()
+        gone = [hidden_in(self._arena, old) for old in olds]
+        self._replace([*olds], await run(partial(rewrite, self._blocks, olds, gone)))
+        for old, before in zip(olds, gone, strict=True):
+            is_hidden_since = as_flags(hidden_in(self._arena, old), old.documents) > as_flags(before, old.documents)
+            self.switch(u32(rows := rows_of(self._arena, old)[is_hidden_since]), len(rows), True)
+
+    def _withdraw(self, run: Run) -> None:
+        if run in (waiting := self._tiers.get(_tier(run), [])):
+            waiting.remove(run)
+
+    def _replace(self, olds: list[Run | OpenRun], new: Run) -> None:
+        arena = self._arena
+        if new.documents:
+            first = self._give_place(new) << 16
+            np.frombuffer(self._homes, np.uint32)[rows_of(arena, new)] = np.arange(
+                first, first + new.documents, dtype=np.uint32
+            )
+            self.runs[new] = new.packed()
+            if not _is_full([new]):
+                self._tiers.setdefault(_tier(new), []).append(new)
+        else:
+            self._blocks.free(new.at)
+        for old in olds:
+            if isinstance(old, Run):
+                self._withdraw(old)
+                del self.runs[old]
+            self._places[self._places.index(old.at)] = 0
+            self._blocks.retire(old.at)
+
+    def _give_place(self, run: Run | OpenRun) -> int:
+        if 0 not in self._places:
+            self._places.append(0)
+        self._places[place := self._places.index(0)] = run.at
+        return place
+
+
+def _effort(runs: list[Run]) -> int:
+    return sum([run.effort for run in runs])
+
+
+def _is_full(runs: list[Run]) -> bool:
+    return _effort(runs) >= _FULL_EFFORT or sum([run.documents for run in runs]) >= _FULL_DOCUMENTS
+
+
+def _tier(run: Run) -> int:
+    return max(run.effort, run.documents, 64).bit_length() // 2

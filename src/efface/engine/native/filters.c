@@ -1,0 +1,125 @@
+/* A reader's loops that look terms and values up in a run, and work out which of its documents pass a filter. */
+#include "runs.h"
+
+/* Those of an open run, whose room is a multiple of 32, are made at the end of `made`. */
+Postings find_term(Reader *reader, const Run *run, uint64_t hash) {
+    const Term *terms = terms_of(reader->arena, run);
+    const uint64_t *hashes = hashes_of(reader->arena, run);
+    uint32_t *postings = postings_of(reader->arena, run), *made = reader->work->made;
+    uint32_t first = reader->work->made_count, end = first;
+    reader->budget -= LOOKUP_COST + (run->terms == OPEN) * run->postings / 16;
+    if (run->terms != OPEN) {
+        const uint32_t *bucket = buckets_of(reader->arena, run) + bucket_of(run, hash);
+        for (size_t place = LOAD(bucket[0]), last = LOAD(bucket[1]); place < MIN(last, run->terms); place++)
+            if (terms[place].hash == hash) return postings_at(reader->arena, run, place);
+    }
+    for (size_t start = 0; run->terms == OPEN && start < run->postings; start += 32) {
+        uint64_t any = 0;
+        FOR(i, 32) any += hashes[start + i] == hash;
+        for (size_t i = start; any && i < MIN(start + 32, run->postings) && end < OPEN_POSTINGS; i++) {
+            if (hashes[i] != hash) continue;
+            if (end == first || postings[i] >> 16 != made[end - 1] >> 16) made[end++] = postings[i];
+            else made[end - 1] = once_more(made[end - 1]);
+        }
+    }
+    return (Postings){0, made + first, (reader->work->made_count = end) - first};
+}
+
+static void mark_term(Reader *reader, const Run *run, uint64_t hash, uint64_t *marks) {
+    reader->work->made_count = 0;
+    Postings some = find_term(reader, run, hash);
+    FOR(b, some.column ? blocks_of(run) : 0) marks[b] |= some.column[b].low | some.column[b].high;
+    FOR(p, some.column ? 0 : some.count) set_bit(marks, some.from[p] >> 16, 1);
+    reader->budget -= some.column ? blocks_of(run) : some.count;
+}
+
+INLINE bool is_below(const char *value, size_t width, const char *bound) {
+    return memcmp(value, bound, width) < (bound[width] != 0);
+}
+
+static void mark_range(Reader *reader, const Run *run, const Condition *range, uint64_t *marks) {
+    const char *values = reader->arena + run->values_at, *value = values;
+    uint32_t width = run->width, size = width + 4, ends[2] = {0};
+    for (; run->terms == OPEN && value < values + run->values * size; value += size)
+        if (!is_below(value, width, range->low) && is_below(value, width, range->high))
+            set_bit(marks, (uint16_t)eight(value + width), 1);
+    FOR(side, run->terms == OPEN ? 0 : 2)
+        for (size_t low = 0, high = run->values, middle; value = values + (middle = (low + high) / 2) * size, low < high;)
+            if (!is_below(value, width, side ? range->high : range->low)) high = middle;
+            else low = middle + 1, ends[side] = eight(value + width);
+    const uint16_t *holders = (const uint16_t *)(values + run->values * size);
+    for (size_t p = ends[0], end = MIN(ends[1], run->holders); p < end; p++) set_bit(marks, LOAD(holders[p]), 1);
+    reader->budget -= 10 * LOOKUP_COST + 2 * (ends[1] > ends[0] ? ends[1] - ends[0] : 0);
+}
+
+INLINE size_t keep_marked(uint64_t *passing, const uint64_t *marks, size_t blocks) {
+    size_t count = 0;
+    FOR(b, blocks) count += __builtin_popcountll(passing[b] &= marks[b]);
+    return count;
+}
+
+/* Sets `passing` to the documents that meet the view's filter, and returns how many they are. Tags and values are
+   posted for an item's first document, and the carry of an addition takes its bit on to those that continue it. */
+size_t pass_filter(Reader *reader, const View *view, const Run *run) {
+    Work *work = reader->work;
+    uint64_t marks[MAX_DOCS / 64], *passing = work->passing, blocks = (run->filled + 63) / 64, count = run->filled;
+    const uint64_t *hidden = hidden_of(reader->arena, run), *continuing = continuing_of(reader->arena, run);
+    const char *at = view->filter;
+    FOR(b, blocks) passing[b] = ~0ull >> (64 - MIN(64, run->filled - 64 * b)) & ~continuing[b];
+    for (Condition asked; count && at < view->filter + view->filter_bytes; at += sizeof asked + 16 * asked.tags) {
+        memcpy(&asked, at, sizeof asked), memset(marks, 0, 8 * blocks);
+        if (*asked.high) mark_range(reader, run, &asked, marks);
+        FOR(t, asked.tags) {
+            if (reader->budget > 0) mark_term(reader, run, tag_hash(at + sizeof asked + 16 * t, reader->seed), marks);
+            FOR(b, t + 1 == asked.negated ? blocks : 0) marks[b] = ~marks[b];
+        }
+        count = keep_marked(passing, marks, blocks);
+    }
+    unsigned __int128 sum = 0;
+    FOR(b, blocks *= count > 0) {
+        uint64_t others = LOAD(continuing[b]);
+        sum = (sum >> 64) + ((unsigned __int128)passing[b] << 1) + others;
+        passing[b] |= others & ~(uint64_t)sum, marks[b] = view->source.counted ? ~0ull : ~hidden[b];
+    }
+    for (size_t t = 0; (count = keep_marked(passing, marks, blocks)) && view->all_words && t < work->terms; t++)
+        mark_term(reader, run, work->weights[t].hash, memset(marks, 0, 8 * blocks));
+    return count;
+}
+
+/* Gives the view a byte for each row that says whether it passes, unless at most `room` do: `few` then lists those. */
+static void filter_rows(Reader *reader, View *view, uint32_t *few, size_t room) {
+    const uint8_t *allowed = view->source.allowed;
+    uint8_t *marks = reader->marks;
+    size_t count = 0, listed = 0, rows = view->source.rows;
+    for (size_t r = 0; r < view->source.run_count && reader->budget > 0; r++) {
+        Run run = run_at(reader, view->source.runs + r * sizeof run);
+        const Document *documents = documents_of(reader->arena, &run);
+        size_t passed = pass_filter(reader, view, &run), found = 0;
+        uint32_t *numbers = reader->work->touched;
+        if (count <= room && count + passed > room) {
+            memset(marks, 0, rows);
+            FOR(i, listed) marks[few[i]] = allowed[few[i]];
+        }
+        count += passed, reader->budget -= 2 * passed;
+        FOR(b, passed ? (run.filled + 63) / 64 : 0) EACH_BIT(d, b, reader->work->passing[b]) numbers[found++] = d;
+        FOR(i, found) {
+            uint32_t row = LOAD(documents[numbers[i]].row);
+            if (count > room && row < rows) marks[row] = allowed[row];
+            else if (count <= room && is_allowed(view, row)) few[listed++] = row;
+        }
+    }
+    if (count > room) view->source.allowed = marks, view->source.count = count;
+    else view->few = few, view->source.count = listed;
+}
+
+/* Rows are listed if scoring them all in full is cheaper than a scan. */
+void filter_for_scan(Reader *reader, View *view, uint32_t least_rows) {
+    float share = (float)view->part.capacity / SCANS_A_RESCORING, scanned = MAX(view->part.rule.usual_rows, least_rows);
+    filter_rows(reader, view, reader->work->few, view->part.on_disk ? 0 : MIN(MIN(MAX_FEW, share), sqrtf(scanned * share)));
+}
+
+/* For the writer: lists the live rows that meet a filter, and returns how many. There must be room for all. */
+uint32_t passing_rows(Reader *reader, const Source *source, const char *filter, uint32_t bytes, uint32_t *rows) {
+    View view = {.source = *source, .kinds = 0xFF, .filter = filter, .filter_bytes = bytes};
+    return filter_rows(reader, &view, rows, UINT32_MAX), view.source.count;
+}
