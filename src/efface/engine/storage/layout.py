@@ -50,7 +50,7 @@ INDEXED = 32  # one more slot follows the item's others. It names an index frame
 
 _KIND_AT, _FLAGS_AT = 58, 59
 _MAGIC = b"effaceSG"
-_HEADER = Struct("<8sII8sI32x")  # magic, format version, synced slots, key fingerprint, room for index frames
+_HEADER = Struct("<8sII8sI32s")  # magic, version, synced slots, key fingerprint, room for index frames, search rule
 SLOT = Struct("<16s16sQQIIHBB")  # followed by its checksum
 SLOT_FIELDS = np.dtype(
     [
@@ -226,20 +226,25 @@ def slot_offset(slot: int) -> int:
     return (1 + slot) * SLOT_BYTES
 
 
-def pack_header(cipher: Cipher, synced_slots: int, index_room: int = 0) -> bytes:
-    return with_checksum(_HEADER.pack(_MAGIC, FORMAT_VERSION, synced_slots, cipher.fingerprint, index_room))
+def pack_header(cipher: Cipher, synced_slots: int, index_room: int = 0, search_rule: bytes = b"") -> bytes:
+    return with_checksum(
+        _HEADER.pack(_MAGIC, FORMAT_VERSION, synced_slots, cipher.fingerprint, index_room, search_rule)
+    )
 
 
-def index_room_in(header: bytes) -> int:
-    """How many bytes after the table are kept for index frames. None are, if the header is bad."""
-    return min(_HEADER.unpack_from(header)[-1], MAX_FILE_BYTES) if header.startswith(_MAGIC) and is_sound(header) else 0
+def index_fields_in(header: bytes) -> tuple[int, bytes]:
+    """How many bytes after the table are kept for index frames, and the search rule. Neither, if the header is bad."""
+    if not header.startswith(_MAGIC) or not is_sound(header):
+        return 0, b""
+    *_, index_room, search_rule = _HEADER.unpack_from(header)
+    return min(index_room, MAX_FILE_BYTES), search_rule
 
 
 def unpack_header(header: bytes, cipher: Cipher, path: str) -> int | None:
     """How many slots are known to have been synced, or None if the header is bad."""
     if not header.startswith(_MAGIC) or not is_sound(header):
         return None
-    _, version, synced_slots, fingerprint, _ = _HEADER.unpack_from(header)
+    _, version, synced_slots, fingerprint, *_ = _HEADER.unpack_from(header)
     if not 1 <= version <= FORMAT_VERSION:
         raise Unreadable(f"{path} has format version {version}, and this release reads 1 to {FORMAT_VERSION}")
     if fingerprint != cipher.fingerprint:

@@ -36,7 +36,7 @@ def coalesce(ranges: Iterable[Range]) -> list[Range]:
 class Segment:
     __slots__ = (
         *("capacity", "content_start", "end", "id", "index_end", "listed_by", "live_bytes", "path", "slots"),
-        *("listed_slots", "rewriting", "syncing", "unframed_bytes"),
+        *("listed_slots", "search_rule", "rewriting", "syncing", "unframed_bytes"),
     )
 
     def __init__(self, folder: str, segment: int, index_room: int = 0) -> None:
@@ -48,6 +48,7 @@ class Segment:
         self.end = self.content_start = self.start + index_room
         self.listed_by: Set[int] = frozenset()  # the trainings that its list numbers are of
         self.listed_slots = 0  # how many were used when those were written
+        self.search_rule = b""  # of one of those trainings, as the index packs it
         self.unframed_bytes = 0  # of the records that its load had to parse for want of a current index frame
         self.live_bytes = 0  # a stub with no frame counts as one
         self.rewriting = threading.Lock()  # of slots. Only the thread of a cancelled shred can meet another holder
@@ -66,8 +67,17 @@ class Segment:
         return self.end - self.content_start
 
     @property
+    def dead_bytes(self) -> int:
+        """With a like share of the index frames."""
+        dead = self.content_bytes - self.live_bytes
+        return dead + dead * (self.index_end - self.start) // max(self.content_bytes, 1)
+
+    @property
     def has_index_frames(self) -> bool:
         return self.index_end > self.start
+
+    def header(self, cipher: Cipher, synced_slots: int) -> bytes:
+        return layout.pack_header(cipher, synced_slots, self.index_room, self.search_rule)
 
     def read_front(self, disk: Disk) -> bytes:
         """All that lies before its content."""
@@ -159,9 +169,7 @@ class Recovery:
         used = self._segment.slots * SLOT_BYTES
         if (sealed := layout.with_all_sealed(self._table[:used], self._cipher)) != self._table[:used]:
             if synced is not None:
-                self._disk.write(
-                    self._segment.path, 0, layout.pack_header(self._cipher, synced, self._segment.index_room)
-                )
+                self._disk.write(self._segment.path, 0, self._segment.header(self._cipher, synced))
             self._disk.write(self._segment.path, slot_offset(0), sealed)
             self._table = sealed + self._table[used:]
 

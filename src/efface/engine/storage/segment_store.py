@@ -38,6 +38,7 @@ Stored = tuple[Item, Locators]
 _PAGE_BYTES = 4096
 _FEW = 64  # items, which the loop reads in one step even off a cold disk
 _WORTH_MOVING_BYTES = 64 << 10
+_ROOMY_SHARE = 0.2
 
 
 class SegmentStore:
@@ -91,7 +92,7 @@ class SegmentStore:
     @property
     def dead_bytes(self) -> int:
         """What replaced and dropped items take of that."""
-        return sum(segment.content_bytes - segment.live_bytes for segment in self._segments.values())
+        return sum(segment.dead_bytes for segment in self._segments.values())
 
     @property
     def has_emptied_file(self) -> bool:
@@ -119,7 +120,8 @@ class SegmentStore:
         self._serial = max([serial, *map(layout.serial_of, self._listed)]) or self._serial
         segments = [Segment(folder, number) for number in reversed(ids)]
         for segment in segments:
-            segment.content_start += layout.index_room_in(disk.read(segment.path, 0, SLOT_BYTES))
+            index_room, segment.search_rule = layout.index_fields_in(disk.read(segment.path, 0, SLOT_BYTES))
+            segment.content_start += index_room
             segment.slots = listed.get(segment.id, 0)  # at least
         return segments
 
@@ -232,7 +234,9 @@ class SegmentStore:
         live &= ~self._table.dead_at(rows)
         return live
 
-    async def write_list_numbers(self, segment: Segment, numbers_of: Callable[[Keys, Rows], ListNumbers]) -> None:
+    async def write_list_numbers(
+        self, segment: Segment, numbers_of: Callable[[Keys, Rows], ListNumbers], search_rule: bytes = b""
+    ) -> None:
         """Of its items, given their keys and chunk counts. They are hints, so nothing waits for a sync."""
         async with self._shredding:  # or this could write a frame back that was zeroed meanwhile
             if segment.id not in self._segments:
@@ -246,6 +250,9 @@ class SegmentStore:
                 if first := int((np.frombuffer(front, np.uint8) != np.frombuffer(before, np.uint8)).argmax()):
                     # On the loop, since a thread would outlive the lock if this were cancelled.
                     self._disk.write(segment.path, first, bytes(front[first : survey.index_end]))
+                if (synced := layout.unpack_header(before[:SLOT_BYTES], self._cipher, segment.path)) is not None:
+                    segment.search_rule = search_rule  # A sync may have raised the count since. Too low is safe.
+                    self._disk.write(segment.path, 0, segment.header(self._cipher, synced))
 
     def get(self, key: bytes) -> Item:
         """Raises KeyError or Corrupt."""
@@ -392,12 +399,16 @@ class SegmentStore:
         self._emptied, self._strays, self._listed = [], [], set()
 
     def sparse_keys(self, limit: int) -> list[bytes]:
-        """Live keys of mostly dead files. Once the caller has put them again, `shred` deletes those files."""
+        """Live keys of mostly dead files. Once the caller has put them again, `shred` deletes those files.
+
+        Files that lack index frames count too, while the disk has much room, since they grow by that.
+        """
+        may_grow = any(segment.unframed_bytes for segment in self._segments.values()) and self._is_roomy()
         sparse = [
             segment
             for segment in self._segments.values()
             if segment.live_bytes
-            and 2 * (segment.live_bytes - segment.unframed_bytes) < segment.content_bytes
+            and 2 * (segment.live_bytes - may_grow * segment.unframed_bytes) < segment.content_bytes
             and (segment is not self._active or segment.content_bytes > _WORTH_MOVING_BYTES)
         ]
         if self._active in sparse:
@@ -423,6 +434,10 @@ class SegmentStore:
             await self._disk.run(self._destroy_files)
             self.damaged = self.outdated = self.has_lost_slots = self.failed = False
             self.shredded, self.notes, self.lost = None, Notes(), {}
+
+    def _is_roomy(self) -> bool:
+        free, total = self._disk.space()
+        return free > _ROOMY_SHARE * total
 
     def _first_serial(self) -> int:
         """Random, so that the names of a destroyed store, and with them its locators, do not come back."""
@@ -478,7 +493,7 @@ class SegmentStore:
                     self._names_changed_at = self._changes
                     disk.create(segment.path)
                     # The whole table, so that shredding never needs free space.
-                    header = layout.pack_header(self._cipher, 0, segment.index_room)
+                    header = segment.header(self._cipher, 0)
                     disk.write(segment.path, 0, (header + table).ljust(segment.start, b"\0"))
                 disk.write(segment.path, segment.end, b"".join(append.frames))
                 if append.index_frames:
@@ -543,7 +558,7 @@ class SegmentStore:
         for number, count in slots.items():
             if count:
                 segment = segments[number]
-                self._disk.write(segment.path, 0, layout.pack_header(self._cipher, count, segment.index_room))
+                self._disk.write(segment.path, 0, segment.header(self._cipher, count))
         if self._listing:
             self._listing.raise_listed(slots)
 
