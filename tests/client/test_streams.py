@@ -1,6 +1,7 @@
 """Both clients put searches that overlap on a stream, and fall back to plain HTTP."""
 
 import asyncio
+import math
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +15,7 @@ from efface.api import stream as wire
 from efface.client import Chunk, Record, Refused, streams
 from efface.client.searches import Search
 from efface.client.stream import Stream
+from efface.server.fair_queue import LATE_S
 from tests.cluster.live import own_cluster, within
 from tests.proxies import KINDS, proxy
 
@@ -178,3 +180,20 @@ async def test_only_callers_that_ask_again_at_once_are_hurried(monkeypatch, paus
         clock.now_s += pause_s
         await shared.search(SimpleNamespace(search=answer), search, 1, None)
     assert search.flags == flags
+
+
+async def test_another_stream_is_opened_before_a_full_serving_process_would_refuse(monkeypatch):
+    async def open_one(_):
+        return SimpleNamespace(is_open=True, oldest_s=math.inf)
+
+    chores, clock = [], SimpleNamespace(now_s=0.0)
+    monkeypatch.setattr(streams, "time", SimpleNamespace(monotonic=lambda: clock.now_s))
+    monkeypatch.setattr(Stream, "open", open_one)
+    (shared := streams.Streams(chores.append)).want("node")
+    await chores.pop()()
+    first, clock.now_s = shared.to("node"), 1.0
+    assert shared.to("node") is first and not chores
+    first.oldest_s = clock.now_s - LATE_S
+    assert shared.to("node") is first
+    await chores.pop()()
+    assert shared.to("node") is not first

@@ -19,7 +19,7 @@ from efface.client.searches import Search
 from efface.client.stream import Stream
 from efface.client.waiting import Chore, Vigil
 
-BEHIND_S = 0.04
+BEHIND_S = 0.02  # less than a full serving process lets a search wait, or its siblings would stay idle
 STREAMS_A_NODE = 8
 DIAL_GAP_S = 0.1
 DECLINED_S = 30.0
