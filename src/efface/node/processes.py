@@ -117,7 +117,8 @@ async def _listen(context: Context, service: NodeService) -> AsyncIterator[Calla
         with contextlib.suppress(OSError, ValueError):  # while the file is being copied
             expires["efface_tls_expiry_timestamp_seconds"] = expiry(config.folder).timestamp()
         series = 'efface_http_replies_total{{operation="{}",status="{}"}}'
-        return expires | {series.format(*labels): count for labels, count in server.reply_counts().items()}
+        replies = {series.format(*labels): float(count) for labels, count in server.reply_counts().items()}
+        return expires | replies | server.latencies()
 
     watcher = asyncio.create_task(report_busy_share(server.report_load))
     try:
