@@ -1,5 +1,7 @@
 """A store process's part in snapshots: it hands items out through the gate, and takes them back through the door."""
 
+import asyncio
+
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Item
 from efface.base.tasks import paced
@@ -25,12 +27,10 @@ class SnapshotService:
             calls.ListErased, _list_erased, lambda c: calls.ErasedPage({}, len(c.tombstones) // DIGEST_BYTES, 0)
         )
         store.as_reader(calls.ListGoneArtifacts, _list_gone_artifacts, lambda _: calls.GoneArtifacts(b"", 0))
-        self._env.net.handle(calls.Load, self._load)
+        self._env.net.handle(calls.Load, lambda call: self._env.pace.run(self._load(call)))
 
     async def _export(self, view: View, call: calls.Export) -> tuple[list[Item], int]:
-        batch = await view.export_committed(call.keys)
-        await self._env.pace.rest()
-        return batch
+        return await self._env.pace.run(view.export_committed(call.keys))
 
     async def _load(self, call: calls.Load) -> None:
         await self._store.mirror.reach(call.position)
@@ -47,7 +47,7 @@ class SnapshotService:
                     items = as_owned(self._state.tenants[call.tenant], call.shard, items)
                 replica.apply(call.tenant, items)
                 self._env.metrics["efface_snapshot_items_loaded_total"] += len(items)
-            await self._env.pace.rest()
+            await asyncio.sleep(0)
         await replica.sync(touched)
 
     async def _require_room(self, shard: int) -> None:
