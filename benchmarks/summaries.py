@@ -20,7 +20,8 @@ from efface.bench.crew import each
 from efface.bench.people import SUMMARIES_PER_OVERVIEW, Roster, subject_id, summary_id
 from efface.bench.workload import Workload, record_id, tenant_name
 from efface.bench.writes import as_requests
-from efface.client import AsyncClient
+from efface.client import AsyncClient, Client
+from efface.client.worker import Content, Worker
 from efface.node.local import LocalCluster
 
 TENANT = tenant_name(0)
@@ -38,12 +39,14 @@ def cpu_s_by_process(nodes: LocalCluster) -> dict[int, float]:
     return used
 
 
-async def run(nodes: LocalCluster, workload: Workload, shards: int) -> None:
-    roster = Roster(workload, 0)
+async def run(nodes: LocalCluster, workload: Workload, shards: int, outside: bool) -> None:
+    roster, worker = Roster(workload, 0), Worker(Client(nodes.client_toml))
+    worker.recipe("summary")(lambda parents: Content(" ".join(one.text[:8] for one in parents), parents[0].vector))
 
     async def until_idle() -> None:
         while meters.total(await meters.read(nodes.client_toml), meters.JOBS_WAITING):
-            await asyncio.sleep(0.1)
+            if not outside or not await asyncio.to_thread(worker.drain):
+                await asyncio.sleep(0.1)
 
     async def timed(name: str, count: int, work: Awaitable[object]) -> None:
         before, began_s = cpu_s_by_process(nodes), time.monotonic()
@@ -91,12 +94,14 @@ async def run(nodes: LocalCluster, workload: Workload, shards: int) -> None:
 @click.command()
 @click.option("--chunks", default=600_000)
 @click.option("--shards", default=8)
-def main(chunks: int, shards: int) -> None:
+@click.option("--dim", default=64)
+@click.option("--outside", is_flag=True, help="Build with a Python worker over HTTP. Its own CPU is not counted.")
+def main(chunks: int, shards: int, dim: int, outside: bool) -> None:
     with (
         tempfile.TemporaryDirectory() as folder,
-        LocalCluster(Path(folder), shards=shards, workers=1, stores=shards) as nodes,
+        LocalCluster(Path(folder), shards=shards, workers=1, stores=shards, builtin_workers=not outside) as nodes,
     ):
-        asyncio.run(run(nodes, Workload(chunks, tenants=1), shards))
+        asyncio.run(run(nodes, Workload(chunks, tenants=1, dim=dim), shards, outside))
 
 
 main()

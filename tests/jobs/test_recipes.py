@@ -1,20 +1,22 @@
-from itertools import repeat
+from itertools import count
 
 import numpy as np
 
-from efface.base.items import Chunk
+from efface.base.items import Body, Chunk
 from efface.shard.jobs.calls import Form, Input
-from efface.shard.jobs.recipes import as_inputs, embed, fair_share, summarise
+from efface.shard.jobs.recipes import as_inputs, embed, fair_share, summarise, whole_inputs
 
 
 def vector(*values):
     return np.array(values, "<f4").tobytes()
 
 
+def inputs_of(items, label, form):
+    return as_inputs(whole_inputs([Body("", label, list(chunks), b"") for chunks in items], count(7)), form)
+
+
 def summary_of(records, artifacts):
-    inputs = as_inputs(records, repeat(1), Form(None), of_records=True)
-    inputs += as_inputs(list(zip(artifacts)), repeat(1), Form(None), of_records=False)
-    return summarise([one.text for one in inputs], [one.vector for one in inputs])
+    return summarise(inputs_of(records, "chunk", Form(None)) + inputs_of(zip(artifacts), "summary", Form(None)))
 
 
 def test_a_summary_weighs_each_record_equally_and_repeats_no_word():
@@ -42,7 +44,7 @@ def test_embedding_is_a_unit_vector_even_of_no_words():
 def test_records_as_inputs():
     records = [[Chunk("a", vector(1, 0)), Chunk("b", vector(0, 1))], [], [Chunk("é" * 9, vector(0, 1)), Chunk("d")]]
     expected = [Input(7, "a\nb", vector(0.5, 0.5), 3), Input(8, "", None, 0), Input(9, "éé", vector(0, 1), 20)]
-    assert as_inputs(records, [7, 8, 9], Form(5), of_records=True) == expected
+    assert inputs_of(records, "", Form(5)) == expected
 
 
 def test_only_the_longest_inputs_are_cut():

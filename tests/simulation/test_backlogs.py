@@ -6,8 +6,10 @@ import random
 from unittest.mock import patch
 
 from efface.api import schemas as s
-from efface.shard.jobs.leases import Jobs, Lease
+from efface.shard.jobs.lease import Lease
+from efface.shard.jobs.leases import Jobs
 from efface.shard.jobs.queue import JobQueue
+from efface.shard.jobs.results import Results
 from tests.simulation.faults import Faults
 from tests.simulation.plain import Plain, record, summary
 from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, scenario
@@ -161,7 +163,7 @@ async def test_summaries_and_their_roll_up_keep_returning_under_a_trickle_of_era
 @scenario()
 async def test_a_burst_rebuilds_each_summary_about_once(clients):
     plain = Plain(clients)
-    with patch.object(Jobs, "_results", autospec=True, side_effect=Jobs._results) as built:
+    with patch.object(Results, "_results", autospec=True, side_effect=Results._results) as built:
         await erase_steadily(plain, 20, 0.02, 200)
         await asyncio.sleep(20)
     assert await plain.text("all")

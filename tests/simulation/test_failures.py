@@ -12,7 +12,7 @@ from efface.engine.index.reader import IndexReader
 from efface.engine.slice import Slice
 from efface.engine.storage.segment_store import SegmentStore
 from efface.engine.view import View
-from efface.shard.jobs.leases import Jobs
+from efface.shard.jobs.leasing import Leasing
 from tests.simulation.clients import Clients
 from tests.simulation.schedule import simulate
 from tests.simulation.world import Shape
@@ -55,11 +55,11 @@ def test_a_failure_in_another_process_keeps_its_kind(where, error):
 @pytest.mark.parametrize("broken", [1, 2])
 def test_a_bug_in_leasing_is_a_500_unless_other_shards_have_jobs(broken):
     async def script(clients: Clients) -> None:
-        world, lease = clients.world, Jobs.lease
+        world, lease = clients.world, Leasing.lease
         for tenant in "tu":
             await world.ask("write_records", tenant, RECORDS)
         world.expects_bugs = True
-        Jobs.lease = lambda jobs, *rest: {}["ada"] if jobs.primary.replica.number < broken else lease(jobs, *rest)
+        Leasing.lease = lambda own, *rest: {}["ada"] if own._primary.replica.number < broken else lease(own, *rest)
         ask = partial(world.ask, "lease_jobs", request=s.Lease(["embed"]), node="n1")
         if broken == 1:
             assert len((await ask()).jobs) == 1

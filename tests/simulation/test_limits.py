@@ -14,7 +14,7 @@ from efface.base.tasks import attempt, insist
 from efface.cluster.control.calls import Stats
 from efface.engine.storage.segment_store import SegmentStore
 from efface.engine.view import BATCH_BYTES
-from efface.shard.jobs.leases import Jobs
+from efface.shard.jobs.leasing import Leasing
 from efface.shard.spread import describing
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import NEVER_S, delay, is_a, scenario
@@ -104,7 +104,7 @@ async def test_large_inputs_are_read_in_steps_and_one_that_is_erased_meanwhile_i
     read = SegmentStore.get
     erased = world.digests.of(world.digests.tenant(LARGE), "subject", "u0")
     slices = []
-    prepare = Jobs._plan
+    prepare = Leasing._plan
 
     def prepare_noting_the_slice(jobs, held, lease):
         slices.append(held)
@@ -117,7 +117,7 @@ async def test_large_inputs_are_read_in_steps_and_one_that_is_erased_meanwhile_i
         return item
 
     with (
-        patch.object(Jobs, "_plan", prepare_noting_the_slice),
+        patch.object(Leasing, "_plan", prepare_noting_the_slice),
         patch.object(SegmentStore, "get", read_then_erase),
     ):
         [job] = (await world.ask("lease_jobs", request=s.Lease(["other"]))).jobs

@@ -1,7 +1,7 @@
-"""The items that builds have lately read, in the form in which a worker gets them.
+"""The records that builds have lately read, in the form in which a worker gets them.
 
 A record is a parent of several summaries, and opening it costs as much as a hundred look-ups here. This is content, so
-its slice discards an entry in the step in which the item changes or is hidden, and verification looks through them.
+its slice discards an entry in the step in which the record changes or is hidden, and verification inspects them.
 """
 
 import asyncio
@@ -62,7 +62,7 @@ class OpenedBudget:
 
 
 class Opened:
-    """Of one slice, by the keys of readable items."""
+    """Of one slice, by the keys of readable records."""
 
     def __init__(self, budget: OpenedBudget) -> None:
         self._budget = budget

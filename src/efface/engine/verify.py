@@ -83,6 +83,7 @@ async def _scan(before: Mark, tombstones: bytes, bytes_per_s: float | None) -> d
         "row": len(files.erased) + files.leftovers + await _ever_erased(before, files.named),
         "corruption": files.corrupt,
         "vector": await _index_orphans(slice_, doubtful, audit, before.hides) + _stale_addresses(slice_),
+        "cache": await _stale_inputs(slice_),
         "missing": await _unindexed(slice_, files.living),
         "suggest": await _stale_phrases(slice_, files, doubtful, audit),
     }
@@ -130,6 +131,14 @@ async def _index_orphans(slice_: Slice, doubtful: Doubtful, audit: bool, mark: l
         lambda key: catalog.readable(key) is not None, doubtful, audit=audit, mark=mark, has_id=has_id
     )
     return len(found.keys) + found.orphans + slice_.context.heap.closed_blocks(slice_.shard, slice_.tenant)
+
+
+async def _stale_inputs(slice_: Slice) -> int:
+    count = 0
+    async for keys in paced(list(slice_.opened), 8 * _DIGESTS_A_STEP):
+        dead = [keys[at] for at in (slice_.catalog.living(keys)[0] == 0).nonzero()[0].tolist()]
+        count += len(set(dead).intersection(slice_.opened)) if dead else 0
+    return count
 
 
 def _stale_addresses(slice_: Slice) -> int:

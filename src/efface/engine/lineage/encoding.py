@@ -5,6 +5,7 @@ marked with the width's largest value and stored in full at the end. Both direct
 """
 
 from collections.abc import Iterable, Iterator, Sequence
+from functools import lru_cache
 from struct import Struct
 
 import numpy as np
@@ -18,6 +19,7 @@ _WIDTHS = (1, 8, 16, 32)
 _TYPES: dict[int, np.dtype[np.unsignedinteger]] = {bits: np.dtype(f"<u{max(1, bits // 8)}") for bits in _WIDTHS}
 _WIDE = np.dtype("<u8")
 _MANY_STEP = 1 << 15  # numbers, which then stay in the processor's cache
+_SHARED_BYTES = 1024  # so a shared array takes at most 64 KiB
 _UNION_STEP = 1 << 21  # numbers gathered before their repeats are dropped
 
 
@@ -44,7 +46,21 @@ def encode(numbers: Numbers | Sequence[int]) -> bytes:
 
 
 def decode(encoded: bytes) -> Numbers:
-    """The numbers in rising order. Raises ValueError if the bytes are not laid out as `encode` does."""
+    """The numbers in rising order. Raises ValueError if the bytes are not laid out as `encode` does.
+
+    The door, the catalog and the index each ask for the sources of the items of one step, so they share the array.
+    """
+    return _decode_shared(encoded) if len(encoded) <= _SHARED_BYTES else _decode(encoded)
+
+
+@lru_cache(128)
+def _decode_shared(encoded: bytes) -> Numbers:
+    numbers = _decode(encoded)
+    numbers.flags.writeable = False
+    return numbers
+
+
+def _decode(encoded: bytes) -> Numbers:
     if not encoded:
         return np.empty(0, np.uint64)
     if len(encoded) <= _HEADER.size:

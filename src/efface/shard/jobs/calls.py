@@ -9,6 +9,7 @@ from efface.api.schemas import JobStatus, LeaseStatus, RecipeBacklog
 from efface.base.items import Chunk
 from efface.base.net.rpc import Call
 from efface.base.sealing import Sealer
+from efface.engine.opened import Input as Input
 from efface.shard.calls import Described, ToPrimary
 
 
@@ -30,16 +31,6 @@ class Ticket(Struct, array_like=True, frozen=True):
     @classmethod
     def open(cls, sealer: Sealer, token: str) -> "Ticket":
         return msgspec.msgpack.decode(sealer.open("job", bytes.fromhex(token)), type=cls)
-
-
-class Input(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
-    version: int
-    text: str
-    vector: bytes | None
-    whole_bytes: int  # of the text before it was cut; 0 in the built-in summary's form, and for a chunk
-    id: str = ""  # empty in the built-in summary's form, and for a probe
-    label: str = ""
-    chunk: int | None = None  # its place, if it is one chunk of a record
 
 
 class Leased(Struct, array_like=True):
@@ -149,7 +140,7 @@ class FollowNewModel(ToPrimary[tuple[int, int]]):
 class Form(Struct, array_like=True, frozen=True):
     """What a job needs of its parents."""
 
-    text_bytes: int | None  # None: only the words that the built-in summary takes
+    text_bytes: int | None  # None: of a long text, only the words that the built-in summary takes
     vectors: bool = True
     unembedded: bool = False  # also the records that wait for their embedding
 

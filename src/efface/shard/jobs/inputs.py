@@ -10,7 +10,8 @@ from itertools import chain
 from msgspec.structs import replace
 
 from efface.api.limits import DIMENSIONS, JOB_INPUT_BYTES
-from efface.base.items import Body, Chunk
+from efface.base.items import Item, Kind
+from efface.engine.view import View
 from efface.shard.calls import ArtifactDraft, Described
 from efface.shard.jobs import calls, recipes
 from efface.shard.jobs.blocked import Blocked
@@ -21,9 +22,10 @@ from efface.shard.spread.describing import differences
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.updates import body_of
 
+STEP_KEYS = 512
 STEP_CHUNKS = 1024
 STEP_BYTES = 1 << 20
-REPLY_BYTES = 16 << 20  # of stored items behind one reply
+REPLY_BYTES = 16 << 20  # of the inputs in one reply, before they are cut
 
 
 class Inputs:
@@ -45,6 +47,8 @@ class Inputs:
     async def read_for_builtin(self, drafts: Sequence[ArtifactDraft]) -> None:
         records = chain.from_iterable(draft.records for draft in drafts)
         await self._read(records, (key for draft in drafts for key, _ in draft.artifacts), Form(None))
+        sent = sum([len(one.text) + len(one.vector or b"") for one in self.found.values() if one])
+        self._primary.env.metrics["efface_job_input_bytes_total"] += sent
 
     async def read_for_outside(self, drafts: Sequence[ArtifactDraft]) -> None:
         """Of one job, within its limits. Long texts are read twice: their sizes decide how much of each is wanted."""
@@ -92,10 +96,6 @@ class Inputs:
         self.unembedded.update(unembedded)
 
 
-def _named(one: Input, body: Body | None) -> Input:
-    return replace(one, id=body.id, label=body.label) if body else one
-
-
 def _version(one: Input | None) -> int:
     return one.version if one else 0
 
@@ -124,37 +124,40 @@ async def _read_stored(
         view = primary.view(tenant)
         if primary.slice(tenant).is_renewing or primary.state.tenants[tenant].model_at > position:
             return [None] * len(keys), keys if of_records else []
-        some = keys[len(inputs) : len(inputs) + STEP_CHUNKS]
-        catalog = view.catalog
-        versions = catalog.living(some)[0].tolist()
-        pending = set(catalog.waiting.among(some)) if of_records else {k for k in some if not catalog.readable(k)}
-        if (
-            of_records and (known := primary.state.tenants[tenant]).flipped_at
-        ):  # what has moved may have left a remote record
-            ours = set(by_shard(known, some).get(view.shard, ()))
-            versions = [version * (key in ours) for key, version in zip(some, versions, strict=True)]
-        passed = set[bytes]() if of_records and form.unembedded else pending
-        items: list[list[Chunk]] = []
-        bodies: dict[bytes, Body] = {}
-        chunks = size = 0
-        for key, version in zip(some, versions, strict=True):
-            if chunks >= STEP_CHUNKS or size >= STEP_BYTES:
-                break
-            if not version or key in passed:
-                items.append([])
-            elif form.text_bytes is None:
-                items.append(view.get_chunks(key))
-            elif item := view.get(key):
-                bodies[key] = body_of(item)
-                items.append(bodies[key].chunks)
-            else:
-                items.append([])
-            chunks += len(items[-1])
-            size += view.stored_bytes(key) if version else 0
-        made = recipes.as_inputs(items, versions, form, of_records)
-        if bodies:
-            made = [_named(one, bodies.get(key)) for key, one in zip(some, made, strict=False)]
-        inputs += [one if one.version and key not in passed else None for key, one in zip(some, made, strict=False)]
-        waiting += filter(pending.__contains__, some[: len(items)]) if of_records else ()
-        read_bytes += size
+        some = keys[len(inputs) : len(inputs) + STEP_KEYS]
+        pending = set(view.catalog.waiting.among(some) if of_records else ())
+        passed = set() if form.unembedded else set(pending)
+        if of_records and (known := primary.state.tenants[tenant]).flipped_at:  # a move may have left a remote record
+            passed |= set(some).difference(by_shard(known, some).get(view.shard, ()))
+        whole = _open(view, some, passed)
+        inputs += recipes.as_inputs(whole, form)
+        waiting += filter(pending.__contains__, some[: len(whole)]) if pending else ()
+        read_bytes += sum([one.whole_bytes + len(one.vector or b"") for one in whole if one])
     return inputs, waiting
+
+
+def _open(view: View, keys: list[bytes], passed: set[bytes]) -> list[Input | None]:
+    """The whole inputs of as many of the first keys as make a step."""
+    found = view.opened.find(keys)
+    if passed:
+        found = [None if key in passed else one for key, one in zip(keys, found, strict=True)]
+    items: dict[int, Item] = {}
+    chunks = size = 0
+    for at, one in enumerate(found):
+        if chunks >= STEP_CHUNKS or size >= STEP_BYTES:
+            del found[at:]
+            break
+        if one:
+            size += one.whole_bytes
+        elif keys[at] not in passed and (item := view.get(keys[at])) and item.body:
+            items[at] = item
+            chunks += item.head.chunks
+            size += view.stored_bytes(keys[at])
+    made = recipes.whole_inputs(list(map(body_of, items.values())), [item.head.version for item in items.values()])
+    records: dict[bytes, Input] = {}
+    for (at, item), one in zip(items.items(), made, strict=True):
+        found[at] = one
+        if item.head.kind is Kind.RECORD:
+            records[item.head.key] = one
+    view.opened.keep(records)
+    return found

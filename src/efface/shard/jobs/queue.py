@@ -16,6 +16,7 @@ from efface.shard.jobs.unleased import Unleased
 JobId = tuple[bytes, bytes]  # the tenant, and the key of the item that waits
 
 ALONE = "\0"  # before a recipe: the queue of jobs that wait for a lease of their own
+TURN_S = 2.0  # for which a tenant's builds follow each other, so that they find their parents opened
 STALE_TIMERS = 1024
 
 
@@ -43,6 +44,7 @@ class JobQueue:
         self.stirred, self.holds = Signal(), Holds(purging)
         self._lines: dict[bytes, _Line] = {}
         self._turns: dict[str, OrderedDict[bytes, None]] = {}  # by recipe, the tenants that may have a job ready
+        self._builder: dict[str, tuple[bytes, float]] = {}  # by recipe, whose turn it is, and until when
         self._timers: list[tuple[float, bytes, bytes]] = []
         self._held = self._put_off = self._count = 0
         self._rota = Rota()
@@ -146,18 +148,39 @@ class JobQueue:
 
         `suits` says whether the caller can do a tenant's jobs.
         """
-        self._release()
+        self.release()
         caller = tenant, *recipes
         for at, recipe in enumerate(self._rota.order(caller, recipes)):
             while turns := self._turns.get(recipe):
                 if (owner := next(filter(suits, [tenant] if tenant else turns), None)) is None or owner not in turns:
                     break
-                if (key := self._next(self._lines[owner], recipe)) is not None:
+                if not tenant and self._has_had_its_turn(owner, recipe):
                     turns.move_to_end(owner)
+                    continue
+                if (key := self._next(self._lines[owner], recipe)) is not None:
+                    if recipe == EMBED:
+                        turns.move_to_end(owner)
                     self._rota.advance(caller, at)
                     return owner, key
                 self._pass_over(owner, recipe)
         return None
+
+    def _has_had_its_turn(self, tenant: bytes, recipe: str) -> bool:
+        """Of the first tenant in line. Its turn begins when it is first asked about."""
+        builder, until_s = self._builder.get(recipe, (b"", 0.0))
+        if recipe == EMBED or builder != tenant:
+            self._builder[recipe] = tenant, now_s() + TURN_S
+        elif now_s() >= until_s:
+            del self._builder[recipe]
+        return recipe not in self._builder
+
+    def has_ready(self, recipe: str) -> bool:
+        """Whether a job of this recipe may be ready."""
+        return recipe in self._turns or ALONE + recipe in self._turns
+
+    def is_held(self, job: JobId, recipe: str | None) -> bool:
+        line = self._lines.get(job[0])
+        return line is not None and job[1] in line.held and line.recipes[job[1]] == recipe
 
     def _next(self, line: _Line, recipe: str) -> bytes | None:
         """New writes have their share. The other turns go to the oldest records and to the ready jobs alike."""
@@ -176,7 +199,7 @@ class JobQueue:
 
     def ready_to_embed(self, beyond: int) -> list[JobId]:
         """Of each tenant with records in line, the ready jobs after the first so many."""
-        self._release()
+        self.release()
         lines = ((tenant, self._lines[tenant]) for tenant in self._turns.get(EMBED, ()))
         return [
             (t, key) for t, line in lines if line.unleased for key in islice(line.ready.get(EMBED, ()), beyond, None)
@@ -199,6 +222,7 @@ class JobQueue:
         self._turns[recipe].pop(tenant, None)
         if not self._turns[recipe]:
             del self._turns[recipe]
+            self._builder.pop(recipe, None)
 
     def _make_ready(self, line: _Line, key: bytes) -> None:
         if (recipe := line.recipes[key]) not in line.ready:
@@ -220,7 +244,8 @@ class JobQueue:
             if not ready:
                 del line.ready[line.recipes[key]]
 
-    def _release(self) -> None:
+    def release(self) -> None:
+        """Makes the jobs ready whose delays or holds have ended."""
         now = now_s()
         if not self._put_off:
             self._timers.clear()

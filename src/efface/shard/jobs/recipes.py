@@ -4,14 +4,17 @@ import zlib
 from collections.abc import Iterable, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from efface.base.items import Chunk
+from efface.base.items import Body, Chunk
 from efface.shard.jobs.calls import Form, Input
 
 DEFAULT_DIM = 64
 SUMMARY = "summary"
 SUMMARY_BYTES = 8000
+RECORD = "chunk"  # the label of a record
+_SHORT_BYTES = 2048  # the built-in summary gets such a text whole, as an outside worker does
 PROBE_TEXT = "This text checks that the worker is sound. Its result is not kept."
 
 
@@ -27,21 +30,35 @@ def probe(dim: int) -> Input:
     return Input(0, PROBE_TEXT, embed(PROBE_TEXT, dim) if dim else None, 0, label="probe")
 
 
-def summarise(texts: Iterable[str], vectors: Iterable[bytes | None]) -> Chunk:
-    """Of inputs in the built-in summary's form."""
-    text, rows = _cut(_distinct(" ".join(texts)), SUMMARY_BYTES), list(filter(None, vectors))
+def summarise(inputs: Sequence[Input]) -> Chunk:
+    """The first word of each record, all words of each artifact, and the direction of their vectors' sum."""
+    texts = [_first_word(one.text) if one.label == RECORD else one.text for one in inputs]
+    text, rows = _cut(_distinct(" ".join(texts)), SUMMARY_BYTES), [one.vector for one in inputs if one.vector]
     return Chunk(text, _unit(_matrix(rows).sum(0)) if rows else None)
 
 
-def as_inputs(items: Sequence[Sequence[Chunk]], versions: Iterable[int], form: Form, of_records: bool) -> list[Input]:
+def whole_inputs(bodies: Sequence[Body], versions: Iterable[int]) -> list[Input]:
     """Each item as one input of a job: its chunks' texts, a line each, and the mean of their vectors."""
-    vectors = _means(items) if form.vectors else [None] * len(items)
-    if form.text_bytes is None:
-        texts = [(text, 0) for text in map(_first_word if of_records else _all_words, items)]
+    texts = ["\n".join([chunk.text for chunk in body.chunks]) for body in bodies]
+    vectors = _means([body.chunks for body in bodies])
+    return [
+        Input(version, text, vector, len(text) if text.isascii() else len(text.encode()), body.id, body.label)
+        for body, text, vector, version in zip(bodies, texts, vectors, versions, strict=False)
+    ]
+
+
+def as_inputs(whole: list[Input | None], form: Form) -> list[Input | None]:
+    """Cuts them to what a job needs."""
+    most = _SHORT_BYTES if form.text_bytes is None else form.text_bytes
+    return [one if one is None or (one.whole_bytes <= most and form.vectors) else _in_form(one, form) for one in whole]
+
+
+def _in_form(one: Input, form: Form) -> Input:
+    if form.text_bytes is not None:
+        text = _cut(one.text, form.text_bytes)
     else:
-        whole = ("\n".join([chunk.text for chunk in chunks]) for chunks in items)
-        texts = [(_cut(text, form.text_bytes), len(text.encode())) for text in whole]
-    return [Input(v, text, vector, size) for (text, size), vector, v in zip(texts, vectors, versions, strict=False)]
+        text = _first_word(one.text) if one.label == RECORD else _all_words(one.text)
+    return replace(one, text=text, vector=one.vector if form.vectors else None)
 
 
 def fair_share(sizes: Iterable[int], limit_bytes: int) -> int | None:
@@ -82,16 +99,12 @@ def _distinct(text: str) -> str:
     return " ".join(dict.fromkeys(text.split()))
 
 
-def _first_word(chunks: Sequence[Chunk]) -> str:
-    for chunk in chunks:
-        if words := chunk.text.split(None, 1):
-            return words[0][:SUMMARY_BYTES]
-    return ""
+def _first_word(text: str) -> str:
+    return words[0][:SUMMARY_BYTES] if (words := text.split(None, 1)) else ""
 
 
-def _all_words(chunks: Sequence[Chunk]) -> str:
+def _all_words(text: str) -> str:
     """As many as could reach a summary. The last may be cut short, and lies far enough out not to matter."""
-    text = chunks[0].text if chunks else ""
     return text if len(text) <= SUMMARY_BYTES else _distinct(text)[: 2 * SUMMARY_BYTES]
 
 

@@ -1,33 +1,27 @@
-"""Jobs in a store process: a set for each shard that it leads, outside workers' calls, and the built-in workers."""
+"""Jobs in a store process: a set for each shard that it leads, and the calls of outside workers."""
 
 import asyncio
 from collections.abc import Callable
 from contextlib import aclosing
-from typing import NoReturn
 
 from efface.api.schemas import JobStatus, LeaseStatus, RecipeBacklog
 from efface.base.duties import keep_up
 from efface.base.errors import Unavailable
-from efface.base.items import EMBED, Chunk
+from efface.base.items import EMBED
 from efface.base.parts import encoded_size
 from efface.base.rota import Rota
-from efface.base.tasks import attempt, every, now_s, together
+from efface.base.tasks import attempt, every, now_s
 from efface.cluster.control import commands as c
-from efface.shard.jobs import backlog, blocked, calls, census, inputs, nightly, recipes, reembedding, refresh
-from efface.shard.jobs.leases import Ask, Jobs, Work
+from efface.shard.jobs import backlog, blocked, builtin, calls, census, inputs, nightly, reembedding, refresh
+from efface.shard.jobs.leases import Jobs
+from efface.shard.jobs.leasing import Ask, Leasing
+from efface.shard.jobs.results import Results
 from efface.shard.replication.primary import Primary
 from efface.shard.store import Store
 from efface.shard.writes.refusals import may_show_erasures
 
 LEASE_BYTES = 16 << 20
 GATHER_S = 1.0  # after which a worker gets the jobs that it has so far
-BUILTIN_LEASE_S = 60.0
-BUILTIN_BATCH = 32
-SUMMARIES_A_STEP = 8  # they share a sync and a call to each replica
-BUILTIN_WORKERS = 4  # for each shard, so that waiting for other shards' records overlaps
-IDLE_S = 0.1
-SWITCHED_OFF_S = 1.0
-_BUILTIN = Ask([EMBED, recipes.SUMMARY], None, BUILTIN_LEASE_S, None)
 
 
 class JobService:
@@ -75,7 +69,7 @@ class JobService:
                 waking=jobs.blocked.run,
                 noting=jobs.workers.log_embedders,
                 refreshing=lambda: refresh.run_refresh(primary),
-                working=lambda: together(*(self._work(jobs) for _ in range(BUILTIN_WORKERS))),
+                working=lambda: builtin.run(jobs),
                 reembedding=lambda: reembedding.report_ends(primary),
                 nightly=lambda: nightly.run_nightly(primary),
             )
@@ -98,12 +92,10 @@ class JobService:
         await self._store.mirror.reach(call.position)
         everyone = [jobs for primary, jobs in self._jobs.items() if primary.is_writable and primary.may_grow]
         everyone = self._rota.order((call.tenant, *call.recipes), everyone)
-        # A suspect is found among the usual jobs, and then waits for a worker that has no other.
-        return (
-            await _lease_alone(everyone, call)
-            or await _lease_some(everyone, call)
-            or await _lease_alone(everyone, call)
-        )
+        leasing = _lease(everyone, call)
+        embeds = EMBED in call.recipes and any(jobs.queue.has_ready(EMBED) for jobs in everyone)
+        builds = not embeds and any(jobs.queue.has_ready(recipe) for jobs in everyone for recipe in call.recipes)
+        return await (self._env.pace.run(leasing) if builds else leasing)
 
     def _of(self, primary: Primary) -> Jobs:
         if (jobs := self._jobs.get(primary)) is None:
@@ -122,60 +114,19 @@ class JobService:
 
     async def _complete(self, primary: Primary, call: calls.CompleteJobs) -> list[JobStatus]:
         await primary.writable()
-        statuses: list[JobStatus] = []
-        for ticket, outputs in call.results:
-            jobs = self._jobs.get(primary)
-            statuses.append((jobs and await attempt(jobs.complete(ticket, outputs))) or "unavailable")
-            await asyncio.sleep(0)
+        if (jobs := self._jobs.get(primary)) is None:
+            return ["unavailable"] * len(call.results)
+        storing = Results(jobs, call.tenant).complete(call.results)
+        statuses = await (storing if any(ticket.embeds for ticket, _ in call.results) else self._env.pace.run(storing))
         await primary.committed()
         if "erased" in statuses and not await may_show_erasures(primary, call.tenant):
             return ["expired" if status == "erased" else status for status in statuses]
         return statuses
 
-    async def _work(self, jobs: Jobs) -> NoReturn:
-        while True:
-            if not jobs.queue.is_idle and not self._env.settings.builtin_workers:
-                await asyncio.sleep(SWITCHED_OFF_S)
-            elif jobs.queue.is_idle or not await attempt(self._work_batch(jobs)):
-                await jobs.queue.stirred.wait(60 if jobs.queue.is_idle else IDLE_S)
 
-    async def _work_batch(self, jobs: Jobs) -> int:
-        """Some jobs of one tenant, whose results share one sync. The batch before is committed meanwhile."""
-        await jobs.primary.writable()
-        if not jobs.primary.may_grow:
-            return 0
-        tickets: list[calls.Ticket] = []
-        outputs = []
-        try:
-            batch = jobs.lease(_BUILTIN, BUILTIN_BATCH)
-            async with aclosing(batch):
-                async for work in batch:
-                    tickets.append(work.ticket)
-                    outputs.append(await self._outputs(work))
-                    await self._between_jobs(work.ticket)
-            await jobs.primary.committed()
-            for done, (ticket, output) in enumerate(zip(tickets, outputs, strict=True), 1):
-                await jobs.complete(ticket, output, just_leased=True)
-                if ticket.embeds or not done % SUMMARIES_A_STEP:
-                    await self._between_jobs(ticket)
-        finally:
-            for ticket in tickets:
-                jobs.release(ticket.lease)
-        return len(tickets)
-
-    async def _between_jobs(self, done: calls.Ticket) -> None:
-        """Summaries give way to requests. Embeddings do not: a write is not searchable without them."""
-        await (asyncio.sleep(0) if done.embeds else self._env.pace.rest())
-
-    async def _outputs(self, work: Work) -> list[Chunk]:
-        if work.recipe != EMBED:
-            return [recipes.summarise([one.text for one in work.inputs], [one.vector for one in work.inputs])]
-        tenant = self._store.state.tenants[work.ticket.tenant]
-        if not tenant.dim:
-            await self._store.mirror.propose(
-                c.PutTenant(work.ticket.tenant, tenant.sealed_name, 1, recipes.DEFAULT_DIM)
-            )
-        return [Chunk(one.text, recipes.embed(one.text, tenant.dim or recipes.DEFAULT_DIM)) for one in work.inputs]
+async def _lease(everyone: list[Jobs], call: calls.LeaseJobs) -> list[calls.Leased]:
+    """A suspect is found among the usual jobs, and then waits for a worker that has no other."""
+    return await _lease_alone(everyone, call) or await _lease_some(everyone, call) or await _lease_alone(everyone, call)
 
 
 async def _lease_some(everyone: list[Jobs], call: calls.LeaseJobs) -> list[calls.Leased]:
@@ -202,6 +153,6 @@ async def _lease_alone(everyone: list[Jobs], call: calls.LeaseJobs) -> list[call
 
 async def _lease_one(jobs: Jobs, call: calls.LeaseJobs, alone: bool) -> calls.Leased | None:
     ask = Ask(call.recipes, call.tenant, call.lease_s, call.holder, call.worker, alone, call.model)
-    async with aclosing(jobs.lease(ask, 1)) as leased:
+    async with aclosing(Leasing(jobs).lease(ask, 1)) as leased:
         work = await anext(leased, None)
     return calls.Leased(work.ticket, work.recipe, work.inputs, work.truncated, alone) if work else None

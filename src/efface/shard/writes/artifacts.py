@@ -253,22 +253,24 @@ def derive(
     slice_: Slice,
     draft: calls.ArtifactDraft,
     inheritance: Inheritance,
-    versions: list[int] | None = None,
+    as_read: tuple[list[int], Numbers] | None = None,
+    old: Item | None = None,
 ) -> Item:
     """The next version of an artifact whose parents are all alive and current, or its job if it has no content.
 
     `inheritance` is of the draft's parent artifacts.
-    `versions` are those of the parent records that were read, if they may be older than the current ones.
+    `as_read` has the versions and numbers of the parent records, if they may be older than the current ones.
+    `old` is the stored artifact, if the caller has read it already.
     """
     heads = slice_.catalog.heads
-    current, numbers = slice_.catalog.living(draft.records)
+    versions, numbers = as_read or slice_.catalog.living(draft.records)
     sources = records = encode(numbers)
     artifacts = list(dict.fromkeys(draft.artifacts))
     if artifacts:
         sources = union([records, inheritance.sources(slice_)])
-    read = sum_of(current if versions is None else np.array(versions, np.uint64))
+    read = sum_of(np.asarray(versions, np.uint64))
     order = _order(draft, numbers, [key for key, _ in artifacts])
-    writes = _writes_of(slice_, draft.key)
+    writes = writes_of(old) if old else _writes_of(slice_, draft.key)
     detail = ArtifactDetail(draft.recipe, None if records == sources else records, artifacts, read, order, writes)
     version = heads[draft.key].version if draft.key in heads else 0
     chunks: list[Chunk] = [draft.content] if draft.content else []

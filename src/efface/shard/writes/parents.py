@@ -4,18 +4,21 @@ import numpy as np
 
 from efface.base.items import Body, Item, artifact_detail
 from efface.engine.catalog import Catalog
-from efface.engine.lineage.encoding import decode
+from efface.engine.lineage.encoding import Numbers, decode
 from efface.shard import calls
 
 
 def parents_of(catalog: Catalog, item: Item, body: Body) -> tuple[list[bytes], list[tuple[bytes, int]]]:
     """The keys of its parent records that no erasure has reached, and its parent artifacts that are not gone."""
-    draft = draft_of(catalog, item, body)
+    draft, _ = draft_of(catalog, item, body)
     return draft.records, draft.artifacts
 
 
-def draft_of(catalog: Catalog, item: Item, body: Body) -> calls.ArtifactDraft:
-    """The artifact as it would be declared with the parents that it has left, and without its content."""
+def draft_of(catalog: Catalog, item: Item, body: Body) -> tuple[calls.ArtifactDraft, Numbers]:
+    """The artifact as it would be declared with the parents that it has left, and without its content.
+
+    The numbers are those of its records.
+    """
     detail = artifact_detail(body.detail)
     numbers = decode(item.head.sources if detail.records is None else detail.records)
     artifacts = [
@@ -23,10 +26,14 @@ def draft_of(catalog: Catalog, item: Item, body: Body) -> calls.ArtifactDraft:
     ]
     places = np.frombuffer(detail.order, "<u2")
     is_record = places < len(numbers)
-    records = catalog.keys_of(numbers[places[is_record]] if detail.order else numbers)
+    declared = numbers[places[is_record]] if detail.order else numbers
+    rows = catalog.heads.rows_numbered(declared)
+    is_living = (rows != 0) & ~catalog.heads.dead_at(rows)
+    records, living = catalog.heads.keys_at(rows[is_living]), declared[is_living]
     order: list[bytes] = []
     if not is_record[: len(numbers)].all():
-        keys = dict(zip(catalog.living(records)[1].tolist(), records, strict=True))
+        keys = dict(zip(living.tolist(), records, strict=True))
         stored = [*map(keys.get, numbers.tolist()), *(key for key, _ in detail.artifacts)]
         order = list(filter(None, map(stored.__getitem__, places.tolist())))
-    return calls.ArtifactDraft(item.head.key, body.id, body.label, detail.recipe, records, artifacts, None, order)
+    draft = calls.ArtifactDraft(item.head.key, body.id, body.label, detail.recipe, records, artifacts, None, order)
+    return draft, living

@@ -1,0 +1,107 @@
+"""What builds cost, in reads, puts and bytes, and that the copies which make them cheap end with their items."""
+
+import asyncio
+from unittest.mock import patch
+
+from efface.api import schemas as s
+from efface.engine import opened
+from efface.engine.opened import Opened
+from efface.engine.view import View
+from efface.shard.replication.primary import Primary
+from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
+
+NAMES = [f"r{n}" for n in range(40)]
+
+
+def spy(owner, name):
+    return patch.object(owner, name, autospec=True, side_effect=getattr(owner, name))
+
+
+def build(name, parents, recipe="own"):
+    return s.Artifact(name, "summary", [s.Parent(record=parent) for parent in parents], recipe)
+
+
+async def lease(shop, **fields):
+    return await shop.ask("lease_jobs", s.Lease(["own"], 100, **fields))
+
+
+async def post_builds(shop, count):
+    await shop.store(*(record(name, f"text of {name}") for name in NAMES))
+    await shop.store(*(build(f"s{n}", NAMES[n % 4 :]) for n in range(count)))
+
+
+async def cache_after_a_lease(shop):
+    await post_builds(shop, 1)
+    with spy(Opened, "keep") as keep:
+        await lease(shop)
+    return keep.call_args.args[0]
+
+
+def texts_in(cache):
+    return {one.text for one in cache.find(list(cache))}
+
+
+@simulated(shards=2)
+async def test_builds_open_each_parent_once_and_share_their_puts(shop):
+    await shop.spread(2)
+    await post_builds(shop, 32)
+    with spy(View, "get") as get:
+        jobs = (await lease(shop)).jobs
+    assert (len(jobs), get.call_count) == (32, len(NAMES))
+    with spy(Primary, "put") as put:
+        assert set(await shop.complete(*jobs)) == {"stored"}
+    assert put.call_count <= 2
+
+
+@simulated(nodes=1)
+async def test_embeddings_share_their_puts(shop):
+    await shop.store(*(record(name, "text", embedded=False) for name in NAMES))
+    jobs = (await shop.ask("lease_jobs", s.Lease(["embed"], 100))).jobs
+    with spy(Primary, "put") as put:
+        assert await shop.complete(*jobs, jobs[-1]) == ["stored"] * (len(NAMES) + 1)
+    assert put.call_count <= 2
+    assert sum(len(call.args[2]) for call in put.call_args_list) == len(NAMES)
+
+
+@simulated(nodes=1)
+async def test_an_opened_parent_goes_when_it_is_erased_edited_or_deleted_and_all_go_when_idle(shop):
+    cache = await cache_after_a_lease(shop)
+    await shop.erase("of r0")
+    await shop.store(record("r1", "edited"), s.Record("r2", deleted=True))
+    assert texts_in(cache) == {f"text of {name}" for name in NAMES[3:]}
+    await asyncio.sleep(3 * opened.IDLE_S)
+    assert not texts_in(cache)
+
+
+@simulated(nodes=1)
+async def test_a_new_model_drops_the_opened_vectors(shop):
+    cache = await cache_after_a_lease(shop)
+    await shop.ask("reembed", s.Reembed(model="next"))
+    assert not texts_in(cache)
+
+
+@simulated(nodes=1)
+async def test_no_erasure_completes_while_its_record_is_still_opened(shop):
+    """Only verification can notice that the tombstone left it. That closes the slice, which clears it."""
+    discard = Opened.discard
+    with (
+        patch.object(opened, "IDLE_S", 1e6),
+        patch.object(Opened, "discard"),
+        patch.object(Opened, "clear", lambda cache: discard(cache, list(cache))),
+    ):
+        cache = await cache_after_a_lease(shop)
+        erasure = await shop.erase("of r0")
+        assert (await shop.status_after(120, erasure)).state == "complete"
+        assert "text of r0" not in texts_in(cache)
+
+
+@simulated(nodes=1)
+async def test_opened_parents_keep_to_their_budget(shop):
+    names = [f"r{n}" for n in range(600)]
+    await shop.store(*(record(name, f"text of {name}") for name in names))
+    await shop.store(*(build(f"s{at}", names[at : at + 50]) for at in range(0, 600, 50)))
+    with patch.object(opened, "BUDGET_BYTES", 80_000), spy(Opened, "keep") as keep:
+        jobs = (await lease(shop)).jobs
+    assert [one.text for job in jobs for one in job.inputs] == [f"text of {name}" for name in names]
+    assert 50 <= len(texts_in(keep.call_args.args[0])) <= 200
