@@ -9,6 +9,7 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.errors import Overloaded
+from efface.engine.index.reader import IndexReader
 from efface.engine.search import LocalIndex
 from efface.gate.gate import Gate, Verdict
 from efface.server import scatter
@@ -16,6 +17,7 @@ from efface.server.http.batches import Batches
 from efface.server.scatter import Gather
 from efface.shard.calls import Replicate, TakeRecords
 from efface.shard.spread import moving
+from tests.index.harness import plain_bm25
 from tests.simulation.clients import Clients, vector_of
 from tests.simulation.schedule import simulate
 from tests.simulation.world import Shape, World
@@ -197,5 +199,29 @@ def test_every_node_gives_the_best_matches_of_the_whole_tenant(fields):
         for words in itertools.combinations(sorted(holders), 2):
             [hits] = {tuple(await scores(world, " ".join(words), node, **fields)) for node in world.machines}
             assert {holders[texts[int(name[1:])]] for name, _ in hits} == {min(map(holders.__getitem__, words))}
+
+    assert simulate(1, script, SHAPE).failure is None
+
+
+def test_a_message_is_counted_first_and_each_node_then_sends_only_k_hits(monkeypatch):
+    rng, sent, gather = random.Random(1), [], IndexReader.gather
+    texts = [" ".join(f"w{int(300 ** rng.random())}" for _ in range(20)) for _ in range(1500)]
+    message = " ".join(f"w{n}" for n in range(1, 200, 5))
+
+    def noting(reader, slices, query, *more):
+        found = gather(reader, slices, query, *more)
+        sent.append((query.only_count, len(found.matches[0].hits)))
+        return found
+
+    monkeypatch.setattr(IndexReader, "gather", noting)
+
+    async def script(clients: Clients) -> None:
+        await clients.world.ask("put_tenant", "t", s.TenantSettings(shards=7))
+        await store_texts(clients.world, texts)
+        exact = plain_bm25(dict(enumerate(texts)), message)
+        for node in clients.world.machines:
+            found = [int(name[1:]) for name, _ in await scores(clients.world, message, node)]
+            assert found == sorted(exact, key=exact.__getitem__, reverse=True)[:10]
+        assert set(sent) == {(True, 0), (False, 10)}
 
     assert simulate(1, script, SHAPE).failure is None

@@ -15,6 +15,7 @@ from efface.api import limits
 from efface.api.conditions import check_conditions
 from efface.api.periods import Span, span_of
 from efface.base.config.settings import Admission, Authority
+from efface.base.languages import LANGUAGES
 from efface.base.mentions import holds_contact
 from efface.base.spellings import SubjectMatch
 
@@ -135,6 +136,11 @@ class TenantSettings(Request):
     shards: Annotated[int, Meta(ge=1, le=limits.SHARDS)] | None = None
     dim: Annotated[int, Meta(ge=1, le=limits.DIMENSIONS)] | None = None
     subject_match: SubjectMatch | None = None
+    language: Annotated[str, Meta(description="A Snowball name, by which words are stemmed.")] | None = None
+
+    def __post_init__(self) -> None:
+        if self.language not in (None, *LANGUAGES):
+            raise ValueError(f"`language` must be one of {', '.join(LANGUAGES)}")
 
 
 class TenantInfo(Reply):
@@ -153,6 +159,7 @@ class TenantInfo(Reply):
     model: str | None = None
     model_version: int = 0
     reembedding: bool = False
+    language: str | None = None
 
 
 class Chunk(Request):
@@ -554,10 +561,11 @@ class Reembedding(Reply):
 
 
 class Filter(Request):
-    """Keeps only chunks of records that have this subject and meet every condition in `meta`.
+    """Keeps only what has this subject and meets every condition in `meta`. No artifact has a subject.
 
     A condition is a value, `{"$in": [values]}`, or a range of `$gt`, `$gte`, `$lt` and `$lte` over numbers or text. A
-    stored list meets it if an element does. A null or empty filter is refused, since it would keep everything."""
+    stored list meets it if an element does. `$ne` and `$nin` keep what a value and `$in` would not, and `$exists` asks
+    whether the key is there. A null or empty filter is refused, since it would keep everything."""
 
     subject: Id | UnsetType = UNSET
     meta: Annotated[dict[str, Any], Meta(max_length=limits.FILTER_FIELDS)] | UnsetType = UNSET
@@ -620,10 +628,13 @@ class Search(Request):
     filter: Filter | UnsetType = UNSET
     with_meta: bool = False
     model: Model = None
+    match: Annotated[Literal["any", "all"], Meta(description="Whether a hit must hold every word.")] = "any"
 
     def __post_init__(self) -> None:
         if self.text is not None:
             check_size("`text`", self.text, limits.QUERY_TEXT_BYTES)
+        elif self.match == "all":
+            raise ValueError("`match` needs `text`")
         elif self.vector is None:
             raise ValueError("a search needs a `vector`, `text` or both")
         if self.candidates < self.k:

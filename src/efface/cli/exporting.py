@@ -9,6 +9,7 @@ from typing import Any
 
 import click
 import msgspec
+from msgspec.structs import asdict
 
 from efface.api import limits
 from efface.api.schemas import Filter, StoredRecord
@@ -20,6 +21,10 @@ from efface.client import Client
 PARTS = 4
 # JSON allows these as they are, and some readers take them for the end of a line.
 _LINE_ENDS = [(sign.encode(), b"\\u%04x" % ord(sign)) for sign in "\x85\u2028\u2029"]
+
+
+class _WithLanguage(StoredRecord):
+    language: str = ""  # its tenant's, which an import gives to a new one
 
 
 def parse_filter(_ctx: click.Context, _param: click.Parameter, text: str | None) -> Filter | None:
@@ -71,10 +76,14 @@ def export(client: Client, tenant: str, subject: str | None, narrowing: Filter |
         raise click.UsageError("give the person once, as --subject or in --filter")
     if subject:
         narrowing = Filter(subject, narrowing.meta if narrowing else msgspec.UNSET)
-    count = 0
+    count, info = 0, client.get_tenant(tenant)
     with running_count("Exported") as show:
         for records in pages(client, tenant, narrowing, vectors):
-            _write(records)
+            _write(
+                [_WithLanguage(**asdict(each), language=info.language) for each in records]
+                if info and info.language
+                else records
+            )
             count += len(records)
             if not sys.stdout.isatty():
                 show(count)

@@ -12,6 +12,7 @@ import click
 
 from efface.api import limits
 from efface.base import spellings
+from efface.base.languages import LANGUAGES
 from efface.cli.exits import Exit, Stop
 from efface.cli.files import open_text
 from efface.cli.options import ID, encoding_option, json_option, tenant_argument, with_client
@@ -67,6 +68,12 @@ SAMPLE_ROWS = 5
     show_default=True,
     help="Cut longer text into chunks.",
 )
+@click.option(
+    "--language",
+    type=click.Choice(LANGUAGES),
+    metavar="NAME",
+    help="Stem a new tenant's words as english, german, ...  [default: an export's own, or none]",
+)
 @click.option("--literal-ids", is_flag=True, help="Take ids such as NULL or 8052.0 as meant, not as damaged.")
 @click.option("--literal-text", is_flag=True, help="Keep the markup of HTML, and pasted files in base64.")
 @click.option("--merge", is_flag=True, help="Erase a stored record whose row adds an erased person: it is theirs.")
@@ -93,6 +100,7 @@ def import_file(
     revision_column: str | None,
     deleted_column: str | None,
     chunk_chars: int,
+    language: str | None,
     literal_ids: bool,
     literal_text: bool,
     merge: bool,
@@ -132,8 +140,12 @@ def import_file(
     def read(file: TextIO) -> Iterator[Parsed]:
         rows = _read(file, file_format, layout)
         rows = of_one_size(rows if literal_ids else unrounded(rows), None if dry_run else partial(_dim, client, tenant))
+        is_first = not dry_run
         for line, record in rows:
             if not isinstance(record, str):
+                if is_first and (language or (layout.notes.language and client.get_tenant(tenant) is None)):
+                    client.put_tenant(tenant, language=language or layout.notes.language)
+                is_first = False
                 record.merge |= merge
                 record.if_related |= not (record.merge or reassign)
             yield line, record

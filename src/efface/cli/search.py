@@ -3,7 +3,7 @@
 import re
 import sys
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, Literal
 
 import click
 import msgspec
@@ -54,6 +54,7 @@ def _as_typed(text: str) -> Any:
 @click.option("--vector", callback=_parse_vector, metavar="JSON", help="Search by this vector, as in [0.1,0.9].")
 @click.option("--model", type=ID, help="The model that made the vector, if the tenant's has a name.")
 @click.option("-k", "k", type=click.IntRange(1, limits.HITS), default=10, show_default=True, help="How many hits.")
+@click.option("--match", type=click.Choice(["any", "all"]), default="any", show_default=True, help="Of the words.")
 @click.option("--kind", "kinds", multiple=True, help="Only this kind: chunk, summary, ... Repeatable.")
 @click.option("--subject", type=ID, help="Only this person's records.")
 @click.option(
@@ -73,6 +74,7 @@ def search(
     vector: list[float] | None,
     model: str | None,
     k: int,
+    match: Literal["any", "all"],
     kinds: tuple[str, ...],
     subject: str | None,
     meta: dict[str, Any],
@@ -89,6 +91,7 @@ def search(
         vector=vector,
         model=model,
         k=k,
+        match=match,
         kinds=kinds or None,
         subject=subject,
         meta=meta or None,

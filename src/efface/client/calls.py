@@ -7,7 +7,7 @@ from contextlib import aclosing, suppress
 from datetime import UTC, date, datetime, timedelta
 from operator import attrgetter
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self, TypeVar, get_args
+from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar, get_args
 
 import msgspec
 
@@ -83,10 +83,11 @@ class AsyncClient:
         shards: int | None = None,
         dim: int | None = None,
         subject_match: SubjectMatch | None = None,
+        language: str | None = None,
     ) -> None:
         """Optional: sets what a tenant's first write or erasure would otherwise choose. Later, it can add shards."""
         await self._session.call(
-            b"PUT", tenant_path(tenant), dict, encode(schemas.TenantSettings(shards, dim, subject_match))
+            b"PUT", tenant_path(tenant), dict, encode(schemas.TenantSettings(shards, dim, subject_match, language))
         )
 
     async def get_tenant(self, tenant: str) -> schemas.TenantInfo | None:
@@ -198,6 +199,7 @@ class AsyncClient:
         meta: Mapping[str, Any] | None = None,
         with_meta: bool = False,
         model: str | None = None,
+        match: Literal["any", "all"] = "any",
     ) -> schemas.Hits:
         """Searches by words, by vector or by both. `subject` and `meta` keep only chunks of matching records."""
         query: Json = {"k": k, "candidates": candidates}
@@ -209,6 +211,8 @@ class AsyncClient:
             query["kinds"] = kinds
         if with_meta:
             query["with_meta"] = True
+        if match != "any":
+            query["match"] = match
         query |= _filter(subject, meta)
         return await self._session.call(
             b"POST",

@@ -41,6 +41,7 @@ T = TypeVar("T")
 
 class _Exported(Record):
     version: int | None = None  # which means nothing to another tenant
+    language: str | None = None  # of the tenant that it comes from
 
 
 @dataclass
@@ -49,6 +50,7 @@ class Notes:
 
     of_rows: Counter[str] = field(default_factory=Counter)  # how many rows each holds for
     of_columns: list[str] = field(default_factory=list)
+    language: str | None = None  # that an export names
 
 
 @dataclass(frozen=True)
@@ -214,8 +216,8 @@ def read_records(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
     decode = msgspec.json.Decoder(_Exported).decode
 
     def parse(line: str) -> Record:
-        *fields, version = msgspec.structs.astuple(decode(line))
-        record = Record(*fields)
+        *fields, version, language = msgspec.structs.astuple(decode(line))
+        record, layout.notes.language = Record(*fields), layout.notes.language or language
         _refuse_repeats(line)
         if version is None:  # an export's ids are those that a cluster has held, whatever they look like
             _check_ids([record.id], layout)

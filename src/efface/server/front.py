@@ -67,14 +67,20 @@ class Front:
         return position
 
     async def ensure_tenant(
-        self, key: bytes, sealed_name: bytes, dim: int, shards: int = 1, match: SubjectMatch | None = None
+        self,
+        key: bytes,
+        sealed_name: bytes,
+        dim: int,
+        shards: int = 1,
+        match: SubjectMatch | None = None,
+        language: str = "",
     ) -> Tenant:
         """Creates the tenant and fixes its `dim` if need be. Refuses another `dim` than the one that it has."""
         tenant = self.state.tenants.get(key)
         if tenant is None or (not tenant.gone and (not tenant.shards or (dim and not tenant.dim))):
             if not self.state.bundle.shared:  # a cluster that could acknowledge no erasure takes no data
                 await self.mirror.bundled(self.state.position)
-            await self.mirror.propose(c.PutTenant(key, sealed_name, shards, dim, match or DEFAULT_MATCH))
+            await self.mirror.propose(c.PutTenant(key, sealed_name, shards, dim, match or DEFAULT_MATCH, language))
             tenant = self.state.tenants[key]
         await self._announcer.announce(shaped_at := tenant.shaped_at)
         await self.mirror.published(shaped_at)  # or a rebuilt control store might not know where its records are

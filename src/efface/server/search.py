@@ -42,6 +42,7 @@ GATHER_LAG_POLLS = 1200  # longer than a store's longest step, in which all repl
 MOVE_POLLS = 4000
 LONG_PATIENCE_S = 5.0  # of a client's long search, for its turn
 OMISSION_S = 5.0  # for so long after a search has left a shard out, the node is not healthy
+MESSAGE_WORDS = 16  # across nodes a search of more would mostly be made twice, so its first round only counts
 
 _UNCOUNTED = 4096  # searches, before they are added to their slices' counts
 _REPLY = b'{"hits":%b,"partial":false,"cached":false}'
@@ -73,12 +74,16 @@ class _Search(msgspec.Struct, gc=False):
     polls: int = 0
     awaited: int = 0  # the position of a move of the tenant's records that another node has told of
     statistics: Statistics | None = None  # of the whole tenant, once a first round has not settled the best matches
+    is_counting: bool = False  # whether this round is only for those
+    has_counted: bool = False
     # As they were when it passed the gate:
     shards: tuple[int, ...] = ()
     flipped_at: int = 0
 
     @property
     def wide_query(self) -> Query:
+        if self.is_counting:
+            return Query(text=self.query.text, language=self.query.language, only_count=True)
         return msgspec.structs.replace(self.query, statistics=self.statistics) if self.statistics else self.query
 
     def require_same_model(self) -> None:
@@ -175,6 +180,7 @@ class Searcher:
             check_model(request.model, tenant)
         vector = None if request.vector is None else unit(request.vector, tenant.dim)
         query = Query(vector, request.text, request.k, request.candidates, request.kinds)
+        query.language, query.all_words = tenant.language, request.match == "all"
         if narrowing := request.filter:
             names = self._front.names
             names.check_asked(key, narrowing.subject or None, "`filter.subject`")
@@ -331,8 +337,16 @@ class Searcher:
     def _search_widely(self, search: _Search) -> None:
         if self._holding.is_full():
             raise Overloaded(NO_ROOM)
+        is_message = len((search.query.text or "").split(maxsplit=MESSAGE_WORDS)) > MESSAGE_WORDS
+        search.is_counting = (
+            is_message and not (search.has_counted or search.statistics) and not self._fits_on_a_node(search.shards)
+        )
         own = self._share(search.at, search.key, search.tenant, search.shards, search.wide_query, whole=False)
         self._scatter(search, own)
+
+    def _fits_on_a_node(self, shards: Sequence[int]) -> bool:
+        first, *others = (self._state.shards[shard].trusted for shard in shards)
+        return bool(set(first).intersection(*others))
 
     def _scatter(self, search: _Search, own: Share) -> None:
         elsewhere = [shard for shard in search.shards if shard not in own.shards]
@@ -342,6 +356,7 @@ class Searcher:
     def _merge(self, search: _Search, shares: list[Share] | Refused | Unavailable) -> bytes | None:
         if not isinstance(shares, list):
             raise shares
+        query, search.is_counting = search.wide_query, False
         search.require_same_model()
         search.awaited = max(search.tenant.flipped_at, shares[-1].flipped_at)
         if search.awaited > search.flipped_at:  # the moved records may have been in neither shard when it was asked
@@ -353,9 +368,9 @@ class Searcher:
             self._report_omission()
         if omitted == len(search.shards):
             raise Unavailable("no replica of this tenant may answer now")
-        found, query = [share.found for share in shares if share.found], search.wide_query
-        if not omitted and (statistics := statistics_wanted(found, query)):
-            search.statistics = statistics
+        found = [share.found for share in shares if share.found]
+        if (statistics := None if omitted else statistics_wanted(found, query)) or query.only_count:
+            search.statistics, search.has_counted = statistics, True
             self._again(search)
             return None
         hits = shares[-1].hits or merged(found, query)
@@ -375,7 +390,7 @@ class Searcher:
         if not (view := self._view_of_open(at, key, tenant, shards)):
             return Share([])
         here = list(view.shards)
-        if whole and len(here) == len(shards) and (hits := self._index.search(view, query)):
+        if whole and not query.only_count and len(here) == len(shards) and (hits := self._index.search(view, query)):
             return Share(here, hits=hits)
         return Share(here, found) if (found := self._index.gather(view, query)) else Share([])
 
@@ -464,7 +479,9 @@ class Searcher:
     ) -> Share:
         if not (view := self._view_of_open(at, key, tenant, shards)):
             return Share([])
-        found = await self._index.search_long(view, query, whole and len(view.shards) == len(shards))
+        found = await self._index.search_long(
+            view, query, whole and not query.only_count and len(view.shards) == len(shards)
+        )
         if isinstance(found, Finished):
             return Share(list(view.shards), hits=found.hits, is_cut=found.is_cut)
         return Share(list(view.shards), found) if found else Share([])
