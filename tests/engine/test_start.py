@@ -1,5 +1,6 @@
 """A slice of wide vectors starts from its index frames and list numbers, and is then as it was."""
 
+import asyncio
 import hashlib
 
 import msgspec
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from efface.base.errors import Unavailable
 from efface.base.items import Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.engine import verify
-from efface.engine.index import framing, part, writer
+from efface.engine.index import framing, part, postings, writer
 from efface.engine.list_numbers import lacks_list_numbers, write_list_numbers
 from efface.engine.loading import read_content
 from efface.engine.purge import compact, is_sparse, purge
@@ -98,6 +99,7 @@ async def test_it_neither_trains_nor_opens_content_and_answers_as_before(rig, mo
     await purge(rig.slice)
     before, heads = state(rig), [rig.slice.catalog.heads[digest(f"r{number}")] for number in range(1, RECORDS)]
     monkeypatch.setattr(part, "train", None)
+    monkeypatch.setattr(part, "calibrate", None)
     await rig.restart()
     assert parsed(rig) == 2 and state(rig) == before and recall(rig) >= 0.95
     assert [rig.slice.catalog.heads[head.key] for head in heads] == heads
@@ -158,7 +160,7 @@ async def test_a_bad_index_frame_costs_nothing(rig):
 
 
 @pytest.mark.parametrize(
-    ("module", "name", "earlier"), [(index_frames, "LEAST_FRAMED_DIM", 4096), (framing, "PARSER", 1)]
+    ("module", "name", "earlier"), [(index_frames, "LEAST_FRAMED_DIM", 4096), (framing, "parser_of", lambda _: 1)]
 )
 async def test_frames_that_are_missing_or_of_another_parser_are_made_a_few_files_at_a_time(
     module, name, earlier, monkeypatch
@@ -197,6 +199,7 @@ async def test_the_content_is_read_afterwards_and_searches_then_need_no_disk(rig
     rig.erase("p1")
     before = state(rig), [rig.search(query)[0] for query in queries]
     await read_content(rig.slice)
+    assert rig.slice.index_is_due  # to be calibrated again
     with monkeypatch.context() as patched:
         patched.setattr(rig.disk, "read", None)
         assert (state(rig), [rig.search(query)[0] for query in queries]) == before and recall(rig) >= 0.95
@@ -225,4 +228,19 @@ def test_whoever_changes_what_a_frame_holds_must_raise_the_number_of_its_rules()
         [frame] = rig.slice.index.frames_of([Item(wide(1).head, Body("cy@example.org", "chunk", chunks, detail))])
         frames.append(replace(frame, parser=0))
     rig.close()
-    assert (framing._RULES, hashlib.sha256(msgspec.msgpack.encode(frames)).hexdigest()[:16]) == (1, "9efe9ca7bc270200")
+    assert (framing._RULES, hashlib.sha256(msgspec.msgpack.encode(frames)).hexdigest()[:16]) == (2, "50b66d6cefce52ff")
+
+
+async def test_an_erasure_at_any_turn_of_a_start_hides_all_that_it_covers(rig, monkeypatch):
+    monkeypatch.setattr(postings, "_INLINE_EFFORT", 0)  # so that threads sort the runs
+    old, erased = rig.slice, []
+    starting = asyncio.ensure_future(rig.restart())
+    while not starting.done():
+        await asyncio.sleep(0)
+        if rig.slice is not old and len(erased) < PEOPLE - 50:
+            erased.append(f"p{len(erased)}")
+            rig.erase(erased[-1])
+    await starting
+    hits = rig.search(Query(text="word", meta={"shelf": 3}, k=1000))
+    assert {int(hit["record"][1:]) for hit in hits} == {n for n in range(3, RECORDS, 10) if n % PEOPLE >= len(erased)}
+    assert len(erased) > 20 and await leftovers(rig, *erased) == {}

@@ -1,6 +1,7 @@
 """Keeps the list numbers in a slice's files close to those of its index, so that its next start need not train."""
 
 from efface.engine.slice import Slice
+from efface.engine.storage.layout import serial_of
 from efface.engine.storage.segment import Segment
 
 LEAST_UNLISTED_SLOTS = 256
@@ -23,8 +24,9 @@ async def write_list_numbers(slice_: Slice) -> None:
                 trainings, numbers_of = index.trainings, await index.list_numbers()
                 for segment in segments[first : first + _SEGMENTS_A_ROUND]:
                     slice_.require_open()
-                    slots = segment.slots
-                    await slice_.segment_store.write_list_numbers(segment, numbers_of)
+                    slots, rules = segment.slots, index.search_rules() or [b""]
+                    rule = rules[serial_of(segment.id) % len(rules)]  # a header has room for one
+                    await slice_.segment_store.write_list_numbers(segment, numbers_of, rule)
                     segment.listed_by, segment.listed_slots = trainings, slots
 
 

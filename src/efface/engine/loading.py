@@ -60,7 +60,8 @@ async def read_content(slice_: Slice) -> None:
                 async with slice_.upkeep:  # a purge may have been writing to the table
                     await check(store.unchecked[-1])
             store.unchecked.pop()
-        index.end_caching()
+        index.end_start()
+        slice_.context.on_change(slice_)
 
 
 class _Loading:
@@ -94,7 +95,7 @@ class _Loading:
                 self._slice.withhold_unsourced({key: self._unsourced[key] for key in keys})
         if building:
             await building
-        await index.finish_restoring()
+        await index.finish_restoring([segment.search_rule for segment in surveyed])
         while await index.maintain():  # a search of rows that wait for training scans them all
             pass
         for segment, (trainings, slots) in listed.items():

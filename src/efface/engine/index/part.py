@@ -20,7 +20,7 @@ from efface.engine.index.lanes import LANES, Code, Loose, rows_in
 from efface.engine.index.lists import LISTS_FORMAT, Lists
 from efface.engine.index.payloads import ON_DISK, Payloads
 from efface.engine.index.postings import OnThread, Postings
-from efface.engine.index.restoring import Restoring, training_of
+from efface.engine.index.restoring import Restoring, stored_rule, training_of
 from efface.engine.index.rows import MOST_ROWS, NO_ROW, Rows, Sweep
 from efface.engine.index.runs import RUN_FORMAT, RUN_POINTER, Scratch
 from efface.engine.index.training import LEAST_TRAINED_ROWS, SAMPLE_ROWS_A_LIST, lists_for, train
@@ -36,6 +36,7 @@ _MOST_STRAY_SHARE, _MOST_STRAYS = 0.125, 1 << 17  # Every search scans them.
 _LEAST_LOOSE_ROWS, _LOOSE_SHARE = 160, 1 / 12  # of the rows that a search scans anyway
 _THINNED_SHARE = 0.25  # With more rows than this dead, a search counts its effort in live ones.
 _CATCH_UP_ROUNDS = 8
+_MOST_UNREAD_LOOSE, _LOOSE_A_THREAD_CALL = 256, 8  # of STEP_ROWS each
 
 _PART_POINTER, KNOWN_POINTER = ffi.typeof("Part *"), ffi.typeof("Known *")
 _NO_CODE, _NO_RULE, _NO_LISTS = Code.of(0), Rule(), bytes(LISTS_FORMAT.size)
@@ -51,7 +52,7 @@ class Part:
         self.code, self.rule, self.vectors = _NO_CODE, _NO_RULE, 0
         self.lists: Lists | None = None
         self.loose = [Loose()]  # rows are added to the last
-        self.is_frozen = False  # while the lists are purged or inspected, new rows stay loose
+        self.is_frozen = False  # while the lists are purged, inspected or sorted into, new rows stay loose
         self.postings = Postings(blocks, self.rows)
         self.is_settled = True  # no upkeep can have come due since it was last asked for
         self.proven: Array | None = None  # only for the inspection
@@ -61,7 +62,7 @@ class Part:
         self._shared_open: Pointer = None
         self._trained_rows = self._planned_rows = 0
         self._changes = self._calibrated_at = 0  # rows added or removed since the training, now and then
-        self._drifted = False
+        self._drifted = self._has_stored_rule = False
         self.is_retired = False  # its vectors are of an earlier model, so only its words are searched
 
     # What readers see
@@ -114,10 +115,11 @@ class Part:
         """A large part whose new rows are unlike its old ones would be trained again and again, at a great cost."""
         return self.is_retired or (self._drifted and self.rows.taken > _MOST_STRAYS / _MOST_STRAY_SHARE)
 
-    def add_hidden(self, batch: Batch, homes: Array | None = None) -> Pointer:
+    def add_hidden(self, batch: Batch, homes: Array | None = None, is_unread: bool = False) -> Pointer:
         """Returns the first row of each item. A small batch usually fits, and costs no block and no new root.
 
-        While the lists are being restored, `homes` may give each row's.
+        While the lists are being restored, `homes` may give each row's. A start or a copy says that the part
+        `is_unread`, so that much sorting can be left to a thread.
         """
         arena, rows, vectors = self._blocks.arena, self.rows, batch.vector_count if homes is None else 0
         capacity, taken = rows.capacity, rows.take(batch.rows, batch.items)
@@ -146,11 +148,12 @@ class Part:
             self.restoring.scatter(batch.codes, np.frombuffer(taken, np.uint32), homes)
         loose.count += vectors
         self.vectors, self._changes = self.vectors + batch.vector_count, self._changes + vectors
+        self.postings.sorts_later = homes is not None
         self.postings.append(batch, numbers, self._shared_open if fits else None)
         if fits:
             self._shared.loose += loose.blocks - blocks
             return firsts
-        if self.needs_sorting:
+        if self.needs_sorting and not (is_unread and len(self.loose) < _MOST_UNREAD_LOOSE):
             self._sort_oldest()
         if self.vectors < LEAST_TRAINED_ROWS + vectors:
             self._described = b""
@@ -181,7 +184,9 @@ class Part:
         if len(places := places[(found["place"] >= ON_DISK) & (found["chunk"] >= lib.HAS_VECTOR)]):
             self.payloads.write(array("I", numbers[places].tobytes()), fine_of(places), len(places), self.code.dim)
 
-    def end_caching(self) -> None:
+    def end_start(self) -> None:
+        if self._has_stored_rule:  # which may be from before many changes, or from an earlier release
+            self._has_stored_rule, self.is_settled, self._calibrated_at = False, False, -MOST_ROWS
         if self.payloads.any_on_disk and not ((self.rows.table["place"] >= ON_DISK) & (self.rows.live != 0)).any():
             self.payloads.any_on_disk = False
             self.publish()
@@ -201,10 +206,29 @@ class Part:
     def needs_sorting(self) -> bool:
         return bool(self.lists and not self.is_frozen and (len(self.loose) > 1 or self.loose[0].count >= self._sort_at))
 
-    async def sort_some(self) -> None:
+    async def sort_some(self, run: OnThread) -> None:
         if self.needs_sorting:
-            self._sort_oldest()
+            if len(self.loose) > 2:
+                await self._sort_full(run)
+            else:
+                self._sort_oldest()
             self.publish()
+
+    async def _sort_full(self, run: OnThread) -> None:
+        lists = self.lists
+        assert lists
+        full = self.loose[:-1][:_LOOSE_A_THREAD_CALL]
+        rows, _, _ = rows_in(self._blocks.arena, _lanes_of(full))
+        self.is_frozen = True
+        try:
+            homes = await run(partial(lists.centroids.assign, rows, ffi.new("Work *"), self.rule.least_fit))
+        finally:
+            self.is_frozen = False
+        lists.insert(rows, homes)
+        lists.store_layout()
+        self._described = b""
+        del self.loose[: len(full)]
+        self._retire([slab for some in full for slab in some.slabs])
 
     def _sort_oldest(self) -> None:
         assert self.lists
@@ -295,17 +319,23 @@ class Part:
         self.loose = [some for some in late + self.loose if some not in done]
         self._use(lists, rule, training_of(self._number, lists))
 
-    async def restore(self, run: OnThread) -> None:
+    async def restore(self, run: OnThread, search_rules: list[bytes]) -> None:
         """Once all its rows have been added. Those that came with no list are then sorted as new ones are."""
         restoring, blocks, table = self.restoring, self._blocks, self.rows.table
         assert restoring
+        await self.postings.sort_waiting(run)
+        stored = stored_rule(restoring.training, search_rules)
+        self._has_stored_rule = stored is not None
 
         def build() -> tuple[Lists | None, Rule]:
             lists = restoring.lists()
-            return lists, calibrate(blocks, restoring.code, lists.layout, table, _NO_RULE) if lists else _NO_RULE
+            return lists, (
+                stored or calibrate(blocks, restoring.code, lists.layout, table, _NO_RULE)
+            ) if lists else _NO_RULE
 
         lists, rule = await run(build)
-        self.restoring, self.is_settled = None, False
+        self.restoring, self.postings.sorts_later = None, False
+        self.publish()
         if lists:
             self._planned_rows = restoring.planned_rows
             self._trained_rows = min(self._planned_rows, int(lists.sizes.sum()) + restoring.expected_rows)

@@ -24,6 +24,7 @@ _INLINE_EFFORT = 1 << 15  # smaller merges are cheaper than a hand-over to a thr
 _ON_LOOP_EFFORT = 4 * _INLINE_EFFORT
 _ON_LOOP_SWEEP_EFFORT, _STEP_EFFORT = 1 << 20, 1 << 18
 _RUNS_A_STEP = 16
+_MOST_UNSORTED = 8
 
 
 class OnThread(Protocol):
@@ -35,6 +36,8 @@ class Postings:
         self._blocks, self._arena, self._rows = blocks, blocks.arena, rows
         self.runs: dict[Run, bytes] = {}
         self.open: OpenRun | None = None
+        self.sorts_later = False  # only during a start, when nothing reads or purges the runs
+        self._unsorted: list[OpenRun] = []  # full, and left to a thread. No reader finds them
         self._tiers: dict[int, list[Run]] = {}  # the runs that wait for others of their size
         self._homes = array("I")  # of each row: the place of its run in `_places` << 16 | its document
         self._places = array("Q")  # where each run lies, or 0
@@ -75,7 +78,19 @@ class Postings:
     def _close(self) -> None:
         if open_ := self.open:
             self.open = None
-            self._replace([open_], open_.sorted(self._blocks))
+            if self.sorts_later and open_.postings > _INLINE_EFFORT and len(self._unsorted) < _MOST_UNSORTED:
+                self._unsorted.append(open_)
+            else:
+                self._replace([open_], open_.sorted(self._blocks))
+
+    async def sort_waiting(self, run: OnThread) -> None:
+        if not (some := list(self._unsorted)):
+            return
+        for open_, new in zip(some, await run(lambda: [each.sorted(self._blocks) for each in some]), strict=True):
+            hidden = hidden_in(self._arena, open_)  # more may be by now
+            self._arena.bytes[new.at : new.at + len(hidden)] = hidden
+            self._replace([open_], new)
+        del self._unsorted[: len(some)]
 
     def _merge_small(self) -> None:
         """Larger ones too if they pile up, as they do while a slice is loaded: each add publishes all runs."""
@@ -95,9 +110,12 @@ class Postings:
 
     @property
     def needs_merge(self) -> bool:
-        return bool(self._mergeable())
+        return bool(self._unsorted or self._mergeable())
 
     async def merge(self, run: OnThread, publish: Callable[[], None]) -> None:
+        if self._unsorted:
+            await self.sort_waiting(run)
+            publish()
         if some := self._mergeable():
             await self._rewrite(some, run, publish, _ON_LOOP_EFFORT)
             publish()

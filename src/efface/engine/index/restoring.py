@@ -3,14 +3,16 @@
 No centroid was kept, so each is averaged anew from the rows that are left.
 """
 
+import struct
 from bisect import bisect_left
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from zlib import crc32
 
 import numpy as np
 
 from efface.engine.heads import spans
 from efface.engine.index.arena import LINE
+from efface.engine.index.calibration import Rule
 from efface.engine.index.heap import STEP_BYTES, Blocks
 from efface.engine.index.kernel import Array
 from efface.engine.index.lanes import LANES, Code, lanes_at, masks_of
@@ -20,6 +22,7 @@ from efface.engine.index.training import lists_for
 from efface.engine.storage.index_frames import NO_TRAINING
 
 _PART_SHIFT, _COUNT_SHIFT, _MOST_PARTS = 28, 16, 16
+_RULE = struct.Struct("<I4fI2Hf")
 _LEAST_ROWS_A_LIST = 8  # With fewer, their means are worse centroids than a training would give.
 
 
@@ -28,6 +31,16 @@ def training_of(part: int, lists: Lists) -> int:
     if part >= _MOST_PARTS or not lists.centroids.count:
         return NO_TRAINING
     return part << _PART_SHIFT | lists.centroids.count // LANES << _COUNT_SHIFT | crc32(lists.sizes.data) % (1 << 16)
+
+
+def packed_rule(training: int, rule: Rule) -> bytes:
+    """It serves a start until the lists have been calibrated again, which takes seconds."""
+    return _RULE.pack(training, *rule)
+
+
+def stored_rule(training: int, packed: Iterable[bytes]) -> Rule | None:
+    found = (_RULE.unpack(each) for each in packed if each)
+    return next((Rule(*fields) for its_training, *fields in found if its_training == training), None)
 
 
 def _lists_in(training: int) -> int:

@@ -26,7 +26,7 @@ from efface.engine.index.lanes import Code
 from efface.engine.index.parser import Parser
 from efface.engine.index.part import NO_LIST, STEP_ROWS, Part
 from efface.engine.index.postings import OnThread
-from efface.engine.index.restoring import Restoring, worth_restoring
+from efface.engine.index.restoring import Restoring, packed_rule, worth_restoring
 from efface.engine.index.rows import MOST_ROWS, NO_ROW, Sweep
 from efface.engine.index.runs import Scratch
 from efface.engine.storage.index_frames import NO_TRAINING, IndexFrame, ListNumbers
@@ -184,7 +184,7 @@ class SliceIndex:
                     self._add(part, self._batch_of(framed.only(listed)), homes)
                     framed = framed.only(~listed)
         if self._published and framed.frames:
-            self._add(self._part_for(batch := self._batch_of(framed)), batch)
+            self._add(self._part_for(batch := self._batch_of(framed)), batch, is_unread=True)
         self._reclaim_some()
 
     def _batch_of(self, framed: Framed) -> Batch:
@@ -200,10 +200,10 @@ class SliceIndex:
             if part.payloads.any_on_disk and not part.is_retired:
                 part.cache(keys.tobytes(), chunks, fine_of)
 
-    def end_caching(self) -> None:
-        """Tells the readers of each part that has no row on disk any more."""
+    def end_start(self) -> None:
+        """Has stored rules calibrated again, and tells the readers of each part that has no row on disk any more."""
         for part in self._parts if self._published else ():
-            part.end_caching()
+            part.end_start()
 
     async def begin_restoring(self, census: Mapping[int, Array], rows_an_item: float, dim: int) -> None:
         """Before a start adds anything. `census` has, for each training, how many rows on disk name each list."""
@@ -222,10 +222,12 @@ class SliceIndex:
             rows = part.restoring.expected_rows
             await self._run_holding_blocks(partial(part.rows.reserve, rows, int(rows / rows_an_item)))
 
-    async def finish_restoring(self) -> None:
+    async def finish_restoring(self, search_rules: list[bytes]) -> None:
+        """Those are what `search_rules` once gave, newest first."""
+
         async def restore(part: Part) -> None:
             if self._published:
-                await part.restore(self._run_holding_blocks)
+                await part.restore(self._run_holding_blocks, search_rules)
 
         for part in [part for part in self._parts if part.restoring]:
             await self._in_turn(partial(restore, part))
@@ -238,6 +240,9 @@ class SliceIndex:
     def trainings(self) -> set[int]:
         """Those by which rows are in their lists now."""
         return {part.training for part in self._parts if self._published and not part.is_retired} - {NO_TRAINING}
+
+    def search_rules(self) -> list[bytes]:
+        return [packed_rule(part.training, part.rule) for part in self._parts if part.training in self.trainings]
 
     async def list_numbers(self) -> Callable[[Keys, Array], ListNumbers]:
         """What gives those of items, from their keys and chunk counts. It holds until the next upkeep or purge."""
@@ -267,11 +272,11 @@ class SliceIndex:
                 return part
         return self._add_part()
 
-    def _add(self, part: Part, batch: Batch, homes: Array | None = None) -> None:
+    def _add(self, part: Part, batch: Batch, homes: Array | None = None, is_unread: bool = False) -> None:
         self._dim = batch.dim
         if replaced := [(other, old) for other in self._parts if (old := other.rows.find(batch.keys))]:
             part.expect_replacements()
-        firsts = part.add_hidden(batch, homes)
+        firsts = part.add_hidden(batch, homes, is_unread)
         if replaced:
             part.count_swap()
         for other, old in replaced:
@@ -469,7 +474,7 @@ class SliceIndex:
                 coming = self._expected_rows / max(1, sum(each.rows.high_water for each in self._parts))
                 return partial(part.train, max(growth, coming), run)
             if part.needs_sorting:
-                return part.sort_some
+                return partial(part.sort_some, run)
             if part.postings.needs_merge:
                 return partial(part.merge, run)
             if part.needs_calibration:

@@ -26,7 +26,7 @@ from efface.engine.storage.segment import Segment
 from efface.engine.storage.survey import Survey, heads_in
 from efface.engine.table import PLACE
 
-PARCEL_BYTES = 2 << 20  # of content. Writes wait behind a parcel.
+PARCEL_BYTES = 4 << 20  # of content. Writes wait behind a parcel.
 PARCEL_CHUNKS = 4096
 _PREFIX = np.dtype([("length", "<u4"), ("nonce", f"V{NONCE_BYTES}")])
 

@@ -22,7 +22,7 @@ from efface.engine.storage.layout import SLOT_BYTES, SLOT_FIELDS, Slots, slot_of
 from efface.engine.storage.segment import Segment
 from efface.engine.table import PLACE
 
-FRAMED_CHUNKS_A_STEP = 8192
+FRAMED_CHUNKS_A_STEP = 16_384
 _BYTES_A_CHUNK = 256  # of an index frame, that take as long to enter as a chunk does
 
 
