@@ -80,3 +80,15 @@ def test_an_export_refuses_what_it_cannot_answer(efface):
     assert "unknown or erased" in efface("export", uuid.uuid4().hex, code=Exit.FAILED)
     for narrowing in "{}", '{"status": "open"}', "status=open", '{"meta": {"n": null}}', "null":
         assert "--filter" in efface("export", "acme", "--filter", narrowing, code=Exit.BAD_INPUT)
+
+
+def test_an_export_carries_the_language_to_a_new_tenant(efface, export, client):
+    first, copy = uuid.uuid4().hex, uuid.uuid4().hex
+    Path("tickets.csv").write_text("id,subjects,text,status\n1,ann,refunded twice,open\n2,bob,refunded,spam\n")
+    efface("import", first, "tickets.csv", "--language", "english", "--meta-column", "status")
+    Path("all.jsonl").write_text(export(first))
+    efface("import", copy, "all.jsonl")
+    assert client.get_tenant(copy).language == "english"
+    assert len(client.search(copy, "refunds twice").hits) == 2
+    for narrowing in ["--match", "all"], ["--meta", 'status:={"$ne": "spam"}']:
+        assert [hit["record"] for hit in efface("search", copy, "refunds twice", *narrowing, "--json")["hits"]] == ["1"]

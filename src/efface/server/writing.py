@@ -51,7 +51,12 @@ class Writing(Erasing):
         await self._check_settings(key, request)
         try:
             known = await self.ensure_tenant(
-                key, self.sealer.seal_name(tenant), request.dim or 0, request.shards or 1, request.subject_match
+                key,
+                self.sealer.seal_name(tenant),
+                request.dim or 0,
+                request.shards or 1,
+                request.subject_match,
+                request.language or "",
             )
         finally:
             await self._check_settings(key, request)  # another caller may have come first
@@ -72,6 +77,9 @@ class Writing(Erasing):
         if known and request.subject_match not in (None, known.subject_match):
             problem = f"this tenant's `subject_match` was fixed as `{known.subject_match}` when it was first used"
             raise Refused(409, "subject_match_fixed", problem)
+        if known and known.shards and request.language not in (None, known.language):
+            problem = f"this tenant's `language` was fixed as {known.language or 'none'} by its first PUT or write"
+            raise Refused(409, "language_fixed", problem)
         if known and request.shards and request.shards < len(known.shards):
             raise Refused(409, "fewer_shards", f"this tenant is on {len(known.shards)} shards, and can only get more")
 
@@ -85,7 +93,9 @@ class Writing(Erasing):
         best = [node for node, shards in held.items() if len(shards) == most or most < len(known.shards)]
         urls = [self.state.nodes[node].member.url(self.env.settings.tls) for node in best]
         shape = len(known.shards), known.dim or None, urls, key in self.state.spreading, known.subject_match
-        return s.TenantInfo(*shape, known.model or None, known.model_at, key in self.state.reembedding)
+        return s.TenantInfo(
+            *shape, known.model or None, known.model_at, key in self.state.reembedding, known.language or None
+        )
 
     async def _prepare(
         self, tenant: str, vectors: Sequence[s.Vector], request: s.WriteRecords | s.WriteArtifacts

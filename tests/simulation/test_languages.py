@@ -1,0 +1,89 @@
+"""A tenant's language, all words and negative filters, through the whole path of a request."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from efface.api import schemas as s
+from efface.base.errors import Refused
+from efface.base.languages import LANGUAGES
+from efface.engine.index.terms import chunk_words, query_words
+from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
+
+
+async def found(shop, text, **fields):
+    return sorted(hit.record for hit in (await shop.ask("search", s.Search(text=text, k=100, **fields))).hits)
+
+
+@simulated(shards=2)
+async def test_words_are_stemmed_after_an_erasure_a_spread_and_a_restart(shop):
+    await shop.erase("somebody")  # which fixes no language
+    assert (await shop.ask("put_tenant", s.TenantSettings(language="english"))).language == "english"
+    await shop.store(*[record(f"r{n:02}", "The caf\u00e9s were refunded") for n in range(30)])
+    assert len(await found(shop, "refunds cafe", match="all")) == 30
+    await shop.ask("put_tenant", s.TenantSettings(shards=2))
+    await shop.world.until(lambda: not shop.world.etcd.state.spreading, 120)
+    for machine in shop.world.machines.values():
+        machine.kill()
+        machine.start()
+    while (hits := await shop.ask("search", s.Search(text="refunding", k=100))).partial:
+        await asyncio.sleep(0.5)
+    assert len(hits.hits) == 30
+
+
+@simulated(nodes=1)
+async def test_the_first_write_fixes_the_language(shop):
+    await shop.store(record("a", "refunded"))
+    with pytest.raises(Refused, match="`language` was fixed as none"):
+        await shop.ask("put_tenant", s.TenantSettings(language="english"))
+    assert (await found(shop, "refunds"), await found(shop, "refunded")) == ([], ["a"])
+
+
+@simulated(nodes=1)
+async def test_negative_filters_keep_the_same_in_a_search_and_a_scan(shop):
+    metas = {"open": {"status": "open"}, "both": {"status": ["open", "spam"]}, "null": {"status": None}, "none": {}}
+    await shop.store(*[record(name, "ticket", meta=meta) for name, meta in metas.items()])
+    for condition, kept in [
+        ({"$ne": "spam"}, ["none", "null", "open"]),
+        ({"$nin": ["open", "closed"]}, ["none", "null"]),
+        ({"$nin": []}, sorted(metas)),
+        ({"$exists": False}, ["none"]),
+        ({"$exists": True, "$ne": "spam"}, ["null", "open"]),
+    ]:
+        narrowing = s.Filter(meta={"status": condition})
+        assert await found(shop, "ticket", filter=narrowing) == kept
+        assert sorted(each.id for each in (await shop.ask("scan", s.Scan(narrowing))).records) == kept
+
+
+@pytest.mark.parametrize(
+    ("kind", "fields", "named"),
+    [
+        (s.TenantSettings, {"language": "klingon"}, "language"),
+        (s.TenantSettings, {"language": ""}, "language"),
+        (s.Search, {"text": "a", "match": "most"}, "match"),
+        (s.Search, {"vector": [1.0], "match": "all"}, "match"),
+    ],
+)
+def test_bad_input_names_its_field(kind, fields, named):
+    with pytest.raises(msgspec.ValidationError, match=named):
+        msgspec.convert(fields, kind)
+
+
+@pytest.mark.parametrize(
+    ("language", "stored", "asked"),
+    [
+        ("german", "H\u00e4user", "haus"),
+        ("french", "s\u00e9curit\u00e9", "securite"),
+        ("spanish", "canciones", "canci\u00f3n"),
+    ],
+)
+def test_endings_and_accents_do_not_count(language, stored, asked):
+    assert chunk_words([stored], None, language).rstrip(b"\0\xff") == query_words(asked, language).rstrip(b"\0")
+
+
+@pytest.mark.parametrize("language", LANGUAGES)
+def test_no_language_loses_a_word(language):
+    words = chunk_words(["a s \u00e9 \u0439 \u0627\u0644 \u9000 12 _ " + "x" * 9000, ""], None, language)
+    assert len([*filter(None, words.split(b"\0"))]) == 9 + 2
