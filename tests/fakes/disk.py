@@ -112,6 +112,9 @@ class MemoryDisk:
     def read(self, path: str, offset: int, length: int) -> bytes:
         return bytes(self._file(path).data[offset : offset + length])
 
+    def next_data(self, path: str, offset: int) -> int:
+        return offset
+
     def prefetch(self, path: str, ranges: object) -> None:
         pass
 

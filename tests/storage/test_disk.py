@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from efface.base.disk import Disk, RealDisk
+from efface.base.disk import Disk, RealDisk, is_zero
 from tests.fakes.disk import MemoryDisk
 
 
@@ -86,3 +86,13 @@ def test_the_fake_loses_tears_and_reorders_only_what_is_unsynced() -> None:
         names.add(tuple(disk.listdir("d")))
     assert outcomes == {b"aaa", b"aab", b"aba", b"abb"}
     assert names == {("file",), ("file", "unsynced")}
+
+
+@pytest.mark.parametrize("at", [0, 5000, 40_000, 1 << 20, (2 << 20) - 1])
+def test_an_unsynced_byte_is_found_among_holes(disk: Disk, at: int) -> None:
+    disk.create("file")
+    disk.write("file", 2 << 20, b"x")
+    assert is_zero(disk, "file", 0, 2 << 20) and is_zero(disk, "file", (2 << 20) + 1, 4 << 20)
+    disk.write("file", at, b"x")
+    assert not is_zero(disk, "file", 0, 2 << 20)
+    assert is_zero(disk, "file", 0, at) and is_zero(disk, "file", at + 1, 2 << 20)

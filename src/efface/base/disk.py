@@ -7,6 +7,7 @@ is that each 512-byte sector keeps one of the contents that it has had.
 import errno
 import os
 import resource
+import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
@@ -20,6 +21,7 @@ T = TypeVar("T")
 
 STEP_BYTES = 1 << 18
 ZEROS = bytes(STEP_BYTES)
+_WORTH_SKIPPING_BYTES = 32 << 10  # of a hole, since reading one fills the page cache with zeros
 _MAX_OPEN_FILES = 8192
 _THREADS = 16
 
@@ -48,6 +50,9 @@ class Disk(Protocol):
 
     def read(self, path: str, offset: int, length: int) -> bytes:
         """Fewer bytes than asked for only at the end of the file."""
+
+    def next_data(self, path: str, offset: int) -> int:
+        """The offset, or a later one if only a hole lies between them."""
 
     def prefetch(self, path: str, ranges: Iterable[tuple[int, int]]) -> None:
         """Asks for these starts and ends together, which off a cold disk takes a seventh of the CPU of one by one."""
@@ -84,7 +89,13 @@ def write_zeros(disk: Disk, path: str, start: int, end: int) -> None:
 
 
 def is_zero(disk: Disk, path: str, start: int, end: int) -> bool:
-    return all(ZEROS.startswith(disk.read(path, at, min(STEP_BYTES, end - at))) for at in range(start, end, STEP_BYTES))
+    while start < end:
+        if end - start > _WORTH_SKIPPING_BYTES and (start := disk.next_data(path, start)) >= end:
+            break
+        if not ZEROS.startswith(disk.read(path, start, min(_WORTH_SKIPPING_BYTES, end - start))):
+            return False
+        start += _WORTH_SKIPPING_BYTES
+    return True
 
 
 def parent(path: str) -> str:
@@ -169,6 +180,15 @@ class RealDisk:
             self._close(path)  # `remove` in another process empties a file, and the name may be in use again
         file = self._open(path)
         return os.pread(file.fd, length, offset)
+
+    def next_data(self, path: str, offset: int) -> int:
+        file = self._files.get(path) or self._open(path)
+        try:
+            return os.lseek(file.fd, offset, os.SEEK_DATA)
+        except OSError as error:
+            if error.errno != errno.ENXIO:
+                raise
+            return sys.maxsize
 
     def prefetch(self, path: str, ranges: Iterable[tuple[int, int]]) -> None:
         file = self._files.get(path) or self._open(path)

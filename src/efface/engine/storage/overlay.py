@@ -9,7 +9,7 @@ class Overlay:
     """Keeps those repairs in memory. It has only the part of `Disk` that a load and a read use."""
 
     def __init__(self, disk: Disk) -> None:
-        self._disk, self.listdir = disk, disk.listdir
+        self._disk, self.listdir, self.prefetch = disk, disk.listdir, disk.prefetch
         self._writes = defaultdict[str, list[tuple[int, bytes]]](list)
         self._sizes: dict[str, int] = {}
 
@@ -25,6 +25,9 @@ class Overlay:
             if (low := max(start, offset)) < (high := min(start + len(written), end)):
                 data[low - offset : high - offset] = written[low - start : high - start]
         return bytes(data)
+
+    def next_data(self, path: str, offset: int) -> int:
+        return offset
 
     def write(self, path: str, offset: int, data: bytes) -> None:
         self._sizes[path] = max(self.size(path), offset + len(data))
