@@ -93,10 +93,11 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
     read: int = 0  # the sum of the parent records' versions. They only rise, so it differs once any has changed
     order: bytes = b""  # the declared order, as 16-bit places in the records by number and then the artifacts
     writes: Writes = ()
-    outdated: bool = False  # `reembed` has left its vector to a build, which has yet to succeed
-    retried: bool = False  # its embedding was set aside and is due again, and its children's builds wait for that
-    behind: bool = False  # another build is due once it has been embedded
-    early: bool = False  # its last build went on without a parent's first vector, so another is due when that comes
+    # With the head's `job`, the stored form of the job's state. Only job_states.py reads and writes these.
+    outdated: bool = False
+    retried: bool = False
+    behind: bool = False
+    early: bool = False
 
 
 encode_detail = msgspec.msgpack.Encoder().encode

@@ -8,6 +8,7 @@ all replicas agree on it with no write, and so does a snapshot, a moved range or
 from msgspec.structs import replace
 
 from efface.base.items import EMBED, SET_ASIDE, Body, Chunk, Item, Kind, artifact_detail, encode_detail, record_detail
+from efface.base.job_states import Event, Job, State, job_of, with_job
 from efface.cluster.control.model import Tenant
 
 
@@ -16,11 +17,10 @@ def renewed(item: Item, tenant: Tenant) -> Item:
     body, model = item.body, tenant.model_at
     if body is None or all(chunk.model == model for chunk in body.chunks):
         return item
-    if item.head.kind is Kind.ARTIFACT:
-        job, detail = _artifact_job(item, body, tenant)
-    else:
-        job, detail = _record_job(body, model)
     chunks = [renewed_chunk(chunk, model) for chunk in body.chunks]
+    if item.head.kind is Kind.ARTIFACT:
+        return with_job(Item(item.head, replace(body, chunks=chunks)), _artifact_job(item, body, tenant))
+    job, detail = _record_job(body, model)
     return Item(replace(item.head, job=job), replace(body, chunks=chunks, detail=detail))
 
 
@@ -40,16 +40,14 @@ def _record_job(body: Body, model: int) -> tuple[str, bytes]:
     return EMBED if is_due else SET_ASIDE + EMBED, encode_detail(detail)
 
 
-def _artifact_job(item: Item, body: Body, tenant: Tenant) -> tuple[str, bytes]:
-    """shard/jobs/states.py says what the marks mean."""
-    detail, [content] = artifact_detail(body.detail), body.chunks
-    has_build = item.head.job.removeprefix(SET_ASIDE) not in ("", EMBED)
-    had_vector = bool(content.vector) or detail.outdated or detail.retried
-    if detail.recipe and (has_build or not content.text or content.model < tenant.rebuilt_at):
-        return detail.recipe, encode_detail(replace(detail, outdated=bool(content.text), behind=False))
+def _artifact_job(item: Item, body: Body, tenant: Tenant) -> Job:
+    job, [content] = job_of(item).after(Event.MODEL_CHANGED), body.chunks
+    builds = job.state is State.BUILD or not content.text or content.model < tenant.rebuilt_at
+    if builds and artifact_detail(body.detail).recipe:
+        return job._replace(state=State.BUILD, owes_vector=bool(content.text))
     if not content.text:
-        return SET_ASIDE + EMBED, body.detail
-    return EMBED, encode_detail(replace(detail, retried=had_vector, behind=detail.behind or detail.outdated))
+        return job._replace(state=State.EMBED_ASIDE)
+    return job._replace(owes_vector=job.owes_vector or bool(content.vector))
 
 
 def has_lost_vector(item: Item) -> bool:
@@ -59,5 +57,5 @@ def has_lost_vector(item: Item) -> bool:
     if item.head.kind is Kind.RECORD:
         record = record_detail(item.body.detail)
         return not set(record.outdated).issubset(record.set_aside)
-    artifact, [content] = artifact_detail(item.body.detail), item.body.chunks
-    return not content.vector and (artifact.outdated or artifact.retried or not content.text)
+    [content] = item.body.chunks
+    return not content.vector and (job_of(item).owes_vector or not content.text)

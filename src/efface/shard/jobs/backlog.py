@@ -3,6 +3,7 @@
 import heapq
 
 from efface.base.items import EMBED, Item, Kind, record_detail
+from efface.base.job_states import State, job_of
 from efface.base.tasks import attempt, paced
 from efface.engine.slice import Slice
 from efface.shard.jobs import calls, changes, refresh, states, tallies
@@ -51,7 +52,9 @@ async def retry_jobs(primary: Primary, call: calls.RetryJobs) -> int:
 
 def _retried(slice_: Slice, item: Item) -> Item | None:
     is_artifact = item.head.kind is Kind.ARTIFACT
-    has_failed = item.head.key in slice_.catalog.set_aside or (is_artifact and states.has_failed_build(item))
+    has_failed = item.head.key in slice_.catalog.set_aside or (
+        is_artifact and job_of(item).state is State.EMBED_THEN_ASIDE
+    )
     return states.taken_back(item) if has_failed else None
 
 

@@ -5,6 +5,7 @@ from collections.abc import AsyncGenerator, Callable, Iterator
 from dataclasses import dataclass
 
 from efface.base.items import EMBED, Item, Kind
+from efface.base.job_states import job_of
 from efface.base.tasks import now_s
 from efface.engine.door import artifact_stub
 from efface.engine.opened import Input
@@ -247,7 +248,7 @@ class Leasing:
             return True
         if recipe != EMBED:
             return self._jobs.workers.is_served(slice_.tenant, recipe)
-        return self._jobs.workers.will_embed(slice_.tenant) or states.is_embedded_again(slice_.stored(parent))
+        return self._jobs.workers.will_embed(slice_.tenant) or job_of(slice_.stored(parent)).owes_vector
 
     def _set_aside(self, slice_: Slice, lease: Lease, place: int) -> None:
         item, draft = slice_.stored(lease.job[1]), lease.draft

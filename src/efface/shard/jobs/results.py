@@ -170,12 +170,10 @@ class Results:
             self._primary.env.metrics["efface_summaries_rebuilt_total"] += 1
         old, draft = slice_.stored(key), replace(lease.draft, content=content)
         built = derive(self._primary, slice_, draft, lease.inheritance, (lease.versions, lease.numbers), old)
-        next_build = lease.recipe if lease.is_behind or lease.is_hasty else ""
         # The next build may be hasty too, and so on, so an embedding must come between.
         embeds_first = lease.is_hasty and self._jobs.workers.is_served(slice_.tenant, EMBED)
         children = states.children_to_refresh(slice_, key, is_posted=False, embeds_first=embeds_first)
-        built = states.early(built) if lease.is_early else built
-        return [*children, states.built(old, built, next_build, embeds_first)]
+        return [*children, states.built(old, built, lease.is_behind or lease.is_hasty, embeds_first, lease.is_early)]
 
 
 def _repeated(slice_: Slice, key: bytes, version: int) -> JobStatus:

@@ -15,6 +15,7 @@ from efface.api.limits import INHERITED, SOURCES
 from efface.api.schemas import WriteStatus
 from efface.base.errors import Refused
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Writes, artifact_detail, encode_detail
+from efface.base.job_states import without_job
 from efface.base.tasks import paced_by
 from efface.engine.effort import STEP_US, words_us
 from efface.engine.lineage.encoding import Numbers, count_of, encode, union
@@ -237,7 +238,7 @@ def _writes_for_fence(slice_: Slice, draft: calls.ArtifactDraft) -> Writes:
 def _repeats(old: Item, new: Item) -> bool:
     before, after = body_of(old), body_of(new)
     was, now = artifact_detail(before.detail), artifact_detail(after.detail)
-    unmarked = replace(was, read=now.read, outdated=False, retried=False, behind=False, early=False)
+    unmarked = replace(without_job(was), read=now.read)
     if (old.head.sources, before.label, unmarked) != (
         new.head.sources,
         after.label,
