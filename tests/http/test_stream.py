@@ -145,7 +145,7 @@ async def test_a_client_that_does_not_read_holds_little_and_is_cut_off(site, siz
     for number in range(5000):
         streamed.send(number)
     await until(lambda: made and not site.server._connections)
-    await until(lambda: (site.running, site.server._desk.reply_bytes, site.server._desk.streamed_at_once) == (0, 0, 0))
+    await until(lambda: (site.running, site.server._desk.reply_bytes) == (0, 0))
     assert len(made) * size < 48 * limits.MIB
 
 
@@ -176,10 +176,10 @@ async def test_it_is_declined_without_the_upgrade_or_behind_another_request(site
     assert [(await wire.reply()).status for _ in range(2)] == [200, 426]
 
 
-@pytest.mark.parametrize(("flags", "counted"), [(0, 10), (stream.HURRIED, 0)])
+@pytest.mark.parametrize(("flags", "counted"), [(0, (10, 4097)), (stream.HURRIED, (0, 1))])
 async def test_each_search_counts_towards_a_beat_unless_it_is_hurried(streamed, monkeypatch, flags, counted):
     seen = []
     monkeypatch.setattr(Pacer, "rest_s", lambda *given: seen.append(given[2:4]) or 0.0)
     streamed.wire.send(b"".join(stream.search_frame(number, b"t", TEXT, flags=flags) for number in range(10)))
     await streamed.reply()
-    assert seen == [(counted, 11)]
+    assert seen == [counted]

@@ -65,6 +65,7 @@ class Rounds:
         self._round: _Round | None = None
         self._control: tuple[str, ...] = ()
         self._peers: list[str] = []  # those that answered promptly come first
+        self._witnesses: dict[str, Address] = {}
         self._failed: dict[str, bool] = {}  # those whose last call failed, and whether another is under way
         self.head = 0  # the highest position that a round has learnt
         self.succeeded_s: float | None = None
@@ -110,6 +111,7 @@ class Rounds:
         if control != self._control:
             peers = [name for name in control if name != self._env.node]
             turn = (self._env.boot + self._env.me.slot) % max(len(peers), 1)  # spreads the asking over the witnesses
+            self._witnesses |= {name: Address(name, "serve", ANY) for name in peers}
             self._control, self._peers = control, peers[turn:] + peers[:turn]
         this.missing = majority(len(control))
         if len(self._peers) < len(control) and (own := self._env.board.witnessed()):
@@ -127,7 +129,7 @@ class Rounds:
         for node in nodes:
             if node in self._failed:
                 self._failed[node] = True
-            reply = asyncio.ensure_future(self._env.net.call(Address(node, "serve", ANY), _ASK, ROUND_S))
+            reply = asyncio.ensure_future(self._env.net.call(self._witnesses[node], _ASK, ROUND_S))
             reply.add_done_callback(partial(self._answered, this, node))
 
     def _hedge(self, this: _Round) -> None:

@@ -41,7 +41,7 @@ class Asker(Protocol):
     def single(self, search: "Search") -> Single: ...
 
 
-class Search(Struct, eq=False):
+class Search(Struct, eq=False, gc=False):
     asker: Asker
     match: Match
     token: bytes

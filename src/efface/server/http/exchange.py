@@ -7,6 +7,7 @@ goes wrong, the exchange ends with a response, which is a 500 for a bug of ours 
 import asyncio
 import contextlib
 import inspect
+import math
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -63,7 +64,7 @@ class ServerState:
         self.urgent = Allowance(capacity.urgent_requests, capacity.urgent_body_bytes)
         self.line = Line(capacity.requests // 8)
         self.backlog_bytes = self.reply_bytes = 0
-        self.streamed_at_once = 0  # the most searches that each open stream has had under way, added up
+        self.unhurried_s = -math.inf  # when a stream last brought a search that was not flagged as hurried
         self.hurried = 0  # the searches with that flag, since the sockets were last read
         self.known_heads: dict[bytes, tuple[Match, bytes, int]] = {}  # with each one's token and body size
         self.replies: Counter[tuple[str, int]] = Counter()  # by route name and status

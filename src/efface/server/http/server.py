@@ -104,7 +104,8 @@ async def serve(
 
     def all_read(now_s: float, ready: int, sockets: int) -> float:
         requests, desk.hurried = max(max(ready, desk.batches.begin_round()) - desk.hurried, 0), 0
-        return pacer.rest_s(now_s, requests, sockets + desk.streamed_at_once, desk.batches.slow_at_s)
+        streamed = capacity.requests * (desk.now_s <= desk.unhurried_s + capacity.tick_s)  # at once, on few sockets
+        return pacer.rest_s(now_s, requests, sockets + streamed, desk.batches.slow_at_s)
 
     clients = Sockets(all_read)
 

@@ -6,6 +6,7 @@ not read. It keeps no buffer: a frame is gone once it has been decoded or sent.
 """
 
 import asyncio
+import math
 from collections import deque
 
 from efface.api import limits
@@ -32,11 +33,11 @@ class Stream(Peer):
         self._own_token = token
         self._unread = b""  # the start of a frame, or frames for which there is no room yet
         self._numbered: dict[int, Search] = {}
-        self._running = self._most_running = 0
+        self._running = 0
         self._made: list[bytes] = []  # since the last write
         self._unsent: deque[bytes | memoryview] = deque()
         self._counted_bytes = 0  # of `_unsent`, among the process's replies
-        self._is_reading = True
+        self._is_reading, self._found_s = True, -math.inf
         self._has_ended = self._is_advancing = self._is_lost = False
 
     def data_received(self, data: bytes) -> None:
@@ -56,7 +57,6 @@ class Stream(Peer):
             self._numbered.popitem()[1].abandoned = True
         self._unsent.clear()
         self._count(-self._counted_bytes)
-        self._desk.streamed_at_once -= self._most_running
 
     def finish(self) -> None:
         self._has_ended = True
@@ -75,6 +75,7 @@ class Stream(Peer):
         desk.ordinary.requests += 1
         if reply:
             desk.replies[_FOUND] += 1
+            self._found_s = desk.now_s
             self._made += _pack(search.number, 200, len(reply)), reply
         else:
             self._refuse(search.number, OVERLOADED)
@@ -153,15 +154,15 @@ class Stream(Peer):
             else:
                 allowance.requests -= 1
                 self._running += 1
-                desk.hurried += flags & wire.HURRIED
+                if flags & wire.HURRIED:
+                    desk.hurried += 1
+                else:
+                    desk.unhurried_s = desk.now_s
                 room -= 1
                 search = Search(self, match, self._own_token, data[body_at:vector_at], data[vector_at:end], number)
                 numbered[number] = search
                 desk.batches.add(search)
         self._unread, self.has_searched = data[at:], True
-        if self._running > self._most_running:
-            desk.streamed_at_once += self._running - self._most_running
-            self._most_running = self._running
 
     def _send(self) -> None:
         unsent = self._unsent
@@ -197,7 +198,7 @@ class Stream(Peer):
 
     def _is_busy(self) -> bool:
         """Between two beats even a busy one has nothing under way."""
-        is_recent = self._desk.now_s - self._active_s <= self._desk.capacity.tick_s and self._most_running > 0
+        is_recent = self._desk.now_s - self._found_s <= self._desk.capacity.tick_s
         return (self._running > 0 or is_recent) and not self._is_stalled
 
     def _token(self) -> bytes:
