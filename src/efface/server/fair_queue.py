@@ -64,7 +64,8 @@ class FairQueue(Generic[W]):
         if now_s >= self._ended_s + _REST_S:
             self._ends_s = now_s + SLICE_S
         dear = [each for each in work if not each.is_plain or each.key in self._dear_s]
-        if dear or len(work) > self._width(now_s):  # within one batch, no order is needed
+        # One batch needs no order, and a small remainder is not worth a slice of its own.
+        if dear or len(work) > 1.5 * self._width(now_s):
             self._line_up(work, now_s)
             work = []
         self._serve(now_s, work)
