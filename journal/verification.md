@@ -78,3 +78,15 @@ or a file that was deleted without being overwritten: neither can be seen throug
 
 The audit passed no tombstones at all, so it could not find a record that came in after its erasure. Handing it all of
 them would mean reading 30 million for each slice, so it looks the slice's own digests up in the log's table.
+
+## The suggest list
+
+Every verification copied and recounted the whole list, which took 5.7 s for a million phrases (measured on commit 9481f4a). Memory has no change
+stamp that the operating system keeps, so the files' induction does not carry over as it is.
+
+| Option | Why, or why not |
+| --- | --- |
+| Read what the purge says it has touched | A block that it misses is missed twice |
+| **Note how many phrases and links each block holds, and require the notes to add up** | The list's word that a block has changed is only a hint. A block that it fails to name or to clean keeps its old note, and the total is then wrong |
+
+The records that the files show as dead are looked up in the list one by one. The audit still recounts everything.

@@ -24,7 +24,6 @@ the product. Fixes that were taken from it have their own entries in [the journa
 - [Which loops are C](native-loops.md)
 - [Old and empty disks](old-disks.md)
 - [Measuring the peers](peers.md)
-- [Purging in batches](purge-batching.md)
 - [How long rebuilds are held](rebuild-holds.md)
 - [Every node votes: relays, and why it is a switch](relays.md)
 - [Saying only what is true about an erasure](reports.md)

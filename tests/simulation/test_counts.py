@@ -368,3 +368,12 @@ async def test_a_lone_erasure_shows_every_stage_though_none_has_an_entry_of_its_
     entries = [[type(each) for each in c.decode(raw).commands] for raw in shop.world.etcd.entries.raw[before:]]
     stages = [[c.Erase], [c.LogReached], [c.Counted, c.Progress], [c.Progress, c.Receipted]]
     assert [kinds for kinds in entries if kinds != [c.Bundled]] == stages
+
+
+@simulated(nodes=1)
+async def test_a_list_of_people_is_counted_with_a_few_searches_of_the_catalog(shop):
+    await shop.store(*(record(f"r{n}.{m}", "text", who=f"p{n}") for n in range(100) for m in range(n % 3)))
+    with mock.patch.object(census, "_covered", wraps=census._covered) as searched:
+        erasures = (await shop.ask("erase", s.Erase([s.Target(f"p{n}") for n in range(100)]))).erasures
+        counts = [(await shop.certificate(each.id))["removed"].get("records", 0) for each in erasures]
+    assert counts == [n % 3 for n in range(100)] and searched.call_count == 4

@@ -91,11 +91,6 @@ class Pace:
             self._rest_until_s, self._unpaid_s = min(self._paid_at_s, now + LONGEST_REST_S), 0.0
             self._board.set_at_work_until_s(self._slot, self._paid_at_s + AT_WORK_S)
 
-    async def rest(self) -> None:
-        """After a step of work that `run` does not drive. It is charged as a third of a spell."""
-        self.charge(SPELL_S / 3)
-        await self.run(asyncio.sleep(0))
-
     async def run(self, work: Coroutine[Any, Any, T]) -> T:
         """Begins once earlier work is paid for, and then rests, when a rest is due, wherever the work waits."""
         if _pace_of_task.get() is None and (owed_s := self._paid_at_s - now_s()) > 0:

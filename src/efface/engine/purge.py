@@ -29,6 +29,7 @@ async def purge(slice_: Slice, forgotten: Set[bytes] = frozenset()) -> None:
 async def purge_locked(slice_: Slice, forgotten: Set[bytes] = frozenset()) -> None:
     with slice_.closing_on_failure():
         await slice_.hide_rest()
+        slice_.last_reach = None  # it says whose the records were
         async for keys in paced(list(slice_.catalog.naming_stubs) if forgotten else (), STEP_ITEMS):
             forget(slice_, keys, forgotten)
         await _write_stubs(slice_, forgotten)

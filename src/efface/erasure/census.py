@@ -13,13 +13,12 @@ With its count, a witness vouches that the erasure took no record of another per
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
-from itertools import groupby
+from functools import cache, partial
+from itertools import accumulate, groupby, pairwise, repeat
 from operator import itemgetter
 from typing import NamedTuple, NoReturn
-
-import numpy as np
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.errors import Unavailable
@@ -40,6 +39,8 @@ TARGETS_A_STEP = 64
 HEADS_A_STEP = 1024
 _RECORD = c.TARGET_KINDS.index("record")
 _REBUILT = REMOVED.index("summaries_rebuilt")
+
+_Search = Callable[[], dict[bytes, list[bytes]]]
 
 
 class _Due(NamedTuple):
@@ -97,7 +98,8 @@ class Census:
             for tenant, target, asked in some:
                 owed.add(target)
                 if self._kept(debt.shard, target, asked) is None and (slice_ := replica.find(tenant)):
-                    due = _Due(slice_, target, asked.position, _count(slice_, target, debt, asked, stubs=False))
+                    search = partial(_covered, slice_, debt, [target])
+                    due = _Due(slice_, target, asked.position, _count(slice_, target, debt, asked, search, stubs=False))
                     while not self._advance(due):
                         await asyncio.sleep(0)
                 if self._kept(debt.shard, target, asked) and counted[target].queued:
@@ -120,10 +122,13 @@ class Census:
         """
         found, shared = dict[bytes, int](), dict[bytes, int]()
         async for some in paced(_erasures(debt), TARGETS_A_STEP):
-            for (tenant, target, asked), size in zip(some, _sizes(replica, some), strict=True):
-                copies, slice_ = self._kept(debt.shard, target, asked), replica.find(tenant)
-                count, stubs = copies[0] if copies else 0, 0
-                keys = _covered(slice_, debt, target) if slice_ and (size > count or target in debt.struck) else []
+            covered: dict[bytes, list[bytes]] = {}
+            for tenant, theirs in groupby(some, itemgetter(0)):
+                if slice_ := replica.find(tenant):
+                    covered |= _covered(slice_, debt, [target for _, target, _ in theirs])
+            for tenant, target, asked in some:
+                copies = self._kept(debt.shard, target, asked)
+                keys, count, stubs = covered.get(target, []), copies[0] if copies else 0, 0
                 is_shared = bool(copies) and self._counted[debt.shard][target].is_shared
                 if keys == [target] and (copies == [] or asked.position <= self._witness_after[debt.shard]):
                     keys = []  # the stub does not say which erasure made it
@@ -161,17 +166,19 @@ class Census:
         tenant = self._state.tenants[command.tenant]
         debt = debt_of(self._state, slice_.shard, position, {command.tenant: command.digests})
         asked = Asked(position, len(command.kinds), ranges.edges_of(slice_.shard, tenant.starts, tenant.owners))
-        for target, kind in zip(unpack(command.digests), command.kinds, strict=True):
+        targets, reach, slice_.last_reach = list(unpack(command.digests)), slice_.last_reach, None
+        reach = reach if reach and reach.tombstones == debt.tombstones(command.tenant) and not slice_.closed else None
+        sources: Iterable[Reach | _Search] = (
+            [reach] if reach and len(targets) == 1 else _searches(slice_, debt, targets)
+        )
+        for target, kind, source in zip(targets, command.kinds, sources, strict=True):
             if kind == _RECORD and (head := slice_.catalog.heads.get(target)) and head.purged:
                 self._counted[slice_.shard].setdefault(target, _Count(position, []))
                 continue
-            reach = slice_.last_reach
-            reach = reach if reach and reach.tombstones == debt.taken_by(target) and not slice_.closed else None
-            due = _Due(slice_, target, position, _count(slice_, target, debt, asked, stubs=True, reach=reach))
-            if not (reach and self._advance(due)):  # at once, while the caches are warm
+            due = _Due(slice_, target, position, _count(slice_, target, debt, asked, source, stubs=True))
+            if source is not reach or not self._advance(due):  # at once, while the caches are warm
                 self._uncounted.append(due)
                 self._stirred.notify()
-        slice_.last_reach = None
 
     def _count_some(self) -> None:
         for _ in range(min(8, len(self._uncounted))):
@@ -201,20 +208,24 @@ def _erasures(debt: Debt) -> Iterator[tuple[bytes, bytes, Asked]]:
             at = end
 
 
-def _sizes(replica: Replica, erasures: list[tuple[bytes, bytes, Asked]]) -> list[int]:
-    """How many items each covers, dead ones too. One search of the catalog serves all those of a tenant."""
-    sizes: list[int] = []
-    for tenant, theirs in groupby(erasures, itemgetter(0)):
-        targets, slice_ = [target for _, target, _ in theirs], replica.find(tenant)
-        places = slice_.catalog.heads.covering(b"".join(targets))[0] if slice_ else np.empty(0, np.intp)
-        sizes += np.bincount(places, minlength=len(targets)).tolist()
-    return sizes
+def _covered(slice_: Slice, debt: Debt, targets: list[bytes]) -> dict[bytes, list[bytes]]:
+    """For each, the keys of records and remote records, dead ones too. One search of the catalog serves them all."""
+    taken, heads = list(map(debt.taken_by, targets)), slice_.catalog.heads
+    places, rows = heads.covering(b"".join(taken))
+    order = places.argsort(kind="stable")
+    keys, starts = heads.keys_at(rows[order]), accumulate((len(each) // DIGEST_BYTES for each in taken), initial=0)
+    theirs = (keys[first:end] for first, end in pairwise(places[order].searchsorted(list(starts)).tolist()))
+    return {
+        target: list(dict.fromkeys(some)) if target in debt.struck else some
+        for target, some in zip(targets, theirs, strict=True)
+    }
 
 
-def _covered(slice_: Slice, debt: Debt, target: bytes) -> list[bytes]:
-    """The keys of records and remote records, dead ones too."""
-    keys = slice_.catalog.heads.covered(debt.taken_by(target), True)
-    return list(dict.fromkeys(keys)) if target in debt.struck else keys
+def _searches(slice_: Slice, debt: Debt, targets: list[bytes]) -> Iterator[_Search]:
+    """One for each target. Neighbours share it, and it is made when the first of them needs it."""
+    for at in range(0, len(targets), TARGETS_A_STEP):
+        some = targets[at : at + TARGETS_A_STEP]
+        yield from repeat(cache(partial(_covered, slice_, debt, some)), len(some))
 
 
 async def _count_rebuilt(slice_: Slice, counted: dict[bytes, _Count], targets: list[bytes]) -> None:
@@ -233,11 +244,11 @@ async def _count_rebuilt(slice_: Slice, counted: dict[bytes, _Count], targets: l
 
 
 def _count(
-    slice_: Slice, target: bytes, debt: Debt, asked: Asked, stubs: bool, reach: Reach | None = None
+    slice_: Slice, target: bytes, debt: Debt, asked: Asked, source: Reach | _Search, stubs: bool
 ) -> Iterator[_Count | None]:
     """None after each step, and last the count. With `stubs`, what is purged had content at the erasure's entry.
 
-    `reach` is what hiding has just found, which spares the search for it.
+    The `source` of its keys is what hiding has just found, or else a search.
     """
     catalog, context = slice_.catalog, slice_.context
     if context.state.tenants[slice_.tenant].gone and target == context.env.digests.of(slice_.tenant, "everything"):
@@ -250,8 +261,8 @@ def _count(
         with suppress(Unavailable):
             slice_.hide_some()
         yield None
-    keys, numbers = reach.keys if reach else _covered(slice_, debt, target), list[int]()
-    reached = reach.artifacts if reach else set()
+    keys, reached = (source.keys, source.artifacts) if isinstance(source, Reach) else (source()[target], set[bytes]())
+    numbers: list[int] = []
     records = chunks = phrases = jobs = 0
     is_shared = target in debt.struck  # by a write that may have named others too
     for at in range(0, len(keys), HEADS_A_STEP):
@@ -262,7 +273,7 @@ def _count(
             yield None
         for head in map(catalog.heads.get, keys[at : at + HEADS_A_STEP]):
             if head and (stubs or not head.purged):
-                if not reach:
+                if not isinstance(source, Reach):
                     numbers.append(head.number)
                 if head.kind is Kind.RECORD and ranges.holds(asked.owned, head.key):
                     is_shared = is_shared or head.purged or head.subjects not in (b"", target)

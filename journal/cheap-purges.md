@@ -1,0 +1,93 @@
+# A cheaper purge
+
+## The problem
+
+Hiding, counting, stubs, overwriting and verification took 128 of the reference burst's 464 CPU-seconds, and the burst had since
+risen to between 525 and 629 for no known reason. Writes waited up to 2 s during the purge. A slice with one erased person cost 39
+calls of a thread and 12 syncs on its three replicas.
+
+All figures are from a shared virtual machine, on which the same code varied by a third within minutes. Those marked *in process* are of one
+replica with 120,000 chunks of 384 dimensions in 60 tenants (`benchmarks/burst_steps.py`), multiplied up to the full burst on three replicas.
+
+## The untraced loss was the count
+
+`summaries_rebuilt` asked the purge's own rule of every summary that an erasure reached and that still had content. Its author believed
+that this reads each summary once in a burst. But a hidden summary keeps its content until the purge, which a burst puts off, so each
+was read, opened and decoded about twenty times. Counting was 17% of the stores' event loops in a full-size profile, and three quarters of that was this rule.
+At a quarter of the size, with exact accounts, it took 9.5 CPU-seconds, which is about 38 at full size where 9 had been measured before.
+That explains about 30 of the rise. The rest was not found: a full-size run of the slow commit's successor cost 445 on a quieter day.
+
+| Option | |
+| --- | --- |
+| Keep a living parent's number for each summary, and read it only when that parent dies | Not built. It needs memory for every summary, and the rule also reads the id |
+| Count the dead sources of each summary | Not built. Deleted parents come back, and roll-ups depend on other summaries |
+| **Note which summaries each erasure queued, and judge each once, just before the purge** | Built. It is also truer: a summary of two people who are erased together no longer counts as rebuilt for the first |
+
+The rest of the count now starts from the keys and summaries that hiding has just found. Together, 9.5 CPU-seconds became 2.2, in a run in which untouched work was a third dearer.
+An entry with several people of one tenant, and a person with a record that is hidden already, still search again.
+
+## Stubs in their slots
+
+A stub was appended as a frame. That took a sealed block, a sync of the newest file and of the manifest, and then the shredding of the old slot.
+A record's stub now goes over its own slot, which a power loss cannot tear. A lone erasure syncs each file twice and appends nothing.
+
+The manifest cannot tell a file from its copy of before such a stub. So only a record that itself names a tombstone gets one, since the door then
+knows it in any copy. The others are appended as before, and so are stubs that still name one of several people.
+
+| A record's stub | In a burst, CPU-s in process | For a slice with two records, on real nodes |
+| --- | --- | --- |
+| Appended | about 7 (13.6 with the summaries' 6 to 7) | 0.75 ms, and two more syncs |
+| In its slot, one key at a time | 8.2, with the catalog's table in Python by then | 0.28 ms |
+| **In its slot, as columns, with near slots in one write** | 2.6 to 3.4 | 0.55 ms |
+
+So columns lose a quarter of a millisecond where an erasure is alone, for their 120 calls of numpy. They were kept because they write many stubs
+almost three times as fast, and two paths would say the same rule twice.
+
+A summary's stub keeps its parents, so it is still appended, at 4.4 to 6 CPU-seconds. A summary that is rebuilt before the purge gets none. Making the
+purge wait for rebuilds was not tried again: it gained 7% of the stores' share in an earlier trial, and a real worker is too slow to wait for.
+
+## Slow writes
+
+The suspects were retraining, the first snapshot and long steps. A trace of every slow write showed none of them. The shred held the slice's one lock for syncs while it
+synced an old file, for up to 780 ms, and then took its rest with the lock. Syncs now exclude each other by file, nothing rests under that lock, and the file that takes
+appends is synced after every 128 places. In the next full-size run, no write waited more than about 115 ms during the purge. Write p99 was still 591 ms, for 626,
+because the rebuilds that follow were slow for a reason of their own.
+
+That trace also showed steps of 130 ms in the count. `paced` yields only after a full batch, so a thousand small tenants never yielded.
+
+## Overwriting and verifying
+
+The floor was measured first. A scattered frame of 6.9 KB takes 3 to 5 µs to overwrite and 4 to 6 to sync, and a sync with little to do about 120 µs.
+That is 3 CPU-seconds for the burst's 300,000 frames and 2 for its syncs, and index frames have since doubled the places.
+
+| | Before | After |
+| --- | --- | --- |
+| A slice with two erased records: thread calls; syncs | 13; 4 | 2; 2 |
+| The same: verification of its files, ms on real nodes | 1.5 | 1.2 with one call, 0.6 with each column made once |
+| Overwriting in a burst, CPU-s in process | 13.3, 14.2, 22 | 8.3 to 8.9; 7.6 to 12.6 with index frames |
+| Verifying in a burst, with the index | 15.3, 17.9, 22.5 | 11; 11.7 to 13 with index frames |
+
+Skipping holes saves a third of the time for blank ranges, about 1.5 CPU-seconds: reading the unused room of index frames filled the page cache with zeros.
+A loop in C for scattered writes, and one sync for both slots and frames, were not built, since earlier trials of both had gained nothing.
+
+Part of a page that is not cached must be read before it is written. These figures are from commit 9481f4a, and were not taken again:
+
+| Overwriting one record's slot | CPU, µs | Wall, µs |
+| --- | --- | --- |
+| Cached | 4 to 5 | |
+| Cold | 132 to 172 | 500 to 850 |
+| Cold, with all of the step's pages asked for first (`POSIX_FADV_WILLNEED`) | 22 | 46 to 51 |
+
+Asking costs a cached place about 1 µs. Writing through a mapping was no better.
+
+## Fewer entries
+
+A pass logged `purging` and `verifying` in entries of their own, often once from each node, and every entry costs etcd and each log process.
+The first now shares the entry of the counts, and the second that of the receipt. So `purging` shows only once the primary has answered, and
+the time of `verifying` may be up to half a second late, or as late as the node's slowest shard. A verification that takes longer than that still announces itself.
+
+## One cap
+
+The pace measured the whole process's CPU, so a store's writes were charged to its purge, and a thread's long step was paid for with one rest of 0.1 s.
+Work is now charged for its own steps and for the threads that it starts. A rest is still 0.1 s at most, since the work may hold a lock, but the debt stays,
+and new work waits for it, for up to 2 s. Building indexes and copying a shard are not paced.
