@@ -75,8 +75,8 @@ def test_the_index_keeps_exactly_what_meets_the_condition(stored, condition):
     metas, node = [{name: value} for value in values for name in "gf"], Node()
     expected = [number for number, meta in enumerate(metas) if passes(meta, condition)]
     try:
-        for number, meta in enumerate(metas):  # The last are in an open run, and the others in sorted ones.
-            node.add([record(str(number), ("word", None), meta=meta)])
+        for number, meta in enumerate(metas):  # The values of the first runs are many, and so get sorted.
+            node.add([record(str(number), ("word", None), meta=meta | {"h": [*range(100 * (number < 12))]})])
         assert sorted(map(int, node.ids(text="word", meta=asked, k=1000))) == expected
     finally:
         node.close()

@@ -103,7 +103,7 @@ class Clients:
         history = self.history
         word = history.word("c", history.tenants[name], [name, *subjects])
         chunks = [s.Chunk(f"{word} {COMMON}", vector_of(word) if embedded else None), s.Chunk(word, vector_of(name))]
-        return s.Record(name, list(subjects), chunks, [word], **fields)
+        return s.Record(name, list(subjects), chunks, [word], **{"meta": {"word": word}} | fields)
 
     async def write(
         self, records: Sequence[s.Record], node: str = "", held_s: float | None = None
@@ -176,6 +176,9 @@ class Clients:
     async def search(self, tenant: str, node: str = "", by_vector: bool = False) -> s.Hits:
         """The same few queries come again and again, so that caches answer some."""
         request = s.Search(vector_of(COMMON), k=500) if by_vector else s.Search(text=COMMON, k=500)
+        self.counts["searches of everything"] += 1
+        if not self.counts["searches of everything"] % 3:  # a filter that everything passes
+            request.filter, request.match = s.Filter(meta={"word": {"$ne": ""}}), "any" if by_vector else "all"
         hits = await self.read("search", tenant, request, node=node)
         self.counts["cached"] += hits.cached
         return hits

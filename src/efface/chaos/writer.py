@@ -349,5 +349,6 @@ class Writer:
             requests.get_record(tenant, name),
             requests.search_words(tenant, word),
             requests.search_vector(tenant, name),
+            requests.search_vector(tenant, name, filter={"meta": {"spam": {"$exists": False}}}),
             requests.search_both(tenant, name, word),
         ]

@@ -16,7 +16,7 @@ from efface.engine.index.batch import Batch
 from efface.engine.index.heap import Blocks
 from efface.engine.index.kernel import Array, Pointer, ffi, lib, u32, u64
 from efface.engine.index.rows import MOST_ROWS, Rows
-from efface.engine.index.values import OPEN_ENTRY, Values, open_entries, rewrite_values, write_values
+from efface.engine.index.values import OPEN_ENTRY, Values, open_entries, rewrite_values
 
 RUN_FORMAT, RUN_POINTER = struct.Struct("2Q8I"), ffi.typeof("Run *")
 _TERM_BYTES = 12
@@ -32,12 +32,8 @@ class Run(Struct, eq=False, gc=False):
     terms: int
     values: Values
     words: int  # at least as many as it would have postings if it had no columns
+    effort: int  # of rewriting it, in postings
     proven: bool = False  # only for the inspection
-
-    @property
-    def effort(self) -> int:
-        """Of rewriting it, in postings."""
-        return self.postings + self.values.holders + _POSTINGS_A_VALUE * self.values.distinct
 
     @property
     def most_documents(self) -> int:
@@ -99,10 +95,8 @@ class OpenRun:
         run = _begin(blocks, self.documents, postings, postings, self.values * (OPEN_ENTRY.itemsize + 2))
         lib.pack_run(arena.base, run, described(self.packed()), u64(order))
         order.fill(0)
-        values = Values()
-        if self.values:
-            entries, ends = arena.array(self.values_at, self.values, OPEN_ENTRY), np.arange(1, self.values + 1)
-            values = write_values(arena, _end(run), entries["value"], ends, entries["end"].astype(np.uint16))
+        unsorted = Values(self.values_at, self.values, 0, lib.VALUE_BYTES)
+        values = rewrite_values(arena, _end(run), [(unsorted, 0)], None)
         return _finish(blocks, run, values, postings)
 
 
@@ -127,7 +121,7 @@ def rewrite(blocks: Blocks, olds: list[Run], gone: list[bytes]) -> Run:
     # A term is written out before it is known whether a column would be smaller, or the other way round.
     room = (words if len(olds) > 1 else olds[0].postings + lib.COLUMN_SAVING * _most_columns(olds[0])) + documents + 16
     widest = max([old.values.width for old in olds])
-    value_bytes = sum([old.values._replace(width=widest).size for old in olds])
+    value_bytes = sum([old.values.distinct * (widest + 6) + 2 * old.values.holders for old in olds])
     run = _begin(blocks, documents, room, sum([old.terms for old in olds]), value_bytes)
     packed = described(b"".join([old.packed() for old in olds]))
     lib.rewrite_runs(arena.base, run, packed, len(olds), u64(b"".join(gone)))
@@ -163,4 +157,5 @@ def _end(run: Pointer) -> int:
 
 def _finish(blocks: Blocks, run: Pointer, values: Values, words: int) -> Run:
     blocks.shrink(run.at, _end(run) - run.at + values.size)
-    return Run(run.at, run.documents, run.postings, run.terms, values, words)
+    effort = run.postings + values.holders + _POSTINGS_A_VALUE * values.distinct
+    return Run(run.at, run.documents, run.postings, run.terms, values, words, effort)

@@ -1,6 +1,7 @@
 """A run's numbers and texts of `meta`, in order, so that the documents in a range are one stretch of their holders.
 
-Each value has the width of the longest, and then where its holders end. In an open run it has its one document there.
+Each value has the width of the longest, and then where its holders end. The few values of a small run are in
+no order and have no holders, but each its one document there.
 """
 
 import struct
@@ -14,6 +15,7 @@ from efface.engine.index.kernel import Array, lib
 _ENTRIES = {width: np.dtype([("value", f"S{width}"), ("end", "u4")]) for width in range(4, lib.VALUE_BYTES + 1, 4)}
 OPEN_ENTRY = _ENTRIES[lib.VALUE_BYTES]
 _pack_open = struct.Struct(f"{lib.VALUE_BYTES}sI").pack
+_MOST_UNSORTED = 256
 
 
 class Values(NamedTuple):
@@ -40,7 +42,7 @@ def open_entries(values: bytes, document: int) -> bytes:
     return b"".join([_pack_open(value, document) for value in values.split(b"\0")[:-1]])
 
 
-def write_values(arena: Arena, at: int, values: Array, ends: Array, holders: Array) -> Values:
+def _write_sorted(arena: Arena, at: int, values: Array, ends: Array, holders: Array) -> Values:
     """Values may come twice, in any order, and with no holder."""
     sizes = ends.astype(np.intp)
     sizes[1:] -= ends[:-1]
@@ -59,18 +61,30 @@ def write_values(arena: Arena, at: int, values: Array, ends: Array, holders: Arr
     return written
 
 
-def rewrite_values(arena: Arena, at: int, olds: list[tuple[Values, int]], stays: Array) -> Values:
-    """Each of the old comes with the place of its run's first document in `stays`."""
+def rewrite_values(arena: Arena, at: int, olds: list[tuple[Values, int]], stays: Array | None) -> Values:
+    """Each of the old comes with the place of its run's first document in `stays`, which is None if all stay."""
     if not (olds := [old for old in olds if old[0].distinct]):
         return Values()
-    values, ends, holders, before = [], [], [], 0
-    for old, first in olds:
-        entries = old.entries_in(arena)
-        values.append(entries["value"])
-        ends.append(entries["end"] + before)
-        holders.append(old.holders_in(arena) + first)
-        before += old.holders
-    documents = np.concatenate(holders)
-    is_kept, renumbered = stays.take(documents), stays.cumsum(dtype=np.uint16) - 1
-    kept_ends = is_kept.cumsum().take(np.concatenate(ends) - 1)
-    return write_values(arena, at, np.concatenate(values), kept_ends, renumbered.take(documents[is_kept]))
+    entries = [old.entries_in(arena) for old, _ in olds]
+    is_few = sum(map(len, entries)) <= _MOST_UNSORTED and not any(old.holders for old, _ in olds)
+    if is_few and stays is None:
+        arena.bytes[at : at + entries[0].nbytes] = entries[0].tobytes()
+        return Values(at, len(entries[0]), 0, lib.VALUE_BYTES)
+    values = np.concatenate([own["value"] for own in entries])
+    documents = np.concatenate(
+        [
+            (old.holders_in(arena) if old.holders else own["end"]) + first
+            for (old, first), own in zip(olds, entries, strict=True)
+        ]
+    )
+    stays = np.ones(documents.max() + 1, bool) if stays is None else stays
+    holders = stays.cumsum(dtype=np.uint16).take(documents[is_kept := stays.take(documents)]) - 1
+    if is_few:
+        written = (few := Values(at, len(holders), 0, lib.VALUE_BYTES)).entries_in(arena)
+        written["value"], written["end"] = values[is_kept], holders
+        return few
+    ends, before = [], 0
+    for (old, _), own in zip(olds, entries, strict=True):
+        ends.append((own["end"] if old.holders else np.arange(1, len(own) + 1)) + before)
+        before += old.holders or len(own)
+    return _write_sorted(arena, at, values, is_kept.cumsum().take(np.concatenate(ends) - 1), holders)

@@ -40,10 +40,10 @@ INLINE bool is_below(const char *value, size_t width, const char *bound) {
 static void mark_range(Reader *reader, const Run *run, const Condition *range, uint64_t *marks) {
     const char *values = reader->arena + run->values_at, *value = values;
     uint32_t width = run->width, size = width + 4, ends[2] = {0};
-    for (; run->terms == OPEN && value < values + run->values * size; value += size)
+    for (; !run->holders && value < values + run->values * size; value += size)
         if (!is_below(value, width, range->low) && is_below(value, width, range->high))
             set_bit(marks, (uint16_t)eight(value + width), 1);
-    FOR(side, run->terms == OPEN ? 0 : 2)
+    FOR(side, run->holders ? 2 : 0)
         for (size_t low = 0, high = run->values, middle; value = values + (middle = (low + high) / 2) * size, low < high;)
             if (!is_below(value, width, side ? range->high : range->low)) high = middle;
             else low = middle + 1, ends[side] = eight(value + width);

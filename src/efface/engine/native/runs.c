@@ -215,7 +215,9 @@ uint32_t check_run(const char *arena, const Run *run, const Known *known, int wi
     }
     const char *values = arena + run->values_at;
     wrong += last != run->postings, last = 0;
-    FOR(i, run->values) checked = eight(values + i * size + run->width), wrong += checked <= last, last = checked;
+    FOR(i, run->values)
+        if (checked = eight(values + i * size + run->width), run->holders) wrong += checked <= last, last = checked;
+        else wrong += checked >= run->filled;
     FOR(i, run->holders) wrong += ((const uint16_t *)(values + run->values * size))[i] >= run->filled;
     return wrong + (last != run->holders);
 }

@@ -10,9 +10,14 @@ INLINE void add_where(uint8_t *bytes, uint64_t bits, uint8_t value) {
 #if defined(__AVX512BW__)
     __m512i before = _mm512_loadu_si512(bytes);
     _mm512_storeu_si512(bytes, _mm512_mask_add_epi8(before, bits, before, _mm512_set1_epi8(value)));
+#elif defined(__AVX2__)
+    __m256i each = _mm256_set1_epi64x(0x8040201008040201), places = (__m256i){0, 1, 2, 3} * 0x0101010101010101;
+    FOR(half, 2) {
+        __m256i spread = _mm256_shuffle_epi8(_mm256_set1_epi32(bits >> 32 * half), places) & each;
+        ((__m256i_u *)bytes)[half] += _mm256_cmpeq_epi8(spread, each) & _mm256_set1_epi8(value);
+    }
 #else
-    FOR(half, 2) FOR(i, 8)
-        ((uint32_t *)bytes)[8 * half + i] += (((uint32_t)(bits >> 32 * half) >> 4 * i & 15) * 0x204081 & 0x01010101) * value;
+    FOR(i, 16) ((uint32_t *)bytes)[i] += ((uint32_t)(bits >> 4 * i & 15) * 0x204081 & 0x01010101) * value;
 #endif
 }
 
