@@ -1,6 +1,6 @@
-"""Recall@10, search time and build time of one large slice, on data of several kinds.
+"""Recall@10, search time and build time of one large slice, on real text and on made-up data of several kinds.
 
-python benchmarks/index_recall.py [SENTENCES.npy]      (made by experiments/sentence_vectors.py)
+python benchmarks/index_recall.py [SENTENCES.npz...]      (made by experiments/sentence_vectors.py)
 """
 
 import asyncio
@@ -9,6 +9,7 @@ import json
 import sys
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import TypeVar
 
 import numpy as np
@@ -32,8 +33,9 @@ def data_sets(sentences: list[str]) -> Iterator[tuple[str, np.ndarray, np.ndarra
     """Name, vectors, and queries that are not among them."""
     rng = np.random.default_rng(1)
     for path in sentences:
-        vectors = np.load(path)
-        yield "MiniLM", vectors[QUERIES:], vectors[:QUERIES]
+        saved = np.load(path)
+        for share in 8, 3, 1:
+            yield Path(path).stem, saved["vectors"][: len(saved["vectors"]) // share], saved["queries"]
     for dim in (64, 384):
         workload = Workload(ROWS, 1, dim)
         vectors = np.vstack([block.vectors for block in workload.blocks(0)])
