@@ -70,6 +70,9 @@ class Shelves:
         self.reads += 1
         return self.chunks[locator]
 
+    def vectors(self, locators: list[int]) -> list[bytes | None]:
+        return [self.chunks[locator].vector for locator in locators]
+
     def put(self, item: Item) -> range:
         start, body = len(self.chunks), item.body
         for index, chunk in enumerate(body.chunks if body else []):
@@ -84,7 +87,7 @@ class Node:
         self.shelves = Shelves([None])
         self.heap = IndexHeap(self.fd, 0, run)
         self.reader = IndexReader(self.fd, 0, self.shelves)
-        self.index = self.heap.open(0, TENANT, "0/tenant")
+        self.index = self.heap.open(0, TENANT, "0/tenant", read=self.shelves.vectors)
 
     def add(self, items: Sequence[Item], index: SliceIndex | None = None) -> None:
         (index or self.index).add([(item, self.shelves.put(item)) for item in items])

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractAsyncContextManager, contextmanager
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import chain, compress, filterfalse, islice, zip_longest
 from operator import attrgetter
 from typing import NamedTuple, TypeVar
@@ -33,6 +34,7 @@ from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.index_frames import IndexFrame, wants_index_frame
 from efface.engine.storage.manifest import Listing, Manifest
 from efface.engine.storage.parcels import Parcel
+from efface.engine.storage.reader import ChunkReader
 from efface.engine.storage.segment_store import SegmentStore
 from efface.engine.storage.survey import Framed
 from efface.engine.traces import UNPARSED, Traces
@@ -132,7 +134,8 @@ class Slice:
         listing = Listing(context.manifest(shard), tenant)
         self.segment_store = SegmentStore(context.env.disk, self.folder, context.cipher, self.catalog.heads, listing)
         self.traces = Traces(context.env.digests, tenant)
-        self.index = context.heap.open(shard, tenant, self.folder, self.traces.tags, context.language_of(tenant))
+        read = partial(ChunkReader(context.env.disk, context.cipher).vectors, self.folder)
+        self.index = context.heap.open(shard, tenant, self.folder, self.traces.tags, context.language_of(tenant), read)
         self.phrases = Phrases()
         self.untagged = Untagged()
         self.opened = Opened(context.opened)

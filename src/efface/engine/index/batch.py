@@ -60,7 +60,7 @@ class Batch:
 
     __slots__ = (
         *("chunk_counts", "codes", "dim", "fine", "has_vector", "items", "keys", "kinds", "locators", "most_postings"),
-        *("rows", "tag_counts", "tags", "value_count", "values", "vector_count", "words"),
+        *("rows", "tag_counts", "tags", "value_count", "values", "vector_count", "vectors", "words"),
     )
     keys: bytes
     kinds: bytes
@@ -73,6 +73,7 @@ class Batch:
         dims = {frame.dim for frame in frames}
         self.dim, self.has_vector, self.tags = dim or max(dims), has_vector, tags
         self.items, self.rows, self.vector_count = len(frames), len(has_vector), has_vector.count(1)
+        self.vectors: list[bytes] | None = None  # those that `fine` lacks, unless they are only on disk
         self.codes = b"".join([frame.codes for frame in frames])
         self.words = words = b"".join([frame.words for frame in frames] + [END])
         if len(words) < _COUNTED_BY_NUMPY:
@@ -113,6 +114,7 @@ class Batch:
         batch.chunk_counts = [len(body.chunks) for _, body in items]
         batch.tag_counts = [len(own) // DIGEST_BYTES for own in tags]
         batch.locators, batch.fine = locators, Fine.of(items) if is_resident else None
+        batch.vectors = [] if is_resident else [c.vector for _, body in items for c in body.chunks if c.vector]
         return batch
 
     @classmethod

@@ -20,7 +20,7 @@ from efface.engine.index.training import HELD_OUT, lots
 TARGET_RECALL = 0.972  # 0.95 is promised. The rest is for the codes, and for queries unlike the stored rows.
 PART_FORMAT = struct.Struct("2Q6I")  # the start of Part in native/api.h
 
-_RULE_FORMAT = struct.Struct("6f4I")
+_RULE_FORMAT = struct.Struct("6f4IQ")  # and its end
 _LEAST_QUERIES, _ROWS_A_QUERY, _MOST_QUERIES = 192, 96, 1024  # A large part counts for more.
 _PILOTS, _BEYOND_THE_PILOTS = 24, 2  # The first few scan everything, and the others twice as far as those had to.
 _LEAST_GROUPS, _MISSED_BY_GROUPS = 16, 0.005
@@ -37,6 +37,7 @@ _SAMPLING_ERROR = 0.04  # of the recall of one query
 # winner's true score it is then scored in full. Among a million like rows, the best estimates are over 4 too high.
 _WINDOWS = 7.0, 3.0
 _USUAL_LEADS = 0.9  # of the rehearsed queries have their best centroid counted in full
+_NEARLY_ALL = 0.8  # of the rows. Stopping after so many would lose neighbours, and save next to nothing.
 _WHEN_SMALL, _SMALL_ROWS = 1.5, 400  # times as far, where that costs next to nothing
 
 
@@ -55,7 +56,10 @@ class Rule(NamedTuple):
 
     def packed(self, code: Code, rows: int) -> bytes:
         error = code.deviation * (_WHEN_SMALL if rows < _SMALL_ROWS else 1)
-        return _RULE_FORMAT.pack(*self[:4], *[error * each for each in _WINDOWS], *self[4:7], 0)
+        return _RULE_FORMAT.pack(*self[:4], *[error * each for each in _WINDOWS], *self[4:7], 0, code.axis)
+
+
+SCAN_ALL = Rule(constant=-4)
 
 
 def calibrate(blocks: Blocks, code: Code, layout: Layout, table: Array, before: Rule) -> Rule:
@@ -110,13 +114,13 @@ def _rehearsed(
     try:
         centroids.average(without(held_out | (lots(table) > 1 - _NOT_AVERAGED)))
         cosines = _cosines(blocks, centroids, queries)
-        part = PART_FORMAT.pack(0, 0, len(table), *code, 0, 0, 0) + centroids.packed(layout_at, len(layout.lanes))
+        part = PART_FORMAT.pack(0, 0, len(table), *code[:2], 0, 0, 0) + centroids.packed(layout_at, len(layout.lanes))
         work, pin, allowed = ffi.new("Work *"), ffi.new("uint64_t *"), ~held_out
         reader = ffi.new("Reader *", {"arena": arena.base, "pin": pin, "work": work})
 
         def rehearse(some: slice, lists: int) -> tuple[Array, Array]:
             """The tenth best estimate of each query, and its neighbours' lists."""
-            rule = _RULE_FORMAT.pack(0, 0, 2, 0, 0, 0, 1, lists, 0, 0)
+            rule = _RULE_FORMAT.pack(0, 0, 2, 0, 0, 0, 1, lists, 0, 0, code.axis)
             tenth, neighbours = _rehearse(reader, part + rule, allowed, queries[some])
             return tenth, homes[np.minimum(neighbours, len(table))]
 
@@ -143,7 +147,9 @@ def _cosines(blocks: Blocks, centroids: Centroids, queries: Array) -> Array:
     """With every list's centroid, and then every group's."""
     lanes = lanes_at(centroids.at, (centroids.count + centroids.groups) // LANES, centroids.lines)
     scores = np.empty((len(queries), len(lanes) * LANES), np.int32)
-    lib.score_rows(blocks.arena.base, u64(queries), len(queries), *centroids.code, u64(lanes), len(lanes), i32(scores))
+    lib.score_rows(
+        blocks.arena.base, u64(queries), len(queries), *centroids.code[:2], u64(lanes), len(lanes), i32(scores)
+    )
     return scores.astype(np.float32) / np.float32(lib.ONE)
 
 
@@ -190,4 +196,6 @@ def _fit_rule(kth: Array, cosines: Array, homes: Array, sizes: Array, target: fl
     constant = min(np.partition((needed - moving).ravel(), misses)[misses], (best[:, None] - moving).min())
     scanned = np.count_nonzero(cosines >= moving + constant, axis=0) / len(kth)
     rows, first_lists = int((scanned * sizes[:-1]).sum()), math.ceil(_FIRST_SHARE * scanned.sum())
+    if rows > _NEARLY_ALL * sizes[:-1].sum():
+        constant = SCAN_ALL.constant
     return Rule(_BY_KTH, _BY_BEST, float(constant), lead, max(1, rows), max(2, first_lists))

@@ -38,7 +38,7 @@ def frames_of(
         raise ValueError(f"every vector of a slice must have the same size, of at most {lib.MAX_DIM} dimensions")
     code = Code.of(dim)
     encoded = bytearray((code_bytes := 4 * code.lines) * len(in_a_row))
-    lib.encode_rows(b"".join(in_a_row), len(in_a_row), *code, SIGNS, u32(encoded))
+    lib.encode_rows(b"".join(in_a_row), len(in_a_row), dim, code.bits, SIGNS, u32(encoded))
     frames, codes, end, by_meta = [], bytes(encoded), 0, dict.fromkeys([b"{}", b""], (b"", b""))
     for (head, body), own in zip(items, vectors, strict=True):
         kept = b""

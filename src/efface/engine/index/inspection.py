@@ -93,6 +93,8 @@ class Inspection:
             findings.orphans += wrong
             findings.keys += not_live(ffi.unpack(keys, DIGEST_BYTES * count))
             yield end - start
+        for anchor in part.anchors:  # every code is made from these rows too
+            findings.orphans += part.recoder.anchor(anchor.row) != anchor
         for page in list(part.payloads.pages.values()):
             count = len(page.owners)
             findings.orphans += lib.check_page(

@@ -24,6 +24,7 @@ def padded(dim: int) -> int:
 class Code(NamedTuple):
     dim: int
     bits: int
+    axis: int = 0  # its offset, if only what lies across it is coded (axis.py)
 
     @classmethod
     def of(cls, dim: int) -> "Code":
@@ -31,7 +32,7 @@ class Code(NamedTuple):
 
     @property
     def lines(self) -> int:
-        return 1 + padded(self.dim) * self.bits // 32
+        return 1 + padded(self.dim) * self.bits // 32 + bool(self.axis)
 
     @property
     def deviation(self) -> float:
@@ -76,6 +77,11 @@ class Loose:
         )
         self.slabs.append(at := blocks.take(more * size))
         self.lanes.extend(range(at << 16 | ALL_LANES, at + more * size << 16, size << 16))
+
+    def next_tags(self, count: int) -> Array:
+        """The offsets of the tags of so many more."""
+        places = range(self.count, self.count + count)
+        return np.array([(self.lanes[at // LANES] >> 16) + 4 * (at % LANES) for at in places], np.uint64)
 
     @property
     def blocks(self) -> int:

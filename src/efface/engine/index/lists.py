@@ -59,7 +59,7 @@ class Centroids:
 
     def average(self, layout: Layout, lists: Array | None = None, into: Pointer = None) -> None:
         """Of some lists and their groups, or of all. The groups' are made from the centroids in place."""
-        base, (dim, bits) = self._arena.base, self.code
+        base, (dim, bits, _) = self._arena.base, self.code
         lists = np.arange(self.count, dtype=np.uint32) if lists is None else lists
         into = base + self.at if into is None else into
         lib.average(base, u64(layout.lanes), u32(layout.starts), u32(lists), len(lists), dim, bits, into)
@@ -73,7 +73,7 @@ class Centroids:
         """A row that fits no centroid as well as `least_fit` is a stray."""
         homes, fits = np.empty(len(rows), np.uint32), np.empty(len(rows), np.int32)
         lists = ffi.from_buffer("Lists *", self.packed())
-        arguments = u64(rows), len(rows), *self.code, u32(homes), i32(fits)
+        arguments = u64(rows), len(rows), *self.code[:2], u32(homes), i32(fits)
         lib.assign(work, self._arena.base, lists, _GROUPS_FOR_A_NEW_ROW, *arguments)
         homes[fits < least_fit * lib.ONE] = self.count
         return homes

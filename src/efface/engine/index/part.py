@@ -12,9 +12,10 @@ from functools import partial
 import numpy as np
 
 from efface.engine.index.arena import GENERATION, HAS_HIDDEN, LIVE, MANY, ROOT, SWAPS, THINNED, WORDS
-from efface.engine.index.batch import ANY_KIND, RECORD, Batch, Fine
-from efface.engine.index.calibration import PART_FORMAT, Rule, calibrate
-from efface.engine.index.heap import Blocks
+from efface.engine.index.axis import ANCHORS, Anchor, ReadVectors, Recoder
+from efface.engine.index.batch import ANY_KIND, ARTIFACT, RECORD, Batch, Fine
+from efface.engine.index.calibration import PART_FORMAT, SCAN_ALL, Rule, calibrate
+from efface.engine.index.heap import STEP_BYTES, Blocks
 from efface.engine.index.kernel import NUMBERS, Array, Pointer, ffi, lib, u8, u32, u64
 from efface.engine.index.lanes import LANES, Code, Loose, rows_in
 from efface.engine.index.lists import LISTS_FORMAT, Lists
@@ -29,9 +30,10 @@ from efface.engine.storage.index_frames import NO_TRAINING
 STEP_ROWS = 4096
 NO_LIST = 0xFFFF
 
-_RETRAIN_AFTER = 2  # times as many rows added or removed as the lists were planned for
+_RETRAIN_AFTER = 2  # times as many rows gained, or records' rows written, as the lists were planned for
 _MOST_GROWTH_PLANNED = 9
 _RECALIBRATE_AFTER = 0.43  # of the present rows, which is once between two trainings of a part that grows
+_RECALIBRATE_BELOW, _RECALIBRATE_ABOVE = 0.5, 1.75  # times the rows that it was calibrated for
 _MOST_STRAY_SHARE, _MOST_STRAYS = 0.125, 1 << 17  # Every search scans them.
 _LEAST_LOOSE_ROWS, _LOOSE_SHARE = 160, 1 / 12  # of the rows that a search scans anyway
 _THINNED_SHARE = 0.25  # With more rows than this dead, a search counts its effort in live ones.
@@ -43,12 +45,14 @@ _NO_CODE, _NO_RULE, _NO_LISTS = Code.of(0), Rule(), bytes(LISTS_FORMAT.size)
 
 
 class Part:
-    def __init__(self, blocks: Blocks, scratch: Scratch, entry: int, number: int) -> None:
+    def __init__(self, blocks: Blocks, scratch: Scratch, entry: int, number: int, read: ReadVectors) -> None:
         self._number, self.training = number, NO_TRAINING  # which names its lists in the files
         self.restoring: Restoring | None = None  # during a start. Until that ends, nothing may read or purge the part
         self._blocks, self._scratch, self.entry = blocks, scratch, entry // 8
         self.rows = Rows(blocks)
         self.payloads = Payloads(blocks, self.rows)
+        self.recoder, self.anchors = Recoder(blocks, self.rows, read), list[Anchor]()
+        self.needs_axis = False  # perhaps: its lists were restored from plain codes
         self.code, self.rule, self.vectors = _NO_CODE, _NO_RULE, 0
         self.lists: Lists | None = None
         self.loose = [Loose()]  # rows are added to the last
@@ -61,7 +65,8 @@ class Part:
         self._shared: Pointer = None
         self._shared_open: Pointer = None
         self._trained_rows = self._planned_rows = 0
-        self._changes = self._calibrated_at = 0  # rows added or removed since the training, now and then
+        self._changes = self._calibrated_at = 0  # records' rows written since the training, now and then
+        self._calibrated_rows = 0
         self._drifted = self._has_stored_rule = False
         self.is_retired = False  # its vectors are of an earlier model, so only its words are searched
 
@@ -74,7 +79,7 @@ class Part:
         )
         counts = len(runs) // RUN_FORMAT.size, sum([some.blocks for some in loose]), self.payloads.any_on_disk
         code = _NO_CODE if self.is_retired else self.code
-        head = PART_FORMAT.pack(rows.at, rows.live_at, rows.capacity, *code, *counts)
+        head = PART_FORMAT.pack(rows.at, rows.live_at, rows.capacity, code.dim, code.bits, *counts)
         return b"".join(
             [head, self._described, runs, *[some.lanes[: some.blocks] for some in loose[:-1]], loose[-1].lanes]
         )
@@ -135,7 +140,7 @@ class Part:
         if not fits:
             loose = self._make_room(batch, vectors)
         numbers, firsts, blocks = u32(taken), ffi.new(NUMBERS, batch.items), loose.blocks
-        lanes = u64(loose.lanes) if vectors else ffi.NULL
+        lanes = u64(loose.lanes) if vectors and not self.code.axis else ffi.NULL
         lib.write_rows(
             *(arena.base, rows.pointer, numbers, batch.items, batch.keys, batch.chunk_counts, batch.locators),
             *(batch.has_vector, u32(batch.codes), self.code.lines, lanes, loose.count, firsts),
@@ -146,8 +151,12 @@ class Part:
             self.payloads.any_on_disk = True
         if self.restoring and homes is not None:
             self.restoring.scatter(batch.codes, np.frombuffer(taken, np.uint32), homes)
+        if vectors and self.code.axis:
+            coded = np.frombuffer(taken, np.uint32)[np.frombuffer(batch.has_vector, bool)]
+            self.recoder.encode(self.code, loose.next_tags(vectors), coded, batch.vectors)
         loose.count += vectors
-        self.vectors, self._changes = self.vectors + batch.vector_count, self._changes + vectors
+        self.vectors += batch.vector_count
+        self._changes += max(0, vectors - batch.kinds.count(ARTIFACT))  # a rebuilt summary lies where the last one did
         self.postings.sorts_later = homes is not None
         self.postings.append(batch, numbers, self._shared_open if fits else None)
         if fits:
@@ -161,7 +170,7 @@ class Part:
         return firsts
 
     def _make_room(self, batch: Batch, vectors: int) -> Loose:
-        self.code = Code.of(batch.dim)
+        self.code = self.code if self.code.axis else Code.of(batch.dim)
         if self.loose[-1].count >= STEP_ROWS:
             self._begin_loose()
         if (loose := self.loose[-1]).count + vectors > LANES * len(loose.lanes):
@@ -259,13 +268,13 @@ class Part:
                 yield
             lanes = some.lanes[: some.blocks]
             lost = lib.zero_dead(base, u64(lanes), len(lanes), lines, sweep.stays, u8(bytearray(len(lanes))))
-            some.holes, self.vectors, self._changes = some.holes + lost, self.vectors - lost, self._changes + lost
+            some.holes, self.vectors = some.holes + lost, self.vectors - lost
         if lists := self.lists:
             for first, end in lists.steps():
                 if first:
                     yield
                 lost = lists.sweep(sweep.stays, first, end)
-                self.vectors, self._changes = self.vectors - lost, self._changes + lost
+                self.vectors -= lost
             lists.store_layout()
             self._described = b""
             self.publish()
@@ -278,13 +287,16 @@ class Part:
         if not lists.centroids.count:
             return lists_for(rows, self.code) > 0 or len(lists.layout.lanes) * 16 > 3 * rows + _LEAST_LOOSE_ROWS
         most = min(_MOST_STRAY_SHARE * rows, _MOST_STRAYS)
-        drifted = self._changes > most and lists.sizes[-1] > max(LEAST_TRAINED_ROWS / 2, most)
-        return bool(drifted or self._changes >= _RETRAIN_AFTER * self._planned_rows or rows < self._trained_rows / 3)
+        changes = max(self._changes, rows - self._trained_rows)
+        drifted = changes > most and lists.sizes[-1] > max(LEAST_TRAINED_ROWS / 2, most)
+        return bool(drifted or changes >= _RETRAIN_AFTER * self._planned_rows or rows < self._trained_rows / 3)
 
     async def train(self, growth: float, run: OnThread) -> None:
         """Plans for `growth` times the present rows, if those are sample enough for that many lists."""
+        if len(self.anchors) < ANCHORS <= self.vectors:
+            await self.renew_axis(run)
         blocks, code, old, table = self._blocks, self.code, self.lists, self.rows.table
-        self._trained_rows = rows = self.vectors
+        self._trained_rows = self._calibrated_rows = rows = self.vectors
         self._drifted = bool(old and old.centroids.count and old.sizes[-1] > _MOST_STRAYS)
         grown = min(int(rows * growth), MOST_ROWS)
         foreseeable = growth <= _MOST_GROWTH_PLANNED and rows >= 1.25 * SAMPLE_ROWS_A_LIST * lists_for(grown, code)
@@ -340,8 +352,44 @@ class Part:
             self._planned_rows = restoring.planned_rows
             self._trained_rows = min(self._planned_rows, int(lists.sizes.sum()) + restoring.expected_rows)
             unlisted, self._changes = self._changes, max(self._changes, self.vectors - self._planned_rows)
-            self._calibrated_at = self._changes - unlisted
+            self._calibrated_at, self._calibrated_rows = self._changes - unlisted, int(lists.sizes.sum())
             self._use(lists, rule, restoring.training)
+            self.needs_axis = True
+
+    async def seek_axis(self, run: OnThread) -> None:
+        await self.renew_axis(run)
+        if self.code.axis:
+            await self.recalibrate(run)
+
+    async def renew_axis(self, run: OnThread) -> None:
+        """Codes every row again, across a new axis. Readers have the old codes until all are done."""
+        self.needs_axis, recoder, old = False, self.recoder, self.lists
+        code, anchors = await run(partial(recoder.choose, self.code))
+        if not code.axis:
+            return
+        was_frozen, self.is_frozen, loose = self.is_frozen, True, list[Loose]()
+        try:
+            lists = old and await run(partial(recoder.lists, code, old))
+            for _ in range(_CATCH_UP_ROUNDS):
+                if sum(some.count for some in self.loose[len(loose) :]) <= _LEAST_LOOSE_ROWS:
+                    break
+                more = map(partial(recoder.loose, code), self.loose[len(loose) :])
+                self._begin_loose()
+                self.publish()
+                await run(partial(loose.extend, more))
+            loose += [recoder.loose(code, some) for some in self.loose[len(loose) :]]
+        finally:
+            self.is_frozen = was_frozen
+        self._retire([slab for some in self.loose for slab in some.slabs])
+        if old and lists:
+            self._retire([old.centroids.at, old.layout_at, *old.slabs])
+            lists.store_layout()
+        if self.code.axis:
+            self._retire([self.code.axis])
+        rule = self.rule if self.code.axis else SCAN_ALL
+        self.code, self.anchors, self.lists, self.proven = code, anchors, lists, None
+        self.loose = loose
+        self._follow(rule)
 
     async def homes(self, run: OnThread) -> Array:
         """The list of each row, or NO_LIST. It sorts the loose ones first, and needs lists."""
@@ -373,11 +421,13 @@ class Part:
 
     @property
     def needs_calibration(self) -> bool:
-        return self.rule is not _NO_RULE and self._changes - self._calibrated_at > _RECALIBRATE_AFTER * self.vectors
+        is_rewritten = self._changes - self._calibrated_at > _RECALIBRATE_AFTER * self.vectors
+        has_its_size = _RECALIBRATE_BELOW <= (self.vectors + 1) / (self._calibrated_rows + 1) <= _RECALIBRATE_ABOVE
+        return self.rule is not _NO_RULE and (is_rewritten or not has_its_size)
 
     async def recalibrate(self, run: OnThread) -> None:
         assert self.lists
-        self._calibrated_at = self._changes
+        self._calibrated_at, self._calibrated_rows = self._changes, self.vectors
         if self.lists.sizes.any():
             for step in self.lists.steps():
                 self.lists.average(*step)

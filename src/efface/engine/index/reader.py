@@ -1,9 +1,9 @@
 """A serving process's side of the index: searches run straight from shared memory, with no lock and no hop.
 
 A search sees every add and hide that returned before it began. It reads the disk only for rows that did not fit in the
-memory budget. One reader serves one thread. A search that is asked to be brief raises `TooLong` if its words and its
-filter have many postings to read, or it has many rows to read from the disk. One that is given a number of `starts`
-raises `Interrupted` if the writer spoils them all.
+memory budget. One reader serves one thread. A search that is asked to be brief raises `TooLong` if it has many
+postings, codes or vectors to read, or would wait for the disk. One that is given a number of `starts` raises
+`Interrupted` if the writer spoils them all.
 """
 
 import math
@@ -73,7 +73,7 @@ class Work(NamedTuple):
 
     scanned: int
     rescored: int
-    postings: int  # as many as take as long as all the work for words and filters
+    postings: int  # as many as take as long as all its work in memory
 
 
 class Chunks(Protocol):

@@ -16,6 +16,7 @@ from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Item
 from efface.engine.heads import Keys
 from efface.engine.index.arena import NAME, NAME_FORMAT, NEXT, Arena, scope_of
+from efface.engine.index.axis import ReadVectors
 from efface.engine.index.batch import Batch, Entry, Fine
 from efface.engine.index.filters import tagged_rows
 from efface.engine.index.framing import MoreTags, frames_of
@@ -56,13 +57,19 @@ class IndexHeap:
         return self.heap.used_bytes
 
     def open(
-        self, shard: int, tenant: bytes, folder: str, more_tags: MoreTags = lambda *_: [], language: str = ""
+        self,
+        shard: int,
+        tenant: bytes,
+        folder: str,
+        more_tags: MoreTags = lambda *_: [],
+        language: str = "",
+        read: ReadVectors = lambda at: [None] * len(at),
     ) -> "SliceIndex":
         """`more_tags` gives an item's tags for `SliceIndex.tagged`."""
         name = shard, tenant
         if len(tenant) != DIGEST_BYTES or name in self._open:
             raise ValueError("a slice is named by a tenant's digest, and can be open only once")
-        self._open[name] = SliceIndex(self, shard, tenant, folder, more_tags, language)
+        self._open[name] = SliceIndex(self, shard, tenant, folder, more_tags, language, read)
         return self._open[name]
 
     def note_closed(self, shard: int, tenant: bytes) -> None:
@@ -114,14 +121,23 @@ class _Rowless:
 
 class SliceIndex:
     def __init__(
-        self, writer: IndexHeap, shard: int, tenant: bytes, folder: str, more_tags: MoreTags, language: str
+        self,
+        writer: IndexHeap,
+        shard: int,
+        tenant: bytes,
+        folder: str,
+        more_tags: MoreTags,
+        language: str,
+        read: ReadVectors,
     ) -> None:
         self._writer, self._arena, self._name, self._folder = writer, writer.arena, (shard, tenant), folder
         self._blocks = Blocks(writer.heap, scope_of(tenant))
         self._parts: list[Part] = []
+        self._read = read
         self._more_tags, self._rowless, self.language = more_tags, _Rowless(), language
         self._dim = self._expected_rows = 0
         self._published = True
+        self.is_loading = False  # Upkeep that reads every vector waits until the slice can be searched.
         self._closed = False
         self._has_thread = self._inspecting = False
         self._latest: asyncio.Task[Any] | None = None
@@ -130,7 +146,7 @@ class SliceIndex:
     def _add_part(self) -> Part:
         arena, (shard, tenant), folder = self._arena, self._name, self._folder.encode()
         entry = self._blocks.store(bytes(8 * NAME) + NAME_FORMAT.pack(tenant, shard, len(folder)) + folder)
-        self._parts.append(part := Part(self._blocks, self._writer.scratch, entry, len(self._parts)))
+        self._parts.append(part := Part(self._blocks, self._writer.scratch, entry, len(self._parts), self._read))
         part.announce(next(self._writer.generations))
         bucket = arena.bucket(self._writer.slot, shard, tenant)
         arena.words[part.entry + NEXT] = arena.words[bucket]
@@ -242,7 +258,9 @@ class SliceIndex:
         return {part.training for part in self._parts if self._published and not part.is_retired} - {NO_TRAINING}
 
     def search_rules(self) -> list[bytes]:
-        return [packed_rule(part.training, part.rule) for part in self._parts if part.training in self.trainings]
+        """A start has plain codes, which the rule of a part with an axis does not fit."""
+        parts = [part for part in self._parts if part.training in self.trainings and not part.code.axis]
+        return [packed_rule(part.training, part.rule) for part in parts]
 
     async def list_numbers(self) -> Callable[[Keys, Array], ListNumbers]:
         """What gives those of items, from their keys and chunk counts. It holds until the next upkeep or purge."""
@@ -473,6 +491,8 @@ class SliceIndex:
             if part.needs_training and not part.restoring:
                 coming = self._expected_rows / max(1, sum(each.rows.high_water for each in self._parts))
                 return partial(part.train, max(growth, coming), run)
+            if part.needs_axis and not self.is_loading:
+                return partial(part.seek_axis, run)
             if part.needs_sorting:
                 return partial(part.sort_some, run)
             if part.postings.needs_merge:
@@ -481,7 +501,7 @@ class SliceIndex:
                 return partial(part.recalibrate, run)
             if part.payloads.is_wasteful:
                 return partial(self._move_payloads, part)
-            part.is_settled = True
+            part.is_settled = not part.needs_axis
         if self._blocks.retired_bytes > STEP_BYTES:
             return self._reclaim_all
         if self._arena.spare_bytes < -_EVICT_PAST_BYTES and any(part.payloads.pages for part in self._parts):
@@ -515,6 +535,8 @@ class SliceIndex:
                 part.is_frozen = True
                 for _ in part.sweep_lists(sweep):
                     await self._pause()
+                if not all(sweep.stays[anchor.row] for anchor in part.anchors):
+                    await part.renew_axis(self._run_holding_blocks)
                 await part.sweep_runs(self._run_holding_blocks, self._pause)
             await self._reclaim_all()
         finally:

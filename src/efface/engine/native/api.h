@@ -28,7 +28,7 @@ typedef struct {
     float by_kth, by_best, constant, most_lead, kept, scored; /* see index/calibration.py */
     uint32_t usual_rows, first_lists, groups, spare;
 } Rule;
-typedef struct { Offset rows, live; uint32_t capacity, dim, bits, runs, loose, on_disk; Lists lists; Rule rule; } Part;
+typedef struct { Offset rows, live; uint32_t capacity, dim, bits, runs, loose, on_disk; Lists lists; Rule rule; Offset axis; } Part;
 /* A part's place in the directory. Its runs and its loose blocks follow the Part at `root`. A search is
    thinned if its filter allows fewer than `many` rows, or if it has none and `thinned` has bit number `kinds`. */
 typedef struct { Offset next, root; uint64_t swaps, generation, live, words, has_hidden, thinned, many; } Entry;
@@ -50,7 +50,8 @@ typedef struct {
 /* `rank` is a score << 32 | a tie, which is half of the `id`. `row` is a source << 48 | an offset. */
 typedef struct { int64_t rank; uint64_t row, place, origin, id; } Found;
 typedef struct { uint32_t count, room; Found found[MAX_HITS]; } Best;
-typedef struct { float scale; int32_t sum; int8_t values[MAX_DIM]; } Probe;
+/* Where a part has an axis (index/axis.py), `values` are the direction of only what lies across it. */
+typedef struct { float scale, along, across; int32_t sum; int8_t values[MAX_DIM]; } Probe;
 typedef struct { uint64_t hash, holders; float bound; } Weight;
 
 /* A reader's working memory. It must be zero at first. */
@@ -84,6 +85,10 @@ uint32_t api_checksum(void);
 float squared_length(const char *vector, uint32_t bytes);
 void score_rows(const char *arena, const Offset *rows, uint32_t count, uint32_t dim, uint32_t bits, const Lanes *blocks,
                 uint32_t block_count, int32_t *scores);
+void turn_rows(const char *arena, const Row *rows, uint32_t count, const char *vectors, uint32_t dim, const float *signs,
+               float *turned);
+void encode_across(char *arena, const Offset *tags, const uint32_t *numbers, uint32_t count, float *turned, uint32_t dim,
+                   uint32_t bits, Offset axis);
 int32_t score_vector(const Reader *reader, const char *vector, uint32_t dim);
 void average(const char *arena, const Lanes *lanes, const uint32_t *starts, const uint32_t *lists, uint32_t count,
              uint32_t dim, uint32_t bits, char *centroids);

@@ -143,7 +143,46 @@ int32_t score_vector(const Reader *reader, const char *vector, uint32_t dim) {
     return fine_score((char *)fine, reader->work->turned, dim);
 }
 
-void make_probe(const float *restrict turned, uint32_t dim, Probe *probe) {
+/* Leaves the direction of what lies across the axis, and returns how much lies along it. */
+static float split(float *restrict turned, size_t width, const float *axis) {
+    float along = 0;
+    FOR(i, width) along += turned[i] * axis[i];
+    FOR(i, width) turned[i] -= along * axis[i];
+    normalise(turned, width);
+    return along;
+}
+
+/* The rotated vectors of some rows. `vectors` has those of the rows that are on disk. */
+void turn_rows(const char *arena, const Row *rows, uint32_t count, const char *vectors, uint32_t dim, const float *signs,
+               float *restrict turned) {
+    for (const Row *row = rows; row < rows + count; row++, turned += padded(dim)) {
+        if (row->place >= ON_DISK) {
+            rotate(vectors, dim, signs, turned), vectors += 4 * dim;
+            continue;
+        }
+        const Fine *fine = (const Fine *)(arena + (row->place >> HIT_BITS) - 8 - fine_bytes(dim));
+        FOR(i, padded(dim)) turned[i] = fine[i];
+        normalise(turned, padded(dim));
+    }
+}
+
+/* Each lane has one more line, for how much of its vector lies along the axis. It zeroes `turned`. */
+void encode_across(char *arena, const Offset *tags, const uint32_t *numbers, uint32_t count, float *turned, uint32_t dim,
+                   uint32_t bits, Offset axis) {
+    for (size_t i = 0; i < count; i++, turned += padded(dim)) {
+        float *lane = (float *)(arena + tags[i]);
+        lane[LANES * block_lines(dim, bits)] = split(turned, padded(dim), (const float *)(arena + axis));
+        encode(turned, dim, bits, numbers[i], (uint32_t *)lane);
+        memset(turned, 0, 4 * padded(dim));
+    }
+}
+
+void make_probe(const float *restrict turned, uint32_t dim, const float *axis, Probe *probe) {
+    float across[MAX_DIM];
+    if (axis) {
+        probe->along = split(memcpy(across, turned, 4 * padded(dim)), padded(dim), axis);
+        probe->across = across_of(probe->along), turned = across;
+    }
     float steps = INT8_MAX / largest(turned, padded(dim));
     int32_t sum = 0;
     FOR(i, padded(dim)) sum += probe->values[i] = rounded(turned[i] * steps);

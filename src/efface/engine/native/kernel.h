@@ -38,6 +38,7 @@ typedef struct {
 INLINE uint32_t padded(uint32_t dim) { return (MAX(dim, 1) + 31) / 32 * 32; }
 INLINE size_t block_lines(uint32_t dim, uint32_t bits) { return 1 + padded(dim) * bits / 32; }
 INLINE size_t fine_bytes(uint32_t dim) { return 2 * padded(dim) + sizeof(float); }
+INLINE float across_of(float along) { return sqrtf(fabsf(1 - along * along) + 1e-6f); }
 INLINE uint64_t id_of(const Row *row) { return row->key[0] - row->chunk % HAS_VECTOR; }
 INLINE uint32_t tie_of(const Row *row) { return id_of(row); }
 INLINE int64_t rank_of(int32_t score, uint32_t tie) { return score * ((int64_t)1 << 32) + tie; }
@@ -66,7 +67,7 @@ void rotate(const char *vector, uint32_t dim, const float *signs, float *turned)
 void encode(const float *turned, uint32_t dim, uint32_t bits, uint32_t number, uint32_t *lane);
 void encode_fine(const float *turned, uint32_t dim, char *fine);
 int32_t fine_score(const char *fine, const float *turned, uint32_t dim);
-void make_probe(const float *turned, uint32_t dim, Probe *probe);
+void make_probe(const float *turned, uint32_t dim, const float *axis, Probe *probe);
 void probe_of_row(const char *row, uint32_t dim, uint32_t bits, Probe *probe);
 void score_blocks(const char *arena, const Lanes *blocks, size_t count, uint32_t dim, uint32_t bits, const Probe *probe,
                   bool cold, int32_t *scores);

@@ -3,6 +3,7 @@
 #include "kernel.h"
 
 enum { FUSION_OFFSET = 60, SCORE_BYTES = 32, SLOTS = 2048 };
+enum { LINE_COST = 5, ROW_COST = 80, MASK_COST = 100 }; /* in postings: a line of memory, a row, and a thinned block */
 #define CROWD                                                                                                          \
     0.03f /* near-duplicates are split among lists at random, so lists this near the best are always scanned */
 
@@ -12,6 +13,7 @@ typedef struct {
     uint32_t k, depth, count, queued;
     uint64_t seen;
     int32_t floor;
+    float rows, along, across, widest; /* with an axis: sums over the rows scanned, and the most across of those kept */
 } Scan;
 
 INLINE const Row *row_of(const Reader *reader, uint64_t row) { return (const Row *)(reader->arena + OFFSET(row)); }
@@ -150,6 +152,7 @@ static void rescore(Scan *scan, int32_t low, uint32_t dim) {
     size_t before = fine_bytes(dim) + 8, lead = 6144 / before + 1;
     FOR(i, -scan->count % LANES) work->estimates[scan->count + i] = NOTHING;
     size_t count = places_between(work->estimates, scan->count + -scan->count % LANES, low, INT32_MAX, places);
+    if ((reader->budget -= count * (ROW_COST + 2 * LINE_COST * before / LINE)) <= 0) return;
     FOR(i, count) __builtin_prefetch(row_of(reader, work->candidates[places[i]]));
     FOR(i, count + lead) {
         uint64_t coming = i < count ? row_of(reader, work->candidates[places[i]])->place : 0;
@@ -179,12 +182,56 @@ static void settle(Scan *scan, uint32_t dim) {
     rescore(scan, scan->floor, dim), scan->count = 0;
 }
 
+INLINE const float *alongs_of(const Scan *scan, size_t block) {
+    const Part *part = &scan->view->part;
+    Offset at = (scan->reader->work->queue[block] >> 16) + LINE * block_lines(part->dim, part->bits);
+    return (const float *)(scan->reader->arena + at);
+}
+
+/* Makes estimates across the axis into the most that each row's whole cosine is likely to be. */
+static void add_axis(Scan *scan, size_t blocks) {
+    Work *work = scan->reader->work;
+    float along = ONE * work->probe.along, across = work->probe.across, margin = ONE * scan->view->part.rule.scored;
+    float rows[LANES] = {0}, alongs[LANES] = {0}, acrosses[LANES] = {0};
+    FOR(b, blocks) {
+        const float *restrict own = alongs_of(scan, b);
+        int32_t *restrict scores = work->scores + b * LANES;
+        __builtin_prefetch(alongs_of(scan, MIN(b + 16, blocks - 1)));
+#pragma GCC unroll 1
+        for (size_t i = 0; i < LANES; i++) {
+            float counts = scores[i] != NOTHING, its = across_of(own[i]);
+            int32_t most = along * own[i] + across * its * (scores[i] + margin) + 4;
+            rows[i] += counts, alongs[i] += counts * own[i], acrosses[i] += counts * its;
+            scores[i] = scores[i] != NOTHING ? most : NOTHING;
+        }
+    }
+    FOR(i, LANES) scan->rows += rows[i], scan->along += alongs[i], scan->across += acrosses[i];
+}
+
+/* Centroids lie across the axis, so the rule needs what a usual row with this score would have there. The neighbours of
+   a query that lies far nearer to the axis than the rows do may be in any list. */
+static float for_rule(const Scan *scan, int32_t score) {
+    const Probe *probe = &scan->reader->work->probe;
+    if (!scan->view->part.axis) return score;
+    if (!scan->rows || score == LOWEST || 2 * probe->across * scan->rows < scan->across) return LOWEST;
+    float rest = (score * scan->rows - ONE * probe->along * scan->along) / (probe->across * scan->across);
+    return MAX(-ONE, MIN(ONE, rest - ONE * scan->view->part.rule.scored));
+}
+
+/* No row whose estimate is below this can win. */
+static int32_t least_kept(const Scan *scan) {
+    const Part *part = &scan->view->part;
+    int32_t last = kth(scan, scan->depth);
+    if (!part->axis) return less_error(last, part->rule.kept);
+    return last - 8 - (int32_t)(ONE * part->rule.kept * scan->reader->work->probe.across * scan->widest);
+}
+
 /* Scans the queued blocks. Whether a row is allowed is asked of the best first, and of no more than need be. */
 static void scan_queue(Scan *scan) {
     Work *work = scan->reader->work;
     const View *view = scan->view;
     const char *arena = scan->reader->arena;
-    size_t blocks = 0, queued = held(scan->reader) ? scan->queued : 0;
+    size_t blocks = 0, queued = held(scan->reader) && scan->reader->budget > 0 ? scan->queued : 0;
     FOR(b, view->thinned ? queued : 0) __builtin_prefetch(arena + (work->queue[b] >> 16));
     FOR(b, queued) {
         Lanes lanes = work->queue[b];
@@ -195,11 +242,14 @@ static void scan_queue(Scan *scan) {
         work->queue[blocks] = lanes, blocks += (uint16_t)lanes != 0, scan->seen += __builtin_popcount((uint16_t)lanes);
     }
     scan->queued = 0, scan->reader->scanned += blocks * LANES;
+    scan->reader->budget -= blocks * block_lines(view->part.dim, view->part.bits) * LINE_COST;
+    scan->reader->budget -= view->thinned * queued * MASK_COST;
     if (scan->count + blocks * LANES > MAX_CANDIDATES - LANES) { /* a great many rows are nearly equal */
         if (work->nearest.room) settle(scan, view->part.dim);
         else scan->count = MAX_CANDIDATES / 2; /* in a rehearsal, any of them will do */
     }
     score_blocks(arena, work->queue, blocks, view->part.dim, view->part.bits, &work->probe, true, work->scores);
+    if (view->part.axis) add_axis(scan, blocks);
     for (int32_t above = INT32_MAX, wanted = scan->depth + scan->depth / 2; above > scan->floor; wanted *= 4) {
         int32_t low = floor_for(work->scores, blocks * LANES, wanted, 4 * wanted, scan->floor);
         uint32_t *places = work->touched + MAX_LISTS, *tags = places + QUEUE_BLOCKS * LANES;
@@ -211,7 +261,9 @@ static void scan_queue(Scan *scan) {
             work->estimates[scan->count] = work->scores[places[i]];
             scan->count += tags[i] && is_allowed(view, tags[i] >> 8);
         }
-        if (found) raise_floor(scan, less_error(kth(scan, scan->depth), view->part.rule.kept));
+        FOR(i, view->part.axis ? MIN(found, 4 * scan->depth) : 0)
+            scan->widest = MAX(scan->widest, across_of(alongs_of(scan, places[i] / LANES)[places[i] % LANES]));
+        if (found) raise_floor(scan, least_kept(scan));
         above = low;
     }
 }
@@ -231,22 +283,26 @@ static void enqueue_list(Scan *scan, uint32_t list) {
 }
 
 /* Each round takes more lists, down to the cosine at which the part's rule stops, given the k-th best so far.
-   The best centroid counts for only so much more than that row: its own rows may be hidden, or not pass the filter. */
+   The best centroid counts for only so much more than that row: its own rows may be hidden, or not pass the filter.
+   No rehearsal was like such a search, so it also goes on while a round brings many new winners. */
 static void scan_part(Scan *scan, const View *view, Effort effort) {
     Work *work = scan->reader->work;
     const char *arena = scan->reader->arena;
     const Lists *lists = &view->part.lists;
     Rule rule = view->part.rule;
-    scan->view = view, scan->seen = 0;
+    scan->view = view, scan->seen = scan->rows = scan->along = scan->across = 0;
+    if (!view->part.axis) scan->widest = 1;
     if (lists->starts) fetch(arena + lists->starts, MIN(4 * lists->count, 64 * LINE));
     size_t ranked = rank_lists(work, arena, lists, effort.any_group ? 0 : rule.groups, view->part.dim, true);
     enqueue(scan, view->runs + view->part.runs * sizeof(Run), 0, view->part.loose), enqueue_list(scan, lists->count);
     float best = highest(work->ranks, ranked), least_rows = MAX(effort.share * rule.usual_rows, effort.rows);
-    for (int32_t above = INT32_MAX, wanted = rule.first_lists; ranked && above > LOWEST;
+    for (int32_t above = INT32_MAX, wanted = rule.first_lists, bar = LOWEST; ranked && above > LOWEST;
          wanted = MIN(wanted * 3, MAX_LISTS)) {
-        float last = kth(scan, scan->k);
+        bool is_gaining = bar == LOWEST || reaching(work->estimates, scan->count, bar) > scan->k + scan->k / 5;
+        float last = for_rule(scan, bar = kth(scan, scan->k));
+        bool is_astray = is_gaining && best > last + (rule.most_lead + CROWD) * ONE;
         float enough = rule.by_kth * last + rule.by_best * MIN(best, last + rule.most_lead * ONE) + rule.constant * ONE;
-        int32_t low = scan->seen < least_rows ? LOWEST : MAX(LOWEST, MIN(best - CROWD * ONE, enough));
+        int32_t low = is_astray || scan->seen < least_rows ? LOWEST : MAX(LOWEST, MIN(best - CROWD * ONE, enough));
         if (low >= above) break;
         size_t found =
             places_between(work->ranks, ranked, low = floor_for(work->ranks, ranked, wanted, wanted + wanted / 4, low),
@@ -265,13 +321,17 @@ static void scan_part(Scan *scan, const View *view, Effort effort) {
 /* Searches for stored rows, in the first lists only. Gives the ten best rows of each, and the estimate of the last. */
 void rehearse(Reader *reader, const Part *part, const uint8_t *allowed, const Offset *queries, uint32_t count,
               uint32_t *neighbours, int32_t *tenth) {
+    reader->budget = INT64_MAX;
     View view = {.part = *part, .source = {.allowed = allowed, .rows = part->capacity}, .kinds = 1};
     FOR(q, count) {
         Scan scan = {reader, .k = REHEARSED, .depth = REHEARSED, .floor = LOWEST};
-        probe_of_row(reader->arena + queries[q], part->dim, part->bits, &reader->work->probe);
+        Probe *probe = &reader->work->probe;
+        probe_of_row(reader->arena + queries[q], part->dim, part->bits, probe);
+        if (part->axis) memcpy(&probe->along, reader->arena + queries[q] + LINE * block_lines(part->dim, part->bits), 4);
+        probe->across = across_of(probe->along);
         scan_part(&scan, &view, (Effort){1, 0, true});
         FOR(i, MIN(scan.count, REHEARSED)) neighbours[q * REHEARSED + i] = reader->work->candidates[i] / sizeof(Row);
-        tenth[q] = kth(&scan, REHEARSED);
+        tenth[q] = for_rule(&scan, kth(&scan, REHEARSED));
     }
 }
 
@@ -375,10 +435,10 @@ static char *search_one(Reader *reader, Request asked, const char *sources, char
         }
     if (asked.flags & ONLY_COUNT) return out;
     if (work->terms) work->word_scale = weigh(work->weights, work->terms, work->rows);
-    if (dim) rotate(vector, dim, reader->signs, work->turned), make_probe(work->turned, dim, &work->probe);
+    if (dim) rotate(vector, dim, reader->signs, work->turned);
     Scan scan = {reader, .k = MAX(asked.depth, REHEARSED), .floor = LOWEST};
     scan.depth = MAX(asked.depth, REHEARSED) * (asked.sources > 1 ? 2 : 1);
-    work->sources = asked.sources;
+    work->sources = asked.sources, work->error = 0;
     FOR(s, asked.sources) {
         View view = view_of(reader, sources, s, asked.kinds, &entry);
         view.filter = vector + asked.vector_bytes + asked.text_bytes + asked.statistics_bytes;
@@ -390,7 +450,9 @@ static char *search_one(Reader *reader, Request asked, const char *sources, char
         if (reader->budget <= 0) return out;
         if (!has_vectors) continue;
         if (!view.few) {
-            work->error = view.part.rule.scored, scan_part(&scan, &view, view.thinned ? asked.thinned : asked.usual);
+            make_probe(work->turned, dim, view.part.axis ? (float *)(reader->arena + view.part.axis) : 0, &work->probe);
+            if (!view.part.axis) work->error = MAX(work->error, view.part.rule.scored);
+            scan_part(&scan, &view, view.thinned ? asked.thinned : asked.usual);
             continue;
         }
         settle(&scan, dim);
@@ -402,7 +464,7 @@ static char *search_one(Reader *reader, Request asked, const char *sources, char
     bool hybrid = dim && asked.text_bytes;
     FOR(i, matches->count) __builtin_prefetch(row_of(reader, matches->found[i].row));
     settle(&scan, dim), sort(matches), sort(nearest);
-    if (asked.flags & FOR_MERGE || work->on_disk_count) return out;
+    if (asked.flags & FOR_MERGE || work->on_disk_count || reader->budget <= 0) return out;
     if (!(asked.flags & DESPITE_SWAPS) && (swaps % 2 || swaps != swaps_of(reader, sources, asked.sources))) return out;
     if (!hybrid)
         return render(reader, dim ? nearest : matches, dim || !matches->count ? PRECISE : work->word_scale, out, room);

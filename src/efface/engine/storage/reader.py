@@ -50,6 +50,9 @@ class ChunkReader:
         self._disk = RealDisk(root) if isinstance(root, Path) else root
         self._open = cipher.open
 
+    def vectors(self, folder: str, locators: list[int]) -> list[bytes | None]:
+        return [chunk.vector if (chunk := self.read(folder, locator)) else None for locator in locators]
+
     def read(self, folder: str, locator: int) -> StoredChunk | None:
         """None if the chunk is shredded, gone or corrupt."""
         path = _path(folder, locator >> SEGMENT_SHIFT)
