@@ -6,7 +6,7 @@ import math
 import os
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 import numpy as np
@@ -15,6 +15,7 @@ from efface.base.items import Body, Chunk, Head, Item, Kind, RecordDetail, encod
 from efface.engine.index.arena import create_arena
 from efface.engine.index.reader import IndexReader, Query
 from efface.engine.index.writer import IndexHeap, SliceIndex
+from efface.engine.storage.frames import meta_of
 from efface.engine.storage.reader import StoredChunk
 
 T = TypeVar("T")
@@ -65,10 +66,18 @@ async def at_once(work: Callable[[], T]) -> T:
 class Shelves:
     chunks: list[StoredChunk | None]
     reads: int = 0
+    calls: int = 0
+    is_cold: bool = False
+    by_origin: dict[int, bytes] = field(default_factory=dict)
 
-    def read(self, folder: str, locator: int) -> StoredChunk | None:
-        self.reads += 1
-        return self.chunks[locator]
+    def read_all(self, folder: str, locators: list[int], may_wait: bool) -> list[StoredChunk | None]:
+        if self.is_cold and not may_wait:
+            raise BlockingIOError
+        self.reads, self.calls = self.reads + len(locators), self.calls + 1
+        return [self.chunks[locator] for locator in locators]
+
+    def metas(self, folder: str, origins: list[int], may_wait: bool) -> list[bytes | None]:
+        return list(map(self.by_origin.get, origins))
 
     def vectors(self, locators: list[int]) -> list[bytes | None]:
         return [self.chunks[locator].vector for locator in locators]
@@ -77,6 +86,7 @@ class Shelves:
         start, body = len(self.chunks), item.body
         for index, chunk in enumerate(body.chunks if body else []):
             self.chunks.append(StoredChunk(body.id, body.label, item.head.version, index, chunk.text, chunk.vector))
+        self.by_origin[start] = meta_of(body.label, body.detail) if body else b""
         return range(start, len(self.chunks))
 
 

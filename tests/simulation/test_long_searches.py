@@ -49,10 +49,12 @@ async def fill(shop, count=60):
 @simulated(nodes=1, index_memory_mb=1)
 async def test_no_step_of_a_search_reads_thousands_of_rows_from_disk_and_none_is_read_twice(shop, monkeypatch):
     for n in range(100):
-        await shop.store(s.Record(f"r{n}", ["ada"], [s.Chunk("t", [1.0] * 63 + [1 + n / 1e5])] * 450))
+        await shop.store(s.Record(f"r{n}", ["ada"], [s.Chunk("t", [1.0] * 64)] * 450))
     await asyncio.sleep(1)
-    threads, reads, read = Threads(monkeypatch), Counter(), ChunkReader.read
-    monkeypatch.setattr(ChunkReader, "read", lambda *given: reads.update([threads.where]) or read(*given))
+    threads, reads, read = Threads(monkeypatch), Counter(), ChunkReader.read_all
+    monkeypatch.setattr(
+        ChunkReader, "read_all", lambda *given: reads.update({threads.where: len(given[2])}) or read(*given)
+    )
     reply = await shop.ask("search", s.Search([1.0] * 64, k=10))
     assert (len(reply.hits), reply.partial) == (10, True)
     assert reads["loop"] < 1000

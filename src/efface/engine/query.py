@@ -45,6 +45,9 @@ class Query(Struct, array_like=True):
     language: str = ""  # the tenant's
     all_words: bool = False  # a hit must hold every word
     only_count: bool = False  # it asks for the statistics alone
+    with_meta: bool = False
+    collapse: bool = False  # an item gives only its best hit
+    offset: int = 0  # the reply leaves out so many of the `k` hits
 
 
 class Matches(Struct, array_like=True):

@@ -198,14 +198,22 @@ class _ChunksOnceKeyed:
     async def fetch_keys(self) -> None:
         self._key = await _data_key(self._env)
 
-    def read(self, folder: str, locator: int) -> StoredChunk | None:
+    def read_all(self, folder: str, locators: list[int], may_wait: bool) -> list[StoredChunk | None]:
+        return (
+            reader.read_all(folder, locators, may_wait) if (reader := self._reader(folder)) else [None] * len(locators)
+        )
+
+    def metas(self, folder: str, origins: list[int], may_wait: bool) -> list[bytes | None]:
+        return reader.metas(folder, origins, may_wait) if (reader := self._reader(folder)) else [None] * len(origins)
+
+    def _reader(self, folder: str) -> ChunkReader | None:
         if (reader := self._by_folder.get(folder)) is None:
             if self._key is None:
                 return None
             if (shard := int(folder.split("/")[-2])) not in self._by_shard:
                 self._by_shard[shard] = ChunkReader(self._env.disk, Cipher(self._key.of(shard)[0]))
             reader = self._by_folder[folder] = self._by_shard[shard]
-        return reader.read(folder, locator)
+        return reader
 
 
 async def run_serve(

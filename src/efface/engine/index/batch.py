@@ -8,11 +8,19 @@ from msgspec import Struct
 from efface.base.digests import DIGEST_BYTES
 from efface.base.items import Body, Head, Item, Kind
 from efface.engine.heads import Heads, keys_in
-from efface.engine.index.hits import RECORD_LABEL, ArtifactHit, ChunkHit, encode_hit_lines, make_hit
+from efface.engine.index.hits import (
+    BEFORE_META,
+    RECORD_LABEL,
+    ArtifactHit,
+    ChunkHit,
+    encode_hit,
+    encode_hit_lines,
+    make_hit,
+)
 from efface.engine.index.kernel import Array, Pointer, u32, u64
 from efface.engine.index.lanes import Code
 from efface.engine.index.terms import END, END_OF_CHUNK
-from efface.engine.storage.frames import decode_block
+from efface.engine.storage.frames import decode_any_block, meta_of, origin_in
 from efface.engine.storage.index_frames import IndexFrame
 
 Entry = tuple[Item, Sequence[int]]  # with the locators of its chunks
@@ -32,27 +40,31 @@ class Fine(Struct, gc=False):
 
     @classmethod
     def of(cls, items: Sequence[tuple[Head, Body]]) -> "Fine":
-        hits: list[ChunkHit | ArtifactHit] = []
+        lines: list[bytes] = []
         for head, body in items:
             id_, label, revision = body.id, body.label, body.revision
             if label == RECORD_LABEL:
-                hits += [ChunkHit(id_, index, chunk.text, revision) for index, chunk in enumerate(body.chunks)]
+                own = encode_hit_lines([ChunkHit(id_, at, each.text, revision) for at, each in enumerate(body.chunks)])
             else:
-                hits += [ArtifactHit(label, id_, head.version, chunk.text) for chunk in body.chunks]
-        return cls(b"".join([each.vector or b"" for _, body in items for each in body.chunks]), encode_hit_lines(hits))
+                own = encode_hit_lines([ArtifactHit(label, id_, head.version, chunk.text) for chunk in body.chunks])
+            lines += (own[:-1], BEFORE_META, meta, b"\n") if (meta := meta_of(label, body.detail)) else (own,)
+        return cls(b"".join([each.vector or b"" for _, body in items for each in body.chunks]), b"".join(lines))
 
     @classmethod
     def of_blocks(cls, plain: list[bytes], places: Array) -> "Fine":
-        """Of the chunks at these places among all that the opened blocks hold."""
-        hits, vectors = [], []
-        for block in map(decode_block, plain):
+        """Of the chunks at these places among all that the opened blocks of whole frames hold."""
+        hits, vectors, meta, last = [], [], b"", 0
+        for block in map(decode_any_block, plain):
             version, revision = block.version_and_revision()
+            if block.key:
+                meta, last = meta_of(block.label, block.detail) if block.chunk_count else b"", block.chunk_count - 1
             for index, chunk in enumerate(block.chunks, block.first):
-                hits.append(make_hit(block.label, block.id or "", version, index, chunk.text, revision))
+                hit = encode_hit(make_hit(block.label, block.id or "", version, index, chunk.text, revision))
+                hits.append(hit + BEFORE_META + meta if meta and index == last else hit)
                 vectors.append(chunk.vector or b"")
         if len(places) < len(hits):
             hits, vectors = [hits[at] for at in places.tolist()], [vectors[at] for at in places.tolist()]
-        return cls(b"".join(vectors), encode_hit_lines(hits))
+        return cls(b"".join(vectors), b"\n".join([*hits, b""]))
 
 
 class Batch:
@@ -60,13 +72,14 @@ class Batch:
 
     __slots__ = (
         *("chunk_counts", "codes", "dim", "fine", "has_vector", "items", "keys", "kinds", "locators", "most_postings"),
-        *("rows", "tag_counts", "tags", "value_count", "values", "vector_count", "vectors", "words"),
+        *("origins", "rows", "tag_counts", "tags", "value_count", "values", "vector_count", "vectors", "words"),
     )
     keys: bytes
     kinds: bytes
     chunk_counts: Pointer  # or a list, as the next two may be
     tag_counts: Pointer
     locators: Pointer
+    origins: Pointer  # for each item, the locator of its first byte
     fine: Fine | None
 
     def __init__(self, frames: Sequence[IndexFrame], dim: int, has_vector: bytes, tags: bytes) -> None:
@@ -95,11 +108,13 @@ class Batch:
     ) -> "Batch | None":
         """Takes entries until it is full. If `is_resident`, their text and fine vectors stay in memory."""
         items, frames, tags, locators, word_bytes = [], [], [], list[int](), 0
+        origins = []
         for head, body, its_locators, frame in entries:
             items.append((head, body))
             frames.append(frame)
             tags.append(head.subjects + frame.tags if head.kind is Kind.RECORD else frame.tags)
             locators += its_locators
+            origins.append(origin_in(its_locators))
             word_bytes += len(frame.words)
             if len(locators) >= _MOST_ROWS or word_bytes >= _MOST_WORD_BYTES:
                 break
@@ -113,6 +128,7 @@ class Batch:
         batch.kinds = bytes([RECORD if head.kind is Kind.RECORD else ARTIFACT for head, _ in items])
         batch.chunk_counts = [len(body.chunks) for _, body in items]
         batch.tag_counts = [len(own) // DIGEST_BYTES for own in tags]
+        batch.origins = origins
         batch.locators, batch.fine = locators, Fine.of(items) if is_resident else None
         batch.vectors = [] if is_resident else [c.vector for _, body in items for c in body.chunks if c.vector]
         return batch
@@ -134,5 +150,5 @@ class Batch:
         within = np.frombuffer(b"".join([each.locators for each in frames]), np.uint32)
         batch.keys, batch.kinds, batch.fine = heads.keys.tobytes(), bytes([RECORD]) * len(frames), None
         batch.chunk_counts, batch.tag_counts = u32(chunks), u32(counts)
-        batch.locators = u64(origins.repeat(chunks) + within)
+        batch.origins, batch.locators = u64(origins), u64(origins.repeat(chunks) + within)
         return batch

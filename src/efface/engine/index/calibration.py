@@ -35,7 +35,7 @@ _MOST_LATER_CHUNKS = 0.1  # With fewer rows than this beyond their items' first,
 _SAMPLING_ERROR = 0.04  # of the recall of one query
 # In deviations of the codes' error: how far below the last winner's estimate a row is kept, and how far below that
 # winner's true score it is then scored in full. Among a million like rows, the best estimates are over 4 too high.
-_WINDOWS = 7.0, 3.0
+_WINDOWS = 6.4, 2.4
 _USUAL_LEADS = 0.9  # of the rehearsed queries have their best centroid counted in full
 _NEARLY_ALL = 0.8  # of the rows. Stopping after so many would lose neighbours, and save next to nothing.
 _WHEN_SMALL, _SMALL_ROWS = 1.5, 400  # times as far, where that costs next to nothing

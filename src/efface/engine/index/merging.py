@@ -1,12 +1,15 @@
 """Makes one answer out of what several nodes found, or of rows that were read from the disk."""
 
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
+from typing import TypeVar
 
 import numpy as np
 
-from efface.engine.index.hits import encode_reply
+from efface.engine.index.hits import encode_reply, item_of
 from efface.engine.index.kernel import Array, ffi, i32, lib, u16
 from efface.engine.query import TIE, Gathered, Matches, Query, Ranking, Statistics
+
+T = TypeVar("T")
 
 PRECISE = 1 << 30  # a cosine or a fused score of 1
 _ROUNDING = 1.005  # the kernel rounds a row's damping, by under a thousandth
@@ -14,9 +17,10 @@ _ROUNDING = 1.005  # the kernel rounds a row's damping, by under a thousandth
 
 def merge(parts: Sequence[Gathered], query: Query) -> tuple[bytes, bool]:
     """The JSON array of hits, and whether anything was left out."""
-    nearest = best_first([ranked for part in parts for ranked in part.nearest])
+    nearest = [ranked for part in parts for ranked in part.nearest]
     matches, scale = _score_together([matches for part in parts for matches in part.matches], query)
-    return final_reply(nearest, matches, scale, query), any(part.partial for part in parts)
+    hits = page_of(_best_first(nearest, query), _best_first(matches, query), scale, query)
+    return encode_reply(hits), any(part.partial for part in parts)
 
 
 def statistics_wanted(parts: Sequence[Gathered], query: Query) -> Statistics | None:
@@ -45,21 +49,32 @@ def _most_kept_back(matches: Matches, whole: Statistics, weights: list[float]) -
     return (int(last) + terms) * by_term * by_length * _ROUNDING + terms
 
 
-def best_first(ranking: Ranking) -> Ranking:
-    """Each hit once: two slices hold the same record while it moves between them."""
-    return sorted({ranked[2]: ranked for ranked in sorted(ranking)}.values(), reverse=True)
+def _best_first(ranking: Ranking, query: Query) -> list[tuple[int, Hashable, bytes]]:
+    """Each row or item once: two slices hold the same record while it moves between them."""
+    best: dict[Hashable, tuple[int, Hashable, bytes]] = {}
+    for rank, id_, hit in sorted(ranking, reverse=True):
+        identity = item_of(hit) if query.collapse else id_
+        best.setdefault(identity, (rank, identity, hit))
+    return list(best.values())
 
 
-def final_reply(nearest: Ranking, matches: Ranking, word_scale: float, query: Query) -> bytes:
+def page_of(
+    nearest: Sequence[tuple[int, Hashable, T]],
+    matches: Sequence[tuple[int, Hashable, T]],
+    word_scale: float,
+    query: Query,
+) -> list[tuple[float, T]]:
+    """The hits of the reply, with their scores. In the rankings each has a rank, and what a reply holds only once."""
     if not (query.vector and query.text):
         ranking, scale = (nearest, PRECISE) if query.vector else (matches, word_scale)
-        return encode_reply(((rank >> 32) / scale, hit) for rank, _, hit in ranking[: query.k])
+        return [((rank >> 32) / scale, hit) for rank, _, hit in ranking[query.offset : query.k]]
     deep = max(query.k, query.candidates)
     matches, nearest, fused = matches[:deep], nearest[:deep], ffi.new("Best *")
-    hits = [hit for _, _, hit in matches + nearest]
-    ids = {hit: number for number, hit in enumerate(hits)}
-    lib.fuse([ids[hit] for hit in hits], len(matches), len(nearest), query.k, fused)
-    return encode_reply(((found.rank >> 32) / PRECISE, hits[found.origin]) for found in fused.found[0 : fused.count])
+    both = [*matches, *nearest]
+    ids = {identity: number for number, (_, identity, _) in enumerate(both)}
+    lib.fuse([ids[identity] for _, identity, _ in both], len(matches), len(nearest), query.k, fused)
+    winners = fused.found[min(query.offset, fused.count) : fused.count]
+    return [((found.rank >> 32) / PRECISE, both[found.origin][2]) for found in winners]
 
 
 def _score_together(nodes: Sequence[Matches], query: Query) -> tuple[Ranking, float]:
@@ -73,7 +88,7 @@ def _score_together(nodes: Sequence[Matches], query: Query) -> tuple[Ranking, fl
     ranked = [
         (score << 32 | id_ & TIE, id_, hit) for score, id_, hit in zip(scores.tolist(), ids, hits, strict=True) if hit
     ]
-    return best_first(ranked), scale
+    return ranked, scale
 
 
 def _summed(nodes: Sequence[Matches]) -> Statistics:

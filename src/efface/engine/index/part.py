@@ -15,7 +15,7 @@ from efface.engine.index.arena import GENERATION, HAS_HIDDEN, LIVE, MANY, ROOT, 
 from efface.engine.index.axis import ANCHORS, Anchor, ReadVectors, Recoder
 from efface.engine.index.batch import ANY_KIND, ARTIFACT, RECORD, Batch, Fine
 from efface.engine.index.calibration import PART_FORMAT, SCAN_ALL, Rule, calibrate
-from efface.engine.index.heap import STEP_BYTES, Blocks
+from efface.engine.index.heap import Blocks
 from efface.engine.index.kernel import NUMBERS, Array, Pointer, ffi, lib, u8, u32, u64
 from efface.engine.index.lanes import LANES, Code, Loose, rows_in
 from efface.engine.index.lists import LISTS_FORMAT, Lists
@@ -143,7 +143,7 @@ class Part:
         lanes = u64(loose.lanes) if vectors and not self.code.axis else ffi.NULL
         lib.write_rows(
             *(arena.base, rows.pointer, numbers, batch.items, batch.keys, batch.chunk_counts, batch.locators),
-            *(batch.has_vector, u32(batch.codes), self.code.lines, lanes, loose.count, firsts),
+            *(batch.origins, batch.has_vector, u32(batch.codes), self.code.lines, lanes, loose.count, firsts),
         )
         if batch.fine:
             self.payloads.write(taken, batch.fine, batch.vector_count, batch.dim)

@@ -10,11 +10,10 @@ import math
 import os
 import struct
 from array import array
-from bisect import insort
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from itertools import pairwise
-from typing import NamedTuple, Protocol
+from typing import NamedTuple
 
 import numpy as np
 
@@ -22,15 +21,16 @@ from efface.api.limits import HITS
 from efface.engine.index.arena import ANY_TENANT, GENERATION, LIVE, ROOT, SWAPS, WORDS, Arena, scope_of
 from efface.engine.index.batch import ANY_KIND, RECORD
 from efface.engine.index.filters import ANY_BUDGET, kinds_of, packed_filter
-from efface.engine.index.hits import encode_hit, make_hit
+from efface.engine.index.hits import BEFORE_META, encode_reply, with_meta
 from efface.engine.index.kernel import SIGNS, Array, Pointer, ffi, lib, u8, u16
-from efface.engine.index.merging import PRECISE, final_reply, merge
+from efface.engine.index.merging import merge, page_of
+from efface.engine.index.on_disk import Chunks, DiskRows, Row
 from efface.engine.index.payloads import ON_DISK
 from efface.engine.index.rows import MOST_ROWS
 from efface.engine.index.terms import query_words
-from efface.engine.query import TIE, Gathered, Guests, Interrupted, Matches, Query, Ranking, Statistics, TooLong
+from efface.engine.query import Gathered, Guests, Interrupted, Matches, Query, Statistics, TooLong
 
-__all__ = ["Gathered", "IndexReader", "Query", "merge"]
+__all__ = ["Chunks", "Gathered", "IndexReader", "Query", "merge"]
 
 Name = tuple[int, bytes]  # a shard and a tenant
 
@@ -40,32 +40,15 @@ _REPLY_BYTES = 1 << 20
 _USUAL_CANDIDATES = 100  # The rule is calibrated for this many. Asking for more buys more effort.
 _ROWS_A_HIT = 16
 _LEAST_THINNED_ROWS = 4096  # Thinned out, a query's neighbours lie farther from its centroids.
-_BRIEF_READS = 512  # of rows on disk, beyond those that the answer takes
 _FEW_TERMS = 32
 _BRIEF_PAIRS, _ROWS_A_PAIR = 2_000_000, 64  # of a term and some rows, or of two terms, if there are more than a few
 _BRIEF_POSTINGS = 6_000_000  # about four milliseconds
 
-_REQUEST, _SOURCE = struct.Struct("9If2If2I"), struct.Struct("7Q2I")  # as in native/api.h
+_REQUEST, _SOURCE = struct.Struct("10If2If2I"), struct.Struct("7Q2I")  # as in native/api.h
+_ALL_WORDS, _COLLAPSE, _WITH_META = map(int, (lib.ALL_WORDS, lib.COLLAPSE, lib.WITH_META))
 _SKIPPED = bytes(_REQUEST.size)
 _PART_BYTES = ffi.sizeof("Part")
 _FOUND = np.dtype([("rank", "i8"), *((name, "u8") for name in ("row", "place", "origin", "id"))])
-
-
-class StoredChunk(Protocol):
-    @property
-    def id(self) -> str: ...
-    @property
-    def label(self) -> str: ...
-    @property
-    def version(self) -> int: ...
-    @property
-    def index(self) -> int: ...
-    @property
-    def text(self) -> str: ...
-    @property
-    def vector(self) -> bytes | None: ...
-    @property
-    def revision(self) -> int | None: ...
 
 
 class Work(NamedTuple):
@@ -74,18 +57,6 @@ class Work(NamedTuple):
     scanned: int
     rescored: int
     postings: int  # as many as take as long as all its work in memory
-
-
-class Chunks(Protocol):
-    def read(self, folder: str, locator: int) -> StoredChunk | None: ...
-
-
-class _Row(NamedTuple):
-    rank: int
-    id: int
-    hit: bytes  # empty for a row on disk
-    folder: bytes
-    locator: int
 
 
 class _Live(NamedTuple):
@@ -100,10 +71,10 @@ class _Live(NamedTuple):
 class _Found(NamedTuple):
     """Copied out of the arena, so that the disk is read with no pin held."""
 
-    nearest: list[_Row]
+    nearest: list[Row]
     estimates: Array  # the rows on disk as the kernel found them, best first
     folders: list[bytes]  # by source
-    matches: list[_Row]
+    matches: list[Row]
     counts: bytes
 
 
@@ -146,8 +117,14 @@ class IndexReader:
                 if text and self._is_long(text, (at for shard in shards for at in self._entries_of((shard, tenant)))):
                     packed.append(_SKIPPED)
                     continue
-                sizes, flags = (len(sources), len(vector), len(text), 0, len(filter_)), lib.ALL_WORDS * query.all_words
-                packed += _head(*sizes, query.k, query.candidates, flags, kinds), sources, vector, text, filter_
+                sizes, flags = (len(sources), len(vector), len(text), 0, len(filter_)), _flags(query)
+                packed += (
+                    _head(*sizes, query.offset, query.k, query.candidates, flags, kinds),
+                    sources,
+                    vector,
+                    text,
+                    filter_,
+                )
             ends = ffi.new("uint32_t[]", len(searches) + 1)
             self._ask(b"".join(packed), len(searches), ends + 1, _BRIEF_POSTINGS)
         finally:
@@ -176,12 +153,15 @@ class IndexReader:
                 return found, False
             if len(found.estimates) or any(not row.hit for row in found.matches):
                 self._on_disk.add(slices[0][1])
-            self._missed = False
-            nearest = self._nearest(found, query)
-            matches = [ranked for ranked in self._read_hits(found.matches) if ranked[2]]
-            if not self._missed:
+            disk = DiskRows(self._reader, self._chunks, found.folders, is_brief)
+            rankings = disk.nearest(found.nearest, found.estimates, query), found.matches
+            nearest, matches = ([(row.rank, row.identity, row) for row in rows] for rows in rankings)
+            page = page_of(nearest, matches, self._work.word_scale, query)
+            disk.complete([row for _, row in page])
+            self._missed, self._is_cut = disk.missed, disk.is_cut
+            if not disk.missed:
                 break
-        return final_reply(nearest, matches, self._work.word_scale, query), self._missed or self._is_cut
+        return encode_reply([(score, row.hit) for score, row in page if row.hit]), disk.missed or disk.is_cut
 
     @property
     def was_only_cut(self) -> bool:
@@ -201,14 +181,16 @@ class IndexReader:
         for _ in range(_TRIES):
             if not isinstance(found := self._pinned(slices, query, lib.FOR_MERGE, guests), _Found):
                 return Gathered([], [], found is None)
-            self._missed, work, counts = False, self._work, found.counts
-            nearest, hits = self._nearest(found, query), self._read_hits(found.matches)
-            if not self._missed:
+            disk, work = DiskRows(self._reader, self._chunks, found.folders, is_brief), self._work
+            rows, matched, counts = disk.nearest(found.nearest, found.estimates, query), found.matches, found.counts
+            disk.complete(rows + matched)
+            if not disk.missed:
                 break
         holders = [weight.holders for weight in work.weights[0 : work.terms]]
-        ids = [id_ for _, id_, _ in hits]
-        matches = Matches(Statistics(work.rows, work.words, holders), [hit for _, _, hit in hits], ids, counts)
-        return Gathered(nearest, [matches] if holders else [], self._missed, self._is_cut)
+        hits, ids = [row.hit for row in matched], [row.id for row in matched]
+        matches = Matches(Statistics(work.rows, work.words, holders), hits, ids, counts)
+        nearest = [(row.rank, row.id, row.hit) for row in rows if row.hit]
+        return Gathered(nearest, [matches] if holders else [], disk.missed, disk.is_cut)
 
     def generation(self, shard: int, tenant: bytes) -> int:
         """Changes with every add or hide, and never comes back to a value. 0 for a slice that is not open."""
@@ -365,9 +347,13 @@ class IndexReader:
             sources = [self._source(*each, kinds, kept) for each in zip(entries, lives, strict=True)]
         given = query.statistics
         statistics = array("Q", [given.rows, given.words, *given.rows_by_term]).tobytes() if given else b""
-        asked = flags | lib.DESPITE_SWAPS | lib.ALL_WORDS * query.all_words | lib.ONLY_COUNT * query.only_count
+        asked = flags | lib.DESPITE_SWAPS | _flags(query) | lib.ONLY_COUNT * query.only_count
         sizes = len(entries) * _SOURCE.size, len(vector), len(text), len(statistics), len(filter_)
-        head, end, work = _head(*sizes, query.k, query.candidates, asked, kinds), ffi.new("uint32_t *"), self._work
+        head, end, work = (
+            _head(*sizes, query.offset, query.k, query.candidates, asked, kinds),
+            ffi.new("uint32_t *"),
+            self._work,
+        )
         request = b"".join([head, *sources, vector, text, statistics, filter_])
         if not self._ask(request, 1, end, _BRIEF_POSTINGS if self._is_brief else ANY_BUDGET):
             raise TooLong
@@ -376,10 +362,13 @@ class IndexReader:
         counts = np.empty(work.matches.count * work.terms if flags else 0, np.uint16)
         if len(counts):
             lib.read_counts(self._reader, u16(counts))
+        for best in work.nearest, work.matches:
+            lib.locate(self._reader, b"".join(sources), best.found, best.count)
+        lib.locate(self._reader, b"".join(sources), work.on_disk, work.on_disk_count)
         on_disk = _found(work.on_disk, work.on_disk_count)
         estimates = on_disk[np.argsort(-on_disk["rank"], kind="stable")]
-        folders = [self._arena.folder(entry) for entry in entries] if len(estimates) else []
-        nearest, matches = (self._rows(best, entries) for best in (work.nearest, work.matches))
+        folders = [self._arena.folder(entry) for entry in entries]
+        nearest, matches = (self._rows(best, query) for best in (work.nearest, work.matches))
         return _Found(nearest, estimates, folders, matches, counts.tobytes())
 
     def _ask(self, requests: bytes, count: int, ends: Pointer, budget: int) -> bool:
@@ -402,52 +391,25 @@ class IndexReader:
         count, at = len(marks) - marks.count(0) if kinds == ANY_KIND else marks.count(kinds), _address(kept[-1])
         return _SOURCE.pack(entry, at, at, live.rows, live.words, *live.runs, len(marks), count)
 
-    def _rows(self, best: Pointer, entries: list[int]) -> list[_Row]:
-        if not best.count:
+    def _rows(self, best: Pointer, query: Query) -> list[Row]:
+        if not best.count or not self._is_held:
             return []
-        arena, rows = self._arena, []
-        for rank, row, place, _, id_ in _found(best.found, best.count).tolist():
-            place = place or arena.words[row % (1 << 48) // 8 + 2]
-            if place >= ON_DISK:
-                rows.append(_Row(rank, id_, b"", arena.folder(entries[row >> 48]), place - ON_DISK))
-            elif arena.words[self._pin] == self._reader.mine:
-                start, size = divmod(place, 1 << lib.HIT_BITS)
-                rows.append(_Row(rank, id_, bytes(arena.bytes[start : start + size]), b"", 0))
+        rows = []
+        for rank, at, place, origin, id_ in _found(best.found, best.count).tolist():
+            identity = self._arena.words[at % (1 << 48) // 8] if query.collapse else id_
+            rows.append(row := Row(rank, id_, identity, at >> 48, place % ON_DISK, origin))
+            if place < ON_DISK:
+                meta = self._payload(origin)[2] if 0 < origin < ON_DISK else b""
+                row.hit = with_meta(self._payload(place)[0], meta)
         return rows
 
-    # The disk
+    def _payload(self, place: int) -> tuple[bytes, bytes, bytes]:
+        start, size = divmod(place, 1 << lib.HIT_BITS)
+        return bytes(self._arena.bytes[start : start + size]).partition(BEFORE_META)
 
-    def _read_hits(self, rows: list[_Row]) -> Ranking:
-        """A row that cannot be read has an empty hit."""
-        return [(row.rank, row.id, row.hit or _encode(self._read(row))) for row in rows]
 
-    def _nearest(self, found: _Found, query: Query) -> Ranking:
-        """Scores rows from the disk, best estimate first, until no estimate can reach the answer."""
-        nearest, work = self._read_hits(found.nearest), self._work
-        wanted, self._is_cut = work.nearest.room, len(found.estimates) == lib.MAX_ON_DISK
-        for reads, (rank, source, place, _, id_) in enumerate(estimate.item() for estimate in found.estimates):
-            row = _Row(rank, id_, b"", found.folders[source >> 48], place - ON_DISK)
-            last = (nearest[wanted - 1][0] >> 32) * lib.ONE // PRECISE if len(nearest) >= wanted else None
-            if last is not None and row.rank >> 32 < lib.less_error(last, work.error):
-                self._is_cut = False
-                break
-            if self._is_brief and reads > wanted + _BRIEF_READS:
-                raise TooLong
-            chunk = self._read(row)
-            if chunk and chunk.vector and query.vector and len(chunk.vector) == len(query.vector):
-                score = lib.score_vector(self._reader, chunk.vector, len(chunk.vector) // 4)
-                rank = score << 32 | rank & TIE
-                if (last is None or (rank, id_) > nearest[-1][:2]) and (
-                    ranked := (rank, id_, _encode(chunk))
-                ) not in nearest:
-                    insort(nearest, ranked, key=lambda each: (-each[0], -each[1]))
-                    del nearest[wanted:]
-        return nearest
-
-    def _read(self, row: _Row) -> StoredChunk | None:
-        chunk = self._chunks.read(row.folder.decode(), row.locator)
-        self._missed |= chunk is None
-        return chunk
+def _flags(query: Query) -> int:
+    return _ALL_WORDS * query.all_words | _COLLAPSE * query.collapse | _WITH_META * query.with_meta
 
 
 @lru_cache(1024)
@@ -457,6 +419,7 @@ def _head(
     text_bytes: int,
     statistics_bytes: int,
     filter_bytes: int,
+    offset: int,
     k: int,
     candidates: int,
     flags: int,
@@ -470,10 +433,12 @@ def _head(
     depth = deep if text_bytes and (vector_bytes or (flags & lib.FOR_MERGE and not statistics_bytes)) else k
     effort = max(candidates / _USUAL_CANDIDATES, math.sqrt(depth / lib.REHEARSED))
     rows = max(candidates, _ROWS_A_HIT * depth)
-    usual = (0.25, rows, False) if effort <= 1 else (1.5 * effort, rows, True)
+    # The rule goes farther by itself for a lower last winner, so a deep search needs only a low floor.
+    share = 1.5 * effort if candidates > _USUAL_CANDIDATES else 0.6 * effort if effort > 1 else 0.25
+    usual = share, rows, effort > 1 or bool(flags & _COLLAPSE)
     thinned = 1.5 * max(effort, 1), max(_LEAST_THINNED_ROWS, _ROWS_A_HIT * depth), True
     sizes = source_bytes // _SOURCE.size, vector_bytes, text_bytes, statistics_bytes, filter_bytes
-    return _REQUEST.pack(*sizes, k, depth, flags, kinds, *usual, *thinned)
+    return _REQUEST.pack(*sizes, offset, k, depth, flags, kinds, *usual, *thinned)
 
 
 def _found(found: Pointer, count: int) -> Array:
@@ -487,9 +452,3 @@ def _shared_source(entry: int) -> bytes:
 
 def _address(pointer: Pointer) -> int:
     return int(ffi.cast("uintptr_t", pointer))
-
-
-def _encode(chunk: StoredChunk | None) -> bytes:
-    if chunk is None:
-        return b""
-    return encode_hit(make_hit(chunk.label, chunk.id, chunk.version, chunk.index, chunk.text, chunk.revision))

@@ -8,10 +8,12 @@ enum { MAX_DIM = 4096, MAX_LISTS = 32768, MAX_HITS = 1000, MAX_TERMS = 8192, MAX
 enum { GROUP_LISTS = 32, QUEUE_BLOCKS = 256, REHEARSED = 10, HIT_BITS = 20, HAS_VECTOR = 32768, ONE = 1048576,
        MAX_FEW = 2048 };
 enum { MAX_ON_DISK = 32768, OPEN = 2147483647, OPEN_DOCS = 256, FOR_MERGE = 1, DESPITE_SWAPS = 2, ALL_WORDS = 4 };
+enum { COLLAPSE = 16, WITH_META = 32, LAST_ROW = 16777216 };
 enum { ONLY_COUNT = 8, OPEN_POSTINGS = 4096, VALUE_BYTES = 48, BUCKET_TERMS = 4, RUNS_A_MERGE = 4, COLUMN_SAVING = 16 };
 
 /* `place` is the hit's offset << HIT_BITS | its length, or else the top bit | its locator. Before a hit lie the fine
-   vector, if there is one, and the locator. `next` is the item's next row, or its own number in the last. */
+   vector, if there is one, and the locator. `next` is the item's next row. In its last row it is LAST_ROW, plus how far
+   the locator is past that of the item's first byte, and a record's last hit is followed by a tab and its `meta`. */
 typedef struct { uint64_t key[2], place; uint32_t next; uint16_t words, chunk; } Row;
 
 /* A posting is a document << 16 | a count << 8 | a length code; runs.h and index/values.py have the layout. While
@@ -35,7 +37,7 @@ typedef struct { Offset next, root; uint64_t swaps, generation, live, words, has
 
 typedef struct { float share; uint32_t rows, any_group; } Effort; /* at least share * usual_rows, and `rows` */
 typedef struct {
-    uint32_t sources, vector_bytes, text_bytes, statistics_bytes, filter_bytes, k, depth, flags, kinds;
+    uint32_t sources, vector_bytes, text_bytes, statistics_bytes, filter_bytes, skipped, k, depth, flags, kinds;
     Effort usual, thinned;
 } Request;
 /* If it fixes a part as it was at one moment, `allowed` has a byte for each of `rows` rows, of which `count` share a
@@ -67,7 +69,7 @@ typedef struct {
     Found on_disk[MAX_ON_DISK]; /* the best estimates of rows that are not in memory, in no order */
     Probe probe;
     uint64_t rows, words;
-    uint32_t terms, sources, on_disk_count, made_count;
+    uint32_t terms, sources, flags, on_disk_count, made_count;
     float error, word_scale;
 } Work;
 
@@ -89,7 +91,7 @@ void turn_rows(const char *arena, const Row *rows, uint32_t count, const char *v
                float *turned);
 void encode_across(char *arena, const Offset *tags, const uint32_t *numbers, uint32_t count, float *turned, uint32_t dim,
                    uint32_t bits, Offset axis);
-int32_t score_vector(const Reader *reader, const char *vector, uint32_t dim);
+void score_vectors(const Reader *reader, const char *vectors, uint32_t count, uint32_t dim, int32_t *scores);
 void average(const char *arena, const Lanes *lanes, const uint32_t *starts, const uint32_t *lists, uint32_t count,
              uint32_t dim, uint32_t bits, char *centroids);
 void place_rows(char *arena, const Offset *rows, const uint32_t *homes, uint32_t count, uint32_t lines, Lanes *lanes,
@@ -102,7 +104,8 @@ uint32_t check_lanes(const char *arena, const Lanes *lanes, uint32_t count, uint
 int swap_word(uint64_t *word, uint64_t expected, uint64_t value);
 void encode_rows(const char *vectors, uint32_t count, uint32_t dim, uint32_t bits, const float *signs, uint32_t *codes);
 void write_rows(char *arena, Row *rows, const uint32_t *numbers, uint32_t items, const char *keys,
-                const uint32_t *chunk_counts, const uint64_t *locators, const char *has_vector, const uint32_t *codes,
+                const uint32_t *chunk_counts, const uint64_t *locators, const uint64_t *origins,
+                const char *has_vector, const uint32_t *codes,
                 uint32_t lines, const Lanes *blocks, uint32_t lane, uint32_t *firsts);
 void write_payloads(char *arena, Offset payload, Row *rows, const uint32_t *numbers, uint32_t count,
                     const char *vectors, uint32_t dim, const float *signs, const char *hits);
@@ -139,6 +142,7 @@ void assign(Work *work, const char *arena, const Lists *lists, uint32_t groups, 
             uint32_t dim, uint32_t bits, uint32_t *homes, int32_t *fits);
 void rehearse(Reader *reader, const Part *part, const uint8_t *allowed, const Offset *queries, uint32_t count,
               uint32_t *neighbours, int32_t *kth);
+void locate(const Reader *reader, const char *sources, Found *found, uint32_t count);
 int32_t less_error(int32_t score, float error);
 void fuse(const uint64_t *ids, uint32_t matches, uint32_t nearest, uint32_t k, Best *fused);
 void search(Reader *reader, const char *requests, uint32_t count, char *replies, uint32_t room, uint32_t *ends);

@@ -137,10 +137,12 @@ __attribute__((noinline)) int32_t fine_score(const char *fine, const float *turn
     return fabsf(sum * scale) < 1.5f * PRECISE ? sum * scale : 0;
 }
 
-int32_t score_vector(const Reader *reader, const char *vector, uint32_t dim) {
+void score_vectors(const Reader *reader, const char *vectors, uint32_t count, uint32_t dim, int32_t *scores) {
     float turned[MAX_DIM], fine[MAX_DIM / 2 + 1];
-    rotate(vector, dim, reader->signs, turned), encode_fine(turned, dim, (char *)fine);
-    return fine_score((char *)fine, reader->work->turned, dim);
+    FOR(i, count) {
+        rotate(vectors + 4 * i * dim, dim, reader->signs, turned), encode_fine(turned, dim, (char *)fine);
+        scores[i] = fine_score((char *)fine, reader->work->turned, dim);
+    }
 }
 
 /* Leaves the direction of what lies across the axis, and returns how much lies along it. */

@@ -20,7 +20,8 @@ void encode_rows(const char *vectors, uint32_t count, uint32_t dim, uint32_t bit
 
 /* The rows are on disk. Their codes go to `blocks`, from `lane` on, unless there are no blocks. */
 void write_rows(char *arena, Row *rows, const uint32_t *numbers, uint32_t items, const char *keys,
-                const uint32_t *chunk_counts, const uint64_t *locators, const char *has_vector, const uint32_t *codes,
+                const uint32_t *chunk_counts, const uint64_t *locators, const uint64_t *origins,
+                const char *has_vector, const uint32_t *codes,
                 uint32_t lines, const Lanes *blocks, uint32_t lane, uint32_t *firsts) {
     FOR(item, items)
         FOR(chunk, chunk_counts[item]) {
@@ -28,6 +29,7 @@ void write_rows(char *arena, Row *rows, const uint32_t *numbers, uint32_t items,
                        ON_DISK | *locators++,
                        numbers[chunk + 1 < chunk_counts[item]],
                        .chunk = chunk | (*has_vector ? HAS_VECTOR : 0)};
+            if (chunk + 1 == chunk_counts[item]) row.next = LAST_ROW + locators[-1] - origins[item];
             if (!chunk) firsts[item] = *numbers;
             if (*has_vector++ && blocks) {
                 uint32_t *to = (uint32_t *)(arena + (blocks[lane / LANES] >> 16)) + lane % LANES;
@@ -110,15 +112,15 @@ uint32_t find_items(const Row *rows, const uint8_t *live, const uint32_t *slots,
 /* Fills in so many of each item's rows, and leaves the places of an item that is missing or shorter as they are. */
 void list_rows(const Row *rows, const uint32_t *firsts, const uint32_t *chunks, uint32_t count, uint32_t *numbers) {
     for (uint32_t i = 0; i < count; numbers += chunks[i++])
-        for (uint32_t at = 0, row = firsts[i], last = UINT32_MAX; at < chunks[i] && row != last; row = rows[row].next)
-            numbers[at++] = last = row;
+        for (uint32_t at = 0, row = firsts[i]; at < chunks[i] && row < LAST_ROW; row = rows[row].next)
+            numbers[at++] = row;
 }
 
 /* Gives each item's rows its value, and lists them. `tally` has the words of the live rows, then the rows by value. */
 void switch_items(const Row *rows, uint8_t *live, const uint32_t *firsts, uint32_t count, const char *values,
                   uint32_t *switched, int64_t *tally) {
     FOR(i, count)
-        for (uint32_t row = firsts[i]; row != UINT32_MAX && live[row] != values[i]; row = rows[row].next) {
+        for (uint32_t row = firsts[i]; row < LAST_ROW && live[row] != values[i]; row = rows[row].next) {
             tally[values[i] | live[row]] += values[i] ? 1 : -1,
                 tally[0] += values[i] ? rows[row].words : -rows[row].words;
             live[row] = values[i], *switched++ = row;

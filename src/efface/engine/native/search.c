@@ -2,7 +2,7 @@
    the best, score those in full, fuse, and write the winners. One threshold serves all of a search's parts. */
 #include "kernel.h"
 
-enum { FUSION_OFFSET = 60, SCORE_BYTES = 32, SLOTS = 2048 };
+enum { FUSION_OFFSET = 60, SCORE_BYTES = 32, SLOTS = 2048, MOST_ITEMS = 1600 };
 enum { LINE_COST = 5, ROW_COST = 80, MASK_COST = 100 }; /* in postings: a line of memory, a row, and a thinned block */
 #define CROWD                                                                                                          \
     0.03f /* near-duplicates are split among lists at random, so lists this near the best are always scanned */
@@ -18,6 +18,7 @@ typedef struct {
 
 INLINE const Row *row_of(const Reader *reader, uint64_t row) { return (const Row *)(reader->arena + OFFSET(row)); }
 INLINE bool beats(Found a, Found b) { return (a.rank > b.rank) | ((a.rank == b.rank) & (a.id > b.id)); }
+INLINE bool is_same_item(uint64_t id, uint64_t other) { return id - other + HAS_VECTOR < 2 * HAS_VECTOR; }
 INLINE uint32_t tag_at(const char *arena, const Lanes *blocks, uint32_t place) {
     return LOAD(((const uint32_t *)(arena + (blocks[place / LANES] >> 16)))[place % LANES]);
 }
@@ -62,6 +63,11 @@ static void keep(Found *heap, uint32_t *count, uint32_t room, Found found) {
 
 void offer(const Reader *reader, Best *best, Found found) {
     if (found.rank < bar(best)) return;
+    FOR(i, reader && reader->work->flags & COLLAPSE ? best->count : 0) {
+        if (!is_same_item(best->found[i].id, found.id)) continue;
+        if (beats(found, best->found[i])) sink(best->found, best->count == best->room ? best->count : 0, i, found);
+        return;
+    }
     FOR(i, reader && reader->work->sources > 1 ? best->count
                                                : 0) /* two slices hold the same record while it moves between them */
         if (best->found[i].rank == found.rank && best->found[i].id == found.id) return;
@@ -138,10 +144,41 @@ static void raise_floor(Scan *scan, int32_t floor) {
     scan->count = kept;
 }
 
-INLINE int32_t kth(const Scan *scan, uint32_t k) {
+/* A table of where some ids are. It has each one's place + 1, or 0. */
+INLINE uint16_t *slot_for(uint16_t *slots, const uint64_t *ids, uint64_t id) {
+    size_t slot = id * 0x9E3779B97F4A7C15 >> 53;
+    while (slots[slot] && ids[slots[slot] - 1] != id) slot = (slot + 1) % SLOTS;
+    return slots + slot;
+}
+
+INLINE int32_t kth_row(const Scan *scan, uint32_t k) {
     return scan->count < k
                ? LOWEST
                : floor_for(scan->reader->work->estimates, scan->count, k, k - 1 + (scan->count > k), scan->floor);
+}
+
+/* Of the estimates that can become hits. Where only one of each item can, it looks at more and more of the best. */
+static int32_t kth(const Scan *scan, uint32_t k) {
+    Work *work = scan->reader->work;
+    if (!(work->flags & COLLAPSE)) return kth_row(scan, k);
+    uint16_t slots[SLOTS] = {0};
+    uint32_t places[MAX_CANDIDATES], items = 0;
+    int32_t tops[MOST_ITEMS];
+    FOR(i, -scan->count % LANES) work->estimates[scan->count + i] = NOTHING;
+    for (int32_t above = INT32_MAX, rows = 4 * k; items < k && above > LOWEST; rows *= 3) {
+        int32_t low = floor_for(work->estimates, scan->count, rows, 2 * rows, LOWEST);
+        size_t count = places_between(work->estimates, scan->count + -scan->count % LANES, low, above, places);
+        FOR(i, count) __builtin_prefetch(row_of(scan->reader, work->candidates[places[i]]));
+        FOR(i, count) {
+            uint64_t key = row_of(scan->reader, work->candidates[places[i]])->key[0];
+            uint16_t *slot = slot_for(slots, work->ids, key);
+            if (!*slot && items < MOST_ITEMS) work->ids[items] = key, tops[items] = LOWEST, *slot = ++items;
+            if (*slot) tops[*slot - 1] = MAX(tops[*slot - 1], work->estimates[places[i]]);
+        }
+        above = low;
+    }
+    int32_t last = items < k ? LOWEST : floor_for(tops, items, k, k - 1 + (items > k), LOWEST);
+    return MAX(last, items < k ? LOWEST : scan->floor);
 }
 
 /* Scores the candidates whose estimates reach `low` by their fine vectors, and takes them off the list. */
@@ -296,10 +333,11 @@ static void scan_part(Scan *scan, const View *view, Effort effort) {
     size_t ranked = rank_lists(work, arena, lists, effort.any_group ? 0 : rule.groups, view->part.dim, true);
     enqueue(scan, view->runs + view->part.runs * sizeof(Run), 0, view->part.loose), enqueue_list(scan, lists->count);
     float best = highest(work->ranks, ranked), least_rows = MAX(effort.share * rule.usual_rows, effort.rows);
-    for (int32_t above = INT32_MAX, wanted = rule.first_lists, bar = LOWEST; ranked && above > LOWEST;
+    for (int32_t above = INT32_MAX, wanted = rule.first_lists, bar = LOWEST, winners = 0; ranked && above > LOWEST;
          wanted = MIN(wanted * 3, MAX_LISTS)) {
-        bool is_gaining = bar == LOWEST || reaching(work->estimates, scan->count, bar) > scan->k + scan->k / 5;
+        bool is_gaining = bar == LOWEST || reaching(work->estimates, scan->count, bar) > winners + winners / 5;
         float last = for_rule(scan, bar = kth(scan, scan->k));
+        winners = reaching(work->estimates, scan->count, bar);
         bool is_astray = is_gaining && best > last + (rule.most_lead + CROWD) * ONE;
         float enough = rule.by_kth * last + rule.by_best * MIN(best, last + rule.most_lead * ONE) + rule.constant * ONE;
         int32_t low = is_astray || scan->seen < least_rows ? LOWEST : MAX(LOWEST, MIN(best - CROWD * ONE, enough));
@@ -335,15 +373,8 @@ void rehearse(Reader *reader, const Part *part, const uint8_t *allowed, const Of
     }
 }
 
-/* A table of where some ids are. It has each one's place + 1, or 0. */
-INLINE uint16_t *slot_for(uint16_t *slots, const uint64_t *ids, uint64_t id) {
-    size_t slot = id * 0x9E3779B97F4A7C15 >> 53;
-    while (slots[slot] && ids[slots[slot] - 1] != id) slot = (slot + 1) % SLOTS;
-    return slots + slot;
-}
-
 /* Reciprocal rank fusion of two rankings, whose ids follow each other. Ties go to the words, the more specific request.
-   Each `origin` is a place among the ids. */
+   Each `origin` is the place among the ids where it ranks higher. */
 void fuse(const uint64_t *ids, uint32_t matches, uint32_t nearest, uint32_t k, Best *fused) {
     bool matched[MAX_HITS + 1] = {0};
     uint16_t slots[SLOTS] = {0};
@@ -353,34 +384,11 @@ void fuse(const uint64_t *ids, uint32_t matches, uint32_t nearest, uint32_t k, B
         uint32_t other = i < matches ? *slot_for(slots, ids + matches, ids[i]) : 0,
                  rank = i < matches ? i + 1 : i + 1 - matches;
         float score = 1.0f / (FUSION_OFFSET + rank) + (other ? 1.0f / (FUSION_OFFSET + other) : 0);
+        size_t higher = other && other < rank ? matches + other - 1 : i;
         matched[other] = true;
-        if (i < matches || !matched[rank]) offer(0, fused, (Found){rank_of(score * PRECISE, ~i), .origin = i});
+        if (i < matches || !matched[rank]) offer(0, fused, (Found){rank_of(score * PRECISE, ~i), .origin = higher});
     }
     sort(fused);
-}
-
-/* The JSON array of hits, or nothing if a hit is on the disk or there is no room. */
-static char *render(const Reader *reader, const Best *best, double scale, char *out, size_t room) {
-    uint64_t places[MAX_HITS], bytes = 2;
-    char *start = out;
-    FOR(i, best->count) {
-        if ((places[i] = LOAD(row_of(reader, best->found[i].row)->place)) >= ON_DISK || !places[i]) return start;
-        bytes += places[i] % (1 << HIT_BITS) + SCORE_BYTES,
-            fetch(reader->arena + (places[i] >> HIT_BITS), MIN(places[i] % (1 << HIT_BITS), 512));
-    }
-    if (bytes > room || !held(reader)) return start;
-    *out++ = '[';
-    FOR(i, best->count) {
-        size_t length = places[i] % (1 << HIT_BITS) - 1, digits = 7;
-        double score = (best->found[i].rank >> 32) / scale;
-        uint64_t millionths = fabs(score) * 1e6 + 0.5;
-        out = mempcpy(mempcpy(out, reader->arena + (places[i] >> HIT_BITS), length), ",\"score\":-", 10),
-        out -= score >= 0;
-        for (uint64_t rest = millionths / 10000000; rest; rest /= 10) digits++;
-        FOR(d, digits + 1) out[digits - d] = d == 6 ? '.' : '0' + millionths % 10, millionths /= d == 6 ? 1 : 10;
-        out = mempcpy(out + digits + 1, "},", 2);
-    }
-    return mempcpy(out - (best->count > 0), "]", 1);
 }
 
 static View view_of(const Reader *reader, const char *sources, size_t number, uint8_t kinds, Entry *entry) {
@@ -402,6 +410,52 @@ static View view_of(const Reader *reader, const char *sources, size_t number, ui
     return view;
 }
 
+/* Gives each row its place. With WITH_META, its origin becomes the place of its item's last hit if both are in memory,
+   and else that of the item's first byte. */
+void locate(const Reader *reader, const char *sources, Found *found, uint32_t count) {
+    View view = {.number = UINT64_MAX};
+    Entry entry;
+    FOR(i, count) found[i].place = found[i].place ?: LOAD(row_of(reader, found[i].row)->place), found[i].origin = 0;
+    FOR(i, reader->work->flags & WITH_META ? count : 0) {
+        if (view.number != found[i].row >> 48) view = view_of(reader, sources, found[i].row >> 48, 0, &entry);
+        const Row *last = row_of(reader, found[i].row), *rows = (const Row *)(reader->arena + view.part.rows);
+        uint32_t next, steps = 0;
+        while ((next = LOAD(last->next)) < view.part.capacity && steps++ < HAS_VECTOR) last = rows + next;
+        uint64_t place = LOAD(last->place);
+        if (!place || !held(reader)) return;
+        if (place < ON_DISK && found[i].place >= ON_DISK) place = ON_DISK | eight(reader->arena + (place >> HIT_BITS) - 8);
+        found[i].origin = place < ON_DISK ? place : place - (next - LAST_ROW);
+    }
+}
+
+/* The JSON array of hits, or nothing if a hit is on the disk or there is no room. */
+static char *render(const Reader *reader, const Found *hits, size_t count, double scale, char *out, size_t room) {
+    char *start = out;
+    FOR(i, count) {
+        if (!hits[i].place || (hits[i].place | hits[i].origin) >= ON_DISK) return start;
+        fetch(reader->arena + (hits[i].place >> HIT_BITS), MIN(hits[i].place % (1 << HIT_BITS), 512));
+        if (hits[i].origin) fetch(reader->arena + (hits[i].origin >> HIT_BITS) + hits[i].origin % (1 << HIT_BITS) - 128, 127);
+    }
+    if (room < 2 || !held(reader)) return start;
+    *out++ = '[';
+    FOR(i, count) {
+        const char *hit = reader->arena + (hits[i].place >> HIT_BITS), *last = reader->arena + (hits[i].origin >> HIT_BITS);
+        size_t length = hits[i].place % (1 << HIT_BITS), last_length = hits[i].origin % (1 << HIT_BITS), digits = 7;
+        const char *end = memchr(hit, '\t', length) ?: hit + length, *tab = memrchr(last, '\t', last_length);
+        size_t meta_length = tab ? last + last_length - tab - 1 : 0;
+        if (end == hit || out - start + length + meta_length + SCORE_BYTES + 10 > room) return start;
+        double score = (hits[i].rank >> 32) / scale;
+        uint64_t millionths = fabs(score) * 1e6 + 0.5;
+        out = mempcpy(out, hit, end - hit - 1);
+        if (tab) out = mempcpy(mempcpy(out, ",\"meta\":", 8), tab + 1, meta_length);
+        out = (char *)mempcpy(out, ",\"score\":-", 10) - (score >= 0);
+        for (uint64_t rest = millionths / 10000000; rest; rest /= 10) digits++;
+        FOR(d, digits + 1) out[digits - d] = d == 6 ? '.' : '0' + millionths % 10, millionths /= d == 6 ? 1 : 10;
+        out = mempcpy(out + digits + 1, "},", 2);
+    }
+    return mempcpy(out - (count > 0), "]", 1);
+}
+
 /* Odd while an item's old rows give way to its new ones, when a search could see both or neither. */
 static uint64_t swaps_of(const Reader *reader, const char *sources, size_t count) {
     uint64_t sum = 0, odd = 0;
@@ -421,7 +475,7 @@ static char *search_one(Reader *reader, Request asked, const char *sources, char
     uint32_t dim = asked.vector_bytes / 4 <= MAX_DIM ? asked.vector_bytes / 4 : 0;
     Entry entry;
     matches->count = nearest->count = work->on_disk_count = 0;
-    matches->room = nearest->room = asked.depth;
+    matches->room = nearest->room = asked.depth, work->flags = asked.flags;
     read_terms(reader, vector + asked.vector_bytes, asked.text_bytes);
     if (asked.statistics_bytes == 8 * (2 + work->terms)) {
         const char *given = vector + asked.vector_bytes + asked.text_bytes;
@@ -437,7 +491,7 @@ static char *search_one(Reader *reader, Request asked, const char *sources, char
     if (work->terms) work->word_scale = weigh(work->weights, work->terms, work->rows);
     if (dim) rotate(vector, dim, reader->signs, work->turned);
     Scan scan = {reader, .k = MAX(asked.depth, REHEARSED), .floor = LOWEST};
-    scan.depth = MAX(asked.depth, REHEARSED) * (asked.sources > 1 ? 2 : 1);
+    scan.depth = MAX(asked.depth, REHEARSED) * (asked.sources > 1 && !(asked.flags & COLLAPSE) ? 2 : 1);
     work->sources = asked.sources, work->error = 0;
     FOR(s, asked.sources) {
         View view = view_of(reader, sources, s, asked.kinds, &entry);
@@ -466,13 +520,15 @@ static char *search_one(Reader *reader, Request asked, const char *sources, char
     settle(&scan, dim), sort(matches), sort(nearest);
     if (asked.flags & FOR_MERGE || work->on_disk_count || reader->budget <= 0) return out;
     if (!(asked.flags & DESPITE_SWAPS) && (swaps % 2 || swaps != swaps_of(reader, sources, asked.sources))) return out;
-    if (!hybrid)
-        return render(reader, dim ? nearest : matches, dim || !matches->count ? PRECISE : work->word_scale, out, room);
-#define NTH(i) ((i) < matches->count ? matches->found[i].row : nearest->found[(i) - matches->count].row)
-    FOR(i, matches->count + nearest->count) work->ids[i] = asked.sources > 1 ? id_of(row_of(reader, NTH(i))) : NTH(i);
-    fuse(work->ids, matches->count, nearest->count, asked.k, &work->fused);
-    FOR(i, work->fused.count) work->fused.found[i].row = NTH(work->fused.found[i].origin);
-    return render(reader, &work->fused, PRECISE, out, room);
+    Best *hits = hybrid ? &work->fused : dim ? nearest : matches;
+#define NTH(i) ((i) < matches->count ? matches->found[i] : nearest->found[(i) - matches->count])
+    FOR(i, hybrid ? matches->count + nearest->count : 0)
+        work->ids[i] = asked.flags & COLLAPSE ? row_of(reader, NTH(i).row)->key[0] : NTH(i).id;
+    if (hybrid) fuse(work->ids, matches->count, nearest->count, asked.k, hits);
+    FOR(i, hybrid ? hits->count : 0) hits->found[i].row = NTH(hits->found[i].origin).row;
+    size_t skipped = MIN(asked.skipped, hits->count), count = hits->count - skipped;
+    locate(reader, sources, hits->found + skipped, count);
+    return render(reader, hits->found + skipped, count, dim ? PRECISE : work->word_scale, out, room);
 }
 
 INLINE const char *read_request(const char *at, Request *asked, const char *arena, const Entry **first) {

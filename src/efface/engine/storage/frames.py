@@ -14,7 +14,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from efface.base.digests import DIGEST_BYTES
-from efface.base.items import Body, Chunk, Head, Item, Kind
+from efface.base.items import Body, Chunk, Head, Item, Kind, record_detail
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.layout import (
@@ -46,6 +46,24 @@ _Whole = TypeVar("_Whole", int, NDArray[Any])
 _KINDS = {int(kind): kind for kind in Kind}
 
 
+class _InBlocks(list[int]):
+    """The locators of a frame of several blocks, of which the first may hold no chunk."""
+
+    def __init__(self, origin: int, locators: Locators = ()) -> None:
+        super().__init__(locators)
+        self.origin = origin
+
+
+def meta_of(label: str, detail: bytes) -> bytes:
+    """What an item's hits show as their `meta`, from its body. Empty if they show none."""
+    return record_detail(detail).meta if label == "chunk" else b""
+
+
+def origin_in(locators: Locators) -> int:
+    """The locator of their frame's first byte."""
+    return locators.origin if isinstance(locators, _InBlocks) else locators[0]
+
+
 class Block(Struct, array_like=True, gc=False):
     """All that a search hit shows."""
 
@@ -68,6 +86,16 @@ class _FirstBlock(Block, array_like=True, gc=False):
     sources: bytes
 
 
+class AnyBlock(Block, array_like=True, gc=False):
+    """With the fields that only a frame's first block has."""
+
+    detail: bytes = b""
+    key: bytes = b""
+    seqno: int = 0
+    chunk_count: int = 0
+
+
+decode_any_block = msgspec.msgpack.Decoder(AnyBlock).decode
 _encode = msgspec.msgpack.Encoder().encode
 decode_block = msgspec.msgpack.Decoder(Block).decode
 _decode_first = msgspec.msgpack.Decoder(_FirstBlock).decode
@@ -93,7 +121,7 @@ def pack_frame(
         return _seal(plain, cipher, next(nonces)), range(locator, locator + len(chunks))
 
     blocks: list[bytes] = []
-    locators: list[int] = []
+    locators = _InBlocks(locator)
     for first, end in _cut(chunks, len(detail) + len(head.sources)):
         block.chunks = chunks[first:end]
         plain = _encode(Block(name, label, edition, first, block.chunks) if blocks else block)
@@ -175,7 +203,7 @@ def _open_blocks(frame: bytes, cipher: Cipher, key: bytes, locator: int) -> tupl
         block = _decode_first(cipher.open(nonce, frame[PREFIX_BYTES:at], None))
         locators: Locators = range(locator, locator + len(block.chunks))
         if at < len(frame):
-            locators = list(locators)
+            locators = _InBlocks(locator, locators)
             while at < len(frame):
                 size, nonce = BLOCK_PREFIX.unpack_from(frame, at)
                 more = decode_block(cipher.open(nonce, frame[at + PREFIX_BYTES : at + size], None))
