@@ -101,9 +101,9 @@ async def measure(root: Path, count: int, dim: int, cipher: Cipher) -> None:
                 segment_store.get_many(batch)
 
     keys_wanted = random.choices(keys, k=40_000)
-    with timed("get_chunks, scattered", len(keys_wanted)):
+    with timed("get_body, scattered", len(keys_wanted)):
         for key in keys_wanted:
-            segment_store.get_chunks(key)
+            segment_store.get_body(key)
 
     await segment_store.shred()
     tombstones = os.urandom(16 * 8000)

@@ -41,7 +41,7 @@ def measure_us(records: list[Item], block_bytes: int) -> tuple[float, float, flo
             chunks.read("slice", locator)
         middle = time.thread_time()
         for key in keys:
-            segment_store.get_chunks(key)
+            segment_store.get_body(key)
         scale = 1e6 / len(records)
         return put * scale, (middle - start) * scale, (time.thread_time() - middle) * scale
 
@@ -52,7 +52,7 @@ def main() -> None:
         rounds = [{name: measure_us(records, size) for name, size in BLOCK_BYTES.items()} for _ in range(7)]
         for name in BLOCK_BYTES:
             put, read, get = map(min, zip(*(one[name] for one in rounds), strict=True))
-            print(f"{dim} dimensions, {name:<11} put {put:.1f} us, read a chunk {read:.1f}, get_chunks {get:.1f}")
+            print(f"{dim} dimensions, {name:<11} put {put:.1f} us, read a chunk {read:.1f}, get_body {get:.1f}")
 
 
 if __name__ == "__main__":

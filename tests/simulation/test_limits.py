@@ -7,7 +7,6 @@ import numpy as np
 
 from efface.api import limits
 from efface.api import schemas as s
-from efface.base.items import Kind
 from efface.base.net import wire
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
@@ -101,7 +100,7 @@ async def test_large_inputs_are_read_in_steps_and_one_that_is_erased_meanwhile_i
     summary = s.Artifact("a", "summary", [s.Parent(record.id) for record in records], "other")
     await world.ask("write_artifacts", LARGE, s.WriteArtifacts([summary]))
 
-    read = SegmentStore.get
+    read = SegmentStore.get_body
     erased = world.digests.of(world.digests.tenant(LARGE), "subject", "u0")
     slices = []
     prepare = Leasing._plan
@@ -111,14 +110,12 @@ async def test_large_inputs_are_read_in_steps_and_one_that_is_erased_meanwhile_i
         return prepare(jobs, held, lease)
 
     def read_then_erase(segment_store, key):
-        item = read(segment_store, key)
-        if item.head.kind is Kind.RECORD:
-            asyncio.get_running_loop().call_soon(slices[0].erase, [erased])
-        return item
+        asyncio.get_running_loop().call_soon(slices[0].erase, [erased])
+        return read(segment_store, key)
 
     with (
         patch.object(Leasing, "_plan", prepare_noting_the_slice),
-        patch.object(SegmentStore, "get", read_then_erase),
+        patch.object(SegmentStore, "get_body", read_then_erase),
     ):
         [job] = (await world.ask("lease_jobs", request=s.Lease(["other"]))).jobs
     given = [(each.text, each.vector) for each in job.inputs]

@@ -6,7 +6,7 @@ from unittest.mock import patch
 from efface.api import schemas as s
 from efface.engine import opened
 from efface.engine.opened import Opened
-from efface.engine.view import View
+from efface.engine.slice import Slice
 from efface.shard.replication.primary import Primary
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
@@ -46,7 +46,7 @@ def texts_in(cache):
 async def test_builds_open_each_parent_once_and_share_their_puts(shop):
     await shop.spread(2)
     await post_builds(shop, 32)
-    with spy(View, "get") as get:
+    with spy(Slice, "stored_body") as get:
         jobs = (await lease(shop)).jobs
     assert (len(jobs), get.call_count) == (32, len(NAMES))
     with spy(Primary, "put") as put:

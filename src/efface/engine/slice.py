@@ -14,7 +14,7 @@ import numpy as np
 from efface.base.environment import Environment
 from efface.base.errors import Refused, Unavailable
 from efface.base.failures import failure_of
-from efface.base.items import Chunk, Head, Item, Kind, RecordDetail, record_detail
+from efface.base.items import Body, Head, Item, Kind, RecordDetail, record_detail
 from efface.base.tasks import paced
 from efface.cluster.control.model import Move, Tenant
 from efface.cluster.control.state import ClusterState
@@ -28,7 +28,7 @@ from efface.engine.index.writer import IndexHeap
 from efface.engine.lineage.encoding import decode
 from efface.engine.opened import Opened, OpenedBudget
 from efface.engine.phrases import Phrases
-from efface.engine.renewal import renewed, renewed_chunk
+from efface.engine.renewal import renewed
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.index_frames import IndexFrame, wants_index_frame
@@ -567,10 +567,11 @@ class Slice:
         """For a writer that makes the next version from it. It may be dead, so readers get a View."""
         return renewed(self.read(self.segment_store.get, key), self._known)
 
-    def stored_chunks(self, key: bytes) -> list[Chunk]:
-        """Cheaper than `stored`."""
-        chunks, model = self.read(self.segment_store.get_chunks, key), self._known.model_at
-        return [renewed_chunk(chunk, model) for chunk in chunks]
+    def stored_body(self, key: bytes) -> Body | None:
+        """Cheaper than `stored`, unless it has a chunk of an earlier model."""
+        body, model = self.read(self.segment_store.get_body, key), self._known.model_at
+        is_outdated = model and body and any(chunk.model != model for chunk in body.chunks)
+        return self.stored(key).body if is_outdated else body
 
     def stored_bytes(self, key: bytes) -> int:
         self.require_open()

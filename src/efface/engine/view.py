@@ -1,11 +1,11 @@
 """The only way in which content leaves a slice. A replica hands out a view, and each method leaves out what is dead."""
 
 import asyncio
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Iterator
 from contextlib import aclosing, suppress
 
 from efface.base.errors import Unavailable
-from efface.base.items import Body, Chunk, Item, record_detail
+from efface.base.items import Body, Item, record_detail
 from efface.engine.opened import Opened
 from efface.engine.phrases import Phrases
 from efface.engine.slice import STEP_ITEMS, Slice
@@ -92,9 +92,12 @@ class View(PeerView):
             await asyncio.sleep(LOOK_S)
         raise Unavailable(f"a new record of shard {self.shard} is not committed yet")
 
-    def get_chunks(self, key: bytes) -> list[Chunk]:
-        """Cheaper than `get`. There are none for what may not be shown."""
-        return self._slice.stored_chunks(key) if self.catalog.readable(key) else []
+    def get_bodies(self, keys: list[bytes]) -> Iterator[tuple[int, Body | None]]:
+        """With their versions, for use in this step alone. Cheaper than `get`. Each is read when its turn comes."""
+        catalog = self.catalog
+        for key, version in zip(keys, catalog.living(keys)[0].tolist(), strict=True):
+            is_shown = catalog.readable(key) if key in catalog.artifact_keys else version and key not in catalog.markers
+            yield version, self._slice.stored_body(key) if is_shown else None
 
     def get_subjects(self, record: bytes) -> list[str]:
         """Also of one that is deleted, since its people can still be erased."""

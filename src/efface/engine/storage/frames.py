@@ -184,9 +184,12 @@ def unpack_frame(slots: bytes, frame: bytes, cipher: Cipher, segment: int) -> tu
     return Item(head, body), locators
 
 
-def unpack_chunks(frame: bytes, cipher: Cipher, key: bytes) -> list[Chunk]:
-    """The chunks in the frame of this key, which needs no slot. Raises Corrupt."""
-    return _open_blocks(frame, cipher, key, 0)[0].chunks
+def unpack_body(frame: bytes, cipher: Cipher, key: bytes) -> Body | None:
+    """The body in the frame of this key, which needs no slot. Raises Corrupt."""
+    block = _open_blocks(frame, cipher, key, 0)[0]
+    if block.id is None:
+        return None
+    return Body(block.id, block.label, block.chunks, block.detail, block.version_and_revision()[1])
 
 
 def unpack_id(read: Callable[[int], bytes], length: int, cipher: Cipher, key: bytes) -> str:

@@ -15,14 +15,14 @@ from itertools import chain
 import numpy as np
 
 from efface.base.disk import Disk, write_zeros
-from efface.base.items import Chunk, Item
+from efface.base.items import Body, Item
 from efface.base.pace import without_rests
 from efface.engine.heads import Heads, Keys, Mask, Rows, keys_in
 from efface.engine.storage import layout
 from efface.engine.storage.appending import Append, Plan
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
-from efface.engine.storage.frames import Locators, unpack_chunks, unpack_frame, unpack_id
+from efface.engine.storage.frames import Locators, unpack_body, unpack_frame, unpack_id
 from efface.engine.storage.index_frames import IndexFrame, ListNumbers, Whereabouts
 from efface.engine.storage.layout import SLOT_BYTES, Extent, slot_offset
 from efface.engine.storage.manifest import Listing
@@ -293,12 +293,12 @@ class SegmentStore:
             with suppress(OSError):  # a file may have been deleted meanwhile, and the real read reports a bad disk
                 await disk.run(fetch)
 
-    def get_chunks(self, key: bytes) -> list[Chunk]:
-        """Only an item's chunks, for one read in place of two. Raises KeyError or Corrupt."""
+    def get_body(self, key: bytes) -> Body | None:
+        """Only an item's body, for one read in place of two. Raises KeyError or Corrupt."""
         segment, _, _, offset, length = self._place(key)
         if not length:
-            return []
-        return unpack_chunks(self._disk.read(self._segments[segment].path, offset, length), self._cipher, key)
+            return None
+        return unpack_body(self._disk.read(self._segments[segment].path, offset, length), self._cipher, key)
 
     def get_id(self, key: bytes) -> str:
         """Only an item's id, at the same cost whatever its size. Raises KeyError or Corrupt."""

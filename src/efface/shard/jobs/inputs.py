@@ -4,13 +4,14 @@ The tenant's first shard runs all its builds, so its work for each parent is kep
 """
 
 import asyncio
+from bisect import bisect_left
 from collections.abc import Container, Iterable, Sequence
-from itertools import chain
+from itertools import accumulate, chain
 
 from msgspec.structs import replace
 
 from efface.api.limits import DIMENSIONS, JOB_INPUT_BYTES
-from efface.base.items import Item, Kind
+from efface.base.items import Body
 from efface.engine.view import View
 from efface.shard.calls import ArtifactDraft, Described
 from efface.shard.jobs import calls, recipes
@@ -20,7 +21,6 @@ from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary, by_shard
 from efface.shard.spread.describing import differences
 from efface.shard.spread.remote_parents import RemoteParents
-from efface.shard.writes.updates import body_of
 
 STEP_KEYS = 512
 STEP_CHUNKS = 1024
@@ -141,23 +141,20 @@ def _open(view: View, keys: list[bytes], passed: set[bytes]) -> list[Input | Non
     found = view.opened.find(keys)
     if passed:
         found = [None if key in passed else one for key, one in zip(keys, found, strict=True)]
-    items: dict[int, Item] = {}
-    chunks = size = 0
-    for at, one in enumerate(found):
+    sizes = accumulate([one.whole_bytes if one else 0 for one in found])
+    del found[bisect_left(list(sizes), STEP_BYTES) + 1 :]
+    if not (missing := [at for at, one in enumerate(found) if one is None and keys[at] not in passed]):
+        return found
+    bodies, versions, chunks, size = dict[int, Body](), list[int](), 0, 0
+    for at, (version, body) in zip(missing, view.get_bodies([keys[at] for at in missing]), strict=True):
+        if body:
+            bodies[at] = body
+            versions.append(version)
+            chunks += len(body.chunks)
+            size += len(body.detail) + sum([len(one.text) + len(one.vector or b"") for one in body.chunks])
         if chunks >= STEP_CHUNKS or size >= STEP_BYTES:
-            del found[at:]
+            del found[at + 1 :]
             break
-        if one:
-            size += one.whole_bytes
-        elif keys[at] not in passed and (item := view.get(keys[at])) and item.body:
-            items[at] = item
-            chunks += item.head.chunks
-            size += view.stored_bytes(keys[at])
-    made = recipes.whole_inputs(list(map(body_of, items.values())), [item.head.version for item in items.values()])
-    records: dict[bytes, Input] = {}
-    for (at, item), one in zip(items.items(), made, strict=True):
-        found[at] = one
-        if item.head.kind is Kind.RECORD:
-            records[item.head.key] = one
-    view.opened.keep(records)
-    return found
+    made = dict(zip(bodies, recipes.whole_inputs(list(bodies.values()), versions), strict=True))
+    view.opened.keep({keys[at]: one for at, one in made.items() if keys[at] not in view.catalog.artifact_keys})
+    return list(map(made.get, range(len(found)), found))
