@@ -50,6 +50,8 @@ and figures as they were when it was written. [The manual](../README.md#document
 ## Search
 
 - [The path of a search](search-path.md)
+- [One queue for searches](search-queue.md)
+- [The search stream](search-stream.md)
 - [The index for large tenants](vector-index.md)
 - [Recall on data that the rule was not made for](recall.md)
 - [The keyword index](keyword-index.md)

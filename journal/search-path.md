@@ -137,6 +137,8 @@ rested less in the stores. The mean now counts the beats that the idle processes
 
 ## Overload
 
+The order and the fairness described here were later replaced by [one queue](search-queue.md).
+
 **Problem.** Offered twice what it could serve, a process queued up to 4,096 searches, whatever they cost.
 
 A limit on the queue's length cannot suit both a search of 60 µs and one of 3 ms. A plain limit on its age would refuse what

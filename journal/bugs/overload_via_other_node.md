@@ -14,3 +14,5 @@ queue. If every replica of a shard refuses, the client gets 429, and not a parti
 **Test.** `test_too_many_searches_through_nodes_with_no_replica_fail_no_erasure` in `tests/cluster/test_overload.py`.
 
 **Cost.** One or two readings of the CPU clock for each search that is passed on.
+
+That queue has since become part of `server/fair_queue.py` ([One queue for searches](../search-queue.md)), which passes the same test.

@@ -26,3 +26,5 @@ busiest. In three runs of the script, none of the quiet tenant's 518 searches wa
 **Its test.** `test_a_quiet_tenant_is_served_however_many_others_overload_it` in `tests/http/test_batches.py`.
 
 **Its cost.** Such a search may wait 25 ms longer for its refusal. It counts searches, and not what each costs.
+
+That queue has since become part of `server/fair_queue.py` ([One queue for searches](../search-queue.md)), which passes the same test.

@@ -7,6 +7,7 @@ from itertools import pairwise
 from hypothesis import example, given
 from hypothesis import strategies as st
 
+from efface.api import stream as search_stream
 from efface.base.errors import Refused, Unavailable
 from efface.base.net import wire
 from efface.base.net.connection import Connection as PeerConnection
@@ -17,6 +18,7 @@ from efface.server.http.capacity import Capacity
 from efface.server.http.connection import Connection
 from efface.server.http.exchange import ServerState
 from efface.server.http.router import Router
+from efface.server.http.stream import SWITCHED, Stream
 from tests.fuzz.damage import damaged, fuzz, in_memory_of
 from tests.http.wire import Recorder, erasure, request, search
 
@@ -187,5 +189,33 @@ def test_the_http_server_answers_or_refuses_and_gives_its_allowance_back(stream,
         unused = ServerState(Recorder(), ROUTER, Capacity())
         assert b"HTTP/1.1 5" not in transport.sent
         assert (desk.ordinary, desk.urgent, desk.backlog_bytes) == (unused.ordinary, unused.urgent, 0)
+
+    run(scenario)
+
+
+FRAMES = st.builds(
+    search_stream.search_frame,
+    st.integers(0, 3),
+    st.sampled_from([b"", b"t", b"\xff", b"a/b"]),
+    st.sampled_from([b"", b"{", b'{"text":"a"}', b'{"vector":[1]}']),
+    st.binary(max_size=9),
+    st.integers(0, 0xFFFF),
+)
+
+
+@fuzz
+@given(st.lists(FRAMES, max_size=12), st.binary(max_size=11), st.lists(st.integers(0, 300), max_size=6), st.booleans())
+def test_each_search_on_a_stream_gets_one_reply_and_leaves_nothing_reserved(frames, tail, cuts, leaves_early):
+    async def scenario():
+        desk = ServerState(Recorder(), ROUTER, Capacity(pipeline=3))
+        transport = Transport(Stream(desk, {}, b"read"))
+        transport.feed(b"".join(frames) + tail, cuts)
+        if leaves_early:
+            transport.close()
+        for _ in range(len(frames) + 1):
+            await settle()
+        replies = search_stream.Replies().feed(SWITCHED + transport.sent)
+        assert leaves_early or len(replies) == sum(len(frame) > search_stream.SEARCH.size for frame in frames)
+        assert (desk.ordinary.requests, desk.reply_bytes) == (desk.capacity.requests, 0)
 
     run(scenario)

@@ -7,6 +7,7 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.tasks import now_s
+from efface.engine.search import LocalIndex
 from efface.gate.gate import Gate, Verdict
 from efface.server import forwarding
 from tests.simulation.plain import record
@@ -30,14 +31,15 @@ async def found(tenant, n):
 
 @pytest.mark.parametrize("room", [forwarding.REPLY_BYTES, 500])
 @simulated(nodes=5, shards=1)
-async def test_the_searches_of_a_round_go_in_a_call_for_each_replica(shop, monkeypatch, room):
+async def test_the_searches_of_a_round_go_in_one_call(shop, monkeypatch, room):
     monkeypatch.setattr(forwarding, "REPLY_BYTES", room)
     one, other, calls = await far_from_two(shop)
     await one.erase("p0")
+    monkeypatch.delattr(LocalIndex, "search")  # they enter the index together too
     asked = [(tenant, n) for n in range(20) for tenant in (one, other)]
     replies = await asyncio.gather(*(found(*each) for each in asked))
     assert replies == [[], *([f"{tenant.name} {n}"] for tenant, n in asked[1:])]
-    assert 0 < calls["GatherMany"] <= 3 and (calls["Gather"] > 5) == (room == 500)
+    assert calls["GatherMany"] == 1 and (calls["Gather"] > 5) == (room == 500)
 
 
 @simulated(nodes=5, shards=1)

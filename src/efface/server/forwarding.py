@@ -40,6 +40,10 @@ class Forwarder:
         net.handle(Gather, self._take_one)
         net.handle(GatherMany, self._take_many)
 
+    def choose(self, nodes: list[str]) -> str:
+        """The first, unless a call is about to go to another of them anyway."""
+        return next(filter(self._unsent.__contains__, nodes), nodes[0])
+
     def send(self, node: str, call: Gather) -> asyncio.Future[Share]:
         if not is_plain(call.query):
             return self._send_one(node, call)

@@ -6,6 +6,7 @@ callee's gate is at least as fresh. It runs on callbacks, since a Task for each 
 
 import asyncio
 from collections.abc import Callable, Sequence
+from typing import Protocol
 
 from msgspec import Struct
 
@@ -62,6 +63,12 @@ class Gather(Call[Share]):
     whole: bool  # the tenant has no other shards
 
 
+class Sender(Protocol):
+    def send(self, node: str, call: Gather) -> asyncio.Future[Share]: ...
+
+    def choose(self, nodes: list[str]) -> str: ...
+
+
 class Scatter:
     def __init__(
         self,
@@ -71,7 +78,7 @@ class Scatter:
         query: Query,
         own: Share,
         holding: Holding,
-        send: Callable[[str, Gather], asyncio.Future[Share]],
+        sender: Sender,
         done: Callable[[list[Share] | Refused | Unavailable], object],
     ) -> None:
         """Calls `done` once, when every shard has been answered for or has no replica left to ask.
@@ -79,7 +86,7 @@ class Scatter:
         `done` gets the shares, `own` first, or the failure: no room for them, or a bug or an overload that left
         a shard out.
         """
-        self._front, self._tenant, self._query, self._send, self._done = front, tenant, query, send, done
+        self._front, self._tenant, self._query, self._sender, self._done = front, tenant, query, sender, done
         self._whole_count = 0 if own.shards else len(shards)
         self._holding, self._held_bytes = holding, 0
         self._untried = {shard: front.readers.candidates(shard) for shard in shards}  # of the shards still missing
@@ -99,13 +106,13 @@ class Scatter:
         groups: dict[str, list[int]] = {}
         for shard in shards:
             if untried := self._untried.get(shard):
-                node = next((node for node in untried if node in groups), untried[0])
+                node = next((node for node in untried if node in groups), None) or self._sender.choose(untried)
                 untried.remove(node)
                 groups.setdefault(node, []).append(shard)
         position = self._front.state.position
         for node, group in groups.items():
             call = Gather(position, self._tenant, group, self._query, len(group) == self._whole_count)
-            reply = self._send(node, call)
+            reply = self._sender.send(node, call)
             reply.add_done_callback(self._answered)
             self._open[reply] = node, group
         if not self._untried or not self._open:

@@ -195,10 +195,14 @@ class Searcher:
     # In its turn
 
     def _take_turn(self, work: list[Any]) -> None:
-        if isinstance(first := work[0], _Gathering):
+        if (first := work[0]).is_plain:
+            if others := [each for each in work if type(each) is _Gathering]:
+                work = [each for each in work if type(each) is _Search]
+                self._gather_together(others)
+            if work:
+                self._search_together(work)
+        elif isinstance(first, _Gathering):
             self._gather_now(first)
-        elif first.is_plain:
-            self._search_together(work)
         else:
             _settle(first, self._begin)
 
@@ -210,15 +214,19 @@ class Searcher:
     def _search_together(self, searches: list[_Search]) -> None:
         """Answers those whose tenants are here, whole and open."""
         passed, gated, view_of, at = [], [], self._index.view, None
+        standings: Standings
+        views: dict[bytes, SearchView | None]
         for search in searches:
             tenant = search.tenant
             if search.at is not at:
-                at, standings, views = search.at, Standings(), dict[bytes, SearchView | None]()
+                at, standings, views = search.at, {}, {}
             if (key := search.key) not in views:
                 views[key] = None if tenant.gone else view_of(search.at, key, tenant, tenant.shards, standings)
             if (view := views[key]) and tenant.model_at == search.model_at and not search.asked.abandoned:
                 passed.append(search)
                 gated.append((view, search.query))
+            elif len(tenant.shards) == 1:  # nothing of it can be searched here now, so it needs no turn
+                _settle(search, self._begin)
             else:
                 self._again(search)
         try:
@@ -351,7 +359,7 @@ class Searcher:
     def _scatter(self, search: _Search, own: Share) -> None:
         elsewhere = [shard for shard in search.shards if shard not in own.shards]
         done = partial(_settle, search, self._merge)
-        Scatter(self._front, search.key, elsewhere, search.wide_query, own, self._holding, self._forwarder.send, done)
+        Scatter(self._front, search.key, elsewhere, search.wide_query, own, self._holding, self._forwarder, done)
 
     def _merge(self, search: _Search, shares: list[Share] | Refused | Unavailable) -> bytes | None:
         if not isinstance(shares, list):
@@ -410,14 +418,15 @@ class Searcher:
                 replies.append(asyncio.create_task(self._gather_later(call, needed)))
             else:
                 replies.append(self._loop.create_future())
-                ready.append(_Gathering(call.tenant, call, replies[-1]))
+                ready.append(_Gathering(call.tenant, call, replies[-1], _is_plain_and_whole(call)))
         self._queue.add(ready)
         return replies
 
     async def _gather_later(self, call: Gather, position: int) -> Share:
         await self._front.mirror.reach(position)
         await self._outwait_lag(carried(call.position), self._state.tenants[call.tenant], call.shards, GATHER_LAG_POLLS)
-        self._queue.add([gathering := _Gathering(call.tenant, call, self._loop.create_future())])
+        gathering = _Gathering(call.tenant, call, self._loop.create_future(), _is_plain_and_whole(call))
+        self._queue.add([gathering])
         return await gathering.reply
 
     async def _outwait_lag(self, at: ReadIndex, tenant: Tenant, shards: Sequence[int], most_polls: int) -> None:
@@ -426,6 +435,27 @@ class Searcher:
                 break
             self._metrics["efface_gate_waits_total"] += not polls
             await asyncio.sleep(LAG_POLL_S)
+
+    def _gather_together(self, gatherings: list[_Gathering]) -> None:
+        at, standings = carried(max([each.call.position for each in gatherings])), Standings()
+        try:
+            passed = [
+                (each, view)
+                for each in gatherings
+                if not each.reply.done()
+                and not (tenant := self._state.tenants[each.key]).gone
+                and max(tenant.model_at, tenant.flipped_at) <= each.call.position
+                and (view := self._index.view(at, each.key, tenant, each.call.shards, standings))
+            ]
+            found = self._index.search_plain([(view, each.call.query) for each, view in passed]) if passed else []
+            for (each, _), hits in compress(zip(passed, found, strict=True), found):
+                self._searched.append(each.key)
+                each.reply.set_result(Share(each.call.shards, hits=hits))
+        except Exception as error:  # one of them will meet it again, and answer for it
+            failure_of(error, "a batch of searches")
+        if len(self._searched) >= _UNCOUNTED:
+            self._tally()
+        self._queue.add([_Gathering(each.key, each.call, each.reply) for each in gatherings if not each.reply.done()])
 
     def _gather_now(self, gathering: _Gathering) -> None:
         if (reply := gathering.reply).done():
@@ -489,6 +519,10 @@ class Searcher:
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
         if isinstance(command, c.Erase | c.ChangeModel):
             self.cache.drop(command.tenant)
+
+
+def _is_plain_and_whole(call: Gather) -> bool:
+    return call.whole and is_plain(query := call.query) and not query.only_count and not query.statistics
 
 
 def _overtaken(call: Gather, tenant: Tenant) -> Share | None:
