@@ -60,7 +60,7 @@ def entries(block: Records) -> list[tuple[Item, range]]:
 
 
 class NoDisk:
-    def read(self, folder: str, locator: int) -> None:
+    def read_all(self, folder: str, locators: list[int], may_wait: bool) -> None:
         raise RuntimeError("this benchmark keeps everything in memory")
 
 

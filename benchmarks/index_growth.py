@@ -28,8 +28,9 @@ class Reads:
     def __init__(self) -> None:
         self.locators: set[int] = set()
 
-    def read(self, folder: str, locator: int) -> None:
-        self.locators.add(locator)
+    def read_all(self, folder: str, locators: list[int], may_wait: bool) -> list[None]:
+        self.locators.update(locators)
+        return [None] * len(locators)
 
 
 class Truth:

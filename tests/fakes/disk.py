@@ -115,6 +115,9 @@ class MemoryDisk:
     def next_data(self, path: str, offset: int) -> int:
         return offset
 
+    def read_cached(self, path: str, offset: int, length: int) -> bytes:
+        return self.read(path, offset, length)
+
     def prefetch(self, path: str, ranges: object) -> None:
         pass
 

@@ -54,6 +54,9 @@ class Disk(Protocol):
     def next_data(self, path: str, offset: int) -> int:
         """The offset, or a later one if only a hole lies between them."""
 
+    def read_cached(self, path: str, offset: int, length: int) -> bytes | bytearray:
+        """As `read`, but it stops short of what is not in memory, and asks the disk for that."""
+
     def prefetch(self, path: str, ranges: Iterable[tuple[int, int]]) -> None:
         """Asks for these starts and ends together, which off a cold disk takes a seventh of the CPU of one by one."""
 
@@ -189,6 +192,18 @@ class RealDisk:
             if error.errno != errno.ENXIO:
                 raise
             return sys.maxsize
+
+    def read_cached(self, path: str, offset: int, length: int) -> bytes | bytearray:
+        file, data = self._files.get(path) or self._open(path), bytearray(length)
+        try:
+            del data[os.preadv(file.fd, (data,), offset, os.RWF_NOWAIT) :]
+        except BlockingIOError:
+            return b""
+        except OSError as error:
+            if error.errno != errno.EOPNOTSUPP:
+                raise
+            return self.read(path, offset, length)  # Such a file system, as tmpfs is, cannot tell.
+        return data
 
     def prefetch(self, path: str, ranges: Iterable[tuple[int, int]]) -> None:
         file = self._files.get(path) or self._open(path)

@@ -73,7 +73,7 @@ class ChunkReader:
 
     def _opened(self, folder: str, locators: Sequence[int], may_wait: bool) -> list[bytes]:
         """Each one's block, or nothing. The disk is asked for all that it must give before any is awaited."""
-        read, open_, prefix = self._disk.read, self._open, BLOCK_PREFIX.unpack_from
+        read, open_, prefix = self._disk.read_cached, self._open, BLOCK_PREFIX.unpack_from
         size, blocks, later = self._first_bytes.get(folder, _FIRST_READ_BYTES), list[bytes](), []
         for locator in locators:
             path, offset, block = _path(folder, locator >> SEGMENT_SHIFT), locator >> PLACE_BITS & _OFFSET_MASK, b""
