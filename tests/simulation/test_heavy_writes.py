@@ -61,7 +61,7 @@ def test_no_step_parses_more_than_one_chunk_of_a_long_record(monkeypatch):
         while jobs := (await plain.ask("lease_jobs", s.Lease(["embed"]))).jobs:
             await plain.ask("complete_jobs", s.CompleteJobs(list(map(result_of, jobs))))
         assert await plain.embedded() == set(texts)
-        assert sum(parses.values()) >= 3 * 3 * 8 * 21_000
+        assert sum(parses.values()) // 21_000 == 3 * 8  # once for each change, and on no backup
         assert max(parses.values()) == 21_000
 
     script()

@@ -4,6 +4,8 @@ from collections import Counter
 
 import pytest
 
+from efface.engine.effort import parsing_us
+from efface.engine.traces import Traces
 from efface.shard import calls
 from tests.fakes.disk import MemoryDisk
 from tests.simulation.loop import current
@@ -11,7 +13,7 @@ from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
 from tests.simulation.steps import calls_by_step
 
-COUNTED = {MemoryDisk.sync.__code__: "syncs"}
+COUNTED = {MemoryDisk.sync.__code__: "syncs", Traces.tags.__code__: "parses"}
 
 
 async def work_of(shop, monkeypatch, *records) -> Counter[str]:
@@ -29,6 +31,8 @@ async def work_of(shop, monkeypatch, *records) -> Counter[str]:
     def note_call(frame):
         if (name := COUNTED.get(frame.f_code)) and (name != "syncs" or "store" in current().name):
             counts[name] += 1
+        if frame.f_code is parsing_us.__code__ and not frame.f_locals["frame"]:
+            counts["estimates"] += 1
         return False
 
     monkeypatch.setattr(MemoryDisk, "run", counted_run)
@@ -37,10 +41,14 @@ async def work_of(shop, monkeypatch, *records) -> Counter[str]:
     return counts
 
 
-@pytest.mark.parametrize(("names", "messages"), [(["old"], 3), (["new"], 5), (list("0123456789"), 5)])
+@pytest.mark.parametrize(
+    ("names", "messages", "estimates"), [(["old"], 3, 3), (["new"], 5, 3), (list("0123456789"), 5, 10)]
+)
 @simulated(builtin_workers=False)
-async def test_a_small_write_takes_each_replica_one_thread_call_and_two_syncs(shop, monkeypatch, names, messages):
+async def test_a_small_write_is_parsed_once_and_takes_each_replica_one_thread_call(
+    shop, monkeypatch, names, messages, estimates
+):
     shop = shop.through("n1")
     await shop.store(record("old", "text"))
     work = await work_of(shop, monkeypatch, *(record(name, "other words") for name in names))
-    assert work == {"thread calls": 3, "syncs": 6, "messages": messages}
+    assert work == {"thread calls": 3, "syncs": 6, "messages": messages, "parses": len(names), "estimates": estimates}

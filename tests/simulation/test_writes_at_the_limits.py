@@ -58,7 +58,7 @@ async def test_a_batch_at_the_limits_is_stored_at_the_first_try_and_fails_no_sea
         partial.append((await quiet.once("search", s.Search(text="hello"))).partial)
         await asyncio.sleep(0.05)
     assert (await writing, failovers(shop), quiet.shards[0].term, set(partial)) == (True, 0, term, {False})
-    assert sum(count >= 15 * 64 * 21_000 for count in letters.values()) == 3
+    assert sum(count >= 15 * 64 * 21_000 for count in letters.values()) == 1
 
 
 @simulated()

@@ -7,6 +7,7 @@ from efface.base.items import Item, Kind
 from efface.base.mail import base64_bodies, is_quoted_mail, says_base64
 from efface.base.mentions import count_marks
 from efface.base.phones import count_numbers
+from efface.engine.storage.index_frames import IndexFrame
 
 STEP_US = 19_200
 HEAVY_US = 500_000  # a write ends after this much, so that no other's commit waits behind more
@@ -14,7 +15,8 @@ _AN_ADDRESS_US, _A_LINK_US = 10, 400  # an address in a link has up to 81 readin
 _A_NUMBER_US = 20
 _FEW_ADDRESSES = 16  # in a chunk; more may be a list of links
 _FOREIGN_BYTES_A_US = 3
-_MAIL_CHARS_A_US = _ESCAPED_CHARS_A_US = 8
+_WORD_BYTES_A_US, _TAG_BYTES_A_US = 20, 16
+_MAIL_CHARS_A_US = _ESCAPED_CHARS_A_US = _STEMMED_CHARS_A_US = 8
 
 
 def words_us(text: str) -> int:
@@ -25,7 +27,18 @@ def words_us(text: str) -> int:
     return splitting + (splitting or len(text) // _ESCAPED_CHARS_A_US) + marks
 
 
-def parsing_us(item: Item) -> int:
+def stemming_us(text: str) -> int:
+    return len(text) // _STEMMED_CHARS_A_US
+
+
+def parsing_us(item: Item, frame: IndexFrame | None = None) -> int:
+    """Given its `frame`, only what has been found is left to be entered."""
+    if frame:
+        return (
+            (len(frame.words) + len(frame.values)) // _WORD_BYTES_A_US
+            + len(frame.tags) // _TAG_BYTES_A_US
+            + len(frame.detail)
+        )
     if (body := item.body) is None:
         return 0
     texts = [chunk.text for chunk in body.chunks]

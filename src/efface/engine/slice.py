@@ -1,7 +1,7 @@
 """One tenant's items on one replica: in its segment store, its catalog, its search index and its suggest list."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractAsyncContextManager, contextmanager
 from dataclasses import dataclass, field
 from functools import partial
@@ -27,6 +27,7 @@ from efface.engine.index.framing import parser_of
 from efface.engine.index.writer import IndexHeap
 from efface.engine.lineage.encoding import decode
 from efface.engine.opened import Opened, OpenedBudget
+from efface.engine.parsing import Frames
 from efface.engine.phrases import Phrases
 from efface.engine.renewal import renewed
 from efface.engine.storage.cipher import Cipher
@@ -61,19 +62,20 @@ def size_of(item: Item) -> int:
     return size
 
 
-def effort_us(item: Item) -> int:
-    """A step has room for STEP_ITEMS, or for STEP_BYTES of what needs no parsing."""
-    return max(STEP_US // STEP_ITEMS, size_of(item) * STEP_US // STEP_BYTES + parsing_us(item))
+def effort_us(item: Item, frame: IndexFrame | None = None) -> int:
+    """A step has room for STEP_ITEMS, or for STEP_BYTES of what needs no parsing. Coded vectors count half."""
+    size = size_of(item) // 2 if frame else size_of(item)
+    return max(STEP_US // STEP_ITEMS, size * STEP_US // STEP_BYTES + parsing_us(item, frame))
 
 
-def steps(items: Sequence[Item]) -> Iterator[slice]:
+def steps(items: Sequence[Item], frames: Mapping[bytes, IndexFrame] = {}) -> Iterator[slice]:
     """Cuts the items into parts that are each one step's work. There is always one."""
     first = effort = 0
     for at, item in enumerate(items):
         if effort >= STEP_US:
             yield slice(first, at)
             first, effort = at, 0
-        effort += effort_us(item)
+        effort += effort_us(item, frames.get(item.head.key))
     yield slice(first, len(items))
 
 
@@ -234,34 +236,46 @@ class Slice:
                 if self.catalog.withheld:
                     self.index.add(self._released(heads.fields["number"].tolist()))
 
-    def admit(self, items: Sequence[Item], new: New | None = None) -> list[Item]:
-        """Stores each item, or its purged form, in place of the one with its key. Not yet synced."""
+    def admit(self, items: Sequence[Item], new: New | None = None, known: Frames | None = None) -> list[Item]:
+        """Stores each item, or its purged form, in place of the one with its key. Not yet synced.
+
+        `known` may have frames of these items. Afterwards it has, for their keys, just the frames of what was stored.
+        """
         self.require_open()
         if len(parts := self._in_turn(items)) > 1:
             kept: dict[int, Item] = {}
             for part in parts:
-                kept.update(zip(part, self.admit([items[at] for at in part], new), strict=True))
+                kept.update(zip(part, self.admit([items[at] for at in part], new, known), strict=True))
             return [kept[at] for at in range(len(items))]
         screened = self.context.door.screen(self, [renewed(item, self._known) for item in items])
         try:
-            frames = self._frames_of(screened)
-            self._enter(list(zip(screened, self.segment_store.put(screened, frames), strict=True)), {}, new, frames)
+            frames = self._frames_of(screened, {} if known is None else known)
+            filed = [frame if wants_index_frame(item) else None for item, frame in zip(screened, frames, strict=True)]
+            self._enter(list(zip(screened, self.segment_store.put(screened, filed), strict=True)), {}, new, frames)
         except Exception as error:
             raise self._fail(error) from error
         return screened
 
-    def _frames_of(self, items: Sequence[Item]) -> list[IndexFrame | None]:
-        """There are none if their words take long to find, and nobody has found them ahead."""
-        wanted = list(map(wants_index_frame, items))
-        if not (records := list(compress(items, wanted))) or not self.context.heap.parser.is_ready_for(
-            records, self.index.language
-        ):
-            return []
-        frames = self.index.frames_of(records)
-        for frame in frames if self.traces.flags else ():
-            frame.traces = self.traces.flags
-        left = iter(frames)
-        return [next(left) if wants else None for wants in wanted]
+    def _frames_of(self, items: Sequence[Item], known: Frames) -> list[IndexFrame | None]:
+        """None is made if their words take long to find, and nobody has found them ahead."""
+        model, parser = self._known.model_at, self.parser
+        frames: list[IndexFrame | None] = [None] * len(items)
+        lacking: dict[int, Item] = {}
+        for at, item in enumerate(items):
+            given = known.pop(item.head.key, None)
+            if not (item.body and item.body.chunks):
+                continue
+            if given and (given.seqno, given.model, given.parser) == (item.head.seqno, model, parser):
+                frames[at] = given
+                if given.traces:
+                    self.traces.recall(given.traces)
+            else:
+                lacking[at] = item
+        if lacking and self.context.heap.parser.is_ready_for(lacking.values(), self.index.language):
+            for at, made in zip(lacking, self.index.frames_of(list(lacking.values())), strict=True):
+                frames[at], made.traces = made, self.traces.flags
+        known |= {frame.key: frame for frame in frames if frame}
+        return frames
 
     def _in_turn(self, items: Sequence[Item]) -> list[list[int]]:
         """The items' places, in parts. The door judges an artifact by the sources and parents that are inside already.

@@ -2,22 +2,30 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
+from operator import itemgetter
 
 import msgspec
 
 from efface.api import schemas as s
 from efface.api.limits import BATCH_SUBJECTS, WRITTEN_BYTES
+from efface.base.digests import Digests
 from efface.base.errors import Refused
 from efface.base.items import EMBED, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.base.parts import encoded_size
 from efface.base.spellings import names_several
 from efface.base.tasks import paced_by
+from efface.engine.effort import parsing_us, stemming_us
+from efface.engine.parsing import IndexFrame, frames_of_drafts
+from efface.engine.slice import size_of
 from efface.server.growth import check_growth
 from efface.server.naming import Names, several_people
 from efface.shard import calls
 
 STEP_WEIGHT = 1 << 20  # in characters of text
 NAMES_A_STEP = 128
+LEAST_PARSED_RECORDS = 8
+PARSING_STEP_US = 4000
+_A_RECORD_US, _BYTES_A_US = 20, 200
 
 Chunker = Callable[[str, s.Vector | None], Chunk]  # for each of a request's texts and vectors, in order
 
@@ -80,6 +88,26 @@ class RecordDrafts:
             deleted=record.deleted,
         )
         return Item(head, Body(record.id, "chunk", chunks, encode_detail(detail), record.revision))
+
+
+async def frames_of_batch(
+    digests: Digests, tenant: bytes, drafts: list[Item], language: str
+) -> list[IndexFrame | None]:
+    """A small write is left for the primary to parse, and so is a record that would hold up this process's searches."""
+    frames: list[IndexFrame | None] = [None] * len(drafts)
+    if len(drafts) < LEAST_PARSED_RECORDS:
+        return frames
+    lasts = {draft.head.key: at for at, draft in enumerate(drafts)}
+    efforts = ((at, _framing_us(drafts[at], language)) for at in lasts.values() if drafts[at].head.chunks)
+    async for some in paced_by((each for each in efforts if each[1] < PARSING_STEP_US), PARSING_STEP_US, itemgetter(1)):
+        for frame in frames_of_drafts(digests, tenant, [drafts[at] for at, _ in some], language):
+            frames[lasts[frame.key]] = frame
+    return frames
+
+
+def _framing_us(draft: Item, language: str) -> int:
+    stemming = sum([stemming_us(chunk.text) for chunk in draft.body.chunks]) if language and draft.body else 0
+    return _A_RECORD_US + size_of(draft) // _BYTES_A_US + parsing_us(draft) + stemming
 
 
 def _patch(record: s.Record) -> calls.Patch | None:

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Sequence
+from operator import add
 from typing import Any, Literal
 
 import msgspec
@@ -16,11 +17,12 @@ from efface.base.tasks import attempt_all, attempt_for_client, now_s, paced, pac
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Tenant
+from efface.engine.parsing import size_of_frame
 from efface.server.erasing import Erasing
 from efface.server.fence import Seqnos, decode_seen, encode_seen
 from efface.server.front import group, not_found
 from efface.server.growth import check_growth
-from efface.server.record_drafts import STEP_WEIGHT, Chunker, RecordDrafts, check_records
+from efface.server.record_drafts import STEP_WEIGHT, Chunker, RecordDrafts, check_records, frames_of_batch
 from efface.server.vectors import check_model, dimensions, units
 from efface.shard import calls
 from efface.shard.routing import MOVED_S, ask_primary
@@ -139,6 +141,7 @@ class Writing(Erasing):
         if known.gone:
             await self.mirror.bundled(known.erased_at)
             return s.WriteResults([s.WriteResult(record.id, "erased") for record in records], request.seen or "")
+        frames = await frames_of_batch(self.digests, key, drafts, known.language)
         outcomes = await self._send(
             key,
             seen,
@@ -148,7 +151,8 @@ class Writing(Erasing):
             [draft.head.key for draft in drafts],
             drafts,
             made.terms,
-            sizes=made.sizes,
+            frames,
+            sizes=list(map(add, made.sizes, map(size_of_frame, frames))),
         )
         _require_model(known, (chunk for draft in drafts for chunk in body_of(draft).chunks))
         results = list(map(_result, (record.id for record in records), outcomes))

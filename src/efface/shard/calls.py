@@ -9,6 +9,7 @@ from efface.base.items import Chunk, Item
 from efface.base.net.rpc import Call, Reply
 from efface.base.room import Room
 from efface.cluster.control.model import Move
+from efface.engine.parsing import Frames, IndexFrame
 from efface.engine.view import Parcel
 
 
@@ -34,6 +35,7 @@ class Change(Struct, array_like=True, gc=False):
     is_lazy: bool = False  # the drops need not be durable, so the commit waits for no purge
     parcel: Parcel | None = None  # of a copy, in place of the rest. It is durable only after the next `Fingerprints`
     chunks_in_all: int = 0  # that the copy will bring
+    frames: Frames = {}  # of the items, so that the member need not parse them
 
 
 class Replicate(FromPrimary[Room]):
@@ -150,6 +152,7 @@ class WriteRecords(ToPrimary[Written]):
     earlier: Earlier
     drafts: list[Item]
     terms: list[Terms]
+    frames: list[IndexFrame | None]  # of the drafts that have been parsed
     seen_by_shard: dict[int, int] | None = None  # for records that have moved here since an earlier try
 
 

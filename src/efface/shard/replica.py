@@ -6,7 +6,7 @@ whatever it holds. It answers once they are synced.
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 from efface.base.errors import Unavailable
@@ -18,6 +18,7 @@ from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Shard, without
 from efface.engine.catalog import BUCKETS
 from efface.engine.loading import load
+from efface.engine.parsing import Frames
 from efface.engine.purge import destroy, destroy_files, purge
 from efface.engine.slice import EngineContext, Slice, steps
 from efface.engine.unconfirmed import New, Put
@@ -133,13 +134,18 @@ class Replica:
         return PeerView(self.slice(tenant))
 
     def apply(
-        self, tenant: bytes, items: Sequence[Item], drops: Sequence[bytes] = (), new: New | None = None
+        self,
+        tenant: bytes,
+        items: Sequence[Item],
+        drops: Sequence[bytes] = (),
+        new: New | None = None,
+        frames: Frames | None = None,
     ) -> list[Item]:
         """The one way in. Returns the items as the door has let them be stored. They are durable after `sync`."""
         slice_ = self.slice(tenant)
         if drops:
             slice_.drop(drops)
-        stored = slice_.admit(items, new) if items else []
+        stored = slice_.admit(items, new, frames) if items else []
         if slice_.unconfirmed:
             self._unconfirmed[slice_] = None
         return stored
@@ -332,19 +338,21 @@ class Replica:
         await self.follow(call, call.batch)
         order = (call.term, call.link, call.batch)
         touched, copied = dict[Slice, bool](), dict[Slice, bool]()
-        for at, (change, step) in enumerate((each, step) for each in call.changes for step in steps(each.items)):
+        for at, (change, step) in enumerate((each, step) for each in call.changes for step in _steps_of(each)):
             if touched or copied:
                 await asyncio.sleep(0)
             new = dict.fromkeys(change.new, (call.term, change.ticket))
+            frames = dict(change.frames)
             items = change.items[step] if (*order, at) > self._stored else []
-            async with self.context.parsing(change.tenant, (item for item in items if item.head.key not in new)):
+            unparsed = (item for item in items if item.head.key not in new and item.head.key not in frames)
+            async with self.context.parsing(change.tenant, unparsed):
                 self._check_link(call)
                 if order < self._seen:
                     raise Unavailable("a later batch has come")
                 if not self.state.tenants[change.tenant].gone:
                     slice_ = self.slice(change.tenant)
                     if (*order, at) > self._stored:  # or a second copy of this batch would write over its later steps
-                        self._overwrite(slice_, items, [] if step.start else change.drops, new)
+                        self._overwrite(slice_, items, [] if step.start else change.drops, new, frames)
                         if change.parcel:
                             slice_.admit_parcel(change.parcel, change.chunks_in_all)
                         self._stored = (*order, at)
@@ -359,10 +367,10 @@ class Replica:
             self._syncing_copies = asyncio.create_task(attempt(self.sync(copied)))
         self._check_link(call)
 
-    def _overwrite(self, slice_: Slice, items: list[Item], drops: list[bytes], new: New) -> None:
+    def _overwrite(self, slice_: Slice, items: list[Item], drops: list[bytes], new: New, frames: Frames) -> None:
         latest = {item.head.key: item for item in items}
         fresh = [item for item in latest.values() if not slice_.catalog.heads.holds(item.head)]
-        self.apply(slice_.tenant, fresh, drops, new)
+        self.apply(slice_.tenant, fresh, drops, new, frames)
 
     async def sync(self, touched: dict[Slice, bool]) -> None:
         """Syncs the slices side by side, and purges those marked."""
@@ -413,6 +421,11 @@ class Replica:
     async def fetch(self, call: calls.Fetch) -> list[Item]:
         await self.follow(call)
         return self.peer_view(call.tenant).export(call.keys)[0]
+
+
+def _steps_of(change: calls.Change) -> Iterable[slice]:
+    """What a primary has put comes in changes of one step each."""
+    return [slice(0, len(change.items))] if change.ticket else steps(change.items)
 
 
 def _is_tenant(name: str) -> bool:

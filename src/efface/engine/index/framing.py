@@ -7,7 +7,7 @@ from zlib import crc32
 
 import msgspec
 
-from efface.base.items import Body, Head, Kind, record_detail
+from efface.base.items import Body, Head, Kind, RecordDetail, record_detail
 from efface.base.languages import STEMMER_VERSION
 from efface.engine.index.kernel import SIGNS, lib, u32
 from efface.engine.index.lanes import Code
@@ -24,6 +24,10 @@ _RULES = 2
 @cache
 def parser_of(language: str) -> int:
     return crc32(f"{_RULES} {unicodedata.unidata_version} {language and language + STEMMER_VERSION}".encode())
+
+
+def is_needed_at_start(detail: RecordDetail) -> bool:
+    return bool(detail.suggest or detail.unreported or detail.pending)
 
 
 def frames_of(
@@ -45,7 +49,7 @@ def frames_of(
         if head.kind is Kind.RECORD:
             detail = record_detail(body.detail)
             meta, tags = detail.meta, b""
-            if detail.suggest or detail.unreported or detail.pending:
+            if is_needed_at_start(detail):
                 kept = body.detail
         else:
             meta, tags = b"", label_tag(body.label) + ARTIFACT_TAG

@@ -5,17 +5,16 @@ from contextlib import asynccontextmanager
 
 from efface.base.items import Item
 from efface.base.tasks import paced_by
-from efface.engine.effort import STEP_US, words_us
+from efface.engine.effort import STEP_US, stemming_us, words_us
 from efface.engine.index.terms import words_of
 
 _LEAST_SLOW_CHARS = 16_384
-_STEMMED_CHARS_A_US = 8
 
 _Text = tuple[str, str]  # with its language
 
 
 def _effort_us(text: _Text) -> int:
-    return words_us(text[0]) + (len(text[0]) // _STEMMED_CHARS_A_US if text[1] else 0)
+    return words_us(text[0]) + (stemming_us(text[0]) if text[1] else 0)
 
 
 def _slow_texts(items: Iterable[Item], language: str) -> list[_Text]:

@@ -117,18 +117,20 @@ def pack_frame(
         name, label, edition, 0, chunks, detail, head.key, head.seqno, head.chunks, head.job, head.sources
     )
     locator = origin_of(segment, offset)
-    if len(chunks) <= _BLOCK_CHUNKS and len(plain := _encode(block)) <= BLOCK_BYTES:
-        return _seal(plain, cipher, next(nonces)), range(locator, locator + len(chunks))
+    may_fit = not chunks or (len(chunks) <= _BLOCK_CHUNKS and len(chunks) * len(chunks[0].vector or b"") < BLOCK_BYTES)
+    if may_fit and len(plain := _encode(block)) <= BLOCK_BYTES:
+        sealed = cipher.seal(nonce := next(nonces), plain, None)
+        return BLOCK_PREFIX.pack(PREFIX_BYTES + len(sealed), nonce) + sealed, range(locator, locator + len(chunks))
 
-    blocks: list[bytes] = []
+    parts: list[bytes] = []
     locators = _InBlocks(locator)
-    for first, end in _cut(chunks, len(detail) + len(head.sources)):
-        block.chunks = chunks[first:end]
-        plain = _encode(Block(name, label, edition, first, block.chunks) if blocks else block)
-        blocks.append(sealed := _seal(plain, cipher, next(nonces)))
-        locators += range(locator, locator + end - first)
-        locator += len(sealed) << PLACE_BITS
-    return b"".join(blocks), locators
+    for (first, end), nonce in zip(_cut(chunks, len(detail) + len(head.sources)), nonces, strict=False):
+        block.chunks = some = chunks[first:end]
+        sealed = cipher.seal(nonce, _encode(Block(name, label, edition, first, some) if parts else block), None)
+        parts += BLOCK_PREFIX.pack(length := PREFIX_BYTES + len(sealed), nonce), sealed
+        locators += range(locator, locator + end - first) if end - first != 1 else (locator,)
+        locator += length << PLACE_BITS
+    return b"".join(parts), locators
 
 
 def _cut(chunks: list[Chunk], used: int) -> list[tuple[int, int]]:
@@ -142,11 +144,6 @@ def _cut(chunks: list[Chunk], used: int) -> list[tuple[int, int]]:
         used += size
     cuts.append((first, len(chunks)))
     return cuts
-
-
-def _seal(plain: bytes, cipher: Cipher, nonce: bytes) -> bytes:
-    sealed = cipher.seal(nonce, plain, None)
-    return BLOCK_PREFIX.pack(PREFIX_BYTES + len(sealed), nonce) + sealed
 
 
 def unpack_frame(slots: bytes, frame: bytes, cipher: Cipher, segment: int) -> tuple[Item, Locators]:

@@ -252,7 +252,8 @@ class Follower:
 
 def _parsing_s(changes: list[calls.Change]) -> float:
     """On a crowded machine."""
-    return min(3 * sum(parsing_us(item) for change in changes for item in change.items) / 1e6, PARSING_S)
+    efforts = (parsing_us(item, change.frames.get(item.head.key)) for change in changes for item in change.items)
+    return min(3 * sum(efforts) / 1e6, PARSING_S)
 
 
 def _rank(state: int) -> tuple[int, int]:

@@ -23,6 +23,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.model import merged_from
 from efface.cluster.control.regrouping import have_all_writes
 from efface.engine.catalog import TERM_SHIFT
+from efface.engine.parsing import Frames, size_of_frame
 from efface.engine.slice import STEP_ITEMS, Slice, size_of, steps
 from efface.engine.view import View
 from efface.gate.gate import carried
@@ -415,17 +416,24 @@ class Primary:
     def last_number(self, slice_: Slice) -> int:
         return max(slice_.catalog.last_number, self.term << TERM_SHIFT)
 
-    def put(self, slice_: Slice, items: Sequence[Item], again: Sequence[Item] = ()) -> None:
+    def put(
+        self, slice_: Slice, items: Sequence[Item], again: Sequence[Item] = (), frames: Frames | None = None
+    ) -> None:
         """Stores numbered items here and starts them on their way. `again` are here already, and only sent."""
         self.check()
         first, heads = self._ticket + 1, slice_.catalog.heads
         records = (item.head.key for item in items if item.head.kind is Kind.RECORD)
         new = {key: (self.term, first) for key in records if key not in heads}
-        sent = [*again, *self.replica.apply(slice_.tenant, items, new=new)]
-        for step in steps(sent) if sent else ():  # small drafts may stand for large items, and a frame has a limit
+        frames = frames or {}
+        sent = [*again, *self.replica.apply(slice_.tenant, items, new=new, frames=frames)]
+        for key in list(filter(slice_.catalog.pending.__contains__, frames)):
+            del frames[key]  # it repeats the draft, with which the item alone may fill a call
+        for step in steps(sent, frames) if sent else ():  # small drafts may stand for large items; a call has a limit
             some = sent[step]
             its_new = [item.head.key for item in some if item.head.key in new]
-            self._send(slice_, calls.Change(slice_.tenant, some, [], its_new, first), sum(map(size_of, some)))
+            its_frames = {key: frames[key] for item in some if (key := item.head.key) in frames}
+            size = sum(map(size_of, some)) + sum(map(size_of_frame, its_frames.values()))
+            self._send(slice_, calls.Change(slice_.tenant, some, [], its_new, first, frames=its_frames), size)
         if new:
             self._new.append((first, self._ticket))
 

@@ -19,6 +19,7 @@ from efface.base.items import Head, Item, Kind
 from efface.cluster.control import commands as c
 from efface.cluster.control.links import Links
 from efface.engine.effort import HEAVY_US, parsing_us
+from efface.engine.parsing import Frames, refitted
 from efface.engine.slice import size_of
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
@@ -64,7 +65,7 @@ def is_small(items: Sequence[Item]) -> bool:
 
 async def _write_and_commit(primary: Primary, call: calls.WriteRecords) -> calls.Written:
     await primary.writable()
-    size_bytes, is_heavy = sum(map(size_of, call.drafts)), sum(map(parsing_us, call.drafts)) >= HEAVY_US
+    size_bytes, is_heavy = sum(map(size_of, call.drafts)), sum(map(parsing_us, call.drafts, call.frames)) >= HEAVY_US
     async with primary.turns.turn(call.tenant, call.drafts[0].head.key, size_bytes, is_heavy) as turn:
         await primary.writable()
         if not all(draft.head.deleted for draft in call.drafts) or primary.is_full:  # deletions make room
@@ -92,13 +93,17 @@ class _Write:
         self._outcomes: list[calls.Outcome | None] = []
         self._linked: dict[int, calls.Outcome | None] = {}  # by place: as planned when its record was linked
         self._deletions: list[bytes] = []
+        self._framed = {
+            frame.key: (frame, draft) for frame, draft in zip(call.frames, call.drafts, strict=True) if frame
+        }
+        self._fitted: Frames = {}  # of the records that the primary has not had to parse
         self._stuck: set[bytes] = set()  # records with a write that cannot be finished now, since the log is away
 
     async def store(self) -> None:
         """As many of the drafts as the call takes on. The caller sends the rest again."""
         primary, call = self._primary, self._call
         stint = Stint(primary, self._tenant)
-        for step in stint.steps(call.drafts):
+        for step in stint.steps(call.drafts, call.frames):
             if step.start:
                 await asyncio.sleep(0)
             if self._state.tenants[self._tenant].gone:
@@ -112,17 +117,16 @@ class _Write:
             self._outcomes += plan.outcomes
             self._deletions += plan.deletions
             self._bundling.note(plan.relisted, plan.shared)
-            stint.spend(sum(map(parsing_us, plan.changed.values())))
+            stint.spend(sum([parsing_us(item, self._fitted.get(key)) for key, item in plan.changed.items()]))
             if stint.is_over or self._stuck:
                 return
 
     @asynccontextmanager
     async def _parsing(self, drafts: list[Draft]) -> AsyncIterator[None]:
-        """Of the updates, which are shown as they are put. A new record is shown once it is committed."""
         slice_ = self._primary.slice(self._tenant)
-        updates = {item.head.key: item for item, _ in drafts if item.head.key in slice_.catalog.heads}
+        lasts = {item.head.key: item for item, _ in drafts if item.head.key not in self._framed}
         kept = (item.head.key for item, terms in drafts if terms.patch and terms.patch.keeps_chunks)
-        async with slice_.parsing(dict.fromkeys(kept)), slice_.context.parsing(slice_.tenant, updates.values()):
+        async with slice_.parsing(dict.fromkeys(kept)), slice_.context.parsing(self._tenant, lasts.values()):
             yield
 
     async def _store_step(self, drafts: list[Draft], lost: set[bytes]) -> Plan:
@@ -140,10 +144,16 @@ class _Write:
                         case Phase.LINK:
                             await self._link(plan, drafts, plan.unlinked(locked_at))
                         case Phase.STORE:
-                            primary.put(plan.slice, items := plan.items())
-                            self._fence.passed(items)
+                            self._put(plan)
                             return plan
             await self._finish(plan.unfinished)
+
+    def _put(self, plan: Plan) -> None:
+        items, framed = plan.items(), self._framed
+        frames = (refitted(*framed[item.head.key], item) for item in items if item.head.key in framed)
+        self._fitted = {frame.key: frame for frame in frames if frame}
+        self._primary.put(plan.slice, items, frames=dict(self._fitted))
+        self._fence.passed(items)
 
     async def _link(self, plan: Plan, drafts: list[Draft], links: dict[bytes, bytes]) -> None:
         state, first = self._state, len(self._outcomes)

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from efface.base.digests import DIGEST_BYTES
 from efface.base.items import Item
 from efface.engine.effort import HEAVY_US, STEP_US
+from efface.engine.parsing import IndexFrame
 from efface.engine.slice import effort_us
 from efface.shard.replication.primary import Primary
 
@@ -28,7 +29,7 @@ class Stint:
     def is_over(self) -> bool:
         return self._spent_us >= HEAVY_US
 
-    def steps(self, drafts: Sequence[Item]) -> Iterator[slice]:
+    def steps(self, drafts: Sequence[Item], frames: Sequence[IndexFrame | None]) -> Iterator[slice]:
         """A small draft may stand for a large record. Of a run of one record's drafts, only the last is stored."""
         first = effort = pieces = 0
         for at, draft in enumerate(drafts):
@@ -39,7 +40,7 @@ class Stint:
             if at == first or not is_run:
                 self.spend(stored_us := self._stored_us(draft.head.key))
                 effort, pieces = effort + stored_us, 0
-            effort += effort_us(draft)
+            effort += effort_us(draft, frames[at])
             pieces += len(draft.head.subjects) // DIGEST_BYTES + draft.head.chunks
         yield slice(first, len(drafts))
 
