@@ -60,7 +60,7 @@ The aim for reading a chunk was 2 to 3 us. It takes 5.1 us at best, and 8 on a b
 decoding 0.7, and the rest is the interpreter. Inlining everything gave 4.6, and a memory map on top of that 3.5. The map was
 not taken, because a bad sector or a truncated file would then kill a serving process with SIGBUS.
 
-`get` takes 9 to 16 us at 64 dimensions, so 20,000 summaries of 200 records would cost at least 36 s of reading. `get_chunks`
+`get` takes 9 to 16 us at 64 dimensions, so 20,000 summaries of 200 records would cost at least 36 s of reading. `get_body`
 skips the slot and the head, and takes about two thirds of that.
 
 ## Slots showed who had which record

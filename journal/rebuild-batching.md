@@ -1,0 +1,50 @@
+# Building a tenant at a time
+
+Rebuilding summaries was the largest part of a burst of erasures, at 144 of 464 CPU-seconds. No function was hot. Each summary read and
+decrypted its own 200 parents, although a record is in four summaries. It looked their keys up eight times, and was stored by itself.
+An outside worker also got each vector as decimal text, once for each job, and each of its results had a commit of its own.
+
+## What was built
+
+- **Opened records are kept** in their own slice (`engine/opened.py`), up to 64 MiB for a store process, until they have been idle for 10 to 20 s.
+  The step that changes or hides a record drops it, and verification inspects the rest. A spread tenant's first shard keeps none of the other
+  shards' records, because it does not learn at once when those change.
+- **A tenant keeps its turn at builds for 2 s,** so that its builds find their parents opened. Embeddings still take turns job by job.
+- **Parents are checked by their numbers,** which needs no hashing. Any difference goes to the full rules.
+- **The results of a step share one put:** about 16 summaries, or 64 embeddings. A result that depends on an earlier one of the step has that stored first.
+  Sixty-four summaries in one step would hold up tombstones and writes on all three replicas.
+- **Idle simulated workers no longer poll** the free space of the disk, and builds run at the node's pace for background work.
+- **A packed lease** sends each distinct parent once, with its vector in base64. The Python worker hands in the results of a quarter of a second together.
+
+The simulated worker used to get only the first word of each record. It now gets texts of up to 2 KiB whole, through the same code as an outside worker.
+
+## Measurements
+
+`benchmarks/summaries.py --chunks 40000 --dim 384`, with 3,000 records to embed added. The figures are ms of CPU for each job in all processes of three nodes,
+on two cores of a crowded machine. They include the post, the write or the purge, and what the nodes spend idle. Old and new ran alternately, once each.
+"Before" is the whole commit c570753e, so the totals also hold the cheaper purge and log of the same day. The parts above were not measured one by one.
+
+| | Post and build | Erase and rebuild | Its busiest process | Write and embed |
+| --- | --- | --- | --- | --- |
+| Simulated worker, one shard | 16.5 → 11.3 | 16.3 → 6.8 | 7.6 → 2.0 | 2.2 → 1.1 |
+| Simulated worker, three shards | 16.7 → 15.4 | 20.4 → 13.4 | 4.5 → 2.9 | |
+| Python worker, one shard | 40.0 → 14.3 | 38.9 → 12.9 | 13.1 → 3.4 | 3.1 → 1.8 |
+| The same, in another pair of runs | 36.4 → 12.5 | 31.9 → 9.2 | 10.6 → 2.6 | |
+| Python worker, three shards | 38.7 → 16.1 | 49.8 → 16.6 | 10.8 → 4.4 | |
+
+The rebuild comes soon after the build, so it finds most parents opened already. The first column is the cold case.
+
+One full run of `efface bench --dim 384 --rate 15000` had a burst of 221 CPU-seconds, against 445 at c570753e. That gain also belongs to all of the day's changes together.
+Write p99 was 105 ms, against 591 ms shortly before this change, and there were 1.05 rebuilds for each summary, as before. The workers were given 1.7 GB.
+Reading a parent's body without its slot came after that run, and was not measured apart. In a profile, the slot and the heads had been about half the cost of opening one.
+
+## Options
+
+- **Columns of numpy arrays for a whole tenant,** with a path of their own, made 1.6 ms a summary in a trial. They served only the simulated worker and plain summaries,
+  had no bound on their size, and repeated the rules for results. A dictionary of finished inputs serves every worker and roll-up with one set of rules.
+- **An earlier cache of inputs gained nothing** ([not-landed/rebuild-holds.md](not-landed/rebuild-holds.md)). That was measured with the simulated worker alone.
+
+## What is left
+
+The roofline is about 0.6 ms a summary. With the parents opened, the profile is flat. A quarter of the stores' time is `Slice.admit`, for the stub and for the result on each
+replica: words and tags 10%, lineage 4% and the door 4%. Leasing is 12%. An outside worker's lease still asks each shard of a spread tenant once for each job.
