@@ -119,6 +119,13 @@ def test_a_second_request_shows_the_true_state_and_is_listed_under_its_reference
     assert "`reference` is empty" in efface("erasure", "list", "--reference", "", code=Exit.FAILED)
 
 
+def test_pages_through_one_hit_a_record(efface, client, tenant):
+    client.put_records(tenant, [Record(f"T-{n}", ["u"], [Chunk("receipt" + " x" * n)] * 3) for n in range(5)])
+    hits = efface("search", tenant, "receipt", "--collapse", "--offset", "2", "-k", "2", "--json")["hits"]
+    assert [hit["record"] for hit in hits] == ["T-2", "T-3"]
+    assert "`offset` and `k`" in efface("search", tenant, "receipt", "--offset", "995", code=Exit.FAILED)
+
+
 def test_filters_by_range_and_shows_meta(efface, client, tenant):
     client.put_records(tenant, [Record(f"T-{n}", ["u"], [Chunk("receipt")], meta={"n": n}) for n in range(4)])
     hits = efface("search", tenant, "receipt", "--meta", 'n:={"$gt":2}', "--with-meta", "--json")["hits"]

@@ -1,86 +1,77 @@
-"""`with_meta` reads each record a second time. That must neither mix two versions nor lose a hit."""
+"""A hit's text, `meta` and filter are of one version, and a page of results is the same on any number of shards."""
 
 import asyncio
 from itertools import count
 
+import pytest
+
 from efface.api import schemas as s
-from efface.shard.calls import GetMetas
-from efface.shard.routing import Readers
-from tests.simulation.plain import Plain, record
-from tests.simulation.scenarios import TENANT, delay, is_a, scenario
+from efface.server.cache import STALE_S
+from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
 
 PUBLIC, PRIVATE = {"access": "public"}, {"access": "private"}
 
 
-def search(clients, **fields):
-    return clients.world.ask("search", TENANT, s.Search(text="case", with_meta=True, **fields), node="n1")
+def search(shop, **fields):
+    return shop.ask("search", s.Search(**{"text": "case", "with_meta": True, **fields}))
 
 
-def slow_metas(clients, delay_s):
-    delay(clients, delay_s, lambda _, __, call: is_a(call, "GetMetas"))
-
-
-@scenario()
-async def test_a_cached_hit_gets_no_meta_that_its_filter_rules_out(clients):
-    plain, public = Plain(clients), s.Filter(meta=PUBLIC)
-    await plain.store(record("r1", "case", meta=PUBLIC), record("r2", "case", meta=PUBLIC))
+@simulated(nodes=1)
+async def test_a_cached_hit_gets_no_meta_that_its_filter_rules_out(shop):
+    public = s.Filter(meta=PUBLIC)
+    await shop.store(record("r1", "case as it was", meta=PUBLIC), record("r2", "case", meta=PUBLIC))
+    await asyncio.sleep(1)
     for _ in range(8):  # so that each serving process has it
-        assert len((await search(clients, filter=public)).hits) == 2
-    await plain.store(record("r1", "case", meta=PRIVATE))
-    found = await search(clients, filter=public)
+        assert len((before := await search(shop, filter=public)).hits) == 2
+    await shop.store(record("r1", "case as it is", meta=PRIVATE))
+    soon = await search(shop, filter=public)
+    await asyncio.sleep(STALE_S)
+    found = await search(shop, filter=public)
     assert ([(hit.record, hit.meta) for hit in found.hits], found.partial) == ([("r2", PUBLIC)], False)
+    assert soon.hits == (before if soon.cached else found).hits
 
 
-@scenario()
-async def test_a_record_that_changes_between_the_two_reads_is_given_in_one_version(clients):
-    plain = Plain(clients)
-    await plain.store(record("r1", "case as it was", meta=PUBLIC))
-    slow_metas(clients, 1)
-    searching = clients.world.spawn(search(clients))
-    await asyncio.sleep(0.3)
-    await plain.store(record("r1", "case as it is", meta=PRIVATE))
-    found = await searching
-    assert ([(hit.text, hit.meta) for hit in found.hits], found.partial) == ([("case as it is", PRIVATE)], False)
+@simulated(nodes=5, shards=4)
+async def test_a_record_that_never_stands_still_is_given_whole_and_in_one_version_during_a_spread(shop):
+    async def change():
+        for turn in count(1):
+            await shop.store(record("r0", f"case {turn}", meta={"turn": turn}))
+
+    await shop.store(*(record(f"r{n}", "case 0", meta={"turn": 0}) for n in range(200)))
+    await asyncio.sleep(1)
+    changing, spreading = shop.world.spawn(change()), shop.world.spawn(shop.spread(3))
+    while not spreading.done():
+        found = await search(shop, k=1000)
+        assert (len(found.hits), found.partial) == (200, False)
+        assert all(hit.text == f"case {hit.meta['turn']}" for hit in found.hits)
+        await asyncio.sleep(0.01)
+    changing.cancel()
 
 
-@scenario()
-async def test_a_record_that_never_stands_still_makes_the_reply_partial(clients):
-    plain = Plain(clients)
-    await plain.store(record("r1", "case"), record("r2", "case"))
-    slow_metas(clients, 1)
-    searching = clients.world.spawn(search(clients))
-    for turn in count():
-        if searching.done():
-            break
-        await plain.store(record("r1", f"case {turn}"))
-        await asyncio.sleep(0.1)
-    assert ([hit.record for hit in searching.result().hits], searching.result().partial) == (["r2"], True)
+@pytest.mark.parametrize(("shards", "memory_mb"), [(1, 64), (1, 1), (4, 64), (4, 1)])
+def test_pages_hold_each_ticket_once_with_its_meta(shards, memory_mb):
+    def ticket(n):
+        chunks = [s.Chunk("case" + " x" * (n + at), [1.0, (n + at) / 50] + [0.0] * 1022) for at in (2, 0, 1)]
+        return s.Record(f"r{n}", [f"p{n}"], chunks * 2, meta={"n": n})
 
-
-def test_no_read_of_an_earlier_try_takes_a_hit_away(monkeypatch):
-    """One shard refuses its read as moved. The other has answered, and is asked again for records that it gave away."""
-    total, read = 1000, Readers.read
-
-    @scenario(shards=4)
-    async def script(clients):
-        world = clients.world
-        await world.ask("put_tenant", "spread", s.TenantSettings(shards=2))
-        await world.ask("write_records", "spread", s.WriteRecords([record(f"r{n}", "case") for n in range(total)]))
-        refusing, answering = world.etcd.state.tenants[key := world.digests.tenant("spread")].shards
-
-        async def slowly(readers, at, shard, kind, *fields, **options):
-            is_stale = kind is GetMetas and {*map(world.etcd.state.tenants[key].shard_of, fields[1])} != {shard}
-            reply = asyncio.ensure_future(read(readers, at, shard, kind, *fields, **options))
-            await asyncio.sleep(0.3 if is_stale else 0.1 * (kind is GetMetas and shard == answering))
-            return await reply
-
-        monkeypatch.setattr(Readers, "read", slowly)
-        delay(clients, 0.1, lambda _, __, call: is_a(call, "GetMetas") and call.shard == refusing)
-        request = s.Search(text="case", k=total, with_meta=True)
-        searching = world.spawn(world.ask("search", "spread", request))
-        await asyncio.sleep(0.02)
-        await world.ask("put_tenant", "spread", s.TenantSettings(shards=3))
-        found = await searching
-        assert (len(found.hits), found.partial) == (total, False)
+    @simulated(nodes=5, shards=4, index_memory_mb=memory_mb)
+    async def script(shop):
+        await shop.spread(shards)
+        for first in 60, 30, 0:
+            await shop.store(*map(ticket, range(first, first + 30)))
+        await asyncio.sleep(1)
+        vector = [1.0] + [0.0] * 1023
+        for node in shop.world.machines:
+            for mode in {}, {"vector": vector}, {"vector": vector, "text": None}:
+                pages = [await search(shop.through(node), **mode, collapse=True, k=40, offset=at) for at in (0, 40, 80)]
+                hits = [(hit.record, hit.chunk % 3, hit.meta) for page in pages for hit in page.hits]
+                assert hits == [(f"r{n}", 1, {"n": n}) for n in range(90)]
 
     script()
+
+
+def test_an_offset_past_the_last_possible_hit_is_refused():
+    assert s.Search(text="case", k=10, offset=990).candidates == 1000
+    with pytest.raises(ValueError, match="`offset` and `k`"):
+        s.Search(text="case", k=10, offset=991)

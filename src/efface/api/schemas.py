@@ -618,7 +618,7 @@ class Tenants(Reply):
 
 
 class Search(Request):
-    """A vector, words or both. `candidates` is raised to `k` if it is lower."""
+    """A vector, words or both. `candidates` is raised to `offset` + `k` if it is lower."""
 
     vector: Vector | None = None
     text: Annotated[str, Meta(max_length=limits.QUERY_TEXT_BYTES)] | None = None
@@ -629,6 +629,8 @@ class Search(Request):
     with_meta: bool = False
     model: Model = None
     match: Annotated[Literal["any", "all"], Meta(description="Whether a hit must hold every word.")] = "any"
+    collapse: Annotated[bool, Meta(description="Whether a record gives only its best hit.")] = False
+    offset: Annotated[int, Meta(ge=0, lt=limits.HITS, description="How many hits to skip.")] = 0
 
     def __post_init__(self) -> None:
         if self.text is not None:
@@ -637,8 +639,10 @@ class Search(Request):
             raise ValueError("`match` needs `text`")
         elif self.vector is None:
             raise ValueError("a search needs a `vector`, `text` or both")
-        if self.candidates < self.k:
-            self.candidates = self.k
+        if (ranked := self.offset + self.k) > self.candidates:
+            if ranked > limits.HITS:
+                raise ValueError(f"`offset` and `k` may add up to at most {limits.HITS:,}")
+            self.candidates = ranked
 
 
 class Hit(Reply, omit_defaults=True):

@@ -54,6 +54,8 @@ def _as_typed(text: str) -> Any:
 @click.option("--vector", callback=_parse_vector, metavar="JSON", help="Search by this vector, as in [0.1,0.9].")
 @click.option("--model", type=ID, help="The model that made the vector, if the tenant's has a name.")
 @click.option("-k", "k", type=click.IntRange(1, limits.HITS), default=10, show_default=True, help="How many hits.")
+@click.option("--offset", type=click.IntRange(0, limits.HITS - 1), default=0, help="Skip so many hits.")
+@click.option("--collapse", is_flag=True, help="Show only the best hit of each record.")
 @click.option("--match", type=click.Choice(["any", "all"]), default="any", show_default=True, help="Of the words.")
 @click.option("--kind", "kinds", multiple=True, help="Only this kind: chunk, summary, ... Repeatable.")
 @click.option("--subject", type=ID, help="Only this person's records.")
@@ -74,6 +76,8 @@ def search(
     vector: list[float] | None,
     model: str | None,
     k: int,
+    offset: int,
+    collapse: bool,
     match: Literal["any", "all"],
     kinds: tuple[str, ...],
     subject: str | None,
@@ -91,6 +95,8 @@ def search(
         vector=vector,
         model=model,
         k=k,
+        offset=offset,
+        collapse=collapse,
         match=match,
         kinds=kinds or None,
         subject=subject,

@@ -200,6 +200,8 @@ class AsyncClient:
         with_meta: bool = False,
         model: str | None = None,
         match: Literal["any", "all"] = "any",
+        collapse: bool = False,
+        offset: int = 0,
     ) -> schemas.Hits:
         """Searches by words, by vector or by both. `subject` and `meta` keep only chunks of matching records."""
         query: Json = {"k": k, "candidates": candidates}
@@ -211,6 +213,10 @@ class AsyncClient:
             query["kinds"] = kinds
         if with_meta:
             query["with_meta"] = True
+        if collapse:
+            query["collapse"] = True
+        if offset:
+            query["offset"] = offset
         if match != "any":
             query["match"] = match
         query |= _filter(subject, meta)

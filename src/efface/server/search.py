@@ -7,7 +7,7 @@ One that proves long waits its turn for a thread, and passes the gate again then
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import compress, groupby
 from operator import attrgetter, not_
@@ -31,7 +31,6 @@ from efface.server.cache_custodian import CacheCustodian
 from efface.server.fair_queue import FairQueue
 from efface.server.forwarding import Forwarder, is_plain, pass_on
 from efface.server.front import Front
-from efface.server.hit_meta import search_with_meta
 from efface.server.long_searches import LongSearches
 from efface.server.scatter import GATHER_S, NO_ROOM, Gather, Holding, Scatter, Share
 from efface.server.vectors import check_model, unit
@@ -69,7 +68,6 @@ class _Search(msgspec.Struct, gc=False):
     is_plain: bool  # it is to be tried in a batch next
     model_at: int  # the tenant's, when the search came
     lacks_vectors: bool  # as `Searcher._lacks_vectors` said then
-    may_recall: bool = True  # whether a cached result will do
     since_s: float = 0.0
     polls: int = 0
     awaited: int = 0  # the position of a move of the tenant's records that another node has told of
@@ -138,7 +136,7 @@ class Searcher:
     def search_many(self, searches: Sequence[A], at: ReadIndex, answer: Answers[A]) -> list[A]:
         taken, left, key_of, living = [], [], self._front.tenant_key, self._front.living
         for asked in searches:
-            if (tenant := living(key := key_of(asked.tenant))) and not asked.request.with_meta:
+            if tenant := living(key := key_of(asked.tenant)):
                 try:
                     taken.append(self._new(key, tenant, self._query(key, tenant, asked.request), at, asked, answer))
                     continue
@@ -148,26 +146,16 @@ class Searcher:
         self._queue.add(taken)
         return left
 
-    def search(
-        self, tenant: str, request: s.Search, at: ReadIndex
-    ) -> bytes | asyncio.Future[bytes] | Coroutine[Any, Any, bytes]:
+    def search(self, tenant: str, request: s.Search, at: ReadIndex) -> bytes | asyncio.Future[bytes]:
         front = self._front
         key = front.tenant_key(tenant)
         if (known := front.living(key)) is None:
             if request.vector is not None:
                 unit(request.vector)
             return _NOTHING
-        query = self._query(key, known, request)
-        model_at = known.model_at
-
-        def begin(may_recall: bool = True) -> bytes | asyncio.Future[bytes]:
-            asked = _Awaited(reply := self._loop.create_future())
-            search = self._new(key, known, query, at, asked, asked.answer)
-            search.model_at, search.may_recall = model_at, may_recall
-            self._again(search)
-            return reply.result() if reply.done() else reply
-
-        return search_with_meta(front, at, key, query, begin) if request.with_meta else begin()
+        asked = _Awaited(reply := self._loop.create_future())
+        self._again(self._new(key, known, self._query(key, known, request), at, asked, asked.answer))
+        return reply.result() if reply.done() else reply
 
     def _new(
         self, key: bytes, tenant: Tenant, query: Query, at: ReadIndex, asked: Asked | _Awaited, answer: Answers[Any]
@@ -179,8 +167,9 @@ class Searcher:
         if (request.model or tenant.model) and request.vector is not None:
             check_model(request.model, tenant)
         vector = None if request.vector is None else unit(request.vector, tenant.dim)
-        query = Query(vector, request.text, request.k, request.candidates, request.kinds)
+        query = Query(vector, request.text, request.offset + request.k, request.candidates, request.kinds)
         query.language, query.all_words = tenant.language, request.match == "all"
+        query.with_meta, query.collapse, query.offset = request.with_meta, request.collapse, request.offset
         if narrowing := request.filter:
             names = self._front.names
             names.check_asked(key, narrowing.subject or None, "`filter.subject`")
@@ -240,14 +229,14 @@ class Searcher:
             passed, replies = [*compress(passed, replies)], [*filter(None, replies)]
         _answer(passed, replies)
 
-    def _replies(self, searches: _Gated, find: Callable[[_Gated], list[bytes]], may_recall: bool = True) -> list[bytes]:
+    def _replies(self, searches: _Gated, find: Callable[[_Gated], list[bytes]]) -> list[bytes]:
         """From the cache, or else by `find`. Empty where that gives nothing."""
         cache, hints, reembedding = self.cache, self.cache.hints, self._state.reembedding
         recalled, lacking, fills = {}, [], []  # the last for the results that the cache wants
         for place, (view, query) in enumerate(searches):
             if reembedding and self._lacks_vectors(view.key, query):
                 lacking.append(place)
-            elif (hint := hint_of(query)) in hints and may_recall and (hits := cache.get(view, _encode(query))):
+            elif (hint := hint_of(query)) in hints and (hits := cache.get(view, _encode(query))):
                 recalled[place] = _CACHED % hits
             elif cache.has_appetite():
                 fills.append((place, hint, self._index.writes(view)))
@@ -297,7 +286,7 @@ class Searcher:
             self._front.mirror.chase(search.awaited)
             self._retry_soon(search)
         elif view := self._index.view(search.at, search.key, tenant, tenant.shards):
-            if reply := self._replies([(view, search.query)], self._search_singly, search.may_recall)[0]:
+            if reply := self._replies([(view, search.query)], self._search_singly)[0]:
                 return reply
             self._search_widely(search)
         elif search.polls < LAG_POLLS and self._lags(search.at, tenant, tenant.shards):
@@ -325,7 +314,7 @@ class Searcher:
             if lags[search.key] and search.polls < LAG_POLLS:
                 self._retry_soon(search)
             else:
-                search.is_plain = search.may_recall and not search.awaited and is_plain(search.query)
+                search.is_plain = not search.awaited and is_plain(search.query)
                 due.append(search)
         self._queue.add(due)
 
@@ -346,8 +335,9 @@ class Searcher:
         if self._holding.is_full():
             raise Overloaded(NO_ROOM)
         is_message = len((search.query.text or "").split(maxsplit=MESSAGE_WORDS)) > MESSAGE_WORDS
+        needs_counts = is_message or bool(search.query.text and search.query.collapse)  # they choose a record's best
         search.is_counting = (
-            is_message and not (search.has_counted or search.statistics) and not self._fits_on_a_node(search.shards)
+            needs_counts and not (search.has_counted or search.statistics) and not self._fits_on_a_node(search.shards)
         )
         own = self._share(search.at, search.key, search.tenant, search.shards, search.wide_query, whole=False)
         self._scatter(search, own)
