@@ -126,3 +126,19 @@ async def test_no_stub_in_a_restored_cluster_names_a_person_whose_erasure_is_com
     await shop.settle()
     await shop.certificate(await shop.erase("ada"))
     assert named(shop, "a") == {b""}
+
+
+@pytest.mark.parametrize("target", [{"subject": "ada"}, {"record": "hers"}])
+@simulated(nodes=1)
+async def test_a_file_from_before_its_stubs_brings_nothing_back_though_the_manifest_takes_it_for_current(shop, target):
+    machine = shop.world.machines["n1"]
+    await shop.store(record("hers", CANARY, who="ada"), record("his", "kept"))
+    old = {path: machine.disk.read_file(path) for path in machine.disk.paths() if path.endswith(".seg")}
+    await shop.certificate(await shop.erase(**target))
+    machine.kill()
+    for path, data in old.items():
+        machine.disk.write_file(path, data)
+    need(inspection.remains(machine, [CANARY]), "the old file to hold the record")
+    machine.start()
+    assert (await shop.text("hers"), await shop.found(CANARY), await shop.text("his")) == (None, [], "kept")
+    await reach("the sweep", lambda: not inspection.remains(machine, [CANARY]), 5)
