@@ -14,6 +14,7 @@ nothing only if witnesses have vouched, for every earlier one in her tenant, tha
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
+from itertools import starmap
 from operator import add
 from typing import Literal
 
@@ -389,13 +390,15 @@ class Ledger:
     def _complete(self, entry: c.Entry, tenants: Iterable[bytes]) -> None:
         tally = self.tally
         groups: dict[tuple[tuple[int, ...], int], list[Batch]] = {}
+        signed: dict[tuple[int, ...], int] = {}  # by a tenant's shards, which most tenants share with others
         for tenant in () if awaited_keys(self.state) else tenants:
-            through = min((self.signed_through(*each) for each in self.custodians_of(tenant)), default=entry.position)
-            batches = tally.open[tenant]
+            if (shards := self.state.tenants[tenant].shards) not in signed:
+                signed[shards] = min(starmap(self.signed_through, self.custodians_of(tenant)), default=entry.position)
+            batches, through = tally.open[tenant], signed[shards]
             while batches and batches[0].position <= through and not self.state.leases.holds_up(batches[0].position):
                 self._close(batches[0])
                 departed = sum(departure.through >= batches[0].position for departure in tally.departures)
-                groups.setdefault((self.state.tenants[tenant].shards, departed), []).append(batches.pop(0))
+                groups.setdefault((shards, departed), []).append(batches.pop(0))
             if not batches:
                 del tally.open[tenant]
                 tally.ranges.pop(tenant, None)

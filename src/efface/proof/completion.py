@@ -74,7 +74,7 @@ _canonical_entry = msgspec.json.Encoder(order="sorted").encode
 
 
 def custodians_digest(custodians: Sequence[Custodian]) -> bytes:
-    return _digest([custodian.document() for custodian in custodians])
+    return hashlib.sha256(_canonical_entry([custodian.document() for custodian in custodians])).digest()
 
 
 def leaf(completion: Completion, custodians_digest: bytes) -> bytes:

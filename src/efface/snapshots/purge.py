@@ -12,13 +12,12 @@ import contextlib
 from collections import Counter
 from collections.abc import AsyncIterator, Container, Sequence
 from functools import cached_property, partial
-from itertools import chain
+from itertools import chain, pairwise, repeat
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from efface.base.digests import DIGEST_BYTES
 from efface.bundle.copies import Damaged
 from efface.bundle.stores.objects import fetch
 from efface.engine.lineage.encoding import decode_many
@@ -95,10 +94,10 @@ async def _without_deleted(site: Site, keys: KeyFile) -> KeyFile:
     unshown = {file.name: file.tree.held() & ~shown[file.name] for file in files}
     gone, after = set[bytes](), dict[str, ContentFile]()
     async for file, index in _readable(site, [file for file in files if unshown[file.name].any()]):
-        gone.update(_keys_of(index, unshown[file.name]))
+        gone.update(content.digests(index.keys, unshown[file.name]))
     async for file, index in _readable(site, files if gone else []):
         shown[file.name][index.deleted] = False
-        gone.difference_update(_keys_of(index, shown[file.name]))
+        gone.difference_update(content.digests(index.keys, shown[file.name]))
     if not gone:
         return keys
     search = await site.offload(partial(_Search, Erased(frozenset(), dict.fromkeys(gone, ()), b"")))
@@ -116,10 +115,6 @@ async def _readable(site: Site, files: list[ContentFile]) -> AsyncIterator[tuple
             yield file, await content.read_index(site.content, file)
 
 
-def _keys_of(index: Index, rows: NDArray[np.bool_]) -> list[bytes]:
-    return content.digests(content.column(index.keys).reshape(-1, 2)[rows].tobytes())
-
-
 def _only(view: View, files: Container[str]) -> View:
     rows = {name: rows for name, rows in view.rows.items() if name in files}
     return view if len(rows) == len(view.rows) else View(view.since, rows, is_partial=True)
@@ -129,8 +124,8 @@ async def _purge_file(site: Site, file: ContentFile, index: Index, condemned: li
     if condemned:
         is_open = _open_rows(file, index)
         is_telling = is_open | (file.tree.held() & (index.subject_counts() > 0) & file.is_masked)
-        if rows := [row for row in condemned if is_telling[row]]:
-            bodies = {row for row in rows if is_open[row]}.difference(index.outlines)
+        if rows := np.compress(is_telling[condemned], condemned).tolist():
+            bodies = set(np.compress(is_open[rows], rows).tolist()).difference(index.outlines)
             tree = await site.search(file, partial(file.tree.without, rows))
             file = replace(file, tree=tree, items=file.items - len(bodies))
     # Before the commit, so that a crash between the two leaves rows that the next purge still finds. An old copy may
@@ -182,14 +177,13 @@ class _Search:
         return NumberSet(numbers[~content.among(numbers, np.sort(np.fromiter(self._by_number, np.uint64)))])
 
     def _named(self, index: Index) -> dict[int, set[bytes]]:
-        causes = {}
-        for row in self._keys.sift(content.prefixes(index.keys)).tolist():
-            if (key := _digest(index.keys, row)) in self._by_key:
-                causes[row] = set(self._by_key[key])
+        rows, by_key = self._keys.sift(content.prefixes(index.keys)), self._by_key
+        keys = zip(rows.tolist(), content.digests(index.keys, rows), strict=True)
+        causes = {row: set(by_key[key]) for row, key in keys if key in by_key}
         places = self._subjects.sift(content.prefixes(index.subjects))
         rows = content.column(index.subject_ends).searchsorted(places.astype(np.uint64), side="right")
-        for place, row in zip(places.tolist(), rows.tolist(), strict=True):
-            if (subject := _digest(index.subjects, place)) in self._tombstones:
+        for subject, row in zip(content.digests(index.subjects, places), rows.tolist(), strict=True):
+            if subject in self._tombstones:
                 causes.setdefault(row, set()).add(subject)
         return causes
 
@@ -198,8 +192,10 @@ class _Search:
         rows = [row for row in index.sources if is_held[row]]
         for places, starts, sources in decode_many([index.sources[row] for row in rows]):
             dead = self._living.lacking(sources)
-            for at, number in zip(starts.searchsorted(dead, "right").tolist(), sources[dead].tolist(), strict=True):
-                causes.setdefault(rows[places[at - 1]], set()).update(self._by_number.get(number, ()))
+            taken_by = list(map(self._by_number.get, sources[dead].tolist(), repeat(())))
+            for place, (first, end) in zip(places, pairwise([*dead.searchsorted(starts).tolist(), None]), strict=True):
+                if tombstones := taken_by[first:end]:
+                    causes.setdefault(rows[place], set()).update(*tombstones)
 
 
 class _Sieve:
@@ -213,7 +209,3 @@ class _Sieve:
     def sift(self, values: NDArray[np.uint64]) -> NDArray[np.intp]:
         """The places of those values that may be among the remembered."""
         return np.flatnonzero(self._seen[values & self._mask])
-
-
-def _digest(digests: bytes, place: int) -> bytes:
-    return digests[place * DIGEST_BYTES : (place + 1) * DIGEST_BYTES]

@@ -94,7 +94,10 @@ class Reach:
         while some := tombstones[at : at + TOMBSTONES_A_CALL * DIGEST_BYTES]:
             call = calls.ListErased(shard, position, tenant, some, bucket)
             page = await self._env.net.call(self._env.store_of(node, shard), call, ASK_S)
-            await self._env.disk.run(partial(_note, page.records, causes))
+            if sum(map(len, page.records.values())) < RECORDS_A_STEP * DIGEST_BYTES:
+                _note(page.records, causes)
+            else:
+                await self._env.disk.run(partial(_note, page.records, causes))
             at, bucket = at + page.finished * DIGEST_BYTES, page.next_bucket
 
 

@@ -132,5 +132,5 @@ class _Audit:
 
     def _banned_places(self, digests: bytes) -> NDArray[np.intp]:
         places = np.flatnonzero(content.among(content.prefixes(digests), self._prefixes))
-        found = content.digests(content.column(digests).reshape(-1, 2)[places].tobytes())
+        found = content.digests(digests, places)
         return places[np.fromiter(map(self._banned.__contains__, found), np.bool_, len(found))]

@@ -5,11 +5,14 @@ machine's mounts have changed, or else after a pause that doubles, so that a lon
 """
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
+
+from efface.base.tasks import Signal
 
 T = TypeVar("T")
 
@@ -48,18 +51,23 @@ class Threads:
         self._stuck: list[_Pool] = []
 
     async def run(self, action: Callable[[], T]) -> T:
+        loop, ended = asyncio.get_running_loop(), Signal()
+
+        def tell(_: object) -> None:
+            with contextlib.suppress(RuntimeError):  # a call that hung may outlast the loop
+                loop.call_soon_threadsafe(ended.notify)
+
         while True:
             pool = self._current()
             call = pool.submit(pool.timed, action)
-            ending = asyncio.wrap_future(call)
+            call.add_done_callback(tell)
             try:
                 while pool is self._current() or not call.cancel():  # only one that has not begun goes to a new pool
-                    await asyncio.wait([ending], timeout=LOOK_S)
-                    if ending.done():
-                        return ending.result()
+                    await ended.wait(LOOK_S)
+                    if call.done():
+                        return call.result()
             finally:
                 call.cancel()
-                ending.cancel()
 
     def _current(self) -> _Pool:
         if (stuck_s := self._pool.stuck_s) > STUCK_S:

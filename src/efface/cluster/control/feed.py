@@ -44,7 +44,8 @@ class Feed:
             self.answer(now_s())
 
     def page(self, after: int) -> list[bytes]:
-        return [] if after >= self._state.position else self._ring.page(after) or self._archive.read(after)
+        page = self._ring.page(after)
+        return page if after + len(page) >= self._state.position else self._archive.read(after)
 
     def link(self, position: int) -> bytes:
         """Empty for a position that the log lacks."""

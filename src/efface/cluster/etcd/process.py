@@ -173,6 +173,7 @@ def _flags(binary: Binary, config: NodeConfig, peers: Mapping[str, str], foundin
         "auto-compaction-retention": "1m",
         "snapshot-count": 1000,  # entries since the last snapshot stay in the write-ahead log, and some are 170 KB
         "max-wals": 2,
+        "backend-batch-interval": "1s",  # a write is durable in that log, so the database need not be synced as often
         "logger": "zap",
         "log-outputs": "stderr",
         "log-level": "error",

@@ -109,8 +109,8 @@ def prefixes(packed: bytes) -> NDArray[np.uint64]:
     return column(packed)[:: DIGEST_BYTES // 8]
 
 
-def digests(packed: bytes) -> list[bytes]:
-    return np.frombuffer(packed, f"V{DIGEST_BYTES}").tolist()  # type: ignore[no-any-return]
+def digests(packed: bytes, chosen: NDArray[Any] | slice = slice(None)) -> list[bytes]:
+    return np.frombuffer(packed, f"V{DIGEST_BYTES}")[chosen].tolist()  # type: ignore[no-any-return]
 
 
 def among(values: NDArray[np.uint64], ordered: NDArray[np.uint64]) -> NDArray[np.bool_]:
