@@ -70,7 +70,7 @@ async def every(interval_s: float, step: Callable[[], Awaitable[object]], wake: 
     while True:
         with contextlib.suppress(Unavailable):
             await step()
-        await (wake.wait(interval_s) if wake else asyncio.sleep(interval_s))
+        await (wake.wait if wake else asyncio.sleep)(to_tick_s(interval_s))
 
 
 async def insist(step: Callable[[], Awaitable[T]], pause_s: float = 0.1) -> T:

@@ -6,6 +6,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
 
+from efface.base.tasks import to_tick_s
+
 EVERY_S = 0.2
 _SCHEDULER = Path("/proc/self/schedstat")
 
@@ -14,7 +16,7 @@ async def report_busy_share(report: Callable[[float, float], None]) -> NoReturn:
     """Reports the share, and the time over which it was measured."""
     at_s, busy_s = time.monotonic(), _busy_s()
     while True:
-        await asyncio.sleep(EVERY_S)
+        await asyncio.sleep(to_tick_s(EVERY_S))
         (then_s, before_s), at_s, busy_s = (at_s, busy_s), time.monotonic(), _busy_s()
         report((busy_s - before_s) / (at_s - then_s), at_s - then_s)
 

@@ -12,7 +12,7 @@ from efface.base.net.rpc import Address
 from efface.base.notices import SICK, Checkup, Notice
 from efface.base.probation import Probation
 from efface.base.room import room_on
-from efface.base.tasks import attempt, every, now_s, together
+from efface.base.tasks import attempt, every, now_s, to_tick_s, together
 from efface.cluster.control.state import ClusterState
 from efface.placement.callback import STUCK_TICKS, TICK_S, CallBacks
 from efface.placement.full_disk import FullDisk
@@ -77,7 +77,7 @@ class Checkups:
             if told is not None:
                 self._told[process], self._unanswered[process] = told, 0
             is_unsettled = any(notice.is_problem for notice in self._told[process])
-            await asyncio.sleep(CHECKUP_S / 4 if is_unsettled else CHECKUP_S)
+            await asyncio.sleep(to_tick_s(CHECKUP_S / 4 if is_unsettled else CHECKUP_S))
 
     async def _judge(self) -> None:
         self._unanswered = {process: ticks and ticks + 1 for process, ticks in self._unanswered.items()}

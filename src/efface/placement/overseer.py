@@ -9,7 +9,7 @@ from efface.api import schemas as s
 from efface.base.duties import keep_up
 from efface.base.net.rpc import Address, Call
 from efface.base.parts import in_parts
-from efface.base.tasks import attempt, every, now_s
+from efface.base.tasks import attempt, every, now_s, to_tick_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.etcd.calls import SetControl
@@ -107,7 +107,7 @@ class Overseer:
     async def left_etcd(self) -> None:
         """A removed node's member of etcd may be needed for the vote that removes it."""
         while not self._etcd_in_step:
-            await asyncio.sleep(STEP_S)
+            await asyncio.sleep(to_tick_s(STEP_S))
 
     async def _look_after_node(self) -> None:
         state, me = self._state, self._env.node

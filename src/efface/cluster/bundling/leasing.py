@@ -13,7 +13,7 @@ from typing import NoReturn
 
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
-from efface.base.tasks import attempt, now_s
+from efface.base.tasks import attempt, now_s, to_tick_s
 from efface.bundle.succession import LOOK_LASTS_S
 from efface.cluster.bundling.calls import Word
 from efface.cluster.control import commands as c
@@ -88,7 +88,7 @@ class Outwaiting:
                 self._env.notices.problem(AWAITED, f"{UNACKNOWLEDGED}: {self._explain()}")
             else:
                 self._env.notices.clear(AWAITED)
-            await (asyncio.sleep(TICK_S) if self._log.booted else self._log.grown.wait(TICK_S))
+            await (asyncio.sleep(to_tick_s(TICK_S)) if self._log.booted else self._log.grown.wait(TICK_S))
 
     async def _step(self) -> None:
         me, presence, leases = self._env.node, self._env.presence, self._state.leases

@@ -15,7 +15,7 @@ from typing import NoReturn
 from efface.base.environment import Environment, Reboot
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
-from efface.base.tasks import Signal, attempt, attempt_all, together
+from efface.base.tasks import Signal, attempt, attempt_all, to_tick_s, together
 from efface.bundle.succession import BEAT_S, LOOK_LASTS_S, Claimed, require_unclaimed
 from efface.bundle.tail import Bundle, Tail
 from efface.cluster.bundling import calls
@@ -190,7 +190,7 @@ class Lookout:
     async def _heed_snapshots(self) -> NoReturn:
         """While nobody sees that the bundle is still ours, a claim in their place counts like one of the bundle."""
         while True:
-            await asyncio.sleep(ASK_S)
+            await asyncio.sleep(to_tick_s(ASK_S))
             snapshots, generation = self._state.snapshots, self._state.bundle.generation
             if (snapshots.marker or snapshots.abandoned) and self._heard_until_s < self._now_s() + LOOK_LASTS_S / 2:
                 try:

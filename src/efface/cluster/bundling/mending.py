@@ -6,7 +6,7 @@ import logging
 from typing import NoReturn
 
 from efface.base.environment import Environment
-from efface.base.tasks import attempt, every, now_s, together
+from efface.base.tasks import attempt, every, now_s, to_tick_s, together
 from efface.bundle.copies import Damaged
 from efface.bundle.tail import TAIL, Bundle, Part, Tail
 from efface.cluster.bundling.appender import CALL_S, Appender
@@ -33,7 +33,7 @@ class Mending:
         """The tail's writer reads the parts in turn, and all at once when a snapshot begins."""
         after, due_s, taken = 0, now_s() + REST_S, self._state.snapshots.taken
         while True:
-            await asyncio.sleep(TICK_S)
+            await asyncio.sleep(to_tick_s(TICK_S))
             if not (seen := self._lookout.seen) or not self._holds(seen[1]):
                 continue
             (bundle, tail), begun = seen, self._state.snapshots.taken

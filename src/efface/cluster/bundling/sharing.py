@@ -12,7 +12,7 @@ from efface.base.config.voters import MOST_VOTERS
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
-from efface.base.tasks import attempt, attempt_all, insist, now_s
+from efface.base.tasks import attempt, attempt_all, insist, now_s, to_tick_s
 from efface.bundle import founding
 from efface.bundle.stores.objects import ArchiveError, Conflict
 from efface.bundle.tail import Bundle, Tail, new_origin
@@ -40,7 +40,7 @@ class Sharing:
     async def run(self) -> NoReturn:
         state, me, since_s = self._state, self._env.node, now_s()
         while True:
-            await (asyncio.sleep(TURN_S) if state.bundle.shared else self._log.grown.wait(0.1))
+            await (asyncio.sleep(to_tick_s(TURN_S)) if state.bundle.shared else self._log.grown.wait(0.1))
             if state.bundle.shared:
                 self.trouble = ""
                 self._env.notices.clear(UNSHARED)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from efface.base.environment import Environment
 from efface.base.net.rpc import Address
-from efface.base.tasks import attempt, attempt_all, now_s
+from efface.base.tasks import attempt, attempt_all, now_s, to_tick_s
 from efface.cluster.control import calls
 from efface.cluster.control.state import ClusterState
 
@@ -61,7 +61,7 @@ class Hubs:
     async def watch(self) -> NoReturn:
         """Looks at the hub in use, and at the shunned ones that rank before it."""
         while True:
-            await asyncio.sleep(max(LOOK_S, self._state.size / LOOKS_PER_S))
+            await asyncio.sleep(to_tick_s(max(LOOK_S, self._state.size / LOOKS_PER_S)))
             hubs = self._before_me()[0]
             in_use = next((at for at, hub in enumerate(hubs) if hub not in self._shunned), len(hubs))
             await attempt_all(map(self._look, hubs[: in_use + 1]))

@@ -3,7 +3,7 @@
 import asyncio
 
 from efface.base.probation import Probation
-from efface.base.tasks import attempt
+from efface.base.tasks import attempt, to_tick_s
 from efface.cluster.control.model import Shard
 from efface.cluster.control.state import ClusterState
 from efface.shard import calls
@@ -74,7 +74,7 @@ async def _relieve_if_silent(replica: Replica) -> None:
     heard, silent_s, unfit_s = replica.heard, 0.0, 0.0
     followed: asyncio.Future[bool | None] | None = None
     while True:
-        await replica.changed.wait(TICK_S)
+        await replica.changed.wait(to_tick_s(TICK_S))
         if not replica.open or replica.shard is not shard:
             return
         heard, silent_s = replica.heard, (silent_s + TICK_S if replica.heard == heard else 0.0)
