@@ -1,0 +1,85 @@
+# What an entry of the log costs
+
+## The problem
+
+In a burst of 8,000 erasures, the log processes, etcd and the stewards spent 86 CPU-seconds, and the stores about 50 more on following
+the log and looking tombstones up. Counting calls showed why. Every entry woke all 13 followers on each node. Every erasure told three
+witnesses of its entry and asked for the bundle by two hops, though several erasures shared that entry. And one erasure with no
+other near it took 15 entries, since each replica reported each step of its purge by itself.
+
+No function was hot. A message costs a sleeping Python process 100 to 250 µs whatever it says, because its caches are cold. py-spy
+missed most of this: it put 37 to 80% of the samples in the event loop. Counts of calls, and the scheduler's own figures, were the useful tools.
+
+## What was built
+
+| Change | Where | Before | After |
+| --- | --- | --- | --- |
+| Only the processes that an entry concerns are woken. The others catch up from a ring in shared memory when they need a position. | `feed.py`, `ring.py` | 88 wake-ups an erasure, at ten erasures a second | 4.3 |
+| The hub announces an entry and has it bundled once, and says so in its reply. | `settling.py` | 5 calls an erasure | 4 an entry |
+| Overlapping erasures wait for what is left of 70 ms after the recent time to settle an entry. | `spacing.py` | 40 entries a second in a burst; `blocked` p50 35 ms, p99 60 | 21; 49 and 87 |
+| A purge's reports wait 25 ms for those of the other replicas, and a stage waits a second to be shown with the completion. | `spacing.py`, `erasure/showing.py` | 15 entries for a lone erasure | 10 |
+| A Bloom filter and a table of recent tombstones in shared memory | `sieve.py` | 184 µs to look up 20 digests after an entry | 29 |
+| Reached records are sorted, and indexed once a purge has logged them all. | `indexing.py` | About 3.6 CPU-s a node, with stalls of 200 ms | 0.17, in steps of 256 records |
+
+These are CPU-seconds above calm from `efface bench --dim 384 --rate 15000` on 14 cores, one run each. Other changes to the stores came between the runs.
+
+TABLE
+
+Three clusters of four stores and two servers a node ran at the same time on two cores, with one erasure every 1.7 s. Milliseconds of CPU an erasure:
+
+| | log | etcd | steward | servers | stores | All |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 95 | 85 | 64 | 33 | 121 | 403 |
+| After | 56 | 43 | 58 | 16 | 63 | 242 |
+
+## Options that were not taken
+
+- **Pushing entries.** It saves the follower's next request, but not its wake-up. With 11 wake-ups an entry left, that is about
+  2 CPU-s a burst, for a second kind of message in the network and its simulation.
+- **Sleeping through entries without a ring** had been worked out earlier and dropped. Every call carries its sender's position,
+  and catching up by messages cost three where sleeping saved two. The ring is what makes sleeping pay.
+- **A fixed gap.** With 2,000 erasures on a small cluster, gaps of 0, 25, 50 and 75 ms took 34 to 39, 18 to 23, 14 to 16 and 12 to 16 CPU-s,
+  at a `blocked` p99 of about 50, 42, 70 and 97 ms. A fixed 50 ms gave 135 and 228 ms at full size. So the gap follows the mean and the
+  deviation of the time to settle, and is never under 25 ms.
+- **Telling a burst by its rate.** One client that sends erasures in turn reaches 64 a second by itself, and then only waits longer.
+  Overlap is what shows that waiting can gain anything. A hold also ends when no erasure has come for 25 ms, since a few threads that
+  each wait for their answer send no more.
+- **All tombstones in each process.** Thirty million would take gigabytes in each of twelve processes. The filter takes at most 59 MB a node,
+  and with 30 million it leaves 0.5% of other digests to the database. It is filled after each start, at 0.4 CPU-s a million. Until then, and while it doubles, the database answers.
+
+## What went wrong on the way
+
+- The table of recent tombstones took an empty slot for the digest of zeros, which is the key of a slice's watermark. The unit test had only
+  random digests. A fifth of the random schedules failed, and comparing each answer with the database's named the cause.
+- `propose` waited for its entry without asking for it, and so slept until another entry woke its process.
+
+## What it costs
+
+- `blocked` has less margin in a burst, and a lone erasure completes about 0.15 s later.
+- A process may be 32 entries or six seconds behind when nothing asks it for a position. Nothing may rely on it being newer, and nothing did.
+  An idle server's result cache is dropped that much later, and always before it is read or signed for.
+- If the first appender's write to the bundle hangs, an erasure through another node than the hub waits up to 0.12 s longer.
+
+## What is left
+
+An entry still costs about 10 ms in the three log processes and 5 to 9 in etcd: a watch and a commit to SQLite on each node, an HTTP request, and
+two synced swaps for the bundle and its note. Each erasure adds about 0.7 ms for its two hops. The limit on `blocked` allows no fewer than
+about 15 entries a second. Going lower needs a protocol in which an erasure is acknowledged without an entry of its own.
+
+## A quiet node
+
+Counting timers gave some forty loops, none of them large. Most look for silence, so they cannot wait for an event, and their periods are the
+times in which faults are found. They now end their sleeps at multiples of their periods (`to_tick_s`), so one wake-up serves all that are due.
+Probes of the disk and of links stay off the ticks, or they would time the other loops. For three idle nodes, side by side:
+
+| ms of CPU a second (wake-ups) | log | steward | servers | stores | warden | etcd | All |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Without ticks | 23 (124) | 40 (249) | 19 (104) | 113 (629) | 39 (263) | 71 (1,864) | 307 |
+| With ticks, and etcd's database synced once a second | 17 (88) | 27 (147) | 17 (93) | 112 (589) | 40 (260) | 63 (1,635) | 279 |
+
+The stores' share is replication's heartbeat for each of 24 shards, which stays off the ticks. With one store and one server a node, the same
+cluster took about 290 ms before the ticks, and with eight and four 380 to 470. Fewer processes cost a quarter of the ingest rate, and following
+the log no longer grows with their number, so the defaults stay.
+
+One thread for etcd took an entry from 7.5 to 6.0 ms, and syncing its database once a second took that to 4.3. Only the second was kept, for
+[the reason given before](etcd.md#idle-cost).
