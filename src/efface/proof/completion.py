@@ -4,10 +4,9 @@ import hashlib
 from collections.abc import Sequence
 from typing import Literal
 
-import msgspec
 from msgspec import UNSET, Struct, UnsetType
 
-from efface.proof.documents import Certificate, ListedCustodian, Outcome, canonical, rfc3339
+from efface.proof.documents import Certificate, ListedCustodian, Outcome, canonical, own_canonical, rfc3339
 from efface.proof.merkle import leaf_hash
 from efface.proof.receipt import Receipt
 
@@ -69,12 +68,8 @@ class Entry(Struct, gc=False):
     format: str = "efface-entry-1"
 
 
-# With ASCII keys and no floats this is RFC 8785 (a test compares the two), at a fraction of the library's cost.
-_canonical_entry = msgspec.json.Encoder(order="sorted").encode
-
-
 def custodians_digest(custodians: Sequence[Custodian]) -> bytes:
-    return hashlib.sha256(_canonical_entry([custodian.document() for custodian in custodians])).digest()
+    return hashlib.sha256(own_canonical([custodian.document() for custodian in custodians])).digest()
 
 
 def leaf(completion: Completion, custodians_digest: bytes) -> bytes:
@@ -84,7 +79,7 @@ def leaf(completion: Completion, custodians_digest: bytes) -> bytes:
         c.cluster, c.erasure.hex(), c.target, c.position, blocked_at, completed_at,
         c.reference, c.shards, c.removed, custodians_digest.hex(), c.records, c.subject_match, c.at_least,
     )  # fmt: skip
-    return leaf_hash(_canonical_entry(entry))
+    return leaf_hash(own_canonical(entry))
 
 
 def claimed_leaf(certificate: Certificate) -> bytes:

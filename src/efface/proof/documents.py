@@ -5,10 +5,10 @@ again. So a parsed document holds exactly what its text held.
 Each signed document names its format, so a signature on one kind is worthless on another.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from datetime import UTC, datetime, timedelta
 from functools import lru_cache
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 import rfc8785
@@ -129,10 +129,14 @@ def canonical(document: object) -> bytes:
     return rfc8785.dumps(msgspec.to_builtins(document))
 
 
-def signed_part(document: Signed) -> bytes:
+# With ASCII keys and no floats this is RFC 8785 too, at a fraction of the library's cost. Checks keep to the library.
+own_canonical = msgspec.json.Encoder(order="sorted").encode
+
+
+def signed_part(document: Signed, encode: Callable[[Any], bytes] = rfc8785.dumps) -> bytes:
     fields = msgspec.to_builtins(document)
     del fields["signature"]
-    return rfc8785.dumps(fields)
+    return encode(fields)
 
 
 @lru_cache(maxsize=1024)  # a batch of erasures shares its times

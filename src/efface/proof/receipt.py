@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from efface.base.config.authority import is_signature, public_key_of
 from efface.base.config.settings import Admission
 from efface.proof.custody import Clean
-from efface.proof.documents import Endorsement, Signed, SignedReceipt, canonical, rfc3339, signed_part
+from efface.proof.documents import Endorsement, Signed, SignedReceipt, canonical, own_canonical, rfc3339, signed_part
 
 S = TypeVar("S", bound=Signed)
 
@@ -104,4 +104,4 @@ class Signer:
             signatures=admission.signatures or UNSET,
             **fields,
         )
-        return replace(unsigned, signature=self._key.sign(signed_part(unsigned)).hex())
+        return replace(unsigned, signature=self._key.sign(signed_part(unsigned, own_canonical)).hex())

@@ -62,7 +62,12 @@ class ArchiveCustodian:
             if (signed := ledger.signed_through(CUSTODIAN, shard)) < through:
                 spans[shard] = signed, through
         owed, counts, self._reckoned_s = dict[int, list[Batch]](), Counter[int](), now_s()
-        batches = [batch for some in ledger.tally.open.values() for batch in some] if spans else []
+        batches = [
+            batch
+            for tenant, some in (ledger.tally.open.items() if spans else ())
+            if not spans.keys().isdisjoint(self._state.tenants[tenant].shards)
+            for batch in some
+        ]
         for batch in sorted(batches, key=lambda batch: batch.position):
             for shard in self._state.tenants[batch.tenant].shards:
                 if shard in spans and spans[shard][0] < batch.position <= spans[shard][1]:
