@@ -183,6 +183,20 @@ async def test_nodes_that_all_lost_touch_get_their_keys_back(clients):
     assert all(node.incarnation == 1 for node in world.etcd.state.nodes.values())
 
 
+@scenario(evict_after_s=10.0)
+async def test_after_all_lost_touch_the_first_two_to_meet_do_not_revoke_the_third_at_once(clients):
+    world, faults = clients.world, Faults(clients)
+    await write(clients)
+    with faults.cut(lambda sender, to: "n3" in (sender.node, to.node)):
+        with faults.cut(lambda sender, to: sender.node != to.node):
+            await asyncio.sleep(30)
+        while sum(node.boot == world.machines[name]._boot for name, node in world.etcd.state.nodes.items()) < 2:
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(1.2)
+    await asyncio.sleep(10)
+    assert all(node.incarnation == 1 for node in world.etcd.state.nodes.values())
+
+
 @pytest.mark.parametrize(("nodes", "copies"), [(3, 2), (4, 3), (5, 3)])
 def test_a_rotation_destroys_the_old_key_and_keeps_as_many_copies_as_the_others_can_hold(nodes, copies):
     @scenario(nodes=nodes, shards=3)

@@ -53,10 +53,12 @@ async def test_a_lone_erasure_takes_few_entries_and_wakes_few_processes(shop):
     await shop.other("other").ask("put_tenant", s.TenantSettings(1))  # wakes all, so no wait for the log runs out below
     await asyncio.sleep(1)
     meter = Meter(shop.world)
-    assert (await shop.status_after(2, await shop.erase("ada"))).state == "complete"
-    assert meter.entries() <= 11 and meter.entries(c.Bundled) == 1
+    erasure = await shop.erase("ada")
+    await asyncio.sleep(2.5)  # with no question after its status, each of which may wait for the bundle too
+    assert meter.entries() <= 12 and meter.entries(c.Bundled) == 1
     assert meter.calls["store", "Follow"] <= 3 and not meter.calls["serve", "Follow"]
-    assert meter.calls["log", "AppendToBundle"] <= 4
+    assert meter.calls["log", "AppendToBundle"] <= 3  # the tombstone, the reached records and the completion
+    assert (await shop.ask("get_erasure", id=erasure)).state == "complete"
 
 
 @pytest.mark.parametrize("zones_apart_s", [0.0002, 0.002])

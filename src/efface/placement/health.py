@@ -1,5 +1,6 @@
 """Who is away or sick. Every node reports to the control nodes, and hears back what each of them sees."""
 
+import math
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
@@ -68,6 +69,7 @@ class Health:
         self._silent_s: dict[str, float] = {}  # those unheard for long enough to count as away
         self._rejoined_s: dict[str, float] = {}  # how long ago, while too recently for a new absence to count
         self._ticks = 0
+        self._regained_s = math.inf  # how long ago this voter last found most voters silent
         full_disk = FullDisk(mirror.env, mirror.state, self._roomy)
         self.checkups = Checkups(mirror.env, mirror.state, lambda: self.unfit, full_disk)
         self._mute: list[str] = []
@@ -143,6 +145,8 @@ class Health:
         return self._state.absences.limit_s(node, self._env.settings.evict_after_s)
 
     def is_long_gone(self, node: str) -> bool:
+        if self.in_touch and self._regained_s < AWAY_S:  # if all were cut off, it may only be the last to come back
+            return False
         logged_s = self._state.absences.mark(node).away_s
         return node in self.away_s and max(self.away_s[node], logged_s) >= self.limit_s(node)
 
@@ -185,6 +189,8 @@ class Health:
         watched = [name for name, node in nodes if node.state != "removed" or node.has_lease]
         self._unheard_s = {node: self._unheard_s.get(node, 0) + BEAT_S for node in watched}
         self._silent_s = {node: s for node, s in self._unheard_s.items() if s >= limit_s}
+        is_cut_off = watched and len(set(state.control) - self._silent_s.keys()) < majority(len(state.control))
+        self._regained_s = 0 if is_cut_off else self._regained_s + BEAT_S
         self._rejoined_s = {node: s + BEAT_S for node, s in self._rejoined_s.items() if s + BEAT_S < limit_s}
         notices = {node: some for node in watched if (some := self._notices_of(node))}
         if self._mirror.booted and notices != self._bulletin.notices:
