@@ -34,7 +34,7 @@ Three nodes on one busy 32-core machine, 133 single-target erasures a second, CP
 Wrong guess: that batching would come by itself, since proposals queue while an append is in flight. An append takes
 about 5 ms and the erasures were 7.5 ms apart, so nearly each had its own entry, at 18 ms of CPU across the cluster.
 
-A burst is 16 erasure calls within a quarter of a second at the node that appends. A lone erasure never waits. This
+A lone erasure never waits, and [a later entry](log-entries.md) has the present rule for a burst. This
 knowingly gives up "p99 under 20 ms" *during* a burst for about a core; the run's own limit is 100 ms.
 
 Nodes forward proposals to the first control node, so that they do not race for the tip. At first each node forwarded

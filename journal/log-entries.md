@@ -23,7 +23,15 @@ missed most of this: it put 37 to 80% of the samples in the event loop. Counts o
 
 These are CPU-seconds above calm from `efface bench --dim 384 --rate 15000` on 14 cores, one run each. Other changes to the stores came between the runs.
 
-TABLE
+| | log | etcd | steward | servers | `blocked` p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 41.6 | 19.8 | 24.2 | 87.4 | 60 |
+| With the changes above | 23.6 | 10.9 | 17.3 | 22.6 | 87 |
+| With ticks, etcd's database synced less often, and small savings in the ledger and the snapshots' purge | 21.6 | 10.3 | 18.4 | 52.6 | 87 |
+
+The servers' figure says little: it is mostly searches that are dearer while the stores are busy, and it moves by 25 with the noise of the calm phase.
+The steward's small savings did not show. About 13 of its seconds come after the last erasure, from the snapshots' purge and the completions on three
+nodes. The same purge takes 4 to 6 in a process of its own, and the difference was not traced.
 
 Three clusters of four stores and two servers a node ran at the same time on two cores, with one erasure every 1.7 s. Milliseconds of CPU an erasure:
 

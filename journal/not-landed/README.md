@@ -9,11 +9,9 @@ the product. Fixes that were taken from it have their own entries in [the journa
 - [Cells](cells.md)
 - [Checking from outside](chaos.md)
 - [The Python client](client.md)
-- [One log for everything](control-log.md)
 - [Silent machines](failover.md)
 - [Freshness](freshness.md)
 - [Choosing a node, and asking a second](hedging.md)
-- [A quiet node](idle.md)
 - [Index frames: starting and copying a shard without its vectors](index-frames.md)
 - [Jobs that keep failing, and simulated workers](jobs.md)
 - [The keyword index](keyword-index.md)

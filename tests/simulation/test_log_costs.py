@@ -59,6 +59,8 @@ async def test_a_lone_erasure_takes_few_entries_and_wakes_few_processes(shop):
     assert meter.calls["store", "Follow"] <= 3 and not meter.calls["serve", "Follow"]
     assert meter.calls["log", "AppendToBundle"] <= 3  # the tombstone, the reached records and the completion
     assert (await shop.ask("get_erasure", id=erasure)).state == "complete"
+    for machine in shop.world.machines.values():  # a store that has been left asleep does not count as lagging
+        assert not any(service.gauges()["efface_gate_lag_entries"] for _, service in machine.services.values())
 
 
 @pytest.mark.parametrize("zones_apart_s", [0.0002, 0.002])

@@ -12,6 +12,7 @@ _LEASE_ENDS = 3
 _BEATS_SEEN = 4
 _KNOWN_ANNOUNCED = 5
 _KNOWN_BUNDLED = 6
+_LOG_END = 7
 _ANNOUNCED = 8  # one for each serving process
 _LOADS = 256  # three for each serving process
 _AT_WORK = 512  # one for each store process
@@ -138,8 +139,12 @@ class SharedCounters:
         return self._cells[_HIDING + shard] > 0
 
     def lag(self, store: int, head: int) -> int:
-        """How many entries this store process is behind, unless none of those concerns it."""
-        return max(head - self.applied(store), 0) if self.applied(store) < self._cells[_DUE + store] else 0
+        """How many entries this store process is behind, less those that it has been left to sleep through."""
+        applied = self.applied(store)
+        return max(head - (applied if applied < self._cells[_DUE + store] else self._cells[_LOG_END]), 0)
+
+    def set_log_end(self, position: int) -> None:
+        self._cells[_LOG_END] = position
 
     def set_due(self, store: int, position: int) -> None:
         self._cells[_DUE + store] = position

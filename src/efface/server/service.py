@@ -99,5 +99,5 @@ class NodeService(Access, Writing, Reading, Listing, Working, Backlog, Evidence,
         return metrics.render(await metrics.collect(self.env))
 
     def gauges(self) -> dict[str, float]:
-        applied = min(map(self.env.board.applied, range(self.env.settings.stores)))
-        return {"efface_gate_lag_entries": max(self.rounds.head - applied, 0)}
+        lags = (self.env.board.lag(store, self.rounds.head) for store in range(self.env.settings.stores))
+        return {"efface_gate_lag_entries": max(lags)}

@@ -64,6 +64,7 @@ class Feed:
     def add(self, entry: c.Entry, raw: bytes) -> None:
         """The archive and the state have just taken the entry. `answer` must follow."""
         self._ring.put(entry.position, raw)
+        self._env.board.set_log_end(entry.position)
         for process in {process: None for command in entry.commands for process in self._concerned(command)}:
             self._concern(process, entry.position)
 
