@@ -14,6 +14,7 @@ import numpy as np
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Item
+from efface.base.pace import at_callers_pace
 from efface.engine.heads import Keys
 from efface.engine.index.arena import NAME, NAME_FORMAT, NEXT, Arena, scope_of
 from efface.engine.index.axis import ReadVectors
@@ -456,7 +457,7 @@ class SliceIndex:
                 await asyncio.wait([previous])
             return await operation()
 
-        self._latest = task = asyncio.create_task(after(self._latest))
+        self._latest = task = asyncio.create_task(at_callers_pace(after(self._latest)))
         return task
 
     async def _in_turn(self, operation: Callable[[], Coroutine[Any, Any, T]]) -> T:
