@@ -11,7 +11,7 @@ from efface.bench.people import Roster
 from efface.bench.workload import CHUNKS_PER_RECORD, Workload
 from efface.engine.catalog import Catalog
 from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
-from efface.engine.lineage.encoding import encode, union
+from efface.engine.lineage.encoding import _decode_shared, encode, union
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.layout import SLOT_BYTES
 from efface.engine.storage.segment_store import SegmentStore
@@ -31,10 +31,12 @@ def items(kind, with_lineage=True):
 
 def allocated(entering):
     catalog = Catalog()
+    _decode_shared.cache_clear()
     tracemalloc.start()
     for item in entering:
         catalog.enter(item)
     item = None
+    _decode_shared.cache_clear()  # it is the process's, and does not grow with the slices
     gc.collect()
     size = tracemalloc.get_traced_memory()[0]
     tracemalloc.stop()
