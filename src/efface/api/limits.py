@@ -21,6 +21,7 @@ RECORD_TEXT_BYTES = 4 * MIB  # all its chunks; a replica indexes a record in one
 SPARE_CHARS = 2048  # normalising may make an item half as long again, and add so many characters
 PHRASE_BYTES = 1 * KIB
 META_BYTES = 64 * KIB
+ARTIFACT_META_BYTES = 4 * KIB  # a purge reads it for the names of erased people
 META_DEPTH = 16
 DIMENSIONS = 4096
 VERSION = 2**63 - 1

@@ -77,13 +77,13 @@ def _check_none_of(**fields: object) -> None:
         raise ValueError(f"`deleted` takes no `{given[0]}`")
 
 
-def _check_meta(meta: dict[str, Any]) -> None:
+def _check_meta(meta: dict[str, Any], most_bytes: int = limits.META_BYTES) -> None:
     try:
         size = len(msgspec.msgpack.encode(meta))  # which gives every decimal number nine bytes
     except OverflowError:
         raise ValueError("`meta` holds an integer of more than 64 bits") from None
-    if size > limits.META_BYTES and len(msgspec.json.encode(meta)) > limits.META_BYTES:
-        raise ValueError(f"`meta` is larger than {limits.META_BYTES} bytes")
+    if size > most_bytes and len(msgspec.json.encode(meta)) > most_bytes:
+        raise ValueError(f"`meta` is larger than {most_bytes} bytes")
     level: list[Any] = [meta]
     for _ in range(limits.META_DEPTH):
         level = [
@@ -299,7 +299,7 @@ class Parent(Request):
 class Artifact(Request):
     """Has content (`text`, `vector` or both), a `recipe` that builds it, or both.
 
-    With `deleted` it is removed, and needs only its `id`."""
+    Filters test its `meta`, which a rebuild keeps. With `deleted` it is removed, and needs only its `id`."""
 
     id: Id
     kind: Annotated[str, Meta(max_length=limits.LABEL_BYTES)] = ""
@@ -308,11 +308,16 @@ class Artifact(Request):
     text: Text | None = None
     vector: Vector | None = None
     deleted: bool = False
+    meta: dict[str, Any] = {}
 
     def __post_init__(self) -> None:
         check_size("`id`", self.id, limits.ID_BYTES)
+        if self.meta:
+            _check_meta(self.meta, limits.ARTIFACT_META_BYTES)
         if self.deleted:
-            _check_none_of(parents=self.parents, recipe=self.recipe, text=self.text is not None, vector=self.vector)
+            _check_none_of(
+                parents=self.parents, recipe=self.recipe, text=self.text is not None, vector=self.vector, meta=self.meta
+            )
         elif not (self.kind and self.parents):
             raise ValueError(f"an artifact needs {'at least one of `parents`' if self.kind else 'a `kind`'}")
         check_size("`text`", self.text, limits.TEXT_BYTES)
@@ -341,6 +346,7 @@ class StoredArtifact(Reply):
     parents: list[Parent]
     text: str
     vector: Vector | None
+    meta: dict[str, Any] = {}
 
 
 LeaseTime = Annotated[float, Meta(gt=0, le=limits.LEASE_S)]

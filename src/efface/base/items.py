@@ -98,6 +98,7 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
     retried: bool = False
     behind: bool = False
     early: bool = False
+    meta: bytes = b""  # JSON, as it was last posted; a build keeps it
 
 
 encode_detail = msgspec.msgpack.Encoder().encode

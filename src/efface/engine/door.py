@@ -30,8 +30,8 @@ class Surroundings(Protocol):
     def has_future(self, artifact: bytes) -> bool:
         """Whether the artifact is alive or will be rebuilt."""
 
-    def holds_erased_address(self, id_: str) -> bool:
-        """Whether the id spells out an e-mail address that has been erased."""
+    def holds_erased_address(self, id_: str, meta: bytes = b"") -> bool:
+        """Whether an artifact's id spells out an erased e-mail address, or its `meta` an erased person."""
 
 
 class Door:
@@ -163,9 +163,13 @@ def artifact_stub(inside: Surroundings, item: Item) -> Item:
 
 
 def can_rebuild(inside: Surroundings, artifact: Item, has_future: Callable[[bytes], bool]) -> bool:
-    """A rebuild needs a recipe and a parent. It keeps the id, so that must not give away who was erased."""
+    """A rebuild needs a recipe and a parent. It keeps the id and `meta`, which must not tell who was erased."""
     head, body = artifact.head, artifact.body
-    if body is None or not (detail := artifact_detail(body.detail)).recipe or inside.holds_erased_address(body.id):
+    if (
+        body is None
+        or not (detail := artifact_detail(body.detail)).recipe
+        or inside.holds_erased_address(body.id, detail.meta)
+    ):
         return False
     records = decode(head.sources if detail.records is None else detail.records)
     return not inside.dead_numbers.issuperset(records) or any(has_future(key) for key, _ in detail.artifacts)

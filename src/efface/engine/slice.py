@@ -633,8 +633,8 @@ class Slice:
             self.is_hiding and bool(self.context.door.tombstones(self.tenant, [head]))
         )
 
-    def holds_erased_address(self, id_: str) -> bool:
-        addresses = self.traces.contacts(id_)
+    def holds_erased_address(self, id_: str, meta: bytes = b"") -> bool:
+        addresses = self.traces.contacts(id_, meta)
         return bool(addresses and self.context.door.logged.among(addresses, self.context.state.position))
 
     def hosted(self) -> Move | None:

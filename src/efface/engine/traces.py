@@ -16,6 +16,7 @@ from efface.base.near import forms_of, is_plain, sought_in_text
 from efface.base.phones import count_numbers, numbers_in
 from efface.base.spellings import lower_case
 from efface.engine.index.tags import tag
+from efface.engine.storage.frames import meta_of
 
 # An item with more `@` and numbers, or more readings of them, would hold up the loop. It is parsed later (untagged.py).
 MOST_MARKS, MOST_READINGS = 1 << 16, 1 << 17
@@ -45,18 +46,19 @@ def texts_of(body: Body, detail: RecordDetail | None) -> list[str]:
     """All that is served and may mention somebody, but for the id and the subjects. An artifact has no `detail`."""
     texts = [chunk.text for chunk in body.chunks]
     texts += [*base64_bodies(texts), *(detail.suggest if detail else [body.label])]
-    if detail and detail.meta != b"{}" and (_count(meta := detail.meta.decode()) or says_base64(meta)):
-        for value in _strings_in(msgspec.json.decode(detail.meta)):
+    meta = (detail.meta if detail else meta_of(body.label, body.detail)).decode()
+    if len(meta) > len("{}") and (_count(meta) or says_base64(meta)):
+        for value in _strings_in(msgspec.json.decode(meta)):
             texts += value, *base64_bodies([value])
     return texts
 
 
-def _strings_in(value: object) -> Iterator[str]:
-    if isinstance(value, str | int):
+def _strings_in(value: object, kinds: type | tuple[type, ...] = (str, int)) -> Iterator[str]:
+    if isinstance(value, kinds):
         yield str(value)
     elif isinstance(value, dict | list):
         for inner in [*value, *value.values()] if isinstance(value, dict) else value:
-            yield from _strings_in(inner)
+            yield from _strings_in(inner, kinds)
 
 
 def _count(text: str) -> int:
@@ -116,10 +118,13 @@ class Traces:
         """The digests of its addresses, and of its numbers' keys."""
         return [*self.addresses(text, is_id=is_id), *map(self._digest, sorted(_numbers(text)))]
 
-    def contacts(self, id_: str) -> list[bytes]:
-        """The digests of the addresses and international phone numbers in an id, which can mean nothing else."""
-        phones = sorted(number for number in _numbers(id_) if number.startswith("+"))
-        return [*self.addresses(id_, is_id=True), *map(self._digest, phones)]
+    def contacts(self, id_: str, meta: bytes = b"") -> list[bytes]:
+        """The digests of the addresses and international phone numbers in an artifact's id and `meta`, which can mean
+        nothing else, and of each text in its `meta` as a subject."""
+        texts = [*_strings_in(msgspec.json.decode(meta), str)] if meta else []
+        phones = sorted(number for number in _numbers(" | ".join([id_, *texts])) if number.startswith("+"))
+        addresses = [*self.addresses(id_, is_id=True), *self.addresses(" | ".join(texts))]
+        return [*addresses, *map(self._digest, phones + texts)]
 
     def parts_of_longer(self, id_: str, is_somebodys: Callable[[bytes], bool]) -> set[bytes]:
         """Those of an id's `contacts` that are only a part of somebody's address, as in `mary.ada@x.org`."""

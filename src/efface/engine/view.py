@@ -117,8 +117,8 @@ class View(PeerView):
         item = self._slice.stored(artifact)
         return Item(item.head, Body(body.id, body.label, [], body.detail)) if (body := item.body) else None
 
-    def holds_erased_address(self, id_: str) -> bool:
-        return self._slice.holds_erased_address(id_)
+    def holds_erased_address(self, id_: str, meta: bytes = b"") -> bool:
+        return self._slice.holds_erased_address(id_, meta)
 
     def stored_bytes(self, key: bytes) -> int:
         return self._slice.stored_bytes(key)

@@ -4,8 +4,11 @@ import heapq
 from array import array
 from collections import Counter
 
+import msgspec
+
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
+from efface.base.items import artifact_detail
 from efface.base.read_index import ReadIndex
 from efface.base.tasks import attempt_all_for_client, paced
 from efface.base.text import caseless
@@ -44,9 +47,9 @@ class Reading(Front):
         body = body_of(found.item)
         parents = [s.Parent(record=name) for name in found.records]
         parents += [s.Parent(artifact=name, version=version) for name, version in found.artifacts]
-        content = body.chunks[0]
+        content, meta = body.chunks[0], msgspec.json.decode(artifact_detail(body.detail).meta or b"{}")
         return s.StoredArtifact(
-            body.id, found.item.head.version, body.label, parents, content.text, numbers(content.vector)
+            body.id, found.item.head.version, body.label, parents, content.text, numbers(content.vector), meta
         )
 
     async def suggest(self, tenant: str, request: s.Suggest, at: ReadIndex) -> s.Suggestions:

@@ -315,6 +315,7 @@ class Writing(Erasing):
             [] if order[: len(records)] == records else order,
             mark,
             artifact.deleted,
+            msgspec.json.encode(artifact.meta, order="sorted") if artifact.meta else b"",
         )
 
 

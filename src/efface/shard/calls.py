@@ -174,6 +174,7 @@ class ArtifactDraft(Struct, array_like=True, gc=False):
     order: list[bytes] = []  # the keys of all parents as they were declared, unless the records came first
     mark: bytes = b""  # the same for each try of a client's write
     deleted: bool = False  # it then has no parents and no content
+    meta: bytes = b""
 
 
 class WriteArtifacts(ToPrimary[Written]):

@@ -48,8 +48,10 @@ class _Afterwards:
     def has_future(self, artifact: bytes) -> bool:
         return artifact not in self.gone and self._view.catalog.has_future(artifact)
 
-    def holds_erased_address(self, id_: str) -> bool:
-        return not self._targets.isdisjoint(self._traces.contacts(id_)) or self._view.holds_erased_address(id_)
+    def holds_erased_address(self, id_: str, meta: bytes = b"") -> bool:
+        return not self._targets.isdisjoint(self._traces.contacts(id_, meta)) or self._view.holds_erased_address(
+            id_, meta
+        )
 
 
 async def lost_with(view: View, targets: set[bytes]) -> Lost:

@@ -13,6 +13,7 @@ from efface.engine.index.kernel import SIGNS, lib, u32
 from efface.engine.index.lanes import Code
 from efface.engine.index.tags import ARTIFACT_TAG, label_tag, meta_terms
 from efface.engine.index.terms import Parsed, chunk_words
+from efface.engine.storage.frames import meta_of
 from efface.engine.storage.index_frames import IndexFrame
 
 MoreTags = Callable[[Head, Body], list[bytes]]
@@ -52,7 +53,7 @@ def frames_of(
             if is_needed_at_start(detail):
                 kept = body.detail
         else:
-            meta, tags = b"", label_tag(body.label) + ARTIFACT_TAG
+            meta, tags = meta_of(body.label, body.detail), label_tag(body.label) + ARTIFACT_TAG
         if meta not in by_meta:
             of_meta, values = meta_terms(msgspec.json.decode(meta))
             by_meta[meta] = b"".join(of_meta), b"\0".join([*values, b""])

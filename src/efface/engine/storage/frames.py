@@ -14,7 +14,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from efface.base.digests import DIGEST_BYTES
-from efface.base.items import Body, Chunk, Head, Item, Kind, record_detail
+from efface.base.items import Body, Chunk, Head, Item, Kind, artifact_detail, record_detail
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.layout import (
@@ -56,7 +56,7 @@ class _InBlocks(list[int]):
 
 def meta_of(label: str, detail: bytes) -> bytes:
     """What an item's hits show as their `meta`, from its body. Empty if they show none."""
-    return record_detail(detail).meta if label == "chunk" else b""
+    return record_detail(detail).meta if label == "chunk" else detail and artifact_detail(detail).meta
 
 
 def origin_in(locators: Locators) -> int:

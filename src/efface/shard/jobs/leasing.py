@@ -320,4 +320,4 @@ def _goes_for_good(slice_: Slice, draft: ArtifactDraft, has_erased_parent: bool)
     is_erased = slice_.catalog.is_dead(head) or has_erased_parent
     if not draft.records and not draft.artifacts:
         return is_erased or not head.chunks
-    return is_erased and slice_.holds_erased_address(draft.id)
+    return is_erased and slice_.holds_erased_address(draft.id, draft.meta)

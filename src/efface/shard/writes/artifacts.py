@@ -140,6 +140,8 @@ def _sources_of(slice_: Slice, artifacts: Iterable[bytes]) -> Iterator[bytes]:
 def _would_show_erased_address(slice_: Slice, draft: calls.ArtifactDraft) -> bool:
     """Every hit shows the id. An artifact that the erasure has left shows it already, and may be replaced."""
     catalog, context = slice_.catalog, slice_.context
+    if draft.meta and slice_.holds_erased_address("", draft.meta):
+        return True
     if own := catalog.heads.get(draft.key):
         return catalog.is_dead(own) and slice_.holds_erased_address(draft.id)
     if not slice_.holds_erased_address(draft.id):
@@ -272,7 +274,9 @@ def derive(
     read = sum_of(np.asarray(versions, np.uint64))
     order = _order(draft, numbers, [key for key, _ in artifacts])
     writes = writes_of(old) if old else _writes_of(slice_, draft.key)
-    detail = ArtifactDetail(draft.recipe, None if records == sources else records, artifacts, read, order, writes)
+    detail = ArtifactDetail(
+        draft.recipe, None if records == sources else records, artifacts, read, order, writes, meta=draft.meta
+    )
     version = heads[draft.key].version if draft.key in heads else 0
     chunks: list[Chunk] = [draft.content] if draft.content else []
     head = Head(

@@ -31,8 +31,8 @@ class MergedSlice:
         self._catalog, self._traces = Catalog(), Traces(digests, tenant)
         self.dead_numbers, self.has_future = self._catalog.dead_numbers, self._catalog.has_future
 
-    def holds_erased_address(self, id_: str) -> bool:
-        return bool(self._door.logged.among(list(self._traces.addresses(id_, is_id=True)), self._position))
+    def holds_erased_address(self, id_: str, meta: bytes = b"") -> bool:
+        return bool(self._door.logged.among(self._traces.contacts(id_, meta), self._position))
 
     async def screen(self) -> None:
         """Records come first, and parents before their children, since the door judges an artifact by them."""

@@ -1,0 +1,75 @@
+"""An artifact's `meta` is filtered by, outlasts its rebuilds, and keeps nobody who was erased."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from efface.api import schemas as s
+from tests.simulation.plain import record, summary
+from tests.simulation.scripted import simulated
+
+ADA = "ada@example.com"
+META = {"team": "billing", "day": "2026-05-01"}
+
+
+def with_meta(name, records, meta):
+    return replace(summary(name, records, "kept"), meta=meta)
+
+
+async def metas(shop, **conditions):
+    request = s.Search(text="kept", with_meta=True, filter=s.Filter(meta=conditions))
+    return {hit.record or hit.artifact: hit.meta for hit in (await shop.ask("search", request)).hits}
+
+
+@simulated()
+async def test_filters_test_it_and_a_rebuild_keeps_it(shop):
+    await shop.store(record("hers", "secret", who=ADA), record("his", "kept", meta={"team": "sales"}))
+    await shop.store(with_meta("digest", ["hers", "his"], META))
+    await shop.certificate(await shop.erase(ADA))
+    await shop.fail_over(0)
+    await shop.serve()
+    assert (await shop.ask("get_artifact", id="digest")).meta == META
+    assert await metas(shop, team="billing") == await metas(shop, day={"$gte": "2026"}) == {"digest": META}
+    assert await metas(shop, team={"$ne": "billing"}) == {"his": {"team": "sales"}}
+
+
+@simulated(nodes=1)
+async def test_a_post_that_changes_only_meta_is_no_repeat(shop):
+    await shop.store(record("his", "kept"))
+    posts = [with_meta("digest", ["his"], meta) for meta in (META, META, {"team": "sales"})]
+    first, again, changed = [(await shop.put(post)).results[0].version for post in posts]
+    assert first == again < changed
+    assert await metas(shop, team={"$exists": True}) == {"digest": {"team": "sales"}}
+
+
+@pytest.mark.parametrize(("who", "meta"), [(ADA, {"about": [f"Ada <{ADA.upper()}>"]}), ("u17", {"customer": "u17"})])
+@simulated(nodes=1)
+async def test_one_whose_meta_names_the_erased_person_is_neither_rebuilt_nor_posted_again(shop, who, meta):
+    await shop.store(record("hers", "secret", who=who), record("his", "kept"))
+    await shop.store(with_meta("digest", ["hers", "his"], meta))
+    assert (await shop.ask("preview", s.Preview([s.Target(subject=who)]))).lost_artifacts == ["digest"]
+    await shop.certificate(await shop.erase(who))
+    await shop.serve()
+    assert await shop.found("kept") == ["his"]
+    assert (await shop.put(with_meta("digest", ["his"], meta))).results[0].status == "erased"
+    await shop.store(with_meta("digest", ["his"], META))
+
+
+@pytest.mark.parametrize("fields", [{"meta": {"long": "x" * 5000}}, {"meta": []}, {"meta": META, "deleted": True}])
+def test_bad_meta_is_refused_by_name(fields):
+    whole = {} if "deleted" in fields else {"kind": "note", "parents": [{"record": "a"}], "text": "a"}
+    with pytest.raises(msgspec.ValidationError, match="meta"):
+        msgspec.convert({"id": "a", **whole, **fields}, s.Artifact)
+
+
+@simulated()
+async def test_a_restore_keeps_it_and_the_language_but_not_one_that_names_somebody_erased_since(shop):
+    await shop.ask("put_tenant", s.TenantSettings(language="english"))
+    await shop.store(record("hers", "secret", who=ADA), record("his", "kept refunded"))
+    await shop.store(with_meta("digest", ["his"], META), with_meta("about her", ["hers", "his"], {"team": ADA}))
+    snapshot = await shop.snapshot()
+    await shop.certificate(await shop.erase(ADA))
+    await shop.restore(snapshot)
+    await shop.serve()
+    assert await metas(shop, team={"$exists": True}) == {"digest": META}
+    assert "his" in await shop.found("refunds")
