@@ -70,6 +70,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Changing a tenant's model in place](changing-models.md)
 - [Deep backlogs](backlogs.md)
 - [How long rebuilds are held](rebuild-holds.md)
+- [Building a tenant at a time](rebuild-batching.md)
 
 ## Snapshots and the bundle
 
