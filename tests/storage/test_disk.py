@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from efface.base.disk import Disk, RealDisk, is_zero
+from efface.base.disk import Disk, RealDisk, count_unblank, is_zero
 from tests.fakes.disk import MemoryDisk
 
 
@@ -96,3 +96,13 @@ def test_an_unsynced_byte_is_found_among_holes(disk: Disk, at: int) -> None:
     disk.write("file", at, b"x")
     assert not is_zero(disk, "file", 0, 2 << 20)
     assert is_zero(disk, "file", 0, at) and is_zero(disk, "file", at + 1, 2 << 20)
+
+
+@pytest.mark.parametrize("apart", [10, 50_000])
+def test_only_the_ranges_are_judged_however_many_share_a_read(disk: Disk, apart: int) -> None:
+    ranges = [(at * (20_000 + apart), at * (20_000 + apart) + 20_000) for at in range(30)]
+    disk.write_file("file", (bytes(20_000) + b"x" * apart) * 29)  # the last lies past the end
+    assert count_unblank(disk, "file", ranges) == 0
+    for count, (start, end) in enumerate(ranges, 1):
+        disk.write("file", start if count % 2 else end - 1, b"x")
+        assert count_unblank(disk, "file", ranges) == count

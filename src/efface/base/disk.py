@@ -9,7 +9,7 @@ import os
 import resource
 import sys
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Protocol, TypeVar
@@ -99,6 +99,31 @@ def is_zero(disk: Disk, path: str, start: int, end: int) -> bool:
             return False
         start += _WORTH_SKIPPING_BYTES
     return True
+
+
+def near_ranges(ranges: Iterable[Sequence[int]]) -> Iterator[list[Sequence[int]]]:
+    """Groups of starts and ends that are cheaper to read as one. Each system call gives up the interpreter's lock, and
+    beside a busy event loop, getting that back costs more than the bytes between them."""
+    group: list[Sequence[int]] = []
+    for each in ranges:
+        if group and not (0 <= each[0] - group[-1][1] <= _WORTH_SKIPPING_BYTES and each[1] - group[0][0] <= STEP_BYTES):
+            yield group
+            group = []
+        group.append(each)
+    if group:
+        yield group
+
+
+def count_unblank(disk: Disk, path: str, ranges: Iterable[Sequence[int]]) -> int:
+    """How many of the ranges hold a byte that is not zero."""
+    count, zeros = 0, memoryview(ZEROS)
+    for near in near_ranges(ranges):
+        if len(near) == 1:
+            count += not is_zero(disk, path, *near[0])
+        else:
+            data = disk.read(path, first := near[0][0], size := near[-1][1] - first).ljust(size, b"\0")
+            count += sum(not data.startswith(zeros[: end - start], start - first) for start, end in near)
+    return count
 
 
 def parent(path: str) -> str:
@@ -207,8 +232,8 @@ class RealDisk:
 
     def prefetch(self, path: str, ranges: Iterable[tuple[int, int]]) -> None:
         file = self._files.get(path) or self._open(path)
-        for start, end in ranges:
-            if start < end:  # a length of zero means the rest of the file
+        for near in near_ranges(ranges):
+            if (start := near[0][0]) < (end := near[-1][1]):  # a length of zero means the rest of the file
                 os.posix_fadvise(file.fd, start, end - start, os.POSIX_FADV_WILLNEED)
 
     def write(self, path: str, offset: int, data: bytes) -> None:

@@ -15,7 +15,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from efface.base.disk import Disk, is_zero
+from efface.base.disk import Disk, count_unblank, is_zero
 from efface.base.items import Item, Kind
 from efface.engine.heads import KEY, Keys
 from efface.engine.lineage.encoding import Numbers, decode
@@ -330,10 +330,8 @@ class _Scan:
         return numbers
 
     def _check_gaps(self, segment: int, gaps: Rows) -> None:
-        path = self._path(segment)
-        for start, end in gaps.tolist():
-            self.findings.leftovers += not is_zero(self._disk, path, start, end)
-            self.findings.bytes_read += end - start
+        self.findings.leftovers += count_unblank(self._disk, self._path(segment), ranges := gaps.tolist())
+        self.findings.bytes_read += sum(end - start for start, end in ranges)
 
     def _check_keys(self) -> None:
         """Counts frames that should be gone or are missing, and prepares for `_check_lineage`."""
