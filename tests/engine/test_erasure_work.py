@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from efface.base.items import Item
+from efface.engine.footprint import lineage_bytes
 from efface.engine.purge import _without, purge
 from efface.engine.storage.segment_store import SegmentStore
 from efface.engine.verify import find_leftovers, mark
@@ -69,3 +70,10 @@ async def test_a_stub_in_its_slot_is_the_one_that_the_door_would_make_and_a_load
     assert catalog.fingerprint() == fingerprint and not catalog.hidden
     assert set(catalog.naming_stubs) == {stub.head.key for stub in wanted if stub.head.subjects}
     assert {item for item, _ in SegmentStore(rig.disk, rig.slice.folder, rig.slice.context.cipher).load()} == {*wanted}
+
+
+async def test_a_slices_lineage_is_measured_again_only_after_a_change(rig):
+    rig.slice.admit([record(1, "ada"), artifact("s", 1)])
+    assert (before := lineage_bytes(rig.slice.catalog)) is lineage_bytes(rig.slice.catalog)
+    await work_of_erasing(rig, "ada")
+    assert lineage_bytes(rig.slice.catalog)[1] < before[1]

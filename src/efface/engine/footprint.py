@@ -5,6 +5,7 @@ of every item that stands for another shard's record. Room that is allocated and
 """
 
 from sys import getsizeof
+from weakref import WeakKeyDictionary
 
 from efface.base.digests import DIGEST_BYTES
 from efface.engine.catalog import Catalog
@@ -12,6 +13,17 @@ from efface.engine.storage.layout import SLOT_BYTES
 
 _POINTER = _NUMBER_ON_DISK = 8
 _SOURCE_FRAME = 72  # a sealed block, less the record's id
+
+
+_measured: WeakKeyDictionary[Catalog, tuple[tuple[int, ...], tuple[int, int]]] = WeakKeyDictionary()
+
+
+def lineage_bytes(catalog: Catalog) -> tuple[int, int]:
+    """In memory and on disk. Every scrape of the metrics asks every slice, so only one that has changed is measured."""
+    sizes = catalog.last_seqno, len(catalog.heads), catalog.heads.subject_links, catalog.encoded_sources_bytes
+    if (known := _measured.get(catalog)) is None or known[0] != sizes:
+        known = _measured[catalog] = sizes, (lineage_memory_bytes(catalog), lineage_disk_bytes(catalog))
+    return known[1]
 
 
 def lineage_memory_bytes(catalog: Catalog) -> int:

@@ -4,7 +4,7 @@ import asyncio
 from typing import NoReturn
 
 from efface.base.tasks import attempt, every, together
-from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
+from efface.engine.footprint import lineage_bytes
 from efface.engine.list_numbers import lacks_list_numbers, write_list_numbers
 from efface.engine.loading import read_content
 from efface.engine.purge import compact, is_sparse, needs_purge
@@ -85,12 +85,13 @@ async def sweep(store: Store) -> NoReturn:
 def gauges(store: Store) -> dict[str, float]:
     catalogs = [slice_.catalog for _, slice_ in store.slices()]
     led = [slice_.catalog for replica, slice_ in store.slices() if replica.number in store.primaries]
+    lineages = list(map(lineage_bytes, catalogs))
     return {
         "efface_records": sum(catalog.records for catalog in catalogs),
         "efface_chunks": sum(catalog.chunks for catalog in catalogs),
         "efface_artifacts": sum(catalog.artifacts for catalog in catalogs),
-        'efface_lineage_bytes{where="memory"}': sum(map(lineage_memory_bytes, catalogs)),
-        'efface_lineage_bytes{where="disk"}': sum(map(lineage_disk_bytes, catalogs)),
+        'efface_lineage_bytes{where="memory"}': sum(in_memory for in_memory, _ in lineages),
+        'efface_lineage_bytes{where="disk"}': sum(on_disk for _, on_disk in lineages),
         "efface_jobs_waiting": sum(len(catalog.waiting) for catalog in led),
         "efface_primaries": len(store.primaries),
     }
