@@ -80,6 +80,22 @@ Part of a page that is not cached must be read before it is written. These figur
 
 Asking costs a cached place about 1 µs. Writing through a mapping was no better.
 
+## Erasures that are spread thinly
+
+One full-size run of the help-desk workload, with exact accounts in the stores, was cut off during its audit and so has no verdict. Its 8,000 erasures
+reached 11,500 slices on the three replicas.
+
+| CPU-seconds | Hide | Count | Stubs | Overwrite | Index | Verify | Compact |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| With the sweeps of the same minutes | 5.9 | over 2.2 | 8.2 | 19.6 | 18.5 | 31.9 | 26.5 |
+
+The files of a slice took 2.2 ms to verify, where a slice with two erased records takes 0.6. Each erased record is two reads, and beside a busy loop a thread
+pays for the interpreter's lock after each: between 2 and over 500 µs of CPU in a trial. Near ranges now share a read, which alone takes a gap of 900 bytes
+from 1.9 to 1.0 µs, and one of 6.9 KB from 2.6 to 1.8. The workload was not run again.
+
+Compaction is dear there because many small files become half dead, and a moved record is indexed again like a new write. Moving the frames and only
+changing the index's locators would be the next gain. It was not built.
+
 ## Fewer entries
 
 A pass logged `purging` and `verifying` in entries of their own, often once from each node, and every entry costs etcd and each log process.

@@ -12,7 +12,8 @@ the purge or the build finds that no parent is left.
 
 **The second half.** `summaries_rebuilt` at first still counted a summary that is queued and then dropped. The wrong guess was that
 reading each summary's lineage would cost too much. The count now asks the purge's own rule, `door.can_rebuild`, parents first.
-It reads only the artifacts that still have content and their reached ancestors, so in a burst it reads each about once.
+It reads only the artifacts that still have content and their reached ancestors, and was meant to read each about once in a burst.
+It did not, since a hidden summary keeps its content until the purge. Each is now judged once, just before the purge ([cheap-purges.md](../cheap-purges.md)).
 Reading all reached artifacts was the first try: the reference burst reaches each summary about twenty times.
 
 **Deleted parents.** A deleted record's marker is alive to lineage, so the purge queues a build for a summary whose other parents are
