@@ -3,7 +3,7 @@
 import asyncio
 import inspect
 from collections.abc import Awaitable, Callable, Coroutine
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import Any, NoReturn, TypeVar
 
 from efface.base.digests import unpack
@@ -201,7 +201,9 @@ class Store:
     # Calls
 
     async def _replicate(self, call: calls.Replicate) -> Room:
-        await self.replicas[call.shard].replicate(call)
+        has_small_write = any(records.is_small(change.items) for change in call.changes)
+        with self.env.pace.giving_way() if has_small_write else nullcontext():
+            await self.replicas[call.shard].replicate(call)
         return self._intake.room()
 
     async def _weigh(self, call: calls.Weigh) -> calls.Weights:
