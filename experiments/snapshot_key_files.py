@@ -11,7 +11,9 @@ import msgspec
 import numpy as np
 
 from efface.bundle.sealing import new_key, seal
-from efface.snapshots.format.keytree import KEY_BYTES, KeyTree
+from efface.snapshots.format.keytree import KeyTree
+
+KEY_BYTES = 32
 
 FILES, ROWS = 122, 8192
 

@@ -78,7 +78,7 @@ def check_archives_share_no_key():
 ARCHIVE_BUGS = {
     "the rows' keys come from zero": (keytree, "secrets", SimpleNamespace(token_bytes=zeros)),
     "the rows' keys come from a constant": (keytree, "secrets", SimpleNamespace(token_bytes=constant)),
-    "two rows have one key": (keytree, "_children", lambda key: (key, key)),
+    "two rows have one key": (keytree.KeyTree, "_expander", lambda _: lambda keys: keys.repeat(2, axis=0)),
     "every other key and nonce is zero": (sealing, "secrets", SimpleNamespace(token_bytes=zeros)),
     "nonces are zero": (
         sealing,
