@@ -155,7 +155,7 @@ class Workload:
         clients, rng = self._clients, self._random
         match rng.choice(("search", "search", "search", "record", "record", "artifact", "suggest", "lineage")):
             case "search":
-                await clients.search(tenant.name, node, by_vector=rng.random() < 0.3)
+                await clients.search(tenant.name, node, by_vector=rng.random() < 0.3, may_page=True)
             case "record":
                 await clients.get_record(self._some(tenant.records, 10)[0], node)
             case "artifact":

@@ -113,7 +113,10 @@ def search_vector(tenant: str, item: str, **options: Any) -> Request:
 
 
 def search_both(tenant: str, item: str, text: str) -> Request:
-    return _post("search_both", tenant, "search", {"vector": canaries.vector(item), "text": text, "k": 4}, item)
+    asked = {"vector": canaries.vector(item), "text": text, "k": 4}
+    if sum(item.encode()) % 2:
+        asked |= {"collapse": True, "with_meta": True}
+    return _post("search_both", tenant, "search", asked, item)
 
 
 def erasure(erasure_id: str) -> Request:
