@@ -63,6 +63,8 @@ class NoDisk:
     def read_all(self, folder: str, locators: list[int], may_wait: bool) -> None:
         raise RuntimeError("this benchmark keeps everything in memory")
 
+    metas = read_all
+
 
 async def load(workload: Workload, heap: IndexHeap) -> list[SliceIndex]:
     slices = [heap.open(0, digest(tenant), "") for tenant in range(workload.tenants)]

@@ -32,6 +32,8 @@ class Reads:
         self.locators.update(locators)
         return [None] * len(locators)
 
+    metas = read_all
+
 
 class Truth:
     """The nearest rows of each query, among those seen so far."""

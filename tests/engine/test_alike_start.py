@@ -7,6 +7,8 @@ from efface.base.items import Body, Chunk, Head, Item, Kind, RecordDetail, encod
 from efface.engine.list_numbers import write_list_numbers
 from efface.engine.loading import read_content
 from efface.engine.query import Query
+from efface.engine.storage import parcels
+from efface.engine.view import PeerView
 from tests.engine.rig import Rig
 from tests.engine.test_start import leftovers, settle
 from tests.index.test_alike import cone
@@ -34,18 +36,42 @@ def check(rig: Rig, first: int = 0) -> None:
     assert found >= 475
 
 
-@pytest.mark.parametrize("is_cached", [False, True])
-async def test_a_started_slice_gets_an_axis_and_its_purge_another(is_cached):
+async def filled() -> Rig:
     rig = Rig()
     for first in range(0, RECORDS, 50):
         rig.slice.admit(list(map(ticket, range(first, first + 50))))
         await settle(rig)
+    return rig
+
+
+@pytest.mark.parametrize("has_axis_early", [False, True])
+async def test_a_copy_reads_no_vector_back_for_an_axis_until_it_ends(monkeypatch, has_axis_early):
+    monkeypatch.setattr(parcels, "PARCEL_BYTES", 150_000)
+    sender, receiver = await filled(), Rig()
+    [part] = receiver.slice.index._parts
+    async for parcel in PeerView(sender.slice).parcels():
+        receiver.slice.admit_parcel(parcel, 3 * RECORDS)
+        if has_axis_early:
+            await read_content(receiver.slice)
+        await settle(receiver)
+    assert part.lists and bool(part.code.axis) == has_axis_early
+    check(receiver)
+    await read_content(receiver.slice)
+    await settle(receiver)
+    check(receiver)
+    assert part.code.axis and await leftovers(receiver) == {} and not receiver.failures
+    sender.close(), receiver.close()
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+async def test_a_started_slice_gets_an_axis_and_its_purge_another(is_cached):
+    rig = await filled()
     await write_list_numbers(rig.slice)
     await rig.slice.sync()
     await rig.restart()
     check(rig)
-    if is_cached:
-        await read_content(rig.slice)
+    rig.slice.context.heap.arena.budget_bytes *= is_cached
+    await read_content(rig.slice)
     await settle(rig)
     check(rig)
     [part] = rig.slice.index._parts

@@ -87,5 +87,7 @@ def test_a_copy_in_parcels_ends_whole(fault, monkeypatch):
         await reach("the copy to end", lambda: new.name in shop.shards[0].trusted)
         assert await shop.through(new.name).found("plain digest") == [*names[3::2], "s"]
         assert await shop.through(new.name).found("secret") == ([] if fault == "erasure" else names[::2])
+        if fault == "none":
+            assert await within(30, lambda: counted(shop, "efface_start_checked_bytes_total")), "its rows stay on disk"
 
     run()

@@ -95,11 +95,9 @@ class _Loading:
                 self._slice.withhold_unsourced({key: self._unsourced[key] for key in keys})
         if building:
             await building
-        index.is_loading = True
         await index.finish_restoring([segment.search_rule for segment in surveyed])
         while await index.maintain():  # a search of rows that wait for training scans them all
             pass
-        index.is_loading = False
         for segment, (trainings, slots) in listed.items():
             if trainings <= index.trainings:
                 segment.listed_by, segment.listed_slots = index.trainings, slots

@@ -55,6 +55,7 @@ class Replica:
         self.open = False  # loaded, and not known to be damaged
         self.damaged: list[Slice] = []  # until it is whole again or given up, their files must go on showing that
         self.unread: list[Slice] = []  # loaded from index frames, so that their content has yet to be checked
+        self.copied: dict[Slice, None] = {}  # the same of those that got parcels, once it is trusted
         self.has_loaded = False  # once, whatever came of it
         self.uncompared = without(self.shard.trusted, self.env.node)  # peers that may know its disk to be old
         self.unregained: dict[Slice, int] = {}  # those that may lack subjects logged before a position (regaining.py)
@@ -357,7 +358,7 @@ class Replica:
                             slice_.admit_parcel(change.parcel, change.chunks_in_all)
                         self._stored = (*order, at)
                     if change.parcel:
-                        copied[slice_] = False
+                        copied[slice_], self.copied[slice_] = False, None
                     else:
                         touched[slice_] = touched.get(slice_, False) or (bool(change.drops) and not change.is_lazy)
         await self.sync(touched)

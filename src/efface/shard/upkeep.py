@@ -73,6 +73,8 @@ async def sweep(store: Store) -> NoReturn:
     async def finish_starts() -> None:
         replicas = list(store.replicas.values())
         for replica in replicas if all(each.has_loaded for each in replicas) else ():
+            if store.env.node in replica.shard.trusted:  # a copy leaves the rows on disk, as a start does
+                replica.unread, replica.copied = [*replica.unread, *replica.copied], {}
             while replica.open and replica.unread:
                 await attempt(read_content(replica.unread.pop()))
 

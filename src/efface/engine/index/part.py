@@ -52,7 +52,8 @@ class Part:
         self.rows = Rows(blocks)
         self.payloads = Payloads(blocks, self.rows)
         self.recoder, self.anchors = Recoder(blocks, self.rows, read), list[Anchor]()
-        self.needs_axis = False  # perhaps: its lists were restored from plain codes
+        self.needs_axis = False  # perhaps
+        self._is_filling = False  # A start or a copy brings rows without their vectors, so an axis waits for its end.
         self.code, self.rule, self.vectors = _NO_CODE, _NO_RULE, 0
         self.lists: Lists | None = None
         self.loose = [Loose()]  # rows are added to the last
@@ -67,7 +68,7 @@ class Part:
         self._trained_rows = self._planned_rows = 0
         self._changes = self._calibrated_at = 0  # records' rows written since the training, now and then
         self._calibrated_rows = 0
-        self._drifted = self._has_stored_rule = False
+        self._drifted = self._has_stored_rule = self._has_restored_lists = False
         self.is_retired = False  # its vectors are of an earlier model, so only its words are searched
 
     # What readers see
@@ -157,6 +158,7 @@ class Part:
         loose.count += vectors
         self.vectors += batch.vector_count
         self._changes += max(0, vectors - batch.kinds.count(ARTIFACT))  # a rebuilt summary lies where the last one did
+        self._is_filling |= batch.vectors is None
         self.postings.sorts_later = homes is not None
         self.postings.append(batch, numbers, self._shared_open if fits else None)
         if fits:
@@ -194,6 +196,8 @@ class Part:
             self.payloads.write(array("I", numbers[places].tobytes()), fine_of(places), len(places), self.code.dim)
 
     def end_start(self) -> None:
+        if self._is_filling:
+            self._is_filling, self.needs_axis, self.is_settled = False, not self.code.axis, False
         if self._has_stored_rule:  # which may be from before many changes, or from an earlier release
             self._has_stored_rule, self.is_settled, self._calibrated_at = False, False, -MOST_ROWS
         if self.payloads.any_on_disk and not ((self.rows.table["place"] >= ON_DISK) & (self.rows.live != 0)).any():
@@ -293,7 +297,7 @@ class Part:
 
     async def train(self, growth: float, run: OnThread) -> None:
         """Plans for `growth` times the present rows, if those are sample enough for that many lists."""
-        if len(self.anchors) < ANCHORS <= self.vectors:
+        if len(self.anchors) < ANCHORS <= self.vectors and not self._is_filling:
             await self.renew_axis(run)
         blocks, code, old, table = self._blocks, self.code, self.lists, self.rows.table
         self._trained_rows = self._calibrated_rows = rows = self.vectors
@@ -354,12 +358,17 @@ class Part:
             unlisted, self._changes = self._changes, max(self._changes, self.vectors - self._planned_rows)
             self._calibrated_at, self._calibrated_rows = self._changes - unlisted, int(lists.sizes.sum())
             self._use(lists, rule, restoring.training)
-            self.needs_axis = True
+            self._has_restored_lists = True
 
     async def seek_axis(self, run: OnThread) -> None:
-        await self.renew_axis(run)
-        if self.code.axis:
-            await self.recalibrate(run)
+        """After a start or a copy. A part with no lists gets its axis when it is trained."""
+        self.needs_axis = False
+        if self.lists and self.lists.centroids.count:
+            await self.renew_axis(run)
+            if self.code.axis and self._has_restored_lists:
+                await self.recalibrate(run)
+            elif self.code.axis:
+                await self.train(1, run)
 
     async def renew_axis(self, run: OnThread) -> None:
         """Codes every row again, across a new axis. Readers have the old codes until all are done."""
@@ -410,7 +419,7 @@ class Part:
         return await run(find)
 
     def _use(self, lists: Lists, rule: Rule, training: int) -> None:
-        self.lists, self.proven, self.training = lists, None, training
+        self.lists, self.proven, self.training, self._has_restored_lists = lists, None, training, False
         lists.store_layout()
         self._follow(rule)
 

@@ -64,7 +64,7 @@ class IndexHeap:
         folder: str,
         more_tags: MoreTags = lambda *_: [],
         language: str = "",
-        read: ReadVectors = lambda at: [None] * len(at),
+        read: ReadVectors = lambda at: [b""] * len(at),
     ) -> "SliceIndex":
         """`more_tags` gives an item's tags for `SliceIndex.tagged`."""
         name = shard, tenant
@@ -138,7 +138,6 @@ class SliceIndex:
         self._more_tags, self._rowless, self.language = more_tags, _Rowless(), language
         self._dim = self._expected_rows = 0
         self._published = True
-        self.is_loading = False  # Upkeep that reads every vector waits until the slice can be searched.
         self._closed = False
         self._has_thread = self._inspecting = False
         self._latest: asyncio.Task[Any] | None = None
@@ -492,7 +491,7 @@ class SliceIndex:
             if part.needs_training and not part.restoring:
                 coming = self._expected_rows / max(1, sum(each.rows.high_water for each in self._parts))
                 return partial(part.train, max(growth, coming), run)
-            if part.needs_axis and not self.is_loading:
+            if part.needs_axis:
                 return partial(part.seek_axis, run)
             if part.needs_sorting:
                 return partial(part.sort_some, run)
@@ -502,7 +501,7 @@ class SliceIndex:
                 return partial(part.recalibrate, run)
             if part.payloads.is_wasteful:
                 return partial(self._move_payloads, part)
-            part.is_settled = not part.needs_axis
+            part.is_settled = True
         if self._blocks.retired_bytes > STEP_BYTES:
             return self._reclaim_all
         if self._arena.spare_bytes < -_EVICT_PAST_BYTES and any(part.payloads.pages for part in self._parts):

@@ -75,7 +75,7 @@ class SegmentStore:
             False  # a sync failed: nothing more is written, and only a new SegmentStore can tell what is stored
         )
         self.shredded: Extent | None = None  # what lay here when the last finished `shred` began
-        self.unchecked: list[Segment] = []  # with content that the load did not read
+        self.unchecked: list[Segment] = []  # with content that a load or a copy has not given to the index
         self.notes = Notes()  # verification's
 
     def __len__(self) -> int:
@@ -321,6 +321,9 @@ class SegmentStore:
         places = add_parcel(plan := self._plan(len(keys)), parcel, kept, self._cipher)
         self._append(plan.appends)
         self._table.set_places(rows := self._table.add(keys), places)
+        for segment in map(self._segments.__getitem__, dict.fromkeys(places["segment"].tolist())):
+            if segment not in self.unchecked[:-1][:1]:  # the last is perhaps being read now
+                self.unchecked.insert(0, segment)
         return rows, Whereabouts(origins_of(places), None)
 
     def put_stubs(self, stubs: Heads) -> int:
