@@ -100,13 +100,23 @@ class Traces:
         return [*near, *map(subject_tag, [self._digest(sought)] if sought else self.addresses(subject))]
 
     def _mention_tags(self, texts: list[str], id_: str = "") -> list[bytes]:
-        if not (marks := _count(" | ".join([id_, *texts]))):
+        whole, digests = " | ".join([id_, *texts]), dict[str, bytes]()
+        addresses, numbers = count_marks(whole), count_numbers(whole)
+        if not (addresses or numbers):
             return []
-        found = self.mentions(id_, is_id=True)
-        if marks <= MOST_MARKS:
+
+        def mentions(text: str) -> list[bytes]:
+            """As `self.mentions`. Most items have no address, and their chunks often repeat a number."""
+            own = self.addresses(text) if addresses else []
+            for number in sorted(_numbers(text)):
+                own.append(digests.get(number) or digests.setdefault(number, self._digest(number)))
+            return own
+
+        found = self.mentions(id_, is_id=True) if addresses else mentions(id_)
+        if addresses + _MARKS_A_NUMBER * numbers <= MOST_MARKS:
             in_texts: list[bytes] = []
-            for text in texts if not found or _count(" | ".join(texts)) else ():  # often only the id has a number
-                in_texts += self.mentions(text)
+            for text in texts:
+                in_texts += mentions(text)
                 if len(in_texts) > MOST_READINGS:
                     break
             else:

@@ -49,6 +49,7 @@ VERSION_BITS = 48
 INDEXED = 32  # one more slot follows the item's others. It names an index frame, unless that was bad and is shredded
 
 _KIND_AT, _FLAGS_AT = 58, 59
+_SEALED_FLAGS = bytes(flags for flags in range(256) if flags & SEALED)
 _MAGIC = b"effaceSG"
 _HEADER = Struct("<8sII8sI32s")  # magic, version, synced slots, key fingerprint, room for index frames, search rule
 SLOT = Struct("<16s16sQQIIHBB")  # followed by its checksum
@@ -210,6 +211,8 @@ def has_digests(kinds: NDArray[np.uint8]) -> NDArray[np.bool_]:
 
 def unsealed_slots(table: bytes, cipher: Cipher) -> list[int]:
     """The sound slots that show their digests, though there is a key."""
+    if not table[_FLAGS_AT::SLOT_BYTES].translate(None, _SEALED_FLAGS):
+        return []
     fields = np.frombuffer(table, SLOT_FIELDS)
     places = np.flatnonzero((fields["flags"] & SEALED == 0) & has_digests(fields["kind"])) if cipher.digests else ()
     return [slot for slot in map(int, places) if is_sound(table[slot * SLOT_BYTES : (slot + 1) * SLOT_BYTES])]
