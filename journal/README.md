@@ -55,6 +55,8 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [The search stream](search-stream.md)
 - [The index for large tenants](vector-index.md)
 - [Recall on data that the rule was not made for](recall.md)
+- [Alike vectors: an axis from twelve rows](alike-vectors.md)
+- [`meta` in the hit, one hit a record, and rows from disk](pages.md)
 - [The keyword index](keyword-index.md)
 - [One index in shared memory, read with no lock](shared-memory.md)
 - [Filters that are understood or refused](filters.md)
