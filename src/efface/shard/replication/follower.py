@@ -18,6 +18,7 @@ from efface.base.room import Room
 from efface.base.tasks import Signal, now_s
 from efface.engine.catalog import BUCKETS, is_given_up, seqno_in
 from efface.engine.effort import parsing_us
+from efface.engine.parsing import size_of_frame
 from efface.engine.slice import Slice, size_of
 from efface.engine.view import BATCH_BYTES
 from efface.shard import calls
@@ -35,6 +36,7 @@ REPLICATE_S = 10.0
 COMPARE_S = 30.0
 LONGEST_TURN_S = 0.5  # a batch that took longer was held up, and did not keep the nodes busy
 RECOUNT_S = 1.0
+FRAME_BYTES_A_BYTE = 4
 STATES_A_CALL = 100_000
 LEAST_PARCELLED_RECORDS = 64
 LEAST_PARCELLED_SHARE = 1 / 4  # that the member lacks. Parcels bring all records, each for about that share of the cost
@@ -73,7 +75,9 @@ class Follower:
         return self._ticks_unanswered * TICK_S < SILENT_S / 2
 
     def push(self, change: calls.Change, size: int, ticket: int = 0) -> None:
-        self._queue.append((change, size, ticket))
+        # Frames of a usual size ride free, so that a round trip carries as many items with them as without.
+        frame_bytes = sum(map(size_of_frame, change.frames.values()))
+        self._queue.append((change, max(size, frame_bytes // FRAME_BYTES_A_BYTE), ticket))
         self._pushed += 1
         self._stirred.notify()
 

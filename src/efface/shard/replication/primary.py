@@ -23,7 +23,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.model import merged_from
 from efface.cluster.control.regrouping import have_all_writes
 from efface.engine.catalog import TERM_SHIFT
-from efface.engine.parsing import Frames, size_of_frame
+from efface.engine.parsing import Frames
 from efface.engine.slice import STEP_ITEMS, Slice, size_of, steps
 from efface.engine.view import View
 from efface.gate.gate import carried
@@ -432,7 +432,7 @@ class Primary:
             some = sent[step]
             its_new = [item.head.key for item in some if item.head.key in new]
             its_frames = {key: frames[key] for item in some if (key := item.head.key) in frames}
-            size = sum(map(size_of, some)) + sum(map(size_of_frame, its_frames.values()))
+            size = sum(map(size_of, some))
             self._send(slice_, calls.Change(slice_.tenant, some, [], its_new, first, frames=its_frames), size)
         if new:
             self._new.append((first, self._ticket))
