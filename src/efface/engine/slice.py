@@ -62,10 +62,11 @@ def size_of(item: Item) -> int:
     return size
 
 
-def effort_us(item: Item, frame: IndexFrame | None = None) -> int:
+def effort_us(item: Item, frame: IndexFrame | None = None, parsing: int | None = None) -> int:
     """A step has room for STEP_ITEMS, or for STEP_BYTES of what needs no parsing. Coded vectors count half."""
     size = size_of(item) // 2 if frame else size_of(item)
-    return max(STEP_US // STEP_ITEMS, size * STEP_US // STEP_BYTES + parsing_us(item, frame))
+    parsing = parsing_us(item, frame) if parsing is None else parsing
+    return max(STEP_US // STEP_ITEMS, size * STEP_US // STEP_BYTES + parsing)
 
 
 def steps(items: Sequence[Item], frames: Mapping[bytes, IndexFrame] = {}) -> Iterator[slice]:

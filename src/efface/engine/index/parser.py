@@ -1,7 +1,7 @@
 """An item enters the index in one step. A long one's words are found beforehand, between turns of the event loop."""
 
 from collections.abc import AsyncIterator, Iterable
-from contextlib import asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
 
 from efface.base.items import Item
 from efface.base.tasks import paced_by
@@ -31,10 +31,12 @@ class Parser:
     def is_ready_for(self, items: Iterable[Item], language: str) -> bool:
         return all(map(self.parsed.__contains__, _slow_texts(items, language)))
 
-    @asynccontextmanager
-    async def ahead(self, items: Iterable[Item], language: str) -> AsyncIterator[None]:
+    def ahead(self, items: Iterable[Item], language: str) -> AbstractAsyncContextManager[None]:
         """The words are kept only inside. It may wait, so the decision to store the items goes inside too."""
-        texts = _slow_texts(items, language)
+        return self._parsing(texts) if (texts := _slow_texts(items, language)) else nullcontext()
+
+    @asynccontextmanager
+    async def _parsing(self, texts: list[_Text]) -> AsyncIterator[None]:
         try:
             async for some in paced_by((text for text in texts if text not in self.parsed), STEP_US, _effort_us):
                 self.parsed.update({text: words_of(*text) for text in some})

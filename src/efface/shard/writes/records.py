@@ -65,13 +65,14 @@ def is_small(items: Sequence[Item]) -> bool:
 
 async def _write_and_commit(primary: Primary, call: calls.WriteRecords) -> calls.Written:
     await primary.writable()
-    size_bytes, is_heavy = sum(map(size_of, call.drafts)), sum(map(parsing_us, call.drafts, call.frames)) >= HEAVY_US
+    parsing = list(map(parsing_us, call.drafts, call.frames))
+    size_bytes, is_heavy = sum(map(size_of, call.drafts)), sum(parsing) >= HEAVY_US
     async with primary.turns.turn(call.tenant, call.drafts[0].head.key, size_bytes, is_heavy) as turn:
         await primary.writable()
         if not all(draft.head.deleted for draft in call.drafts) or primary.is_full:  # deletions make room
             primary.require_room()
         write = _Write(primary, call, turn)
-        await write.store()
+        await write.store(parsing)
     return await write.reply()
 
 
@@ -99,11 +100,11 @@ class _Write:
         self._fitted: Frames = {}  # of the records that the primary has not had to parse
         self._stuck: set[bytes] = set()  # records with a write that cannot be finished now, since the log is away
 
-    async def store(self) -> None:
+    async def store(self, parsing: list[int]) -> None:
         """As many of the drafts as the call takes on. The caller sends the rest again."""
         primary, call = self._primary, self._call
         stint = Stint(primary, self._tenant)
-        for step in stint.steps(call.drafts, call.frames):
+        for step in stint.steps(call.drafts, call.frames, parsing):
             if step.start:
                 await asyncio.sleep(0)
             if self._state.tenants[self._tenant].gone:
@@ -117,7 +118,8 @@ class _Write:
             self._outcomes += plan.outcomes
             self._deletions += plan.deletions
             self._bundling.note(plan.relisted, plan.shared)
-            stint.spend(sum([parsing_us(item, self._fitted.get(key)) for key, item in plan.changed.items()]))
+            if step.stop < len(call.drafts):
+                stint.spend(sum([parsing_us(item, self._fitted.get(key)) for key, item in plan.changed.items()]))
             if stint.is_over or self._stuck:
                 return
 

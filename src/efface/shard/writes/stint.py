@@ -29,7 +29,9 @@ class Stint:
     def is_over(self) -> bool:
         return self._spent_us >= HEAVY_US
 
-    def steps(self, drafts: Sequence[Item], frames: Sequence[IndexFrame | None]) -> Iterator[slice]:
+    def steps(
+        self, drafts: Sequence[Item], frames: Sequence[IndexFrame | None], parsing: Sequence[int]
+    ) -> Iterator[slice]:
         """A small draft may stand for a large record. Of a run of one record's drafts, only the last is stored."""
         first = effort = pieces = 0
         for at, draft in enumerate(drafts):
@@ -40,7 +42,7 @@ class Stint:
             if at == first or not is_run:
                 self.spend(stored_us := self._stored_us(draft.head.key))
                 effort, pieces = effort + stored_us, 0
-            effort += effort_us(draft, frames[at])
+            effort += effort_us(draft, frames[at], parsing[at])
             pieces += len(draft.head.subjects) // DIGEST_BYTES + draft.head.chunks
         yield slice(first, len(drafts))
 
