@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from efface.engine.index import reader, runs
+from efface.engine.index import postings, reader, runs
 from efface.engine.index.tags import meta_terms, meta_test
 from efface.engine.query import TooLong
 from tests.index.harness import TENANT, digest, plain_bm25, query, record
@@ -53,7 +53,10 @@ class Model:
 
 
 @pytest.mark.parametrize("batch", [1, 23, 700])
-async def test_scores_and_filters_are_exact_through_updates_merges_and_purges(node, rng, batch):
+async def test_scores_and_filters_are_exact_through_updates_merges_and_purges(node, rng, monkeypatch, batch):
+    if batch == 23:  # as in a large part, where rarer words get columns too
+        monkeypatch.setattr(postings, "_LARGE_ROWS", 0)
+        monkeypatch.setattr(postings, "_ON_LOOP_EFFORT", 0)
     model = Model(node, rng)
     await node.load([model.draw(number) for number in range(1200)], batch)
     model.check()
@@ -109,8 +112,8 @@ async def test_an_inspection_finds_what_no_document_explains(node, piece):
     assert (await node.index.inspect(bool)).clean
     (run,), arena = node.index._parts[0].postings.runs, node.heap.arena
     if piece == "a column":
-        postings = arena.array(run.at + runs._size(run.documents, 0, 0), run.postings, np.uint32)
-        postings[(first := postings.tolist().index(300)) : first + 21] = 0
+        words = arena.array(run.at + runs._size(run.documents, 0, 0), run.postings, np.uint32)
+        words[(first := words.tolist().index(300)) : first + 21] = 0
     elif piece == "a value's holder":
         run.values.holders_in(arena)[5] = 300
     else:

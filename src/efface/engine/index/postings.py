@@ -24,6 +24,7 @@ _INLINE_EFFORT = 1 << 15  # smaller merges are cheaper than a hand-over to a thr
 _ON_LOOP_EFFORT = 4 * _INLINE_EFFORT
 _ON_LOOP_SWEEP_EFFORT, _STEP_EFFORT = 1 << 20, 1 << 18
 _RUNS_A_STEP = 16
+_LARGE_ROWS = 100_000  # In a smaller part, scoring the first candidates costs more than further columns save.
 _MOST_UNSORTED = 8
 
 
@@ -136,7 +137,7 @@ class Postings:
 
     def _rewrite_now(self, olds: list[Run]) -> None:
         gone = [hidden_in(self._arena, old) for old in olds]
-        self._replace([*olds], rewrite(self._blocks, olds, gone))
+        self._replace([*olds], rewrite(self._blocks, olds, gone, False))
 
     async def _rewrite(self, olds: list[Run], run: OnThread, publish: Callable[[], None], most_on_loop: int) -> None:
         if _effort(olds) <= most_on_loop:
@@ -146,7 +147,7 @@ class Postings:
             self._withdraw(old)
         publish()
         gone = [hidden_in(self._arena, old) for old in olds]
-        self._replace([*olds], await run(partial(rewrite, self._blocks, olds, gone)))
+        self._replace([*olds], await run(partial(rewrite, self._blocks, olds, gone, self._rows.taken >= _LARGE_ROWS)))
         for old, before in zip(olds, gone, strict=True):
             is_hidden_since = as_flags(hidden_in(self._arena, old), old.documents) > as_flags(before, old.documents)
             self.switch(u32(rows := rows_of(self._arena, old)[is_hidden_since]), len(rows), True)

@@ -20,6 +20,7 @@ from efface.engine.index.values import OPEN_ENTRY, Values, open_entries, rewrite
 
 RUN_FORMAT, RUN_POINTER = struct.Struct("2Q8I"), ffi.typeof("Run *")
 _TERM_BYTES = 12
+_SPARE_SHARE = 16  # A merge may add one part in so many, for columns that are larger than their postings.
 _POSTINGS_A_VALUE = 16  # in the time that rewriting takes
 
 described = partial(ffi.from_buffer, RUN_POINTER)
@@ -31,7 +32,7 @@ class Run(Struct, eq=False, gc=False):
     postings: int  # the room that they take, with the columns, in postings
     terms: int
     values: Values
-    words: int  # at least as many as it would have postings if it had no columns
+    words: int  # room enough for its terms, whichever of them have columns
     effort: int  # of rewriting it, in postings
     proven: bool = False  # only for the inspection
 
@@ -113,9 +114,10 @@ def rows_of(arena: Arena, run: Run | OpenRun) -> Array:
     return arena.array(run.at + 16 * blocks_of(run.most_documents), 2 * run.documents, np.uint32)[::2]
 
 
-def rewrite(blocks: Blocks, olds: list[Run], gone: list[bytes]) -> Run:
+def rewrite(blocks: Blocks, olds: list[Run], gone: list[bytes], is_large_part: bool) -> Run:
     """One run without the documents whose bits are set, and with only the terms and values that the others hold."""
-    arena, words = blocks.arena, sum([old.words for old in olds])
+    spare = sum([old.postings for old in olds]) // _SPARE_SHARE if is_large_part and len(olds) > 1 else 0
+    arena, words = blocks.arena, sum([old.words for old in olds]) + spare
     stays = ~np.concatenate([as_flags(bits, old.documents) for old, bits in zip(olds, gone, strict=True)])
     documents = int(np.count_nonzero(stays))
     # A term is written out before it is known whether a column would be smaller, or the other way round.
@@ -124,7 +126,7 @@ def rewrite(blocks: Blocks, olds: list[Run], gone: list[bytes]) -> Run:
     value_bytes = sum([old.values.distinct * (widest + 6) + 2 * old.values.holders for old in olds])
     run = _begin(blocks, documents, room, sum([old.terms for old in olds]), value_bytes)
     packed = described(b"".join([old.packed() for old in olds]))
-    lib.rewrite_runs(arena.base, run, packed, len(olds), u64(b"".join(gone)))
+    lib.rewrite_runs(arena.base, run, packed, len(olds), u64(b"".join(gone)), spare)
     firsts = accumulate([old.documents for old in olds], initial=0)
     values = rewrite_values(arena, _end(run), list(zip([old.values for old in olds], firsts, strict=False)), stays)
     return _finish(blocks, run, values, min(words, 17 * run.postings))

@@ -41,7 +41,7 @@ typedef struct {
     Effort usual, thinned;
 } Request;
 /* If it fixes a part as it was at one moment, `allowed` has a byte for each of `rows` rows, of which `count` share a
-   bit with the request's `kinds`. BM25's statistics are then of the `live` rows that are `counted`, with their `words`. */
+   bit with the request's `kinds`. BM25's statistics are then of the `live` rows that are `counted`, and `words`. */
 typedef struct {
     Offset entry;
     const uint8_t *allowed, *counted;
@@ -128,7 +128,7 @@ uint32_t check_page(const char *arena, Offset from, Offset to, const Row *rows, 
 void append_words(char *arena, Run *run, const char *text, const char *tags, const uint32_t *tag_counts, uint64_t seed,
                   Row *rows, const uint32_t *numbers, uint32_t count, uint32_t *homes, uint32_t place);
 void pack_run(char *arena, Run *run, const Run *open, uint64_t *order);
-void rewrite_runs(char *arena, Run *run, const Run *olds, uint32_t count, const uint64_t *gone);
+void rewrite_runs(char *arena, Run *run, const Run *olds, uint32_t count, const uint64_t *gone, uint32_t spare);
 void switch_documents(char *arena, const Offset *runs, const uint32_t *homes, const uint32_t *rows, uint32_t count,
                       int is_hidden);
 uint32_t check_run(const char *arena, const Run *run, const Known *known, int with_postings);

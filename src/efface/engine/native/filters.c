@@ -44,9 +44,9 @@ static void mark_range(Reader *reader, const Run *run, const Condition *range, u
         if (!is_below(value, width, range->low) && is_below(value, width, range->high))
             set_bit(marks, (uint16_t)eight(value + width), 1);
     FOR(side, run->holders ? 2 : 0)
-        for (size_t low = 0, high = run->values, middle; value = values + (middle = (low + high) / 2) * size, low < high;)
-            if (!is_below(value, width, side ? range->high : range->low)) high = middle;
-            else low = middle + 1, ends[side] = eight(value + width);
+        for (size_t low = 0, high = run->values, mid; value = values + (mid = (low + high) / 2) * size, low < high;)
+            if (!is_below(value, width, side ? range->high : range->low)) high = mid;
+            else low = mid + 1, ends[side] = eight(value + width);
     const uint16_t *holders = (const uint16_t *)(values + run->values * size);
     for (size_t p = ends[0], end = MIN(ends[1], run->holders); p < end; p++) set_bit(marks, LOAD(holders[p]), 1);
     reader->budget -= 10 * LOOKUP_COST + 2 * (ends[1] > ends[0] ? ends[1] - ends[0] : 0);
@@ -115,7 +115,8 @@ static void filter_rows(Reader *reader, View *view, uint32_t *few, size_t room) 
 /* Rows are listed if scoring them all in full is cheaper than a scan. */
 void filter_for_scan(Reader *reader, View *view, uint32_t least_rows) {
     float share = (float)view->part.capacity / SCANS_A_RESCORING, scanned = MAX(view->part.rule.usual_rows, least_rows);
-    filter_rows(reader, view, reader->work->few, view->part.on_disk ? 0 : MIN(MIN(MAX_FEW, share), sqrtf(scanned * share)));
+    size_t room = view->part.on_disk ? 0 : MIN(MIN(MAX_FEW, share), sqrtf(scanned * share));
+    filter_rows(reader, view, reader->work->few, room);
 }
 
 /* For the writer: lists the live rows that meet a filter, and returns how many. There must be room for all. */

@@ -27,11 +27,13 @@ void append_words(char *arena, Run *run, const char *text, const char *tags, con
     __atomic_store_n(&run->postings, end, __ATOMIC_RELEASE), __atomic_store_n(&run->filled, d, __ATOMIC_RELEASE);
 }
 
-/* Ends a term whose postings have been written up to `end`. A column takes the place of most, if that saves room. */
-INLINE void end_term(char *arena, Run *run, uint64_t hash, size_t end) {
+/* Ends a term whose postings have been written up to `end`. A column takes the place of most if that saves room.
+   It is faster to search even at twice their room, so that is enough while there is room to `spare`. */
+INLINE void end_term(char *arena, Run *run, uint64_t hash, size_t end, uint32_t *spare) {
     uint32_t *all = postings_of(arena, run), from = run->postings, size = column_size(run), replaced = 0;
-    for (size_t p = from; end - from > size + COLUMN_SAVING && p < end; p++) replaced += (all[p] & 0xFF00) < 3 << 8;
-    bool has_column = replaced > size + COLUMN_SAVING;
+    uint32_t least = (*spare >= size ? size / 2 : size) + COLUMN_SAVING;
+    for (size_t p = from; end - from > least && p < end; p++) replaced += (all[p] & 0xFF00) < 3 << 8;
+    bool has_column = replaced > least;
     if (has_column) {
         Counts column[MAX_DOCS / 64];
         uint32_t holders = end - from;
@@ -45,7 +47,7 @@ INLINE void end_term(char *arena, Run *run, uint64_t hash, size_t end) {
         }
         memmove(all + from + size, all + from, 4 * (end - from));
         memcpy(mempcpy(all + from, &holders, 4), column, 4 * size - 4);
-        end += size;
+        end += size, *spare -= size - MIN(size, replaced);
     }
     if (end > from) terms_of(arena, run)[run->terms++] = (Term){hash, (run->postings = end) << 1 | has_column};
 }
@@ -82,7 +84,7 @@ void pack_run(char *arena, Run *packed, const Run *open, uint64_t *order) {
             bool again = from[(uint32_t)order[i]] >> 16 == last >> 16;
             out[(end += !again) - 1] = last = again ? once_more(last) : from[(uint32_t)order[i]];
         }
-        end_term(arena, &run, hash, end);
+        end_term(arena, &run, hash, end, &(uint32_t){0});
     }
     *packed = run, end_run(arena, packed);
 }
@@ -97,8 +99,8 @@ INLINE uint32_t *copy_postings(uint32_t *out, Postings some, const uint32_t *ren
     return out;
 }
 
-/* Copies an old run's terms from `place` until a column, and returns the next. A purge takes few postings away, so it is
-   faster to pass over theirs as one stretch, and then to move each term's end by those that were `taken` before it. */
+/* Copies an old run's terms from `place` until a column, and returns the next. A purge takes few postings away, so it
+   is faster to pass over theirs as one stretch, and then to move each term's end by those `taken` before it. */
 static size_t copy_terms(char *arena, Run *run, const Run *old, size_t place, const uint32_t *restrict renumbered) {
     const Term *terms = terms_of(arena, old);
     uint32_t taken[MAX_DOCS + 1], start = place ? terms[place - 1].end / 2 : 0, size = 0, count = 0, last = place;
@@ -139,15 +141,17 @@ static bool join_columns(char *arena, Run *run, const Run *olds, size_t count, c
         }
         out = copy_postings(out, of[i], renumbered);
     }
-    bool is_common = *first > out - first + COLUMN_SAVING;
+    bool is_common = *first > out - first - size / 2 + COLUMN_SAVING;
     run->postings += is_common ? out - first : 0;
     return is_common;
 }
 
-INLINE uint64_t hash_at(char *arena, const Run *run, size_t t) { return t < run->terms ? terms_of(arena, run)[t].hash : -1; }
+INLINE uint64_t hash_at(char *arena, const Run *run, size_t t) {
+    return t < run->terms ? terms_of(arena, run)[t].hash : UINT64_MAX;
+}
 
 /* Makes one run of up to RUNS_A_MERGE, without the documents that are `gone`, for which each has its own blocks. */
-void rewrite_runs(char *arena, Run *rewritten, const Run *olds, uint32_t count, const uint64_t *gone) {
+void rewrite_runs(char *arena, Run *rewritten, const Run *olds, uint32_t count, const uint64_t *gone, uint32_t spare) {
     Run run = *rewritten;
     uint32_t renumbered[MAX_DOCS], *numbers[RUNS_A_MERGE + 1] = {renumbered}, places[RUNS_A_MERGE] = {0}, next = 0;
     uint64_t heads[RUNS_A_MERGE];
@@ -184,7 +188,7 @@ void rewrite_runs(char *arena, Run *rewritten, const Run *olds, uint32_t count, 
                 out = copy_postings(out, (Postings){0, times < 3 ? &own : of[i].from++, 1}, numbers[i]);
             }
         }
-        end_term(arena, &run, hash, out - all);
+        end_term(arena, &run, hash, out - all, &spare);
     }
     *rewritten = run, end_run(arena, rewritten);
 }
@@ -205,7 +209,8 @@ uint32_t check_run(const char *arena, const Run *run, const Known *known, int wi
     if (!with_postings) return wrong;
     FOR(t, run->terms + 1) {
         uint32_t end = t < run->terms ? terms_of(arena, run)[t].end : 1, holders = 0;
-        FOR(p, end % 2 && last > checked ? MIN(last - checked, run->room) : 0) wrong += all[checked + p] >> 16 >= run->filled;
+        FOR(p, end % 2 && last > checked ? MIN(last - checked, run->room) : 0)
+            wrong += all[checked + p] >> 16 >= run->filled;
         if (t == run->terms) break;
         const Counts *column = end % 2 ? postings_at(arena, run, t).column : 0;
         FOR(b, column ? blocks_of(run) : 0)

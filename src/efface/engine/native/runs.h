@@ -33,7 +33,8 @@ INLINE uint32_t count_in(const Counts *column, size_t d) {
 /* They lie inside the run, even if a reader finds it wiped or used for something else. */
 INLINE Postings postings_at(const char *arena, const Run *run, size_t place) {
     const volatile Term *terms = terms_of(arena, run);
-    size_t from = place ? terms[place - 1].end / 2 : 0, end = terms[place].end, list = from + end % 2 * column_size(run);
+    size_t from = place ? terms[place - 1].end / 2 : 0, end = terms[place].end;
+    size_t list = from + end % 2 * column_size(run);
     const uint32_t *all = postings_of(arena, run);
     if (list > end / 2 || end / 2 > run->postings) return (Postings){0, all, 0};
     return (Postings){end % 2 ? (const Counts *)(all + from + 1) : 0, all + list, MIN(end / 2 - list, run->documents)};
@@ -50,7 +51,9 @@ INLINE uint64_t mix(uint64_t value) {
     unsigned __int128 product = (unsigned __int128)value * 0x9E3779B97F4A7C15;
     return (uint64_t)product ^ (uint64_t)(product >> 64);
 }
-INLINE uint64_t tag_hash(const char *tag, uint64_t seed) { return mix(mix(mix(~seed ^ eight(tag)) ^ eight(tag + 8))) & -2; }
+INLINE uint64_t tag_hash(const char *tag, uint64_t seed) {
+    return mix(mix(mix(~seed ^ eight(tag)) ^ eight(tag + 8))) & -2;
+}
 
 /* Hashes the word at `*text`, which ends with a zero that seven more bytes follow, and moves past it. */
 INLINE uint64_t next_word(const char **text, uint64_t seed) {

@@ -61,9 +61,10 @@ static void discount(Reader *reader, const Source *source, const Run *run) {
     FOR(t, count ? work->terms : 0) {
         Postings some = work->of[t];
         uint32_t gone = 0;
-        FOR(i, some.column ? count : 0)
-            gone += __builtin_popcountll((some.column[blocks[i]].low | some.column[blocks[i]].high) & hidden[blocks[i]]);
-        FOR(p, some.column ? 0 : some.count) gone += ((uint32_t *)hidden)[some.from[p] >> 21] >> (some.from[p] >> 16) % 32 & 1;
+        for (const uint32_t *b = blocks; some.column && b < blocks + count; b++)
+            gone += __builtin_popcountll((some.column[*b].low | some.column[*b].high) & hidden[*b]);
+        FOR(p, some.column ? 0 : some.count)
+            gone += ((uint32_t *)hidden)[some.from[p] >> 21] >> (some.from[p] >> 16) % 32 & 1;
         work->weights[t].holders -= gone, reader->budget -= some.column ? count : some.count / 2;
     }
     reader->budget -= source->counted ? run->filled / 2 : 0;
@@ -116,7 +117,8 @@ INLINE uint16_t find_document(Postings some, int32_t document, uint32_t length, 
     }
     bool is_near = left > 4 * LANES && some.from[near] >> 16 <= document && document < some.from[near + LANES] >> 16;
     const uint32_t *place = some.from + near * is_near;
-    for (left = is_near ? LANES : left; left > 1; left -= left / 2) place += left / 2 & -(place[left / 2] >> 16 <= document);
+    for (left = is_near ? LANES : left; left > 1; left -= left / 2)
+        place += left / 2 & -(place[left / 2] >> 16 <= document);
     return some.count && *place >> 16 == document ? *place : 0;
 }
 
@@ -127,7 +129,8 @@ void read_counts(Reader *reader, uint16_t *counts) {
         Run run = run_at(reader, work->matches.found[i].origin >> 16);
         uint16_t d = work->matches.found[i].origin, length = lengths_of(reader->arena, &run)[d];
         work->made_count = 0;
-        FOR(t, work->terms) *counts++ = find_document(find_term(reader, &run, work->weights[t].hash), d, length, run.filled);
+        FOR(t, work->terms)
+            *counts++ = find_document(find_term(reader, &run, work->weights[t].hash), d, length, run.filled);
     }
 }
 
@@ -188,7 +191,8 @@ static void offer_touched(Reader *reader, const View *view, const Run *run, Offs
                 FOR(i, (count + LANES - 1) / LANES * LANES) scores[i] += weight(bound, cost, postings[i]);
             }
             kept = 0, reader->budget -= 4 * count * (later + 1);
-            FOR(i, count) documents[kept] = documents[i], scores[kept] = scores[i], kept += scores[i] >= least_match(work);
+            FOR(i, count)
+                documents[kept] = documents[i], scores[kept] = scores[i], kept += scores[i] >= least_match(work);
         }
         FOR(i, kept) {
             Document own = ((const volatile Document *)documents_of(reader->arena, run))[documents[i]];
@@ -232,7 +236,7 @@ static void match_run(Reader *reader, const View *view, Offset at) {
         offer_touched(reader, view, &run, at, later, count);
     } else { /* then only columns are left */
         FOR(d, size) reaching += sums[d] >= least - rest;
-        if (later && 32 * reaching * passed > size * size)
+        if (later && 64 * reaching * passed > size * size)
             estimate(work, lengths_of(reader->arena, &run), size / 64, work->later, columns = later), rest = 0;
         const int32_t *uppers = columns ? work->scores : sums;
         size_t wanted = work->matches.room * size / passed; /* The best first, so that few others need be looked at. */
