@@ -59,9 +59,10 @@ def measure(arena: int, queries: np.ndarray, truth: Truth) -> str:
         reads.locators.clear()
         reader.search(SLICES, Query(query.tobytes()))
         found += len(reads.locators.intersection(rows))
-    reader = IndexReader(arena, 0, reads)  # a new one, which does not know that the rows are on disk
     before, began = reader.work, time.process_time()
-    reader.search_plain([([0], digest(0), Query(query.tobytes())) for query in queries])
+    reader._on_disk.clear()  # or it would pass over these
+    for query in queries:  # one call has a budget of a few milliseconds
+        reader.search_plain([([0], digest(0), Query(query.tobytes()))])
     search_us = (time.process_time() - began) * 1e6 / len(queries)
     return f"recall {found / truth.rows.size:.3f}, {search_us:.0f} us, {work_since(before, reader, len(queries))}"
 

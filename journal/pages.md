@@ -57,3 +57,6 @@ Steps that hold no pin in between were not built, since a record that is replace
 
 - A patch of `meta` still adds the record's rows anew, with their codes. Its tags lie in immutable runs, so it needs new documents, and a search of an earlier moment needs the old rows whole.
 - The kernel is still the first one, extended, and has about 2,000 lines for a limit of 1,600. [A shorter one](not-landed/native-loops.md) was not brought over.
+- Adding one record alone takes 91 to 93 µs, where it took 42 to 58 before index frames and the new runs. The cost is spread evenly over the Python of
+  framing and batching. Two trims gave a tenth.
+- With nothing cached, 500,000 rows of 384 dimensions hold 267 bytes a chunk (`benchmarks/index_growth.py`), for an aim of 200.

@@ -101,3 +101,21 @@ def test_a_brief_search_gives_up_a_long_scan_early(node, rng, monkeypatch):
     assert node.reader.work.scanned < 10_000
     assert node.reader.search_plain([((0,), TENANT, query(vectors[0]))]) == [b""]
     assert node.ids(vectors[-1], k=1) == ["19999"]
+
+
+@pytest.mark.parametrize(
+    "later", [lambda rng, n: clustered(rng, n, 384), lambda rng, n: -cone(rng, n)], ids=["no cone", "another"]
+)
+async def test_recall_holds_when_most_rows_come_to_lie_far_from_the_axis(node, rng, later):
+    await node.load(numbered(vectors := np.vstack([cone(rng, 2000), later(rng, 12_000)])))
+    for queries in cone(rng, 60), later(rng, 60):
+        assert node.recall(vectors, queries) >= 0.95
+
+
+@IN_MEMORY_AND_NOT
+@pytest.mark.parametrize("shards", [(0, 1), (1, 0)], ids=str)
+async def test_one_search_covers_slices_with_and_without_an_axis(make_node, rng, memory_mb, shards):
+    node, vectors = make_node(memory_mb=memory_mb), cone(rng, 8000)
+    await node.load(numbered(vectors[:4000]))
+    node.add(numbered(vectors[4000:], 4000), node.heap.open(1, TENANT, ""))
+    assert node.recall(vectors, cone(rng, 50), shards=shards) >= 0.97

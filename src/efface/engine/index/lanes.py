@@ -2,6 +2,7 @@
 
 import math
 from array import array
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
@@ -26,9 +27,10 @@ class Code(NamedTuple):
     bits: int
     axis: int = 0  # its offset, if only what lies across it is coded (axis.py)
 
-    @classmethod
-    def of(cls, dim: int) -> "Code":
-        return cls(dim, 4 if dim <= _WIDEST_FOR_FOUR_BITS else 2)
+    @staticmethod
+    @cache
+    def of(dim: int) -> "Code":
+        return Code(dim, 4 if dim <= _WIDEST_FOR_FOUR_BITS else 2)
 
     @property
     def lines(self) -> int:

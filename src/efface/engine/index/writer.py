@@ -180,8 +180,10 @@ class SliceIndex:
         if lacking := [item for item, _, _ in whole if item.head.key not in frames]:
             frames = {**frames, **{frame.key: frame for frame in self.frames_of(lacking)}}
         left = ((item.head, body, locators, frames[item.head.key]) for item, body, locators in whole)
-        while whole and (batch := Batch.next_of(left, self._dim, self.has_spare_memory)):
+        to_add = len(whole)
+        while to_add and (batch := Batch.next_of(left, self._dim, self.has_spare_memory)):
             self._add(self._part_for(batch), batch)
+            to_add -= batch.items
         if len(whole) < len(entries):
             rowless = [item for item, _ in entries if not (item.body and item.body.chunks)]
             self.hide([item.head.key for item in rowless])
