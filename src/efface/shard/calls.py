@@ -261,16 +261,6 @@ class CountPhrases(ReadRanges[list[int]]):
     phrases: list[str]
 
 
-class RecordMeta(Struct, array_like=True):
-    meta: bytes  # JSON
-    text_sums: list[int]  # of each chunk
-    revision: int | None
-
-
-class GetMetas(ReadRanges[list[RecordMeta | None]]):
-    keys: list[bytes]
-
-
 class Question(Struct, array_like=True):
     target: bytes
     forms: list[str] = []  # its near forms

@@ -1,12 +1,11 @@
 """What a replica answers from its rows."""
 
-import zlib
 from typing import Any
 
 import msgspec
 
 from efface.api import schemas as s
-from efface.base.items import Body, Item, Kind, record_detail
+from efface.base.items import Item, Kind, record_detail
 from efface.engine.view import View
 from efface.shard import calls
 from efface.shard.writes.parents import parents_of
@@ -49,16 +48,3 @@ async def list_phrases(view: View, call: calls.ListPhrases) -> tuple[list[tuple[
 
 async def count_phrases(view: View, call: calls.CountPhrases) -> list[int]:
     return await view.count_phrases(call.phrases)
-
-
-def get_metas(view: View, call: calls.GetMetas) -> list[calls.RecordMeta | None]:
-    return [_meta_of(body_of(item)) if (item := _record(view, key)) else None for key in call.keys]
-
-
-def _meta_of(body: Body) -> calls.RecordMeta:
-    text_sums = [text_sum(chunk.text) for chunk in body.chunks]
-    return calls.RecordMeta(record_detail(body.detail).meta, text_sums, body.revision)
-
-
-def text_sum(text: str) -> int:
-    return zlib.crc32(text.encode())

@@ -106,7 +106,6 @@ class Store:
         self.as_reader(calls.TopPhrases, reads.top_phrases, lambda _: [])
         self.as_reader(calls.ListPhrases, reads.list_phrases, lambda _: ([], "", 0))
         self.as_reader(calls.CountPhrases, reads.count_phrases, lambda call: [0] * len(call.phrases))
-        self.as_reader(calls.GetMetas, reads.get_metas, lambda call: [None] * len(call.keys))
         self.as_reader(calls.Preview, previews.preview, previews.nothing_previewed)
         self.as_reader(calls.Matched, previews.matched, lambda call: [False] * len(call.targets))
         self.as_reader(calls.ListNear, previews.list_near, lambda call: [[] for _ in call.questions])
