@@ -150,3 +150,19 @@ async def test_a_brief_search_gives_up_on_a_filter_with_much_to_read(node, monke
         with pytest.raises(TooLong):
             node.reader.search([(0, TENANT)], asked, is_brief=True)
         assert len(node.search(**fields, meta=asked.meta, k=1000)) == 1000
+
+
+async def test_a_search_of_scrambled_runs_ends_without_a_crash(node, rng):
+    """A reader that has lost its pin may find anything in the run that it is reading."""
+    model = Model(node, rng)
+    await node.load([model.draw(number) for number in range(700)], 350)
+    node.add([record("vector", ("w1", [1, 0]), meta={"n": 120})])
+    node.hide(1, 2)
+    part, message = node.index._parts[0], text_of(rng, 100)
+    for share in np.geomspace(1e-3, 1, 12):
+        for run in [*part.postings.runs, part.postings.open]:
+            block = node.heap.arena.array(run.at, node.index._blocks.sizes[run.at][1], np.uint8)
+            block[:] = np.where(rng.random(len(block)) < share, rng.integers(256, size=len(block)), block)
+        for fields in [*FILTERS, {"all_words": True}]:
+            node.reader.gather([(0, TENANT)], query([1, 0], text=message, **fields))
+            node.reader.wipe()

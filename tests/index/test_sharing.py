@@ -111,6 +111,7 @@ async def test_a_slice_of_several_parts(node, rng, monkeypatch):
 @pytest.mark.parametrize("level", range(lib.cpu_level()))
 def test_kernels_for_older_processors_pass_too(level):
     chosen = "any_dimension or (calibrated and clusters) or scores_are_bm25 or nothing_of_a_purged"
+    chosen += " or (exact_through and 700)"
     command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", "tests/index", "-k", chosen]
     run = subprocess.run(command, cwd=ROOT, env={**os.environ, "EFFACE_KERNEL_LEVEL": str(level)}, capture_output=True)
     assert run.returncode == 0, run.stdout.decode()
@@ -132,6 +133,7 @@ def test_the_kernel_passes_under_the_sanitizers(tmp_path):
     (tmp_path / "sitecustomize.py").write_text(redirect)
     settings = {"PYTHONPATH": str(tmp_path), "LD_PRELOAD": runtime, "ASAN_OPTIONS": "detect_leaks=0"}
     chosen = "stopped_and_killed or any_dimension or any_script or several or group_is or equal or budget or as_one"
+    chosen += " or all_words or scrambled"
     command = [sys.executable, "-m", "pytest", "-qs", "-p", "no:cacheprovider", "tests/index", "-k", chosen]
     run = subprocess.run(command, cwd=ROOT, env=os.environ | settings, capture_output=True)
     assert run.returncode == 0, (run.stdout + run.stderr).decode()
