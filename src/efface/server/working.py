@@ -87,7 +87,7 @@ class Working(Front):
         return await _fill_gaps(s.Jobs(jobs, [_GAP_INPUT]), [list(distinct)], lambda vector: vector)
 
     def _job(self, leased: calls.Leased, inputs: list[s.JobInput], places: list[int]) -> s.Job:
-        tenant = self.sealer.open_name(self.state.tenants[leased.ticket.tenant].sealed_name)
+        tenant = self.sealer.open_name(leased.sealed_name)
         return s.Job(leased.ticket.seal(self.sealer), leased.recipe, tenant, inputs, leased.truncated, places)
 
     async def extend_leases(self, grant: s.Grant, request: s.ExtendLeases) -> s.LeaseOutcomes:

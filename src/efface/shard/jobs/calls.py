@@ -35,6 +35,7 @@ class Ticket(Struct, array_like=True, frozen=True):
 
 class Leased(Struct, array_like=True):
     ticket: Ticket
+    sealed_name: bytes  # of the tenant, which the asking node may not know yet
     recipe: str
     inputs: list[Input]
     truncated: bool

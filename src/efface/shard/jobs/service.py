@@ -155,4 +155,7 @@ async def _lease_one(jobs: Jobs, call: calls.LeaseJobs, alone: bool) -> calls.Le
     ask = Ask(call.recipes, call.tenant, call.lease_s, call.holder, call.worker, alone, call.model)
     async with aclosing(Leasing(jobs).lease(ask, 1)) as leased:
         work = await anext(leased, None)
-    return calls.Leased(work.ticket, work.recipe, work.inputs, work.truncated, alone) if work else None
+    if work is None:
+        return None
+    sealed_name = jobs.primary.state.tenants[work.ticket.tenant].sealed_name
+    return calls.Leased(work.ticket, sealed_name, work.recipe, work.inputs, work.truncated, alone)
