@@ -6,13 +6,14 @@ the bundle has, so whoever claims the bundle reads there what it must wait for.
 
 from collections.abc import Mapping
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from efface.base.config.shared import Value, bounded
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import Node
 
 SETTING = "bundle_lease_s"
+_NO_TRACE = b""  # of a start that was logged before there were traces. No host has it
 
 
 class Predecessor(Struct):
@@ -22,7 +23,8 @@ class Predecessor(Struct):
     claimed_at: int  # the position of the last
     generation: int  # that it has ended
     host: bytes  # on which all their leases are held, if there is one
-    traces: list[bytes]  # of their nodes' last starts, which tell that host from its clones
+    # Of their nodes' last starts, which tell that host from its clones.
+    traces: list[bytes] = field(default_factory=lambda: [_NO_TRACE])
 
 
 class Leases(Struct):
@@ -33,6 +35,9 @@ class Leases(Struct):
     changed_at: int = 0  # the position at which the terms last changed
     doubted_at: int = 0  # leases from before this position may last, and not keep to today's terms
     predecessor: Predecessor | None = None
+
+    def __post_init__(self) -> None:
+        self.traces = dict.fromkeys(self.hosts, _NO_TRACE) | self.traces
 
     def holds_up(self, position: int) -> bool:
         """Whether a replaced cluster may still serve what was erased at this position."""
