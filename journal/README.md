@@ -39,6 +39,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 ## Writes and replicas
 
 - [Replication by state, not by log](replication.md)
+- [What a write costs, and what it waits for](write-path.md)
 - [Late writes](late-writes.md)
 - [A write lands once](writes-land-once.md)
 - [Updates keep what did not change](updates.md)

@@ -39,4 +39,3 @@ the product. Fixes that were taken from it have their own entries in [the journa
 - [Service after a stall](thaw.md)
 - [The index for large tenants](vector-index.md)
 - [Verifying one erasure without rereading the tenant](verification.md)
-- [What a write costs](write-path.md)
