@@ -21,7 +21,7 @@ The first reading of the trace blamed only the lock, because its waits were the 
 many samples in `Primary.committed`.
 
 Three later runs at full size, each with other changes too, had a p99 of 278 and 247 ms before the rebuilds' steps were shortened, and of 105 ms
-with that. Backups did not yet give way in any of them. What each cure gives by itself was not measured.
+with that. Backups did not yet give way in any of them. One run with everything had **87 ms**, but was not valid, since its `blocked` p99 was 113 ms. What each cure gives by itself was not measured.
 
 ## A small write
 
@@ -80,8 +80,8 @@ seqno, the tenant's model and its own rules of parsing, and otherwise makes anot
 | With those, and each replica parsing | 334, 292, 257 | 44, 37, 34 |
 | **Parsed once** | **240, 206, 190** | 57, 50, 44 |
 
-The rate at full size was not measured after this change. Before it, 14 cores took in 28,000 to 36,000 chunks a second, and a quarter less
-work cannot bring 32 cores from 56,000 to the 170,000 that were wanted.
+At full size, 14 cores took in 47,600 chunks a second in one run, and 28,000 to 36,000 in six runs before this change. The aim was three times
+the earlier rate. The same run put a small write at 23.5 ms, where five of those had 17 to 21.
 
 The price is that the serving processes do a third more for an import, and that the frames travel beside the items.
 
