@@ -32,11 +32,15 @@ of a machine at a load of about 50. Serving CPU in µs a search, every run. The 
 
 | Searches a second | Before | After | p50, ms |
 | --- | --- | --- | --- |
-| 670 | 239, 211, 226 | 256, 226, 231 | 5.3-5.4 → 5.1-5.5 |
-| 4,000 | 70, 107, 85 | 74, 114, 88 | 7.3-12.7 → 7.5-11.0 |
-| 4,000 on [streams](search-stream.md) | | 67, 56, 64 | 7.4-8.1 |
+| 670 | 307, 275, 270 | 333, 309, 306 | 5.8-6.2 → 5.6-6.0 |
+| 1,500 | 109, 124, 135 | 99, 114, 119 | 5.2-5.8 → 7.2-8.0 |
+| 4,000 | 82, 85, 92 | 82, 86, 99 | 7.4-9.9 → 8.2-8.8 |
+| 4,000 on [streams](search-stream.md), run alone | | 60, 60, 62 | 8.8-8.9 |
 
-On that machine the beats mostly stayed short. Without sockets and with warm caches, all the Python of a search and a tiny scan take 11 to 13 µs, so
+The gain at 1,500 is that of longer beats. At 670 the new side is 9 to 13% dearer. The queue has 3.5% of its profile, and the rest is
+spread thinly. Before the index's last changes that loss was 2 to 7%.
+
+Without sockets and with warm caches, all the Python of a search and a tiny scan take 11 to 13 µs, so
 there was little to remove. At 670 a second a beat holds four searches and costs about 0.9 ms: `perf` gives 56% to the interpreter, in about
 95 functions that each run on cold caches, 22% to Linux and 9% to the index. The witness's side is 0.02 core of the 0.15. One turn of the loop
 was taken out of a round, with no visible effect. Only fewer beats would lower that CPU, and they would raise the latency, so neither fell.
@@ -45,7 +49,18 @@ was taken out of a round, with no visible effect. Only fewer beats would lower t
 
 Beats of 12 ms from 4,000 searches a second were tried first. A full-size run then had a worst p99 of 52 ms and a `blocked` p99 of 93 ms,
 against 46 and 60 before. Beats now grow from 6 ms at 830 searches a second to 10 ms at 1,400, and fall back to 6 ms for a second whenever a search
-has taken over 20 ms since it was read. Under load, that costs a search, a write and an erasure about 2 ms at the median.
+has taken over 20 ms since it was read, or an erasure over 70. Under load, longer beats cost every request about 2 ms at the median.
+
+`efface bench --dim 384 --rate 15000` at full size on 14 cores, one run each. The runs were an hour apart, with other changes in between.
+
+| | Serving cores when calm | Serving CPU-s of the burst | Worst p99; `blocked` p99, ms |
+| --- | --- | --- | --- |
+| Before | 1.67 | 87 | 46; 60 |
+| Streams, with beats of 12 ms | 1.37 | 44 | 52; 93 |
+| Plain HTTP, with beats of up to 10 ms, while simulations shared the cores | 1.67 | 69 | 36; 113 |
+
+Neither of the last two was valid. The rule for slow erasures came after them, and has not been timed. In the last burst, the handler of
+erasures and the polling of the gate each had 0.3% of a serving process's profile, so neither was changed.
 
 ## Forwarding
 
@@ -55,3 +70,4 @@ and errors keep their causes. Each search still has its own hedging, which keeps
 
 The first version gave no gain: 243, 256 and 259 µs before, and 275, 268 and 247 after, at 1,500 a second on five starved nodes. Each search
 chose the next replica in turn, so a beat still made a call to every node, and the callee searched them singly. A search now joins a call that is about to leave.
+That gave 280, 290 and 240 → 252, 249 and 233. It spreads the work less evenly: one callee had 0.07 core, and the others 0.02 to 0.03.

@@ -34,6 +34,8 @@ The client's CPU in µs a search, at 384 dimensions, on two crowded cores. Runs 
 | `AsyncClient`, 32 at once | 130, 121, 119, 111 | 108, 67, 75, 123 |
 | `Client`, 16 threads | 196, 172, 262, 262 | 199, 187, 221, 162 |
 
+With the flag that is described below, three more pairs gave 111, 144, 106 → 70, 82, 84 and 159, 183, 128 → 135, 151, 175.
+
 The profile is flat: routing, hedging and turns cost more than the stream does. A vector given as a list is now packed, which took such a search
 from 207, 163, 231 and 267 µs in the last release to 130, 104, 99 and 150.
 

@@ -4,8 +4,9 @@ import asyncio
 
 import pytest
 
+from efface.server.http import batches, exchange
 from efface.server.http.pacing import Pacer
-from tests.http.wire import search, until
+from tests.http.wire import erasure, search, until
 
 BEAT_S, CROWD, CONNECTIONS = 0.01, 16, 100
 
@@ -36,6 +37,19 @@ def test_beats_stay_short_for_a_while_after_a_slow_search():
     pacer = Pacer(BEAT_S, 2 * BEAT_S)
     beats = [pacer.rest_s(BEAT_S * n, 60, 1000, 0.0) for n in range(1, 120)]
     assert (set(beats[10:99]), beats[-1]) == ({BEAT_S}, 2 * BEAT_S)
+
+
+@pytest.mark.parametrize(
+    ("module", "limit", "make"), [(batches, "SLOW_S", search), (exchange, "SLOW_ERASURE_S", erasure)]
+)
+async def test_the_pacer_is_told_of_a_slow_search_or_erasure(site, monkeypatch, module, limit, make):
+    site.service.search_many = lambda searches, _, answer: answer(searches, [b"{}"]) or []
+    told, wire = [], await site.connect()
+    monkeypatch.setattr(module, limit, -1)
+    monkeypatch.setattr(Pacer, "rest_s", lambda *given: told.append(given[4]) or 0.0)
+    for _ in range(3):
+        await wire.ask(make())
+    assert told[0] < 0 < told[-1]
 
 
 @pytest.mark.parametrize("each_s", [BEAT_S / 5, BEAT_S / 20])

@@ -31,6 +31,7 @@ from efface.server.http.responses import Response, failure, head
 from efface.server.http.router import SEARCH, Match, Router
 
 REFUSAL_WAIT_S = 1.0  # for its line in the audit trail
+SLOW_ERASURE_S = 0.07  # then beats stay short, since it is to be blocked within 100 ms
 
 _encode = msgspec.json.Encoder().encode
 OK = {
@@ -290,7 +291,9 @@ class Exchange(msgspec.Struct, eq=False):
         name = match.route.name if type(match) is Match else "other"
         desk.replies[name, response.status] += 1
         if response.status == 200 and name in desk.latencies:
-            desk.latencies[name].note([time.monotonic() - self._began_s])
+            desk.latencies[name].note([took_s := time.monotonic() - self._began_s])
+            if took_s > SLOW_ERASURE_S and self._allowance is desk.urgent:
+                desk.batches.slow_at_s = self._began_s + took_s
         self.done()
 
 

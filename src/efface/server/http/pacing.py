@@ -6,7 +6,7 @@ no beats while most connections are in use, or if the rate falls when they begin
 """
 
 _WORTH_A_BEAT = 2.5  # requests in the time of one
-_SHORT_S = 1.0  # after a slow search, there is no time to spare for longer beats
+_SHORT_S = 1.0  # after a slow search or erasure, there is no time to spare for longer beats
 _A_FULL_BEAT = 5  # with more requests in the time of one, the beats grow longer in proportion
 _BEATS_A_COUNT = 5
 _SHY_S = 1.0  # after beats that slowed the clients
