@@ -1,5 +1,7 @@
 # The keyword index
 
+The layout of runs, the scoring and the counting of hidden rows have [changed since](keyword-columns.md).
+
 ## The problem
 
 Postings and dictionaries are derived from people's text, so a purge must remove them, and a burst touches every tenant.
