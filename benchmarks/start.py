@@ -72,6 +72,7 @@ class Bench:
         LocalLog(db)
         state, self.arena = ClusterState(tenants={TENANT: Tenant(b"", erased_at=1)}), create_arena(1, 1, memory_mb)
         env = cast(Any, SimpleNamespace(disk=disk, metrics=Counter(), digests=Digests(bytes(32)), node="n1"))
+        env.pace = SimpleNamespace(run=lambda work: work)
         door, self.heap = Door(state, Tombstones(db)), IndexHeap(self.arena, 0, disk.run)
         context = EngineContext(env, state, door, CIPHER, self.heap, "shards", lambda _: None, lambda *_: None)
         self.slice, self.reader = Slice(context, 0, TENANT), IndexReader(self.arena, 0, ChunkReader(disk, CIPHER))
@@ -211,6 +212,7 @@ def main(folder: Path, step: str, chunks: int, dim: int, words: int, memory_mb: 
                 bench.copy() if step == "copy" else bench.erase(more["people"], more["records_a_person"], more["cold"])
             )
             return
+        bench.heap.heap.trim()  # as a node does once it has grown
         give_back_free_pages()
         bench.report()
 

@@ -173,7 +173,7 @@ async def test_frames_that_are_missing_or_of_another_parser_are_made_a_few_files
     await purge(rig.slice)
     await rig.restart()
     assert parsed(rig) == RECORDS + 2 and is_sparse(rig.slice)
-    rig.disk.fill(rig.disk.used_bytes // 5)
+    rig.disk.fill(rig.disk.used_bytes // 10)
     assert not is_sparse(rig.slice)  # it would fill the disk
     rig.disk.capacity_bytes = None
     before, sizes, write = state(rig), [], rig.disk.write

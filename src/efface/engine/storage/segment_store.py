@@ -38,7 +38,7 @@ Stored = tuple[Item, Locators]
 _PAGE_BYTES = 4096
 _FEW = 64  # items, which the loop reads in one step even off a cold disk
 _WORTH_MOVING_BYTES = 64 << 10
-_ROOMY_SHARE = 0.2
+_ROOMY_SHARE = 0.1  # five times the reserve at which writes stop
 
 
 class SegmentStore:
