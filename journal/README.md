@@ -47,6 +47,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Old and empty disks](old-disks.md)
 - [Storage: overwrite in place](storage.md)
 - [The catalog's table](catalog.md)
+- [Index frames: starting and copying a shard without parsing it](index-frames.md)
 - [A crowd of writers on one shard](crowds.md)
 
 ## Search

@@ -26,7 +26,7 @@ Only the last of these was built.
 | **A region between the table and the content, claimed by one more slot** | One file and one sync. Verification already demands that every unclaimed byte is zero |
 
 - **Frames hold words, not their hashes,** since each node hashes with a secret seed of its own.
-- **They begin at 64 dimensions.** With frames at every width, nine tests of compaction and full disks failed, since the files of long
+- **They begin at 64 dimensions.** With frames at every width, eight tests of compaction and full disks failed, since the files of long
   texts with narrow vectors had doubled.
 - **Each frame names its parser.** A test holds a checksum of what the parser makes, so a change cannot go unnumbered.
 - **Only an orderly segment is judged as arrays.** Anything that a crash or damage has touched goes through the old recovery, item by

@@ -4,7 +4,6 @@ Commit 9481f4a was mostly speed work. It failed CI, and the next commit took it 
 the product. Fixes that were taken from it have their own entries in [the journal](../README.md).
 
 - [The baseline](baseline.md)
-- [One full-size shard](big-shard.md)
 - [Bugs found by testing](bugs.md)
 - [Cells](cells.md)
 - [Checking from outside](chaos.md)
@@ -12,7 +11,6 @@ the product. Fixes that were taken from it have their own entries in [the journa
 - [Silent machines](failover.md)
 - [Freshness](freshness.md)
 - [Choosing a node, and asking a second](hedging.md)
-- [Index frames: starting and copying a shard without its vectors](index-frames.md)
 - [Jobs that keep failing, and simulated workers](jobs.md)
 - [The keyword index](keyword-index.md)
 - [Lineage that is linear in the declared parents](lineage-depth.md)
