@@ -2,7 +2,7 @@
 
 ## The problem
 
-Hiding, counting, stubs, overwriting and verification took 128 of the reference burst's 464 CPU-seconds, and the burst had since
+Hiding, counting, stubs, overwriting and verification took 129 of the reference burst's 464 CPU-seconds, and the burst had since
 risen to between 525 and 629 for no known reason. Writes waited up to 2 s during the purge. A slice with one erased person cost 39
 calls of a thread and 12 syncs on its three replicas.
 
@@ -107,3 +107,19 @@ the time of `verifying` may be up to half a second late, or as late as the node'
 The pace measured the whole process's CPU, so a store's writes were charged to its purge, and a thread's long step was paid for with one rest of 0.1 s.
 Work is now charged for its own steps and for the threads that it starts. A rest is still 0.1 s at most, since the work may hold a lock, but the debt stays,
 and new work waits for it, for up to 2 s. Building indexes and copying a shard are not paced.
+
+## Where it stands
+
+This is one valid run of `efface bench --dim 384 --rate 15000`, with exact accounts in the stores, and with the other work on the stores and the log in place.
+The earlier figures are from a profile at 64 dimensions, whose frames are a quarter as long and which had no index frames, so they are only a guide.
+
+| CPU-seconds | Hide | Count | Stubs | Overwrite | Index | Verify the files | All |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Earlier | 19 | 9 | 23 | 46 | 5 | 27 | 129 |
+| In process | 3.7 | 1.9 | 7.1 | 7.5 | 2.9 | 8.2 | 31 |
+| **In the run** | 13.8 | 6.8 | 13.1 | 29.5 | 5.1 | 16.4 | **85** |
+
+The aim of 34 was missed. The whole burst took 292 CPU-seconds, write p99 was 80 ms, and `blocked` p99 was 89 ms.
+Every step costs two to four times as much in the run as in process. Hiding meets cold caches at each erasure. Why overwriting is four times as dear was
+not traced. The suspects are the interpreter's lock, which its thread gives up about 600,000 times, and pages that had left the cache.
+If it is the lock, a scattered write in C would pay after all.
