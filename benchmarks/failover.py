@@ -54,7 +54,8 @@ SERIALS = itertools.count()
 
 def probes(tenant: str) -> list[requests.Request]:
     record, owner, stranger = (canaries.name(kind, 99, next(SERIALS)) for kind in ("zqr", "zqs", "zqs"))
-    written = {"id": record, "subjects": [owner], "chunks": [{"text": record, "vector": canaries.vector(record)}]}
+    chunk = {"text": record, "vector": canaries.vector(tenant, record)}
+    written = {"id": record, "subjects": [owner], "chunks": [chunk]}
     return [
         requests.search_vector(tenant, record),
         requests.erase(tenant, [stranger]),

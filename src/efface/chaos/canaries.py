@@ -13,7 +13,7 @@ import struct
 import unicodedata
 
 SUBJECT, RECORD, ARTIFACT = "zqs", "zqr", "zqa"
-DIMENSIONS = 16
+WIDE = "-wide"  # in the name of a tenant whose vectors are wide enough to be stored and copied in another way
 MAX_CLIENTS = 100
 
 _PATTERN = r"zq[sra][0-9]{9}(?:v[0-9]+)?"
@@ -64,7 +64,11 @@ def record_words(text: str) -> list[str]:
     return list(dict.fromkeys(found for found in in_text(text) if found.startswith(RECORD) and "v" in found))
 
 
-def vector(item: str) -> str:
+def dimensions(tenant: str) -> int:
+    return 256 if WIDE in tenant else 16
+
+
+def vector(tenant: str, item: str) -> str:
     """An item's own direction, in the API's base64 form."""
-    digest = hashlib.shake_128(item.encode()).digest(DIMENSIONS)
-    return base64.b64encode(struct.pack(f"<{DIMENSIONS}f", *(byte - 127.5 for byte in digest))).decode()
+    digest = hashlib.shake_128(item.encode()).digest(dimensions(tenant))
+    return base64.b64encode(struct.pack(f"<{len(digest)}f", *(byte - 127.5 for byte in digest))).decode()

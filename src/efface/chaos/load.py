@@ -17,7 +17,7 @@ from typing import Self
 import uvloop
 
 from efface.base.errors import Unavailable
-from efface.chaos import requests, worker
+from efface.chaos import canaries, requests, worker
 from efface.chaos.history import Recorder
 from efface.chaos.models import ModelChanger
 from efface.chaos.probes import Probes
@@ -72,7 +72,9 @@ class Load:
         # The names are not seeded: a cluster may have seen this seed before, and erased tenants stay erased.
         run = secrets.token_hex(4)
         with contextlib.closing(Nodes(self._target, None, random.Random(self._seed))) as nodes:
-            self.tenants = [await worker.open_tenant(nodes, f"chaos-{run}-{n}", n) for n in _TENANT_SHARDS]
+            for turn, shards in enumerate(_TENANT_SHARDS, self._seed):
+                name = f"chaos-{run}-{shards}{canaries.WIDE * (turn % 2)}"
+                self.tenants.append(await worker.open_tenant(nodes, name, shards))
             self._source_tenant = f"chaos-{run}-source"
             await nodes.insist(requests.put_tenant(self._source_tenant, _TENANT_SHARDS[1]))
             self.probes = await Probes.open(nodes, f"chaos-{run}-probes")

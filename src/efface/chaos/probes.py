@@ -27,7 +27,7 @@ class Probes:
         return probes
 
     def write_of(self, records: list[str]) -> Request:
-        chunks = [{"text": "probe", "vector": canaries.vector("probe")}]
+        chunks = [{"text": "probe", "vector": canaries.vector(self._tenant, "probe")}]
         items = [{"id": record, "subjects": ["probe"], "chunks": chunks} for record in records]
         return requests.put_records(self._tenant, items)._replace(op=WRITE)
 

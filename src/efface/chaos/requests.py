@@ -39,7 +39,8 @@ def _get(op: str, tenant: str, path: str, about: str) -> Request:
 
 
 def put_tenant(tenant: str, shards: int) -> Request:
-    return call("put_tenant", f"PUT /v1/tenants/{tenant}", {"shards": shards, "dim": canaries.DIMENSIONS}, tenant)
+    body = {"shards": shards, "dim": canaries.dimensions(tenant)}
+    return call("put_tenant", f"PUT /v1/tenants/{tenant}", body, tenant)
 
 
 def get_tenant(tenant: str) -> Request:
@@ -109,11 +110,11 @@ def search_words(tenant: str, canary: str) -> Request:
 
 
 def search_vector(tenant: str, item: str, **options: Any) -> Request:
-    return _post("search_vector", tenant, "search", {"vector": canaries.vector(item), "k": 4, **options}, item)
+    return _post("search_vector", tenant, "search", {"vector": canaries.vector(tenant, item), "k": 4, **options}, item)
 
 
 def search_both(tenant: str, item: str, text: str) -> Request:
-    asked = {"vector": canaries.vector(item), "text": text, "k": 4}
+    asked = {"vector": canaries.vector(tenant, item), "text": text, "k": 4}
     if sum(item.encode()) % 2:
         asked |= {"collapse": True, "with_meta": True}
     return _post("search_both", tenant, "search", asked, item)

@@ -140,7 +140,8 @@ async def _records(nodes: Nodes, facts: Facts, node: int, limit_s: float) -> Non
     for record, writes in facts.records.items():
         tenant = writes[0].call.tenant
         asks += [requests.get_record(tenant, record), requests.search_words(tenant, record)]
-        if facts.lasts(record) and all(w.item["chunks"][0].get("vector") == canaries.vector(record) for w in writes):
+        own = canaries.vector(tenant, record)
+        if facts.lasts(record) and all(w.item["chunks"][0].get("vector") == own for w in writes):
             asks.append(requests.search_vector(tenant, record, kinds=["chunk"]))
 
     def is_met(call: Call) -> bool:

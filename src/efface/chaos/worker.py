@@ -43,8 +43,8 @@ def _result(job: Json) -> Request:
     texts = [given["text"] for given in job["inputs"]]
     words = " ".join(canaries.record_words(" ".join(texts)))
     if job["recipe"] == "embed":
-        outputs = [{"vector": canaries.vector(text)} for text in texts]
+        outputs = [{"vector": canaries.vector(job["tenant"], text)} for text in texts]
     else:
-        outputs = [{"text": words, "vector": canaries.vector(words)}]
+        outputs = [{"text": words, "vector": canaries.vector(job["tenant"], words)}]
     body = {"results": [{"token": job["token"], "outputs": outputs}]}
     return requests.call("complete", "POST /v1/jobs/complete", body, job["tenant"], words)

@@ -78,7 +78,7 @@ class Writer:
         for person in self._some(plot.erased_people, 1):
             for record in self._some(plot.records, 1) if self._rng.random() < 0.8 else [self._name(canaries.RECORD)]:
                 await self._put(plot, {record: [person]})
-                item = self._record(record, self._next_word(record), [person]) | {"merge": True}
+                item = self._record(plot.tenant.name, record, self._next_word(record), [person]) | {"merge": True}
                 for result in await self._write(requests.put_records(plot.tenant.name, [item])):
                     probes = [probe for name in self._reach([record]) for probe in self._probes(plot, name)]
                     self._reader.ask_everywhere(probes[:12])
@@ -102,7 +102,8 @@ class Writer:
         plot, record, person = self._rng.choice(self._registers)
         tenant = plot.tenant.name
         first, second = (
-            requests.put_records(tenant, [self._record(record, self._next_word(record), [person])]) for _ in range(2)
+            requests.put_records(tenant, [self._record(tenant, record, self._next_word(record), [person])])
+            for _ in range(2)
         )
         if is_held := self._rng.random() < 0.3:
             first = requests.with_seen(first, self._seen[tenant])
@@ -173,7 +174,10 @@ class Writer:
 
     async def _put(self, plot: Plot, subjects_by_record: dict[str, list[str]]) -> None:
         words = {record: self._next_word(record) for record in subjects_by_record}
-        records = [self._record(record, words[record], subjects) for record, subjects in subjects_by_record.items()]
+        records = [
+            self._record(plot.tenant.name, record, words[record], subjects)
+            for record, subjects in subjects_by_record.items()
+        ]
         for result in await self._write(requests.put_records(plot.tenant.name, records)):
             if result["status"] == "stored":
                 record = result["id"]
@@ -184,11 +188,11 @@ class Writer:
                     self._below[subject].append(record)
                 self._reader.watch_live(self._probes(plot, record))
 
-    def _record(self, record: str, word: str, subjects: list[str]) -> Json:
+    def _record(self, tenant: str, record: str, word: str, subjects: list[str]) -> Json:
         chunks = [{"text": f"{word} {record} {subjects[0]} part{part}"} for part in range(self._rng.randint(1, 2))]
         if self._rng.random() < 0.8:
             for part, chunk in enumerate(chunks):
-                chunk["vector"] = canaries.vector(record + "+" * part)
+                chunk["vector"] = canaries.vector(tenant, record + "+" * part)
         return {"id": record, "subjects": self._spelt(subjects), "chunks": chunks, "suggest": [record, subjects[0]]}
 
     def _spelt(self, names: list[str]) -> list[str]:
@@ -264,7 +268,7 @@ class Writer:
         is_new = artifact not in self._revisions
         text = " ".join(dict.fromkeys([self._next_word(artifact), *words]))
         if not (recipe and is_new and self._rng.random() < 0.3):
-            body |= {"text": text, "vector": canaries.vector(artifact)}
+            body |= {"text": text, "vector": canaries.vector(plot.tenant.name, artifact)}
         request = requests.put_artifact(plot.tenant.name, body)
         if is_new:
             for name in names:
