@@ -55,8 +55,9 @@ def test_a_store_that_works_alone_has_the_whole_allowance():
     assert slowdown(Node(1.0), 1) == pytest.approx(1, rel=0.1)
 
 
-def test_the_process_s_other_work_is_not_charged_to_it():
-    assert slowdown(Node(0.5), STORES, others_s=1.0) == pytest.approx(4, rel=0.1)
+@pytest.mark.parametrize(("busy", "expected"), [(0.5, 4), (1.0, 1 / LEAST_SHARE)])
+def test_the_process_s_other_work_is_not_charged_to_it(busy, expected):
+    assert slowdown(Node(busy), STORES, others_s=1.0) == pytest.approx(expected, rel=0.1)
 
 
 def test_the_steward_and_all_kinds_of_work_share_one_allowance():

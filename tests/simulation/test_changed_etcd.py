@@ -78,3 +78,25 @@ async def test_a_node_leaves_a_fork_that_the_store_has_been_trimmed_past(shop):
     await reach("the store to be trimmed", lambda: etcd.entries.trimmed > forked_at)
     n3.start()
     assert await within(60, lambda: attempt(shop.through("n3").once("get_record", id="a")))
+
+
+@simulated(**OUTSIDE_ETCD)
+async def test_a_majority_behind_the_bundle_waits_for_the_node_that_has_the_lost_entries(shop):
+    await shop.store(record("a", "text", who="ada"), record("b", "text"))
+    await asyncio.sleep(5)
+    n1, n2, n3 = shop.world.machines.values()
+    backup = shop.world.etcd.entries.tip.position
+    ask_no_voter()
+    for machine in n1, n2, n3:
+        machine.kill()
+    n3.start()
+    await asyncio.sleep(15)  # so that its start is in the bundle
+    n3.kill()
+    shop.world.etcd.restore(backup)
+    n1.start()
+    n2.start()
+    assert not await within(30, lambda: shop.through("n1").try_to_erase("ada"))
+    assert "the recovery bundle holds the control log through" in " ".join(shop.world.notes)
+    n3.start()
+    await shop.certificate(await shop.erase("ada"))
+    assert await shop.found("text") == ["b"]

@@ -111,7 +111,7 @@ async def test_a_bare_majority_whose_log_is_behind_the_bundle_waits(clients):
             await nothing_happens(clients, backup)
 
 
-def held_swap(lands_first: bool):
+def held_swap(lands_first: bool, is_announced: bool = True):
     """n1 and n3 log an erasure. n3's write to the bundle is under way when n1, on an old disk, starts with n2."""
 
     async def script(clients):
@@ -123,7 +123,8 @@ def held_swap(lands_first: bool):
         with bundle_away(world, "n1", "n2"):
             asking = world.spawn(attempt(clients.erase(erased, "n3")))
             await held.reached.wait()
-            while not n3.envs[Address("n3", "log")].board.announced():  # then it lacks only the bundle
+            board = n3.envs[Address("n3", "log")].board
+            while is_announced and not board.announced():  # then it lacks only the bundle
                 await asyncio.sleep(0.001)
         with cut_off(clients, "n3"):
             for name in "n1", "n2":
@@ -145,7 +146,7 @@ def held_swap(lands_first: bool):
             await insist(lambda: clients.search(TENANT, "n1"), 0.01)
             released.set()
             acknowledged = await asking
-            assert bool(acknowledged) == lands_first
+            assert bool(acknowledged) == (lands_first and is_announced)
             assert bool(await clients.get_record(erased, "n1")) != lands_first
             await asyncio.sleep(5)
             assert any(each.digests == digest for each in await bundled(world, c.Erase)) == lands_first
@@ -171,3 +172,5 @@ class Held:
 
 test_a_write_to_the_bundle_that_is_under_way_fails_once_a_bare_majority_serves = held_swap(lands_first=False)
 test_one_that_lands_first_is_taken_into_the_log_before_a_bare_majority_serves = held_swap(lands_first=True)
+test_one_that_no_majority_has_heard_of_fails_too = held_swap(lands_first=False, is_announced=False)
+test_one_that_lands_first_unannounced_takes_effect_unacknowledged = held_swap(lands_first=True, is_announced=False)
