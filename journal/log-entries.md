@@ -91,3 +91,9 @@ the log no longer grows with their number, so the defaults stay.
 
 One thread for etcd took an entry from 7.5 to 6.0 ms, and syncing its database once a second took that to 4.3. Only the second was kept, for
 [the reason given before](etcd.md#idle-cost).
+
+## The budget left too little slack
+
+With a budget of 70 ms, full-size runs on 14 cores had a `blocked` p99 of 87, 87, 89, 92, 93 and 113 ms, against a limit of 100. The budget is now 55 ms.
+In the simulated burst with zones 2 ms apart, the p99 is then 69 ms, and 1,000 erasures take 242 entries where they took under 210.
+The test's bound on the time went from 90 to 75 ms, and its bound on entries from 210 to 260. The tables above are of the larger budget.

@@ -72,7 +72,7 @@ def test_a_burst_shares_entries_announcements_and_the_bundle_within_the_limit_on
         meter = Meter(shop.world)
         took_s = await burst(shop, 1000)
         entries, calls = meter.entries(), meter.calls
-        assert took_s[990] < 0.09 and entries < 210
+        assert took_s[990] < 0.075 and entries < 260
         assert calls["log", "AppendToBundle"] + calls["serve", "AwaitBundle"] <= entries
         assert calls["log", "Announce"] + calls["serve", "Announce"] <= 3 * entries
         assert calls["store", "Follow"] + calls["serve", "Follow"] + calls["steward", "Follow"] < 5 * entries

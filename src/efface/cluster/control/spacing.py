@@ -11,7 +11,7 @@ from efface.base.tasks import now_s
 from efface.cluster.control import commands as c
 
 BURST_OVERLAPS, BURST_S = 4, 0.5  # so many erasures that come before an earlier one is answered make a burst
-BUDGET_S = 0.07  # of the 100 ms for `blocked`. The rest is for the way to the hub and back
+BUDGET_S = 0.055  # of the 100 ms for `blocked`. The rest is for the way to the hub and back, and for busy cores
 LEAST_GAP_S = 0.025
 QUIET_S = 0.025  # when no erasure has come for so long, their senders may all be waiting
 REPORT_S = 0.025  # the replicas of a shard take each step of a purge at about the same time
