@@ -38,7 +38,15 @@ Only the last of these was built.
 
 A start no longer opens the content, so it no longer finds rot there before the replica opens. The replica reads and checks all of it
 right afterwards, and closes if a block is bad. One that is suspect, incomplete or loading again after a failure reads everything first,
-as before. So damage is found some seconds or minutes later than it was, and in that time a search may leave out a rotten chunk.
+as before. So damage is found some seconds or minutes later than it was. In that time a search that meets a rotten chunk goes to another
+replica. If no replica can read the chunk, the search fails or is marked `partial`.
+
+Fourteen older tests fail if narrow vectors get frames too, and each does so through its set-up:
+
+| Tests | Cause | With that put right |
+| --- | --- | --- |
+| Six of damaged replicas | They damage the middle of the file, which is now unused room for frames | Five pass. The sixth waits for `unmerged`, which is not reached when the replicas open before they find the damage. Its outcome was right in six orders of events |
+| Eight of compaction and full disks | They assume sizes, but a frame repeats a long text's words, and the simulated disk counts holes as used | All pass with half the text, on a disk that has holes |
 
 ## The start
 

@@ -4,8 +4,12 @@ import asyncio
 
 import pytest
 
-from efface.engine.storage import index_frames, parcels
+from efface.api import schemas as s
+from efface.base.tasks import attempt
+from efface.engine.storage import index_frames, layout, parcels
+from efface.shard import upkeep
 from tests.set_up import need
+from tests.simulation.clients import vector_of
 from tests.simulation.folders import remains_on_disks
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import reach, simulated, within
@@ -51,6 +55,33 @@ def test_content_that_has_rotted_on_every_replica_is_reported_within_seconds_and
     run()
 
 
+@pytest.mark.parametrize(("nodes", "rotted"), [(1, ["n1"]), (3, ["n1"]), (3, ["n1", "n2"]), (3, ["n1", "n2", "n3"])])
+def test_no_search_passes_over_rot_that_has_yet_to_be_found(nodes, rotted, monkeypatch):
+    monkeypatch.setattr(upkeep, "read_content", lambda _: asyncio.Event().wait())  # as long as a large shard takes
+    vector = vector_of("words " * 100)
+    searches = [
+        s.Search(k=100, **asked, **more)
+        for asked in ({"text": "words"}, {"vector": vector}, {"text": "words", "vector": vector})
+        for more in ({}, {"collapse": True}, {"with_meta": True})
+    ]
+
+    @simulated(nodes=nodes, audit_pause_s=3600.0)
+    async def run(shop):
+        await fill(shop)
+        restart_all(shop, rotten(100), rotted)
+        await shop.settle()
+        for node in shop.world.machines:
+            for search in 2 * searches:  # the second may come from the cache
+                found = await attempt(shop.through(node).once("search", search))
+                if len(rotted) == nodes:
+                    assert found is None or found.partial
+                else:
+                    assert found and not found.partial and sorted(hit.record for hit in found.hits) == NAMES
+        need(not counted(shop, "efface_corruption_total"), "the rot to be unknown")
+
+    run()
+
+
 @simulated(audit_pause_s=3600.0)
 async def test_replicas_whose_content_has_rotted_in_different_places_mend_each_other(shop):
     await fill(shop)
@@ -61,6 +92,37 @@ async def test_replicas_whose_content_has_rotted_in_different_places_mend_each_o
     assert await within(20, lambda: counted(shop, "efface_corruption_total") >= 3)
     await shop.settle()
     assert not await is_lost(shop) and all([await shop.text(name) for name in NAMES])
+
+
+@pytest.mark.parametrize("place", ["slot", "frame", "many frames", "room"])
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_damage_to_index_frames_on_every_replica_loses_nothing(nodes, place):
+    @simulated(nodes=nodes)
+    async def run(shop):
+        await fill(shop)
+        disk, folder = shop.world.machines["n1"].disk, shop.world.digests.tenant(shop.name).hex()
+        [segment], _, _ = layout.sort_names([path.rpartition("/")[2] for path in disk.paths() if folder in path])
+        start = layout.slot_offset(layout.capacity_of(segment))
+
+        def damage(data):
+            end = start + layout.index_fields_in(data[: layout.SLOT_BYTES])[0]
+            at, size = {
+                "slot": (layout.slot_offset(21) + 5, 1),
+                "frame": (start + 5000, 1),
+                "many frames": (start + 4096, 4096),
+                "room": (end - 1, 1),
+            }[place]
+            return data[:at] + bytes(byte ^ 1 for byte in data[at : at + size]) + data[at + size :]
+
+        restart_all(shop, damage)
+        for number in range(2):
+            await shop.settle()
+            assert await shop.found("words") == NAMES[number:]
+            await shop.certificate(await shop.erase(f"of {NAMES[number]}"))
+            assert not await is_lost(shop)
+            restart_all(shop)
+
+    run()
 
 
 @pytest.mark.parametrize("fault", ["none", "erasure", "power loss"])
