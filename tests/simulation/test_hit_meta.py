@@ -1,6 +1,7 @@
 """A hit's text, `meta` and filter are of one version, and a page of results is the same on any number of shards."""
 
 import asyncio
+import random
 from itertools import count
 
 import pytest
@@ -69,6 +70,26 @@ def test_pages_hold_each_ticket_once_with_its_meta(shards, memory_mb):
                 assert hits == [(f"r{n}", 1, {"n": n}) for n in range(90)]
 
     script()
+
+
+@pytest.mark.parametrize("shards", [2, 3, 5])
+@simulated(nodes=5, shards=5)
+async def test_a_collapsed_search_shows_the_best_chunk_of_each_ticket_through_any_node(shop, shards):
+    words, chance = [f"w{n}" for n in range(12)], random.Random(0)
+
+    def ticket(n):
+        return s.Record(f"r{n}", [f"p{n}"], [s.Chunk(word) for word in chance.sample(words, 3)])
+
+    await shop.spread(shards)
+    await shop.store(*map(ticket, range(60)))
+    await asyncio.sleep(1)
+    text, best = " ".join(words), {}
+    for hit in (await search(shop, text=text, k=180)).hits:
+        best.setdefault(hit.record, hit.score)
+    assert len(best) == 60
+    for node in shop.world.machines:
+        found = await search(shop.through(node), text=text, k=60, collapse=True)
+        assert {hit.record: hit.score for hit in found.hits} == best
 
 
 def test_an_offset_past_the_last_possible_hit_is_refused():

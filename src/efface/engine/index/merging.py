@@ -27,12 +27,16 @@ def statistics_wanted(parts: Sequence[Gathered], query: Query) -> Statistics | N
     """Those that the nodes must search by again, if one may have kept back a match that belongs in the answer.
 
     Each has sent its best under its own statistics, and a term may be rare on one and common in the tenant.
+    In a collapsed search, those statistics have also chosen the chunk that stands for each record.
     """
     nodes, deep = [matches for part in parts for matches in part.matches], max(query.k, query.candidates)
     if query.only_count:
         return _summed(nodes)
-    cut = [matches for matches in nodes if len(matches.hits) >= deep]
-    if query.statistics or len(nodes) < 2 or not cut:
+    if query.statistics or len(nodes) < 2:
+        return None
+    if query.collapse and any(matches.hits for matches in nodes):
+        return _summed(nodes)
+    if not (cut := [matches for matches in nodes if len(matches.hits) >= deep]):
         return None
     whole = _summed(nodes)
     scores, weights, _ = _scores(whole, b"".join(matches.counts for matches in nodes))
