@@ -106,3 +106,4 @@ have worked across losses too, at 16 bytes on every node for each deletion, for 
 The rules do not reach across a loss, such as a `give-up`, because a record that is absent afterwards may have been lost and must
 then come back. For the same reason, a cluster that has ever had a loss or a restore keeps an old folder's remote record. If its
 id was used again, the former person's erasure then still takes the new summaries, which errs on the side of erasing.
+`tests/known_bugs/test_folders_after_losses.py` has both cases.
