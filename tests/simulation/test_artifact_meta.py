@@ -5,11 +5,17 @@ import pytest
 from msgspec.structs import replace
 
 from efface.api import schemas as s
+from tests.simulation.archive import words_in_snapshots
+from tests.simulation.bundling import Backup
+from tests.simulation.folders import remains_on_disks, restore_folders
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import simulated
+from tests.simulation.words import make_word
 
 ADA = "ada@example.com"
 META = {"team": "billing", "day": "2026-05-01"}
+CANARY = make_word("t", 1)
+ABOUT_ADA = {"customer": ADA, "note": CANARY}
 
 
 def with_meta(name, records, meta):
@@ -73,3 +79,52 @@ async def test_a_restore_keeps_it_and_the_language_but_not_one_that_names_somebo
     await shop.serve()
     assert await metas(shop, team={"$exists": True}) == {"digest": META}
     assert "his" in await shop.found("refunds")
+
+
+@pytest.mark.parametrize("encrypt", [True, False])
+@pytest.mark.parametrize("is_reposted", [True, False])
+@pytest.mark.parametrize("saved_as", ["built", "queued", "stub", "folders"])
+def test_no_snapshot_or_stub_keeps_meta_that_names_the_erased_person(saved_as, is_reposted, encrypt):
+    @simulated(encrypt=encrypt)
+    async def run(shop):
+        await shop.store(record("hers", "secret", who=ADA), record("his", "kept"), record("third", "other"))
+        digest = summary("digest", ["hers", "his", "third"], None if saved_as == "queued" else "kept")
+        await shop.put(replace(digest, meta=ABOUT_ADA))
+        await shop.store(with_meta("plain", ["hers", "his"], META))
+        if saved_as == "stub":
+            await shop.certificate(await shop.erase("of third"))
+        if saved_as == "folders":
+            await restore_folders(shop, Backup(shop.world))
+        snapshot = await shop.snapshot()
+        assert CANARY in await words_in_snapshots(shop.world)
+        if is_reposted:
+            await shop.store(with_meta("digest", ["hers", "his"], META))
+        await shop.certificate(await shop.erase(ADA))
+        assert not remains_on_disks(shop, CANARY)
+        assert CANARY not in await words_in_snapshots(shop.world, unshown=True)
+        await shop.restore(snapshot)
+        await shop.serve()
+        assert await metas(shop, nothing={"$exists": False}) == {"his": {}, "plain": META}
+
+    run()
+
+
+@simulated()
+async def test_no_snapshot_keeps_her_records_earlier_meta_or_an_artifacts_earlier_text(shop):
+    await shop.store(record("hers", "secret", who=ADA, meta=ABOUT_ADA), record("his", "kept"))
+    await shop.store(summary("digest", ["hers", "his"], CANARY))
+    await shop.snapshot()
+    await shop.store(record("hers", "secret", who=ADA))
+    await shop.store(summary("digest", ["his"], "kept"))
+    await shop.certificate(await shop.erase(ADA))
+    assert CANARY not in await words_in_snapshots(shop.world, unshown=True)
+
+
+@simulated()
+async def test_one_that_only_mentions_her_stays_in_a_snapshot_as_it_does_in_the_cluster(shop):
+    await shop.store(record("hers", "secret", who=ADA), record("his", "kept"))
+    await shop.store(with_meta("digest", ["his"], ABOUT_ADA))
+    snapshot = await shop.snapshot()
+    await shop.certificate(await shop.erase(ADA))
+    await shop.restore(snapshot)
+    assert await metas(shop, customer=ADA) == {"digest": ABOUT_ADA}

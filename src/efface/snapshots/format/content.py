@@ -7,6 +7,7 @@ Every row needs the heads and the index, so a spare copy of both ends the file, 
 
 An artifact that can be rebuilt takes two rows: itself, and its outline (id, recipe and parents, but no content). An
 erased parent takes the first and leaves the second, so that a restored cluster can build it again for the bystanders.
+The outline has the artifact's `meta` too, so its subjects are the people whom that names, and it goes with any of them.
 """
 
 import contextlib
@@ -146,6 +147,7 @@ def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, by
     for item in items:
         rows.append(item)
         if item.head.kind is Kind.ARTIFACT and item.body is not None and item.body.chunks:
+            rows[-1] = Item(replace(item.head, subjects=b""), item.body)  # content goes by its sources alone
             sources[len(rows) - 1] = item.head.sources
             if artifact_detail(item.body.detail).recipe:
                 outlines.append(len(rows))
@@ -283,8 +285,8 @@ def _with_masks_flipped(index: Index, tree: KeyTree) -> Index:
 
 
 def _with_subjects(file: ContentFile, heads: list[Head], index: Index) -> list[Head]:
-    """A head whose subjects have gone with its key is that of a stub."""
-    if not (file.is_masked and index.subjects):
+    """A head whose subjects have gone with its key is that of a stub. An artifact's are only for the purge."""
+    if file.artifacts or not (file.is_masked and index.subjects):
         return heads
     subjects, ends = index.subjects, (column(index.subject_ends) * DIGEST_BYTES).tolist()
     return [
