@@ -13,6 +13,7 @@ from efface.engine.index.reader import IndexReader
 from efface.engine.search import LocalIndex
 from efface.gate.gate import Gate, Verdict
 from efface.server import scatter
+from efface.server.fair_queue import FairQueue
 from efface.server.http.batches import Batches
 from efface.server.scatter import Gather
 from efface.shard.calls import Replicate, TakeRecords
@@ -225,3 +226,17 @@ def test_a_message_is_counted_first_and_each_node_then_sends_only_k_hits(monkeyp
         assert set(sent) == {(True, 0), (False, 10)}
 
     assert simulate(1, script, SHAPE).failure is None
+
+
+def test_a_search_that_the_queue_refuses_gets_429_by_http_and_on_a_stream(monkeypatch):
+    async def script(clients: Clients) -> None:
+        world, request = clients.world, s.Search(text="common")
+        await fill(world, 1)
+        with monkeypatch.context() as full:
+            full.setattr(FairQueue, "add", lambda queue, work: queue._refuse(work))
+            for _ in range(8):  # every other one goes on a stream
+                with pytest.raises(Overloaded):
+                    await world.ask("search", "t", request, node="n1")
+        assert (await world.ask("search", "t", request, node="n1")).hits
+
+    assert not simulate(0, script, Shape(shards=1)).failure
