@@ -88,3 +88,23 @@ async def test_one_write_can_give_a_new_or_a_stored_record_all_the_subjects_that
     too_many = [s.Record(f"r{n}", everyone) for n in range(limits.BATCH_SUBJECTS // len(everyone) + 1)]
     with pytest.raises(Refused, match="subjects"):
         await shop.world.ask("write_records", shop.name, s.WriteRecords(too_many))
+
+
+async def time_s(work):
+    began_s = (clock := asyncio.get_running_loop().time)()
+    await work
+    return clock() - began_s
+
+
+@simulated()
+async def test_a_batch_of_the_largest_records_holds_no_write_of_another_tenant_for_a_second(shop, monkeypatch):
+    monkeypatch.setattr(world, "CLIENT_S", 60.0)
+    await (quiet := shop.other("quiet")).store(record("first", "hello"))
+    batch, waits_s = [record(f"r{n}", *chinese(n, 64)) for n in range(3)], []
+    charge_for_parsing(monkeypatch, shop.world.loop)
+    writing = shop.world.spawn(shop.is_stored(*batch))
+    while not writing.done():
+        waits_s.append(await time_s(quiet.store(record(f"r{len(waits_s)}", "hello"))))
+        await asyncio.sleep(0.05)
+    assert await writing
+    assert max(waits_s) < 1, max(waits_s)
