@@ -176,10 +176,10 @@ class Clients:
     async def search(self, tenant: str, node: str = "", by_vector: bool = False, may_page: bool = False) -> s.Hits:
         """The same few queries come again and again, so that caches answer some."""
         request = s.Search(vector_of(COMMON), k=500) if by_vector else s.Search(text=COMMON, k=500)
-        self.counts["searches of everything"] += 1
-        if not self.counts["searches of everything"] % 3:  # a filter that everything passes
+        turn = int(asyncio.get_running_loop().time())  # a form lasts a second, or hardly any would be repeated
+        if not turn % 3:  # a filter that everything passes
             request.filter, request.match = s.Filter(meta={"word": {"$ne": ""}}), "any" if by_vector else "all"
-        if may_page and not (turn := self.counts["searches of everything"]) % 4:
+        if may_page and not turn % 4:
             request.collapse, request.with_meta, request.offset = True, True, turn % 8 // 4
         hits = await self.read("search", tenant, request, node=node)
         self.counts["cached"] += hits.cached
