@@ -146,7 +146,8 @@ async def test_a_roll_up_gets_its_vector_though_its_busy_parents_keep_being_rebu
         return not await has_vector()
 
     async def is_current():
-        return await shop.text("month") == " ".join(["last"] * len(NAMES)) and await has_vector()
+        texts = [await shop.text(name) for name in NAMES]  # a cancelled write that was under way may follow "last"
+        return await shop.text("month") == " ".join(texts) and await has_vector()
 
     await shop.store(*(record(name, "first") for name in NAMES))
     days = [s.Parent(artifact=f"day of {name}", version=1) for name in NAMES]
