@@ -178,3 +178,27 @@ is the purge of snapshots by the records that the log says were reached.
 
 The idle step varied from 0.4 to 1.0 cores on both sides, while idle and writes together stayed at 1.2 to 1.4. So `write_cpu_ms` is too noisy
 to judge a change by. Some periodic work falls into the 10 s of nothing; it has not been identified.
+
+## After the work on the store and the request path
+
+c570753 and 1f8561f ran alternately on an idle machine of 32 cores, under the later commit's `efface bench --dim 384 --rate 45000`. All nine runs were valid.
+
+| | c570753 | 1f8561f, plain HTTP | 1f8561f, the stream |
+| --- | --- | --- | --- |
+| Searches a CPU-second | 3,147; 3,196; 3,236 | 3,827; 3,819; 4,255 | 4,152; 4,595; 4,743 |
+| A search, µs | 146; 155; 121 | 123; 134; 123 | 124; 107; 111 |
+| A write, ms | 19; 21; 18 | 16; 16; 15 | 21; 24; 15 |
+| The burst, CPU-s | 573; 506; 648 | 457; 417; 354 | 348; 306; 305 |
+| of which the stores | 398; 392; 393 | 245; 239; 222 | 244; 210; 189 |
+| the servers | 69; 3; 146 | 147; 112; 72 | 38; 32; 57 |
+| the log, etcd and the steward | 105; 109; 108 | 63; 65; 59 | 64; 63; 59 |
+| Search p50; worst p99, ms | 10; 19 to 25 | 13 to 14; 27 to 41 | 14; 29 to 37 |
+| Searches that failed, % | 0; 0; 0 | 0.0001; 0; 0 | 0.048; 0.009; 0 |
+| `blocked` p99, ms | 65; 66; 65 | 92; 91; 92 | 91; 90; 90 |
+| Write p99 in the burst, ms | 316; 1,043; 1,627 | 103; 111; 127 | 128; 118; 107 |
+| Ingest, thousand chunks a second | 33; 47; 48 | 65; 65; 70 | 55; 55; 67 |
+| Disk, bytes a chunk | 1,865 | 2,140 | 2,140 |
+
+The median rose by 1.20 times over plain HTTP, and by 1.44 with the stream. Most of the gain is the burst's. It was paid for in latency, by longer
+beats and by entries that are further apart. A streamed search took 60 µs in a small cluster at 4,000 a second, and takes nearly twice that here.
+That difference has not been traced, nor has the cause of the stream's failed searches.
