@@ -639,6 +639,14 @@ def held_try_is_stored(story, bad):
 
 
 @breaks("no_late_write_lands")
+def held_try_is_stored_before_the_fresh_try_that_it_would_repeat(story, bad):
+    story.write(R1, ADA, 2, {"status": "stored", "version": 2})
+    story.write(R1, ADA, 4, {"status": "stored", "version": 3})
+    for seen in ("after2", "after4") if bad else ("after4", "after2"):
+        story.write(R1, ADA, 3, {"status": "stored", "version": 4}, seen=seen)
+
+
+@breaks("no_late_write_lands")
 def restored_version_is_lower_than_a_lost_one(story, bad):
     story.write(R1, ADA, 2, {"status": "stored", "version": 2}, seen="after1")
     if not bad:
