@@ -177,7 +177,7 @@ class Clients:
         """The same few queries come again and again, so that caches answer some."""
         request = s.Search(vector_of(COMMON), k=500) if by_vector else s.Search(text=COMMON, k=500)
         turn = int(asyncio.get_running_loop().time())  # a form lasts a second, or hardly any would be repeated
-        if not turn % 3:  # a filter that everything passes
+        if may_page and not turn % 3:  # a filter that everything passes
             request.filter, request.match = s.Filter(meta={"word": {"$ne": ""}}), "any" if by_vector else "all"
         if may_page and not turn % 4:
             request.collapse, request.with_meta, request.offset = True, True, turn % 8 // 4
