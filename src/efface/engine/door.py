@@ -53,7 +53,9 @@ class Door:
         if not self._state.tenants[tenant].erased_at:
             return set()
         digests = {digest for head in heads for digest in digests_of(head)}
-        return self._erased(tenant, digests, [head.key for head in heads])
+        # A remote record with no number has no subjects or descendants. Only nodes with old files would find it dead.
+        keys = [head.key for head in heads if head.number or head.subjects or head.kind is not Kind.REMOTE_RECORD]
+        return self._erased(tenant, digests, keys)
 
     def stops(self, inside: Surroundings, heads: Heads) -> Mask:
         """Which of these living records `screen` must see. It would let the others through as they are."""
