@@ -21,9 +21,10 @@ from efface.base.config.layout import Credentials
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind
 from efface.bundle.stores.folder import FolderStore
 from efface.engine.lineage.encoding import encode
-from efface.snapshots import purge, slices, verify
+from efface.snapshots import slices
 from efface.snapshots.archive import Archive
-from efface.snapshots.reach import Erased
+from efface.snapshots.erase import purge, verify
+from efface.snapshots.erase.reach import Erased
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import Site, for_each
 

@@ -56,7 +56,7 @@ def kinds(roots: Iterable[int]) -> dict[int, str]:
     for root in map(psutil.Process, roots):
         for process in root.children(recursive=True):
             name = process.name().removeprefix("efface-").rstrip("0123456789")
-            found[process.pid] = name if name in (*LOOPS, "steward", "warden", "etcd") else "generator"
+            found[process.pid] = name if name in (*LOOPS, "coordinator", "etcd manager", "etcd") else "generator"
     return found
 
 
@@ -98,7 +98,7 @@ def watch(bench: subprocess.Popen[bytes], processes: dict[int, str], start_at: f
 def describe(seconds: list[Second], tallies: list[Tally], sizes: Counter[str]) -> str:
     total, count, tally = sum(seconds, Second()), max(1, len(seconds)), Tally.total(tallies)
     parts = [f"p99 {tally.latency.quantile_ms(0.99) or 0:.0f} lag {tally.generator_lag.quantile_ms(0.99) or 0:.0f}"]
-    for kind in "serve", "store", "generator", "log", "etcd", "steward":
+    for kind in "serve", "store", "generator", "log", "etcd", "coordinator":
         part = f"{kind[:5]} {total[kind, 'user'] / count:.1f}+{total[kind, 'system'] / count:.1f}"
         for (whose, what), ms in total.most_common():
             share = ms / 10 / count / sizes[kind]

@@ -1,4 +1,4 @@
-"""What years of erasures cost a node. They go through the public API, etcd and the steward, each to its certificate.
+"""What years of erasures cost a node. Each goes through the public API and etcd, as far as its certificate.
 
 Two one-node clusters get the same records, and only one gets the tombstones. Searches and writes then go to each in
 turn, so that both see the same noise.

@@ -37,7 +37,7 @@ async def answer(config: NodeConfig) -> None:
 
 
 async def measure(label: str, config: NodeConfig, peer: Address) -> None:
-    network = await open_network(config, Address(config.me.name, "steward"))
+    network = await open_network(config, Address(config.me.name, "coordinator"))
     while isinstance((await asyncio.gather(network.call(peer, Echo(b""), 5), return_exceptions=True))[0], Unavailable):
         await asyncio.sleep(0.1)
 

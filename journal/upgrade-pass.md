@@ -64,6 +64,6 @@ version in the bucket. The log can.
 
 ## What is left
 
-- A cluster that is lost before its pass has ended still relies on the restore's comparison of snapshots (`snapshots/unlogged.py`).
+- A cluster that is lost before its pass has ended still relies on the restore's comparison of snapshots (`snapshots/restore/unlogged.py`).
 
 The tests are `tests/simulation/test_upgrade_pass.py`, and `tests/upgrade` on what each of the four releases stored.

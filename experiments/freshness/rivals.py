@@ -76,8 +76,8 @@ class Reach(Call[bool]):
 class LeaseRounds(NoRounds):
     """A witness round buys LEASE_S of reads with no round. An erasure waits for every holder, or for that long."""
 
-    def __init__(self, mirror: StateFollower, clock_s: Callable[[], float]) -> None:
-        super().__init__(mirror)
+    def __init__(self, follower: StateFollower, clock_s: Callable[[], float]) -> None:
+        super().__init__(follower)
         self._clock_s, self._until_s = clock_s, 0.0
         self._renewer = asyncio.create_task(together(every(RENEW_S, self._renew), every(TICK_S, self._tick)))
         self._env.net.handle(Reach, self._reach)
@@ -99,7 +99,7 @@ class LeaseRounds(NoRounds):
         slots = range(env.settings.workers) if call.whole_node else ()
         for slot in slots:
             await env.net.call(Address(env.node, "serve", slot), Reach(call.position, False), LEASE_S)
-        await self._mirror.reach(call.position)
+        await self._follower.reach(call.position)
         return True
 
 
@@ -139,8 +139,8 @@ class Relay(Call[int]):
 class RelayedRounds(Rounds):
     """A node's first serving process runs the rounds of all. The others have no way round it when it is stuck."""
 
-    def __init__(self, mirror: StateFollower) -> None:
-        super().__init__(mirror)
+    def __init__(self, follower: StateFollower) -> None:
+        super().__init__(follower)
         self._env.net.handle(Relay, self._relay)
 
     def _relay(self, _: Relay) -> asyncio.Future[int]:

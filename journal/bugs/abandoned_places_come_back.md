@@ -9,7 +9,7 @@ came back, and the cluster ran on for a minute. A restore from them then served 
 rest for a case that no fix can reach, but it is one only while the places stay away.
 
 **Fix.** The snapshots' leader looks for the old places every ten seconds, and leaves the word in each once it finds the
-archive's marker there (`snapshots/disowning.py`). The log already has the places and the marker, so no format changes.
+archive's marker there (`snapshots/move/abandoned_places.py`). The log already has the places and the marker, so no format changes.
 
 **Tests.** `tests/simulation/test_abandoned_places.py`.
 

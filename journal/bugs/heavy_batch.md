@@ -7,10 +7,10 @@
   record of 4 MiB took 1.5 s, and up to 64 were indexed in one step when they were confirmed, loaded or compacted. The whole
   batch was also one call, with 12 s for a minute's work, and its body was decoded in one step of 4 s.
 - **Fix.**
-  - `engine/effort.py` estimates an item's parsing, and steps are cut by that.
+  - `engine/cost.py` estimates an item's parsing, and steps are cut by that.
   - `engine/index/parser.py` finds a long record's words chunk by chunk, before the step that shows it.
   - A primary ends a call after half a second's parsing, and the serving process sends the rest again
-    (`shard/writes/stint.py`). Only two heavy calls are at work at once.
+    (`shard/writes/budget.py`). Only two heavy calls are at work at once.
   - Results of jobs wait for a commit after as much.
   - A member gets up to 4 s more to answer a batch that is long to parse, before it counts as silent.
   - `server/http/piecemeal.py` decodes a long batch in parts.

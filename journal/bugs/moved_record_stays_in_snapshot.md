@@ -10,7 +10,7 @@ erased. The snapshots were `verified`, and the old rows were still readable.
 **Cause.** The archive asked other shards only while a *snapshot* was older than a move. A reused *file* outlives its
 snapshot, with keys for rows that no snapshot shows.
 
-**Fix.** `snapshots/reach.py` looks at the rows: it asks the present owner of every record that a file can still give.
+**Fix.** `snapshots/erase/reach.py` looks at the rows: it asks the present owner of every record that a file can still give.
 A new snapshot reuses no file with such a row, so this ends with retention. Always asking all the shards of a tenant that has
 ever moved would be simpler, but one lost shard would then hold up the receipts of the others for good. The worker now asks,
 and only those owners, and asks again if a range moves meanwhile. The leader had needed a replica of every shard in one try, which one cut link could prevent for ever.

@@ -8,7 +8,7 @@ person's erasure was `verified`, and the record stayed.
 
 **Cause.** Only replicas were asked which records had gained a subject, and none had that record any more.
 
-**Fix.** `snapshots/reach.py` also asks the log for the subjects that were logged before the latest loss. Those can no longer
+**Fix.** `snapshots/erase/reach.py` also asks the log for the subjects that were logged before the latest loss. Those can no longer
 be retracted, and any restore heeds them, so this takes nothing that a restore would serve.
 
 **Tests.** `test_a_record_that_only_a_newer_snapshot_has_goes_with_a_later_subject`,

@@ -16,7 +16,7 @@ not `partial`. Three old disks or folders did the same.
 
 **Fix.** A replica tells the log whether it lacks an item that it had synced, and the log also notes old disks. If all lack
 something, the shard is lost. A damaged frame's slot still names its key and seqno, so each replica then borrows those very
-versions from the other holders (`replication/mending.py`). One that gets them all is whole, and the merge goes ahead. Otherwise
+versions from the other holders (`replication/peer_repair.py`). One that gets them all is whole, and the merge goes ahead. Otherwise
 `give-up` merges the copies with the newest snapshot. No sweep removes the damage until then, so a restart finds it again.
 
 That also ends a leak. The version that gave a record a person could be damaged on all replicas in sync, and a lagging one then

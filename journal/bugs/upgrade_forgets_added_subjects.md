@@ -11,7 +11,7 @@ that snapshot. The person's erasure completed, and the record was served.
 state to say that it has ended, and does nothing for a cluster that is lost before its upgrade.
 
 **Fix.** For a snapshot of such a release, `efface restore` compares the heads of all snapshots, across shards
-(`snapshots/unlogged.py`). It logs the subjects of each record whose rows differ, before the entry that founds the new cluster.
+(`snapshots/restore/unlogged.py`). It logs the subjects of each record whose rows differ, before the entry that founds the new cluster.
 They count as older than every tombstone, so an erasure that is still open reaches them too. If the cluster took snapshots after its
 upgrade and none of them can be read, the restore is refused before it claims anything.
 

@@ -22,7 +22,7 @@ from efface.node.local import LocalCluster
 from tests.cluster.test_membership import SMALL, admit, command, settled, stops_by_itself
 from tests.cluster.traffic import wait_for
 
-ROLES = ("supervisor", "log", "steward", "serve", "store")
+ROLES = ("supervisor", "log", "coordinator", "serve", "store")
 EVERY_PORT = {*ROLES, "etcd client", "etcd peer"}
 
 
@@ -79,7 +79,7 @@ def test_a_removed_nodes_folder_opens_no_port(tmp_path):
         copies = [before_renewal, copy_of(folder / "n4", tmp_path / "later")]
         for copy in copies:
             assert opened(copy, first) == EVERY_PORT
-        assert not answers(copies[0], first, {"steward": GetDataKey()})
+        assert not answers(copies[0], first, {"coordinator": GetDataKey()})
 
         command(cluster, "remove", "n4", "--yes", "--wait")
         stops_by_itself(cluster, 3)

@@ -17,6 +17,6 @@ async def test_a_call_does_not_follow_failovers_for_ever(monkeypatch):
         await asyncio.Event().wait()
 
     env = SimpleNamespace(detours=SimpleNamespace(call=depose, doubt=lambda *_: None), store_of=lambda *_: None)
-    mirror = SimpleNamespace(env=env, state=SimpleNamespace(shards=shards, position=0, members=()))
+    follower = SimpleNamespace(env=env, state=SimpleNamespace(shards=shards, position=0, members=()))
     with pytest.raises(Unavailable, match="keeps changing"):
-        await asyncio.wait_for(routing.ask_primary(mirror, 0, lambda *_: None), 30)
+        await asyncio.wait_for(routing.ask_primary(follower, 0, lambda *_: None), 30)

@@ -60,7 +60,7 @@ def test_the_process_s_other_work_is_not_charged_to_it(busy, expected):
     assert slowdown(Node(busy), STORES, others_s=1.0) == pytest.approx(expected, rel=0.1)
 
 
-def test_the_steward_and_all_kinds_of_work_share_one_allowance():
+def test_the_coordinator_and_all_kinds_of_work_share_one_allowance():
     node = Node(1.0)
 
     async def with_a_task_of_its_own(slot):

@@ -125,7 +125,7 @@ class Rig:
                 await node.start()
 
     async def settle(self, control: list[Node] | None = None) -> None:
-        """Plays every running node's steward, until each says that the wanted nodes vote."""
+        """Plays every running node's coordinator, until each says that the wanted nodes vote."""
         self.control = control or self.control
         self.position += 1
         call = SetControl([node.config.me for node in self.control], self.position)

@@ -21,8 +21,8 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import LocalLog
 from efface.cluster.etcd import notes
 from efface.cluster.keys import keeper
-from efface.snapshots import seed
 from efface.snapshots.bundle import HEAD, Head
+from efface.snapshots.restore import seed
 from tests.fakes.disk import MemoryDisk
 from tests.fuzz.damage import damaged, fuzz, in_memory_of
 from tests.snapshots.world import OPERATOR, SECRET, World

@@ -180,15 +180,19 @@ REQUESTS = [
 @given(damaged(*REQUESTS), cuts)
 def test_the_http_server_answers_or_refuses_and_gives_its_allowance_back(stream, cuts):
     async def scenario():
-        desk = ServerState(Recorder(), ROUTER, Capacity())
-        transport = Transport(Connection(desk, {}))
+        server_state = ServerState(Recorder(), ROUTER, Capacity())
+        transport = Transport(Connection(server_state, {}))
         transport.feed(stream, cuts)
         await settle()
         transport.close()
         await settle()
         unused = ServerState(Recorder(), ROUTER, Capacity())
         assert b"HTTP/1.1 5" not in transport.sent
-        assert (desk.ordinary, desk.urgent, desk.backlog_bytes) == (unused.ordinary, unused.urgent, 0)
+        assert (server_state.ordinary, server_state.urgent, server_state.backlog_bytes) == (
+            unused.ordinary,
+            unused.urgent,
+            0,
+        )
 
     run(scenario)
 
@@ -207,8 +211,8 @@ FRAMES = st.builds(
 @given(st.lists(FRAMES, max_size=12), st.binary(max_size=11), st.lists(st.integers(0, 300), max_size=6), st.booleans())
 def test_each_search_on_a_stream_gets_one_reply_and_leaves_nothing_reserved(frames, tail, cuts, leaves_early):
     async def scenario():
-        desk = ServerState(Recorder(), ROUTER, Capacity(pipeline=3))
-        transport = Transport(Stream(desk, {}, b"read"))
+        server_state = ServerState(Recorder(), ROUTER, Capacity(pipeline=3))
+        transport = Transport(Stream(server_state, {}, b"read"))
         transport.feed(b"".join(frames) + tail, cuts)
         if leaves_early:
             transport.close()
@@ -216,6 +220,6 @@ def test_each_search_on_a_stream_gets_one_reply_and_leaves_nothing_reserved(fram
             await settle()
         replies = search_stream.Replies().feed(SWITCHED + transport.sent)
         assert leaves_early or len(replies) == sum(len(frame) > search_stream.SEARCH.size for frame in frames)
-        assert (desk.ordinary.requests, desk.reply_bytes) == (desk.capacity.requests, 0)
+        assert (server_state.ordinary.requests, server_state.reply_bytes) == (server_state.capacity.requests, 0)
 
     run(scenario)

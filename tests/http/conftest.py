@@ -30,8 +30,8 @@ class Site:
     @property
     def running(self):
         """How many ordinary requests have begun and not ended."""
-        desk = self.server._desk
-        return desk.capacity.requests - desk.ordinary.requests
+        server_state = self.server._server_state
+        return server_state.capacity.requests - server_state.ordinary.requests
 
     async def ask(self, data):
         return await (await self.connect()).ask(data)

@@ -59,7 +59,7 @@ async def test_a_search_that_fails_gets_its_own_error_and_spoils_no_other(batche
     assert [replies[n].body for n in (0, 3, 5)] == [found("a"), b'{"endpoint": "search"}', found("b")]
     assert [sorted(batch) for batch in batched.batches] == [["a", "b", "z"]]
     assert ("write", "search", "t", 0, "forbidden") in batched.service.notes
-    assert (batched.running, batched.server._desk.reply_bytes) == (0, 0)
+    assert (batched.running, batched.server._server_state.reply_bytes) == (0, 0)
 
 
 async def test_a_token_is_judged_after_the_round(batched):
@@ -104,9 +104,9 @@ async def test_a_large_reply_counts_against_the_bound_until_it_is_read(batched):
     batched.service.search_many = lambda searches, _, answer: answer(searches, [b"x" * (32 * limits.MIB)]) or []
     wire = await batched.connect()
     wire.send(search())
-    await until(lambda: batched.server._desk.reply_bytes == 32 * limits.MIB)
+    await until(lambda: batched.server._server_state.reply_bytes == 32 * limits.MIB)
     assert len((await wire.reply()).body) == 32 * limits.MIB
-    await until(lambda: not batched.server._desk.reply_bytes)
+    await until(lambda: not batched.server._server_state.reply_bytes)
 
 
 async def test_a_batch_that_fails_is_searched_one_by_one(batched, caplog):

@@ -212,7 +212,7 @@ async def test_slow_uploads_hold_only_what_they_have_sent(site):
 
 async def test_large_uploads_that_stop_near_their_end_leave_room_for_ordinary_writes(site):
     await site.start(body_bytes=4 * limits.MIB, large_body_bytes=100_000)
-    uploads, room = [await site.connect() for _ in range(8)], site.server._desk.ordinary
+    uploads, room = [await site.connect() for _ in range(8)], site.server._server_state.ordinary
     for wire in uploads:
         wire.send(padded_write(limits.MIB)[:-1])
     await until(lambda: site.server.reply_counts().get(("other", 429), 0) >= 5)
@@ -357,7 +357,7 @@ async def test_unread_replies_are_bounded_in_bytes_and_crowd_out_no_small_one(si
     readers[0].send(search("large") * 2)
     await until(lambda: counts()["search", 200] == 5)
     readers[0].writer.transport.abort()
-    await until(lambda: site.server._desk.reply_bytes == 0)
+    await until(lambda: site.server._server_state.reply_bytes == 0)
     sizes["large"] = 130 * limits.MIB  # more than the whole allowance
     assert (await readers[1].ask(search("large"))).status == 200
 

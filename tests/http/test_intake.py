@@ -36,9 +36,9 @@ class Forgetful(dict):
         pass
 
 
-def parse(desk, reads):
+def parse(server_state, reads):
     arrived = deque()
-    intake = Intake(desk, arrived, lambda: None)
+    intake = Intake(server_state, arrived, lambda: None)
     for data in reads:
         intake.feed(data)
     return [(getattr(e.match, "status", e.match), e.token, bytes(e.body)) for e in arrived], intake.ended

@@ -57,7 +57,7 @@ async def test_searches_share_a_round_and_each_reply_leaves_when_it_is_made(site
     for each, answer in reversed(held):
         answer([each], [b"%d" % each.number])
         assert await streamed.reply() == (each.number, 200, b"%d" % each.number)
-    assert (site.running, site.server._desk.reply_bytes) == (0, 0)
+    assert (site.running, site.server._server_state.reply_bytes) == (0, 0)
     await site.ask(erasure())
     timed = site.server.latencies()
     assert [timed[f"efface_{name}_duration_seconds{{+Inf}}"] for name in ("search", "blocked", "write")] == [3, 1, 0]
@@ -145,7 +145,7 @@ async def test_a_client_that_does_not_read_holds_little_and_is_cut_off(site, siz
     for number in range(5000):
         streamed.send(number)
     await until(lambda: made and not site.server._connections)
-    await until(lambda: (site.running, site.server._desk.reply_bytes) == (0, 0))
+    await until(lambda: (site.running, site.server._server_state.reply_bytes) == (0, 0))
     assert len(made) * size < 48 * limits.MIB
 
 

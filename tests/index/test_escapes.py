@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from efface.engine.effort import words_us
+from efface.engine.cost import words_us
 from efface.engine.index.terms import chunk_words, query_words
 
 

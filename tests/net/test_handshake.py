@@ -91,7 +91,7 @@ async def test_a_node_that_lags_takes_a_newcomers_call_on_the_operators_word(rig
 async def test_some_calls_are_for_a_nodes_own_processes(rig):
     caller, peer = await rig.pair()
     peer.handle(Secret, lambda _: 42)
-    neighbour = await rig.open(rig.configs[1], Address("n2", "steward"))
+    neighbour = await rig.open(rig.configs[1], Address("n2", "coordinator"))
     assert await neighbour.call(PEER, Secret(), 30) == 42
     with pytest.raises(Unavailable, match="only from its own node"):
         await caller.call(PEER, Secret(), 30)

@@ -20,7 +20,7 @@ from efface.base.net.tcp import open_network
 from efface.node.logs import JsonFormatter
 from efface.node.ports import reserve_block
 
-CALLER, PEER = Address("n1", "steward"), Address("n2", "log")
+CALLER, PEER = Address("n1", "coordinator"), Address("n2", "log")
 
 
 class Left(msgspec.Struct, tag=True):

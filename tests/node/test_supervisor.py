@@ -21,7 +21,7 @@ from efface.node.local import LocalCluster
 from tests.node import stand_in
 from tests.node.stand_in import Burn, Crash, Look, Mark
 
-CHILDREN = [("log", 0), ("steward", 0), ("store", 0), ("store", 1), ("serve", 0), ("serve", 1)]
+CHILDREN = [("log", 0), ("coordinator", 0), ("store", 0), ("store", 1), ("serve", 0), ("serve", 1)]
 
 
 class Node:
@@ -62,7 +62,7 @@ def place(tmp_path):
 
 @pytest.fixture
 async def node(place, tmp_path):
-    network = TcpNetwork(place, Address("n1", "steward"))
+    network = TcpNetwork(place, Address("n1", "coordinator"))
     with (tmp_path / "log").open("wb") as log:
         process = subprocess.Popen([sys.executable, stand_in.__file__, place.folder], stderr=log, process_group=0)
     yield Node(place, process, network, tmp_path / "log")
@@ -110,7 +110,7 @@ async def test_a_failed_store_begins_a_new_boot_under_the_same_etcd(node):
     assert "ada@" not in node.log.read_text()
 
 
-async def test_a_dead_warden_comes_back_with_a_new_etcd(node):
+async def test_a_dead_etcd_manager_comes_back_with_a_new_etcd(node):
     before, etcd = await node.look(), await node.etcd()
     etcd.parent().kill()
     await node.replacement(("log", 0), before["log", 0].pid)
@@ -127,7 +127,7 @@ async def test_an_interrupt_stops_the_serving_processes_first(node):
     assert node.process.wait(60) == 0
     await all_end(tree)
     stopped = (node.config.data / "stopped").read_text().split()
-    assert stopped[:2] == ["serve", "serve"] and sorted(stopped[2:]) == ["log", "steward", "store", "store"]
+    assert stopped[:2] == ["serve", "serve"] and sorted(stopped[2:]) == ["log", "coordinator", "store", "store"]
 
 
 async def test_no_process_outlives_a_killed_supervisor(node):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
-from efface.upgrade import coordinator
+from efface.upgrade import passes
 from tests.simulation.scripted import Tenant, reach, simulated
 
 _LEFT_OUT = {1: (c.LogSubjects, c.LogReached), 2: (), 3: ()}
@@ -35,7 +35,7 @@ def founded_by(format: int, **shape: Any) -> Callable[[Callable[..., Any]], Call
         def test(**parameters: Any) -> None:
             with _acting:
                 _acting.enter_context(patch.object(Log, "next_entry", earlier_entry))
-                _acting.enter_context(patch.object(coordinator, "begin", AsyncMock()))
+                _acting.enter_context(patch.object(passes, "begin", AsyncMock()))
                 run(**parameters)
 
         test.__signature__ = run.__signature__

@@ -202,7 +202,7 @@ class Faults:
 
     async def cut_off_log(self, machine: Machine) -> None:
         """It hears clients, witnesses and primaries, and not the log. Or only its stores are cut off."""
-        role = self._random.choice(("log", "log", "store", "steward", "serve"))
+        role = self._random.choice(("log", "log", "store", "coordinator", "serve"))
         self._world.note(f"cut: {machine.name}'s {role}")
         with self.cut(lambda sender, to: (machine.name, role) in (sender[:2], to[:2])):
             await self._a_while()

@@ -111,18 +111,18 @@ class Machine:
         self._boot, self._board = self._random.getrandbits(62), bytearray(CELLS_BYTES + LOG_MEMORY_BYTES)
         self._presence = SimulatedPresence(self.host, self.world.presences)
         self.arena = create_arena(settings.stores, settings.workers, self.world.shape.index_memory_mb)
-        warden = self._endpoint(Address(self.name, "supervisor"))
-        Notices(warden)
-        warden.handle(SetControl, lambda call: self.etcd.set_control(self.name, call))
-        warden.handle(FoundEra, self._found_era)
-        warden.handle(EnterEra, self._enter_era)
-        warden.handle(Bar, lambda _: True)
-        warden.handle(LacksVote, lambda _: False)
-        warden.handle(DiskRecovered, lambda _: setattr(self, "disk_is_current", True))
-        warden.handle(GetStanding, lambda _: self.standing)
-        warden.handle(BootWitnessed, lambda _: setattr(self, "standing", Standing()))
-        warden.handle(ShowBundle, lambda _: {})
-        for role, slots in ("log", 1), ("steward", 1), ("store", settings.stores), ("serve", settings.workers):
+        etcd_manager = self._endpoint(Address(self.name, "supervisor"))
+        Notices(etcd_manager)
+        etcd_manager.handle(SetControl, lambda call: self.etcd.set_control(self.name, call))
+        etcd_manager.handle(FoundEra, self._found_era)
+        etcd_manager.handle(EnterEra, self._enter_era)
+        etcd_manager.handle(Bar, lambda _: True)
+        etcd_manager.handle(LacksVote, lambda _: False)
+        etcd_manager.handle(DiskRecovered, lambda _: setattr(self, "disk_is_current", True))
+        etcd_manager.handle(GetStanding, lambda _: self.standing)
+        etcd_manager.handle(BootWitnessed, lambda _: setattr(self, "standing", Standing()))
+        etcd_manager.handle(ShowBundle, lambda _: {})
+        for role, slots in ("log", 1), ("coordinator", 1), ("store", settings.stores), ("serve", settings.workers):
             for slot in range(slots):
                 self._spawn(Address(self.name, role, slot))
 
@@ -232,8 +232,8 @@ class Machine:
             case "log":
                 store = self.etcd.client(self.name)
                 await roles.run_log(env, store, self.disk_is_current, lambda _: None, self._open_store)
-            case "steward":
-                await roles.run_steward(env, self._open_store)
+            case "coordinator":
+                await roles.run_coordinator(env, self._open_store)
             case "store":
                 await roles.run_store(env, IndexHeap(arena, slot, env.disk.run), self._watched_cipher)
             case "serve":

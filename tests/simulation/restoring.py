@@ -13,9 +13,9 @@ from unittest.mock import AsyncMock, patch
 from efface.base.tasks import insist
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import DATABASE, LocalLog
-from efface.snapshots import liveness, seed
-from efface.snapshots import restore as real
 from efface.snapshots.folders.inputs import Folder, Inputs
+from efface.snapshots.restore import liveness, seed
+from efface.snapshots.restore import restoration as real
 from tests.simulation.bundling import Backup
 from tests.simulation.clients import Clients
 from tests.simulation.etcd import Etcd

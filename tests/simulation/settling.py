@@ -6,7 +6,7 @@ from efface.base.errors import Unavailable
 from efface.base.items import SET_ASIDE, Item, Kind, artifact_detail
 from efface.cluster.control.placement import REPLICAS
 from efface.engine.lineage.encoding import decode
-from efface.snapshots.schedule import needs_repair
+from efface.snapshots.take.schedule import needs_repair
 from tests.simulation import inspection
 from tests.simulation.clients import Clients
 from tests.simulation.history import NEVER

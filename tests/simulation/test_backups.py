@@ -147,7 +147,7 @@ async def test_the_first_snapshot_comes_soon_and_no_clock_jump_ends_them(clients
     await clients.read("put_settings", request={"snapshot_interval_s": 0})
     world.machines["n1"].skew_ms = 0
     await asyncio.sleep(3)
-    metrics = world.machines["n2"].envs[Address("n2", "steward")].metrics
+    metrics = world.machines["n2"].envs[Address("n2", "coordinator")].metrics
     assert metrics["efface_snapshot_age_seconds"] > 2 * 86400  # so the alert fires
     await clients.read("put_settings", request={"snapshot_interval_s": 4})
     taken = known(world).taken

@@ -153,7 +153,7 @@ async def test_a_replica_that_signs_again_counts_no_copy_twice(shop):
 
     await reach("two receipts", waits_for_n3_alone)
     [(_, service), *_] = shop.world.machines["n1"].services.values()
-    await service.mirror.propose(c.Suspect(0, "n2"))
+    await service.follower.propose(c.Suspect(0, "n2"))
     shop.world.machines["n3"].start()
     assert await told(shop, erasure) == (True, 40, False)
     assert (await shop.certificate(erasure))["removed"]["records"] == 120
@@ -165,12 +165,12 @@ async def test_a_receipt_that_is_logged_after_its_sender_gave_up_counts_no_copy_
     await shop.snapshot()  # whose receipt comes later, and so keeps the erasure open
     propose, late = StateFollower.propose, []
 
-    async def log_the_first_with_the_next(mirror, *commands):
+    async def log_the_first_with_the_next(follower, *commands):
         if isinstance(commands[-1], c.Receipted) and not late:
             late.extend(commands)
             await shop.erase("ben")
             raise Unavailable("no reply")
-        return await propose(mirror, *(late if isinstance(commands[-1], c.Receipted) else ()), *commands)
+        return await propose(follower, *(late if isinstance(commands[-1], c.Receipted) else ()), *commands)
 
     with mock.patch.object(StateFollower, "propose", log_the_first_with_the_next):
         assert (await shop.certificate(await shop.erase("ada")))["removed"]["records"] == 40

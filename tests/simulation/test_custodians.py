@@ -25,10 +25,10 @@ from efface.erasure.custody import ReplicaCustodian
 from efface.server.cache import ResultCache
 from efface.server.cache_custodian import CacheCustodian
 from efface.shard.replica import Replica
-from efface.snapshots import purge as archive_purge
 from efface.snapshots import worker
 from efface.snapshots.archive import Archive
-from efface.snapshots.custody import ArchiveCustodian
+from efface.snapshots.erase import purge as archive_purge
+from efface.snapshots.erase.custody import ArchiveCustodian
 from efface.snapshots.format.keytree import KeyTree
 from efface.snapshots.section import Section
 from tests.simulation import inspection
@@ -240,7 +240,7 @@ def test_the_snapshots_are_not_signed_for_without(step):
             await asyncio.sleep(6)
             assert await counted(world, "n1", 'efface_leftovers_found_total{kind="snapshot"}')
             assert not await is_signed_for()
-        world.machines["n1"].kill_process(Address("n1", "steward"))  # what it took for done is done again
+        world.machines["n1"].kill_process(Address("n1", "coordinator"))  # what it took for done is done again
         for _ in range(100):
             if await attempt(is_signed_for()):
                 break

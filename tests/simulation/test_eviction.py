@@ -267,10 +267,10 @@ async def test_sicknesses_do_not_add_up_if_the_node_is_well_between_them(shop):
 @pytest.mark.parametrize("failures", [0, 2])
 @simulated(nodes=4)
 async def test_a_node_that_hears_of_its_early_revocation_says_that_its_key_is_gone(shop, failures):
-    async def propose(mirror, *commands):
+    async def propose(follower, *commands):
         if commands == (Lapsed(node),) and next(tries) < failures:
             raise Unavailable("the control log cannot be written now")
-        return await really_propose(mirror, *commands)
+        return await really_propose(follower, *commands)
 
     really_propose, tries = StateFollower.propose, itertools.count()
     await shop.store(*ADAS)
@@ -290,7 +290,7 @@ async def test_a_node_that_is_revoked_while_it_fetches_its_key_drops_it_before_a
         key, own = await really_open(vault, name), vault._state.nodes[node]
         if vault._env.node == node and name == own.secret:
             holders.append(machine.ends[vault._env.me].process)
-            await vault._mirror.wait_until(lambda: own.revoked_at)
+            await vault._follower.wait_until(lambda: own.revoked_at)
         return key
 
     really_open, holders = Vault.open, []

@@ -5,7 +5,7 @@ import pytest
 from efface.api import schemas as s
 from efface.cluster.control.snapshots import Snapshot
 from efface.snapshots.folders.sources import InSnapshot
-from efface.snapshots.remains import Remains
+from efface.snapshots.restore.remains import Remains
 from tests.set_up import need
 from tests.simulation.archive import SlowStore
 from tests.simulation.bundling import Backup

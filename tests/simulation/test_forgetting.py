@@ -7,7 +7,7 @@ import pytest
 
 from efface.api import schemas as s
 from efface.erasure.custodian import NodeCustodian
-from efface.snapshots.custody import ArchiveCustodian
+from efface.snapshots.erase.custody import ArchiveCustodian
 from efface.snapshots.format import content
 from tests.set_up import need
 from tests.simulation import inspection

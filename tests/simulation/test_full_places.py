@@ -1,4 +1,4 @@
-"""A place of the snapshots runs into its quota, so that not even a pulse can be written there."""
+"""A place of the snapshots runs into its quota, so that not even a heartbeat can be written there."""
 
 import asyncio
 

@@ -123,7 +123,7 @@ def leftovers(removed: Machine) -> list[str]:
 
 
 def dismiss_if_it_never_heard(removed: Machine) -> None:
-    """A node reads no more of the log once it is withdrawn. Its warden, which is not simulated, wipes it.
+    """A node reads no more of the log once it is withdrawn. Its etcd manager, which is not simulated, wipes it.
 
     That stands in only if the node has not read of its revocation, or of the dealings that replace its shares,
     or was withdrawn before it could log the start that follows.

@@ -114,7 +114,7 @@ async def test_a_merge_of_doubted_replicas_takes_the_living_copy_of_an_artifact(
     while (shard := world.etcd.state.shards[0]).trusted:
         process, service = next(iter(machine.services.values()))
         doubt = c.Configure(0, shard.epoch, machine.name, everybody, (), everybody)
-        await world.loop.start(process, attempt(service.mirror.propose(doubt)))
+        await world.loop.start(process, attempt(service.follower.propose(doubt)))
     world.wires.taps.clear()
     await whole_again(world, machine)
     assert (await plain.text("ticket"), await plain.text("note")) == ("edited", "a note")

@@ -17,7 +17,7 @@ from efface.engine.purge import compact
 from efface.server import record_drafts, writing
 from efface.shard.replica import Replica
 from efface.shard.replication.primary import Primary
-from efface.shard.writes import stint
+from efface.shard.writes import budget
 from tests.simulation.plain import Plain, record, result_of, summary
 from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, scenario
 from tests.simulation.scripted import reach, simulated
@@ -93,7 +93,7 @@ def test_a_load_and_a_compaction_take_long_records_one_by_one(monkeypatch):
 
 @pytest.mark.parametrize("seen", [None, ""])
 def test_a_heavy_batch_goes_in_short_calls_and_keeps_each_ids_order(seen, monkeypatch):
-    monkeypatch.setattr(stint, "HEAVY_US", 100_000)
+    monkeypatch.setattr(budget, "HEAVY_US", 100_000)
 
     @scenario(builtin_workers=False)
     async def script(clients):
@@ -110,7 +110,7 @@ def test_a_heavy_batch_goes_in_short_calls_and_keeps_each_ids_order(seen, monkey
 
 
 def test_a_heavy_batch_of_artifacts_goes_in_short_calls(monkeypatch):
-    monkeypatch.setattr(stint, "HEAVY_US", 40_000)
+    monkeypatch.setattr(budget, "HEAVY_US", 40_000)
 
     @scenario(builtin_workers=False)
     async def script(clients):
@@ -131,7 +131,7 @@ async def post_once(shop, *artifacts, seen):
 @pytest.mark.parametrize("seen", [None, ""])
 @simulated()
 async def test_a_heavy_batch_that_repeats_an_id_goes_in_short_calls(shop, monkeypatch, seen):
-    monkeypatch.setattr(stint, "HEAVY_US", 40_000)
+    monkeypatch.setattr(budget, "HEAVY_US", 40_000)
     calls, texts = watch_calls(shop.clients, "WriteArtifacts"), chinese(0, 7)
     await shop.store(record("r", "text"))
     batch = [summary(name, ["r"], text) for name, text in zip("abcdefa", texts, strict=True)]
@@ -142,7 +142,7 @@ async def test_a_heavy_batch_that_repeats_an_id_goes_in_short_calls(shop, monkey
 
 @simulated()
 async def test_a_heavy_batch_with_a_fenced_artifact_goes_in_short_calls_and_its_child_waits(shop, monkeypatch):
-    monkeypatch.setattr(stint, "HEAVY_US", 40_000)
+    monkeypatch.setattr(budget, "HEAVY_US", 40_000)
     await shop.store(record("r", "text"))
     [newer] = (await shop.put(summary("a", ["r"], "newer"))).results
     calls = watch_calls(shop.clients, "WriteArtifacts")
@@ -156,9 +156,9 @@ async def test_a_heavy_batch_with_a_fenced_artifact_goes_in_short_calls_and_its_
 
 @simulated()
 async def test_the_rest_of_a_batch_does_not_land_over_a_write_that_came_between_its_calls(shop, monkeypatch):
-    monkeypatch.setattr(stint, "HEAVY_US", 100_000)
+    monkeypatch.setattr(budget, "HEAVY_US", 100_000)
     first, second = record("a", *chinese(0, 5)), record("a", *chinese(1, 5))
-    monkeypatch.setattr(stint, "RUN_PIECES", 1)
+    monkeypatch.setattr(budget, "RUN_PIECES", 1)
     delay(shop.clients, 3.0, lambda _, __, call: is_a(call, "WriteRecords") and call.earlier.own)
     writing = shop.world.spawn(shop.once("write_records", s.WriteRecords([first, second], "")))
     await reach("the first write to be stored", lambda: shop.text("a"), 0.1)
@@ -170,8 +170,8 @@ async def test_the_rest_of_a_batch_does_not_land_over_a_write_that_came_between_
 @pytest.mark.parametrize("seen", [None, ""])
 @simulated()
 async def test_many_long_writes_of_one_record_go_in_short_calls(shop, monkeypatch, seen):
-    monkeypatch.setattr(stint, "HEAVY_US", 100_000)
-    monkeypatch.setattr(stint, "RUN_PIECES", 5)
+    monkeypatch.setattr(budget, "HEAVY_US", 100_000)
+    monkeypatch.setattr(budget, "RUN_PIECES", 5)
     calls, versions = watch_calls(shop.clients, "WriteRecords"), [chinese(n, 5) for n in range(4)]
     reply = await shop.once("write_records", s.WriteRecords([record("a", *texts) for texts in versions], seen))
     assert [result.status for result in reply.results] == ["stored"] * 4
@@ -332,7 +332,7 @@ def test_a_batch_of_tickets_full_of_links_goes_in_short_calls():
 
 
 def test_a_batch_that_outlasts_the_clients_patience_gets_further_at_each_try(monkeypatch):
-    monkeypatch.setattr(stint, "HEAVY_US", 0)
+    monkeypatch.setattr(budget, "HEAVY_US", 0)
 
     @scenario(nodes=1, builtin_workers=False)
     async def script(clients):

@@ -8,7 +8,7 @@ from efface.api import schemas as s
 from efface.api.limits import SOURCES
 from efface.base.errors import Refused
 from efface.engine.lineage import encoding
-from efface.shard.writes import artifacts, inheriting, stint
+from efface.shard.writes import artifacts, budget, inheriting
 from tests.set_up import need
 from tests.simulation.plain import summary
 from tests.simulation.scripted import simulated
@@ -38,7 +38,7 @@ async def roll_up(shop, groups, each):
 
 
 def test_many_children_of_a_rollup_go_in_short_calls_and_an_erasure_takes_them_all(monkeypatch):
-    monkeypatch.setattr(stint, "HEAVY_US", 10_000)
+    monkeypatch.setattr(budget, "HEAVY_US", 10_000)
 
     @simulated(nodes=1)
     async def script(shop):
@@ -103,7 +103,7 @@ async def test_a_parent_that_changes_between_two_steps_is_inherited_from_as_it_i
 
     async def gather_then_change(inheritance, slice_):
         await gather(inheritance, slice_)
-        if inheritance.effort_us and not changed:
+        if inheritance.cost_us and not changed:
             changed.append(await post(shop, "parent", ["r2"]))
 
     monkeypatch.setattr(inheriting.Inheritance, "gather", gather_then_change)

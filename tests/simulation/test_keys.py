@@ -151,7 +151,7 @@ def is_in_memory(clients, machine, record):
     return any(word in words for word in inspection.arena_words(machine))
 
 
-@pytest.mark.parametrize("cut", ["node", "steward", "node with a stuck steward"])
+@pytest.mark.parametrize("cut", ["node", "coordinator", "node with a stuck coordinator"])
 def test_a_node_that_is_out_of_touch_drops_its_index_before_it_is_revoked_and_comes_back(cut):
     @scenario(evict_after_s=10.0)
     async def run(clients):
@@ -162,13 +162,13 @@ def test_a_node_that_is_out_of_touch_drops_its_index_before_it_is_revoked_and_co
         def is_cut(sender, to):
             return any(end.node == "n3" and cut.split()[0] in ("node", end.role) for end in (sender, to))
 
-        machine.ends[Address("n3", "steward")].process.pauses += "stuck" in cut
+        machine.ends[Address("n3", "coordinator")].process.pauses += "stuck" in cut
         with Faults(clients).cut(is_cut):
             while not world.etcd.state.nodes["n3"].revoked_at:
                 await asyncio.sleep(0.01)
             assert not is_in_memory(clients, machine, record)
             with pytest.raises(Unavailable):
-                await machine.ends[Address("n3", "store")].call(Address("n3", "steward"), GetDataKey(), 1.0)
+                await machine.ends[Address("n3", "store")].call(Address("n3", "coordinator"), GetDataKey(), 1.0)
 
     run()
 

@@ -75,7 +75,7 @@ def test_a_burst_shares_entries_announcements_and_the_bundle_within_the_limit_on
         assert took_s[990] < 0.075 and entries < 260
         assert calls["log", "AppendToBundle"] + calls["serve", "AwaitBundle"] <= entries
         assert calls["log", "Announce"] + calls["serve", "Announce"] <= 3 * entries
-        assert calls["store", "Follow"] + calls["serve", "Follow"] + calls["steward", "Follow"] < 5 * entries
+        assert calls["store", "Follow"] + calls["serve", "Follow"] + calls["coordinator", "Follow"] < 5 * entries
 
     script()
 
@@ -87,7 +87,7 @@ async def test_erasures_that_are_sent_one_after_another_wait_for_nothing(shop):
 
 
 @simulated(**SHAPE)
-async def test_an_erasure_is_announced_by_its_server_if_the_hub_cannot(shop):
+async def test_an_erasure_is_announced_by_its_server_if_the_log_appender_cannot(shop):
     await shop.store(record("a", "secret", who="ada"))
     delay(shop, NEVER_S, lambda sender, _, call: sender.role == "log" and is_a(call, "Witness"))
     meter = Meter(shop.world)

@@ -25,7 +25,7 @@ async def test_a_notice_of_any_process_shows_on_every_node_until_it_is_cleared(c
     for notices in stores:
         notices.problem("flood", "the cellar is flooded")
     assert await shown() == (False, ["n7: the cellar is flooded"], ["n2, n6: the cellar is damp"])
-    stats = await machine.ends[Address("n7", "steward")].handlers[Stats](Stats())
+    stats = await machine.ends[Address("n7", "coordinator")].handlers[Stats](Stats())
     assert stats['efface_problems{name="flood"}'] == 1
     for notices in stores:
         notices.clear("flood")

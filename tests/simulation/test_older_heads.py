@@ -6,8 +6,8 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from efface.cluster.control.snapshots import CUSTODIAN
-from efface.snapshots import custody
-from efface.snapshots.taking import Taking
+from efface.snapshots.erase import custody
+from efface.snapshots.take.taking import Taking
 from tests.set_up import need
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.plain import record, summary

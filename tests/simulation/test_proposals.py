@@ -9,7 +9,7 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Propose
-from efface.cluster.control.hubs import FORWARD_S
+from efface.cluster.control.log_appenders import FORWARD_S
 from efface.cluster.control.proposals import PROPOSAL_BYTES, PROPOSAL_S
 from tests.simulation.scenarios import NEVER_S, delay, is_a, scenario, write
 
@@ -29,12 +29,12 @@ def logged(world):
 
 async def propose(world, node, *commands):
     process, service = world.machines[node].services[0]
-    await asyncio.wait([proposing := world.loop.start(process, service.mirror.propose(*commands))])
+    await asyncio.wait([proposing := world.loop.start(process, service.follower.propose(*commands))])
     return proposing.result()
 
 
 @pytest.mark.parametrize("late_s", [FORWARD_S + 0.1, 3, 30])
-def test_a_copy_that_the_hub_gets_late_is_not_appended_again(late_s):
+def test_a_copy_that_the_log_appender_gets_late_is_not_appended_again(late_s):
     @scenario()
     async def script(clients):
         delay(clients, late_s, lambda _, __, call: carries(call, "Forward", b"once"))
@@ -46,7 +46,7 @@ def test_a_copy_that_the_hub_gets_late_is_not_appended_again(late_s):
 
 
 @scenario()
-async def test_a_proposal_that_the_hub_appended_and_did_not_confirm_is_not_appended_again(clients):
+async def test_a_proposal_that_the_log_appender_appended_and_did_not_confirm_is_not_appended_again(clients):
     world = clients.world
     await asyncio.sleep(1)
     world.wires.cuts.append(lambda sender, to: (sender, to) == (Address("n1", "log"), Address("n2", "log")))
@@ -68,7 +68,7 @@ async def test_an_append_whose_reply_is_lost_is_not_repeated(clients):
 
 
 @scenario()
-async def test_a_copy_that_the_hub_gets_after_its_proposer_has_given_up_is_dropped(clients):
+async def test_a_copy_that_the_log_appender_gets_after_its_proposer_has_given_up_is_dropped(clients):
     world = clients.world
     await asyncio.sleep(1)
     delay(clients, PROPOSAL_S + 3, lambda _, __, call: carries(call, "Forward", b"late"))
@@ -91,7 +91,7 @@ async def test_a_proposal_that_reaches_its_own_log_process_after_the_time_out_is
 
 
 @scenario()
-async def test_a_snapshot_stays_whose_deletion_was_refused_while_the_hub_was_paused(clients):
+async def test_a_snapshot_stays_whose_deletion_was_refused_while_the_log_appender_was_paused(clients):
     world = clients.world
     await write(clients)
     snapshot = (await world.ask("create_snapshot")).id
@@ -110,7 +110,7 @@ async def test_a_snapshot_stays_whose_deletion_was_refused_while_the_hub_was_pau
     assert world.etcd.state.snapshots.is_ready(snapshot)
 
 
-@pytest.mark.parametrize("node", ["n1", "n2"], ids=["at the hub", "elsewhere"])
+@pytest.mark.parametrize("node", ["n1", "n2"], ids=["at the log appender", "elsewhere"])
 def test_a_proposal_that_no_entry_can_hold_fails_alone(node):
     @scenario()
     async def script(clients):

@@ -317,7 +317,7 @@ async def test_a_node_that_reads_past_the_recovery_of_a_lost_cluster_founds_noth
     await recover(clients)
     for _ in range(8):  # pages of the log, between the recovery and the restore
         process, service = world.machines["n7"].services[0]
-        await world.loop.start(process, insist(partial(service.mirror.propose, c.Note(bytes(900_000), []))))
+        await world.loop.start(process, insist(partial(service.follower.propose, c.Note(bytes(900_000), []))))
     snapshot = await take_snapshot(clients)
     destroy(world)
     world.etcds.clear()

@@ -62,7 +62,7 @@ async def test_a_node_that_has_missed_a_removal_gives_the_removed_node_no_key_sh
     async def gets_a_share():
         removed = world.machines["n6"].ends[Address("n6", "supervisor")]
         calls = (GetShare(bytes.fromhex(name)) for name in lagging.disk.listdir(FOLDER))
-        return any([await attempt(removed.call(Address("n5", "steward"), call, 1.0)) for call in calls])
+        return any([await attempt(removed.call(Address("n5", "coordinator"), call, 1.0)) for call in calls])
 
     need(await gets_a_share(), "a member to get a share")
     await shop.ask("remove_node", id="n6")

@@ -4,7 +4,7 @@ import asyncio
 
 from efface.api import schemas as s
 from efface.proof.custody import Clean
-from efface.snapshots.custody import ArchiveCustodian
+from efface.snapshots.erase.custody import ArchiveCustodian
 from tests.simulation.plain import Plain, record, summary
 from tests.simulation.scenarios import scenario
 

@@ -102,7 +102,7 @@ async def test_every_node_answers_again_after_a_fork_that_lost_many_entries(clie
             log.pauses += 1
         world.etcd.restore(backup)
         world.loop.resume(world.machines["n3"].ends[lagging].process)
-        await world.loop.start(process, insist(service.mirror.propose))
+        await world.loop.start(process, insist(service.follower.propose))
     for log in logs:
         world.loop.resume(log)
     await asyncio.sleep(20)

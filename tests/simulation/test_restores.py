@@ -60,7 +60,7 @@ async def test_every_erasure_that_was_acknowledged_is_kept_and_no_status_goes_ba
 async def lengthen_the_log(clients, entries: int) -> None:
     process, service = clients.world.machines["n1"].services[0]
     for _ in range(entries):
-        await clients.world.loop.start(process, insist(service.mirror.propose))
+        await clients.world.loop.start(process, insist(service.follower.propose))
 
 
 @scenario()

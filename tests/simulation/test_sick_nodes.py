@@ -48,7 +48,7 @@ async def completes(world, erasure, node, within_s):
 def ailment(clients, kind):
     world = clients.world
     if kind.startswith("undiallable"):
-        roles = kind.split()[1:] or ("supervisor", "log", "steward", "store", "serve")
+        roles = kind.split()[1:] or ("supervisor", "log", "coordinator", "store", "serve")
         delay(clients, NEVER_S, lambda sender, to, _: sender.node != to.node == "n1" and to.role in roles)
         yield
         world.wires.taps.clear()
@@ -70,10 +70,10 @@ def ailment(clients, kind):
         ("undiallable", "other nodes cannot dial it"),
         ("undiallable store", r"other nodes cannot dial it \(its ports for store\)"),
         ("log", "its log process is stuck"),
-        ("steward", "its steward process is stuck"),
+        ("coordinator", "its coordinator process is stuck"),
         ("store", "its store process is stuck"),
         ("serve", "its serve process is stuck"),
-        ("supervisor", "its warden process is stuck"),
+        ("supervisor", "its etcd manager process is stuck"),
         ("no log", "it gets no more of the control log"),
     ],
 )
@@ -190,7 +190,7 @@ async def test_the_cluster_is_not_healthy_while_no_round_succeeds(clients):
 @scenario()
 async def test_the_cluster_is_not_healthy_while_the_control_log_cannot_be_written(clients):
     world = clients.world
-    world.wires.cuts.append(lambda one, to: to.role == "supervisor" and one.role != "steward")
+    world.wires.cuts.append(lambda one, to: to.role == "supervisor" and one.role != "coordinator")
     assert await attempt(erase_through(clients, "n2")) is None
     await asyncio.sleep(2.0)
     assert "cannot write to the control log" in " ".join((await world.ask("cluster", node="n3")).problems)

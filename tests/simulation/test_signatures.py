@@ -86,8 +86,8 @@ async def test_a_receipt_for_an_absent_node_by_another_completes_nothing(clients
 
         async def forge():
             clean = [Clean(0, service.state.position)]
-            receipt = signer_of(service.mirror).receipt("n3", "node", state.nodes["n3"].incarnation, clean, 1)
-            await service.mirror.propose(c.Receipted(receipt, state.nodes["n3"].boot, {}))
+            receipt = signer_of(service.follower).receipt("n3", "node", state.nodes["n3"].incarnation, clean, 1)
+            await service.follower.propose(c.Receipted(receipt, state.nodes["n3"].boot, {}))
 
         forging = world.loop.start(process, forge())
         await asyncio.wait([forging])
@@ -106,7 +106,7 @@ async def test_a_member_cannot_speak_for_another(clients):
             await service.env.net.call(Address("n2", role), call, 5)
 
     for role, call in (
-        ("steward", Heartbeat("n3")),
+        ("coordinator", Heartbeat("n3")),
         ("log", Forward([c.Swept("n3", 1)], 0, 1, 0.0)),
         ("log", Forward([c.Restarted("n3", 1, True)], 0, 1, 0.0)),
     ):

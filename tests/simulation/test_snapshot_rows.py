@@ -10,7 +10,8 @@ from efface.api import schemas as s
 from efface.base.tasks import insist
 from efface.cluster.control import commands as c
 from efface.erasure import driver
-from efface.snapshots import custody, slices
+from efface.snapshots import slices
+from efface.snapshots.erase import custody
 from tests.simulation import test_lost_shards as lost
 from tests.simulation import test_moves as moves
 from tests.simulation.archive import places_of, words_in_snapshots

@@ -150,11 +150,11 @@ async def test_a_replaced_leader_does_not_report_what_its_successor_deleted(clie
 
     world.wires.taps.append(note)
     await asyncio.sleep(3)
-    steward = next(end for address, end in world.machines["n1"].ends.items() if address.role == "steward")
-    steward.process.pauses += 1
+    coordinator = next(end for address, end in world.machines["n1"].ends.items() if address.role == "coordinator")
+    coordinator.process.pauses += 1
     await insist(lambda: clients.erase(records[0], node="n2"))
     await asyncio.sleep(15)
-    world.loop.resume(steward.process)
+    world.loop.resume(coordinator.process)
     await asyncio.sleep(15)
     assert not reports
 

@@ -60,8 +60,8 @@ async def test_a_node_that_replays_the_log_never_honours_a_revoked_token(clients
             except Unavailable:
                 verdicts.append("starting")
 
-    service.mirror.on_entry.append(try_it)
-    await world.until(lambda: not service.mirror.booted, 30)
+    service.follower.on_entry.append(try_it)
+    await world.until(lambda: not service.follower.booted, 30)
     assert set(verdicts) == {"starting"}
     assert await refusal(ask_as(clients, token, "cluster", node="n3")) == "unauthorized"
 

@@ -14,7 +14,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.etcd.calls import Standing
 from efface.cluster.keys.data_key import DataKeyHolder
 from efface.erasure.custodian import NodeCustodian
-from efface.snapshots import restore
+from efface.snapshots.restore import restoration
 from efface.upgrade import replicas
 from tests.set_up import need
 from tests.simulation import inspection
@@ -283,7 +283,7 @@ async def log_subject(shop, name: str, person: str) -> None:
     tenant = digests.tenant(shop.name)
     gained = {digests.of(tenant, "record", name): digests.of(tenant, "subject", person)}
     _, service = shop.world.machines["n1"].services[0]
-    await service.mirror.propose(c.LogSubjects(tenant, gained))
+    await service.follower.propose(c.LogSubjects(tenant, gained))
 
 
 @pytest.mark.parametrize("is_erased_before", [False, True])
@@ -351,5 +351,8 @@ def test_versioning_holds_up_erasures_only_if_a_restore_of_an_earlier_release_in
         status = await shop.status_after(60, await shop.erase("ada"))
         assert (status.state == "complete") == encrypt, status.waiting_on
 
-    with patch.object(shared, "in_file", without_encrypt), patch.object(restore, "_has_only_sealed_files", cannot_tell):
+    with (
+        patch.object(shared, "in_file", without_encrypt),
+        patch.object(restoration, "_has_only_sealed_files", cannot_tell),
+    ):
         script()

@@ -33,7 +33,9 @@ async def install(clients, name, speaks):
 
 async def use_the_feature(world):
     await (
-        world.machines["n1"].ends[Address("n1", "steward")].call(Address("n1", "log"), Propose([c.AvoidShards(())]), 5)
+        world.machines["n1"]
+        .ends[Address("n1", "coordinator")]
+        .call(Address("n1", "log"), Propose([c.AvoidShards(())]), 5)
     )
 
 

@@ -21,7 +21,7 @@ async def test_a_child_is_not_refused_for_good_while_its_parent_has_no_answer(sh
         machine.holds = 1
         machine.kill(power=False)
     if is_cut:
-        monkeypatch.setattr(artifacts.Stint, "is_over", True)
+        monkeypatch.setattr(artifacts.WriteBudget, "is_over", True)
     child, grandchild = (summary(name, [], name, s.Parent(artifact=of, version=1)) for name, of in ("cp", "gc"))
     posts = s.WriteArtifacts(
         [

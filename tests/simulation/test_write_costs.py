@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from efface.engine.effort import parsing_us
+from efface.engine.cost import parsing_us
 from efface.engine.traces import Traces
 from efface.shard import calls
 from tests.fakes.disk import MemoryDisk

@@ -40,15 +40,17 @@ async def add_node(clients: Clients) -> str:
 
 
 @scenario(nodes=6)
-async def test_no_erasure_pays_for_finding_a_silent_hub_and_the_hub_is_used_again_on_its_return(clients):
-    hub, forwarded = clients.world.machines["n1"], count_calls(clients, "Forward")
-    hub.freeze()
+async def test_no_erasure_pays_for_finding_a_silent_log_appender_and_the_log_appender_is_used_again_on_its_return(
+    clients,
+):
+    appender, forwarded = clients.world.machines["n1"], count_calls(clients, "Forward")
+    appender.freeze()
     await asyncio.sleep(5)
     for _ in range(30):
         assert await seconds_to_erase(clients, "n3") < 0.1
         assert await seconds_to_erase(clients, "n6") < 0.1
         await asyncio.sleep(0.4)
-    hub.thaw()
+    appender.thaw()
     await asyncio.sleep(3)
     forwarded.clear()
     await seconds_to_erase(clients, "n6")

@@ -11,7 +11,7 @@ from aiohttp.test_utils import TestServer
 
 from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.stores.s3 import BucketStore
-from efface.snapshots import purge
+from efface.snapshots.erase import purge
 from tests.snapshots.servers import bucket_of, set_versioning
 from tests.snapshots.world import World
 

@@ -8,7 +8,7 @@ import pytest
 from efface.base.room import fits_a_backup
 from efface.bundle.stores.folder import FolderStore
 from efface.bundle.stores.objects import Full, TakenOver
-from efface.snapshots.copying import copy
+from efface.snapshots.move.copying import copy
 from tests.cluster.test_full_disks import small_disk
 from tests.fakes.objects import MemoryStore
 

@@ -3,7 +3,7 @@
 import tempfile
 
 from efface.cluster.control import commands as c
-from efface.snapshots import restore, seed
+from efface.snapshots.restore import restoration, seed
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
 
@@ -17,5 +17,5 @@ async def test_a_certificate_is_vouched_for_though_the_bundle_lacks_the_entry_th
     with tempfile.TemporaryFile() as log_file:
         seed.begin_log(log_file)
         seed.write_page(log_file, entries[:shown])
-        heads = restore._heads(shop.world.config.cluster_id, log_file)
+        heads = restoration._heads(shop.world.config.cluster_id, log_file)
     assert (head["size"], bytes.fromhex(head["root"])) in heads

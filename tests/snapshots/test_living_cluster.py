@@ -8,7 +8,7 @@ from efface import Client
 from efface.base.errors import Refused, Unavailable
 from efface.node.local import LocalCluster
 from efface.proof.check import Invalid
-from efface.snapshots import liveness
+from efface.snapshots.restore import liveness
 from tests.snapshots.living import QUICK, checked, copy_of, erase, summary, ticket, until
 from tests.snapshots.test_restore import efface, restored
 

@@ -12,11 +12,12 @@ from efface.base.digests import Digests
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind
 from efface.engine.coverage import causes
 from efface.engine.lineage.encoding import encode
-from efface.snapshots import purge, slices, verify
+from efface.snapshots import slices
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import SliceName
 from efface.snapshots.calls import Cursor
-from efface.snapshots.reach import Erased
+from efface.snapshots.erase import purge, verify
+from efface.snapshots.erase.reach import Erased
 from efface.snapshots.scrub import scrub
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import Site

@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from efface.base.config.settings import ConfigError
 from efface.bundle import succession
 from efface.bundle.tail import TAIL
-from efface.snapshots import liveness, restore, seed
+from efface.snapshots.restore import liveness, restoration, seed
 from tests.upgrade import sample
 
 
@@ -16,11 +16,11 @@ from tests.upgrade import sample
 def source(tmp_path):
     sample.unpack("e2178d0", tmp_path)
     key = load_pem_private_key((tmp_path / "recovery.key").read_bytes(), None)
-    return restore.Source(str(tmp_path / "snapshots"), str(tmp_path / "recovery/bundle"), key)
+    return restoration.Source(str(tmp_path / "snapshots"), str(tmp_path / "recovery/bundle"), key)
 
 
 async def log_of(source):
-    remains = (await restore.survey(source)).remains
+    remains = (await restoration.survey(source)).remains
     return remains.log, [raw async for page in remains.pages() for raw in page]
 
 
@@ -44,14 +44,14 @@ async def test_a_living_cluster_that_reads_no_tail_is_not_taken_over(source, tmp
         await succession.begin(bundle, pages_of(entries), generation=1)
     before = await bundle.store.get(TAIL)
     with pytest.raises(ConfigError, match="cannot shut out"):
-        await restore.restore(tmp_path / "new", ["127.0.0.1:7700"], {}, source, "take over")
+        await restoration.restore(tmp_path / "new", ["127.0.0.1:7700"], {}, source, "take over")
     assert await bundle.store.get(TAIL) == before
 
 
 async def test_an_encrypted_cluster_whose_log_does_not_say_so_leaves_no_plain_files(source, tmp_path, monkeypatch):
     monkeypatch.setattr(liveness, "sign_of_life", AsyncMock(return_value=""))
     monkeypatch.setattr(succession, "LOOK_LASTS_S", 0)
-    restored = await restore.restore(tmp_path / "new", ["127.0.0.1:7700"], {}, source)
+    restored = await restoration.restore(tmp_path / "new", ["127.0.0.1:7700"], {}, source)
     remains = restored.survey.remains
     assert "encrypt" not in remains.state.settings.values
     with (restored.nodes[0].folder / seed.LOG_FILE).open("rb") as log_file:

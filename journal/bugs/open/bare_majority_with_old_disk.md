@@ -11,7 +11,7 @@ shard's three crash, and one returns on a copy from under 200 ms before.
 ## The attempt
 
 A replica that has just loaded never answered or led until it had been compared with a peer that was in sync
-(`replication/vouching.py`, one line). Both tests below then passed. Of 56 other tests of losses, five failed, among them
+(`replication/startup_comparison.py`, one line). Both tests below then passed. Of 56 other tests of losses, five failed, among them
 `test_a_lost_shard_holds_up_only_its_own_tenants_and_loses_nothing_if_a_replica_returns`. A shard whose last replica had merely
 restarted was not searched or written again, and none of its erasures completed, though a majority was up. That trades a wrong
 answer outside the failure model for two broken promises inside it, so it was taken out.

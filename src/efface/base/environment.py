@@ -39,7 +39,7 @@ class Environment:
     metrics: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     speaks: Versions = SPOKEN
     era: Era = field(default_factory=Era)  # a node that enters another starts again
-    introduced: tuple[str, ...] = ()  # the voters as the warden knows them, for a log that may be of any age
+    introduced: tuple[str, ...] = ()  # the voters as the etcd manager knows them, for a log that may be of any age
     keeps_ending: str = ""  # the process that has ended this node's last few boots early, if any
     is_short_of_memory: Callable[[], bool] = lambda: False
     presence: Presence = field(default_factory=Presence)
@@ -83,7 +83,7 @@ class Environment:
         me, settings = self.node, self.settings
         stores = [Address(me, "store", slot) for slot in range(settings.stores)]
         servers = [Address(me, "serve", slot) for slot in range(settings.workers)]
-        return [Address(me, "log"), Address(me, "steward"), *stores, *servers]
+        return [Address(me, "log"), Address(me, "coordinator"), *stores, *servers]
 
     def store_of(self, node: str, shard: int) -> Address:
         return Address(node, "store", shard % self.settings.stores)

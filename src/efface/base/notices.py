@@ -1,4 +1,4 @@
-"""What a process has to tell the operator, and what it is told of the other nodes. Its steward asks for the one and
+"""What a process has to tell the operator, and what it is told of the other nodes. Its coordinator asks for the one and
 brings the other, and the heartbeats carry both."""
 
 import logging
@@ -13,7 +13,7 @@ from efface.base.tasks import now_s
 log = logging.getLogger(__name__)
 
 SICK = "sick"  # the name of the problem for which a node loses its roles
-BELIEVED_S = 4.0  # what a steward said before it got stuck
+BELIEVED_S = 4.0  # what a coordinator said before it got stuck
 
 
 class Notice(Struct, array_like=True, frozen=True, order=True):
@@ -26,7 +26,7 @@ MEMORY_FULL = Notice("memory_full", "its memory is nearly full", False)
 
 
 class Checkup(Call[list[Notice]]):
-    """From a node's steward to each of its processes."""
+    """From a node's coordinator to each of its processes."""
 
     unfit: tuple[str, ...]
 

@@ -33,7 +33,7 @@ _pace_of_task: ContextVar["Pace | None"] = ContextVar("pace", default=None)
 
 
 class Pace:
-    """Shared by all the background work of one process. The steward's slot follows those of the stores."""
+    """Shared by all the background work of one process. The coordinator's slot follows those of the stores."""
 
     def __init__(self, board: SharedCounters, slot: int, stores: int, cpu_s: Callable[[], float]) -> None:
         self._board, self._slot, self._stores, self._cpu_s = board, slot, stores, cpu_s

@@ -103,13 +103,13 @@ class Load:
             writer = Writer(number, self.tenants, nodes, unrecorded, reader, rng)
             tokens = TokenUser(self.tenants[0].name, nodes, unrecorded, reader, rng)
 
-            async def feel_pulse(node: int) -> None:
+            async def feel_heartbeat(node: int) -> None:
                 await nodes.send(node, [requests.CLUSTER, self.probes.search()])
 
             async def watch(watched: list[int]) -> None:
                 await asyncio.gather(
                     *(self._repeat(functools.partial(reader.read, node, self._rate_per_s), 0) for node in watched),
-                    *(self._repeat(functools.partial(feel_pulse, node), 0.5) for node in watched if number == 0),
+                    *(self._repeat(functools.partial(feel_heartbeat, node), 0.5) for node in watched if number == 0),
                 )
 
             async def follow_a_restore() -> None:

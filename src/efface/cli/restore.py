@@ -19,10 +19,10 @@ from efface.cli.output import counted, say
 from efface.cluster.control import commands as c
 from efface.cluster.control.snapshots import describe_loss
 from efface.proof.documents import rfc3339
-from efface.snapshots import restore as restoring
-from efface.snapshots.checking import Findings
 from efface.snapshots.folders.examining import Examination
-from efface.snapshots.restore import Source, Survey
+from efface.snapshots.restore import restoration as restoring
+from efface.snapshots.restore.checking import Findings
+from efface.snapshots.restore.restoration import Source, Survey
 
 
 @click.command()

@@ -239,7 +239,7 @@ class Recovery:
             tail = await succession.claim(bundle, recovers=state.bundle.generation)
             async for page in bundle.pages(tail, own.tip.position):
                 own.extend(page)
-            if own.archive.link(tail.position) != tail.link:
+            if own.local_log.link(tail.position) != tail.link:
                 raise Unavailable("the recovery bundle and the nodes hold different logs")
             commands.append(c.ClaimBundle(tail.origin, tail.generation))
         else:

@@ -14,10 +14,10 @@ import numpy as np
 
 from efface.base.disk import Disk
 from efface.base.tasks import paced
-from efface.engine.effort import STEP_US
+from efface.engine.cost import STEP_US
 from efface.engine.heads import Rows, distinct
 from efface.engine.index.batch import Fine
-from efface.engine.slice import STEP_ITEMS, Slice, effort_us
+from efface.engine.slice import STEP_ITEMS, Slice, cost_us
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.index_frames import NO_TRAINING, wants_index_frame
 from efface.engine.storage.segment import Segment
@@ -70,7 +70,7 @@ class _Loading:
         self._disk, self._metrics = slice_.context.env.disk, slice_.context.env.metrics
         self._unsourced: dict[bytes, Sequence[int]] = {}  # files are read newest first, so sources tend to come later
         self._read: list[Stored] = []  # and not yet entered
-        self._effort_us = 0
+        self._cost_us = 0
 
     async def run(self, is_doubted: bool) -> None:
         index, segments = self._index, self._store.begin_load()
@@ -110,8 +110,8 @@ class _Loading:
                 yield
             for stored in self._store.load_content(left) if isinstance(found, Framed) else [found]:
                 self._read.append(stored)
-                self._effort_us += effort_us(stored[0])
-                if self._effort_us >= 4 * STEP_US:
+                self._cost_us += cost_us(stored[0])
+                if self._cost_us >= 4 * STEP_US:
                     self._enter_read()
                     yield
         if is_last and self._read:
@@ -128,7 +128,7 @@ class _Loading:
         return [frame.key for frame in left]
 
     def _enter_read(self) -> None:
-        stored, self._read, self._effort_us = self._read, [], 0
+        stored, self._read, self._cost_us = self._read, [], 0
         self._store.note_unframed([item.head.key for item, _ in stored if wants_index_frame(item)], is_stale=False)
         self._unsourced |= self._slice.enter_loaded(stored)
         self._metrics['efface_start_items_total{from="content"}'] += len(stored)

@@ -20,8 +20,8 @@ from efface.cluster.control.model import Move, Tenant
 from efface.cluster.control.state import ClusterState
 from efface.cluster.keys.replica_keys import manifest_of
 from efface.engine.catalog import Catalog
+from efface.engine.cost import STEP_US, parsing_us
 from efface.engine.door import Door, artifact_stub, record_stub
-from efface.engine.effort import STEP_US, parsing_us
 from efface.engine.heads import Heads, Mask
 from efface.engine.index.framing import parser_of
 from efface.engine.index.writer import IndexHeap
@@ -62,7 +62,7 @@ def size_of(item: Item) -> int:
     return size
 
 
-def effort_us(item: Item, frame: IndexFrame | None = None, parsing: int | None = None) -> int:
+def cost_us(item: Item, frame: IndexFrame | None = None, parsing: int | None = None) -> int:
     """A step has room for STEP_ITEMS, or for STEP_BYTES of what needs no parsing. Coded vectors count half."""
     size = size_of(item) // 2 if frame else size_of(item)
     parsing = parsing_us(item, frame) if parsing is None else parsing
@@ -76,7 +76,7 @@ def steps(items: Sequence[Item], frames: Mapping[bytes, IndexFrame] = {}) -> Ite
         if effort >= STEP_US:
             yield slice(first, at)
             first, effort = at, 0
-        effort += effort_us(item, frames.get(item.head.key))
+        effort += cost_us(item, frames.get(item.head.key))
     yield slice(first, len(items))
 
 

@@ -1,4 +1,4 @@
-"""Calls about erasures: a steward's to its own node's stores and caches, and a serving process's to its steward."""
+"""Calls about erasures: from a coordinator to its node's stores and caches, and from serving processes to it."""
 
 from typing import Any, Generic
 
@@ -35,7 +35,7 @@ class ListIncomplete(Call[bytes]):
 
 
 class ToLedger(Call[Reply], Generic[Reply]):
-    """The steward announces its position before it answers, so no later answer by any node can be older."""
+    """The coordinator announces its position before it answers, so no later answer by any node can be older."""
 
     position: int
     tenant: bytes | None  # the only tenant that the asker may see

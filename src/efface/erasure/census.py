@@ -65,7 +65,7 @@ class Census:
         self._counted: dict[int, dict[bytes, _Count]] = {number: {} for number in store.replicas}
         self._logged: dict[int, tuple[int, Counts]] = {}  # by shard: the last debt's position and counts
         self._witness_after = dict.fromkeys(store.replicas, self._state.position)  # by shard
-        store.mirror.on_command.append(self._on_command)
+        store.follower.on_command.append(self._on_command)
 
     async def run(self) -> NoReturn:
         while True:
@@ -84,7 +84,7 @@ class Census:
         if fresh or position != debt.position:  # a purge that fails is tried again every second
             first = min((asked[0].position for asked in debt.asked.values()), default=debt.position + 1)
             exact = max(first - 1, self._witness_after[debt.shard]), debt.position
-            await log_counts(self._store.mirror, self._me, debt.shard, fresh, exact, shared, also)
+            await log_counts(self._store.follower, self._me, debt.shard, fresh, exact, shared, also)
             self._logged[debt.shard] = debt.position, counts
 
     async def _copies(self, replica: Replica, debt: Debt) -> dict[bytes, list[int]]:

@@ -26,17 +26,17 @@ RETRY_S = 1.0
 STRAGGLER_S = 5.0
 PASS_S = 3600.0
 CACHE_S = 3.0
-ERASURES_A_RECEIPT = 15_000  # and the rest of their entry; a steward completes them in one step
+ERASURES_A_RECEIPT = 15_000  # and the rest of their entry; a coordinator completes them in one step
 RECEIPTS_A_PASS = 20
 LEAST_OVERDUE_S = 120.0  # before a node is revoked for not signing: a pass takes time, however soon absent ones are
 
 
 class NodeCustodian:
-    def __init__(self, mirror: StateFollower, ledger: Ledger, signer: Signer) -> None:
-        self._mirror, self._env, self._state, self._ledger, self._signer = (
-            mirror,
-            mirror.env,
-            mirror.state,
+    def __init__(self, follower: StateFollower, ledger: Ledger, signer: Signer) -> None:
+        self._follower, self._env, self._state, self._ledger, self._signer = (
+            follower,
+            follower.env,
+            follower.state,
             ledger,
             signer,
         )
@@ -44,7 +44,7 @@ class NodeCustodian:
         self._shut_out_s: dict[int, float] = {}  # by shard: since when it has kept an erasure waiting from outside
         self._first_s: float | None = None  # when the oldest erasure that no pass has taken came
         self._last_s = self._looked_s = -RETRY_S
-        mirror.on_command.append(self._on_command)
+        follower.on_command.append(self._on_command)
         self._env.net.handle(calls.ListIncomplete, self._list_incomplete)
 
     async def run(self) -> None:
@@ -58,7 +58,7 @@ class NodeCustodian:
             self._first_s = self._last_s if self._first_s is None else self._first_s
 
     async def _list_incomplete(self, call: calls.ListIncomplete) -> bytes:
-        await self._mirror.reach(call.position)
+        await self._follower.reach(call.position)
         tally, tenants = self._ledger.tally, set(call.tenants)
         batches = chain(*tally.open.values(), *(proven.batches for proven in tally.proven))
         return b"".join(batch.digests for batch in batches if batch.tenant in tenants)
@@ -73,7 +73,7 @@ class NodeCustodian:
         self._busy.clear()
         async with asyncio.TaskGroup() as passes:
             while True:
-                await (asyncio.sleep(TICK_S) if self._ledger.tally.open else self._mirror.changed.wait(60))
+                await (asyncio.sleep(TICK_S) if self._ledger.tally.open else self._follower.changed.wait(60))
                 if self._due() and not self._state.nodes[self._env.node].stray_key:
                     self._first_s, self._looked_s = None, now_s()
                     positions, debts = self._owed()
@@ -130,14 +130,14 @@ class NodeCustodian:
         return results
 
     def _receipt(self, clean: list[Clean], through: int | None = None) -> Receipt:
-        return sign(self._mirror, self._signer, self._env.node, clean, through)
+        return sign(self._follower, self._signer, self._env.node, clean, through)
 
     async def _sign(self, positions: list[int], clean: list[Clean]) -> None:
         """One verification serves for all the receipts."""
         for position in positions:
             is_told = position <= self._ledger.tally.stages.get("verifying", 0)
             progress = [] if is_told else [c.Progress("verifying", positions[-1])]
-            await self._mirror.propose(*progress, c.Receipted(self._receipt(clean, position), self._env.boot))
+            await self._follower.propose(*progress, c.Receipted(self._receipt(clean, position), self._env.boot))
 
     def _shut_out(self) -> set[int]:
         """The shards of which this node is a holder and no member, with an erasure that all in sync have signed for."""
@@ -165,6 +165,6 @@ class NodeCustodian:
             unneeded = me not in shard.members and not is_awaited and len(shard.trusted) >= state.min_disks
             merged = me not in state.losses.unmerged.get(number, ())
             if me in shard.holders and unneeded and merged and not state.nodes[me].stray_key:
-                await self._mirror.published(state.position)
+                await self._follower.published(state.position)
                 clean = await self._discharge(calls.DropReplica, Debt(number, state.position, whole=True))
-                await self._mirror.propose(c.Release(number, shard.epoch, self._receipt(clean)))
+                await self._follower.propose(c.Release(number, shard.epoch, self._receipt(clean)))

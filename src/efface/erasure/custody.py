@@ -1,4 +1,4 @@
-"""A store process as a custodian: it purges and verifies when its steward asks, and audits itself without end."""
+"""A store process as a custodian: it purges and verifies when its coordinator asks, and audits itself without end."""
 
 import asyncio
 from typing import Literal, NamedTuple, NoReturn
@@ -36,10 +36,10 @@ class ReplicaCustodian:
     def __init__(self, store: Store) -> None:
         self._store, self._env, self._state = store, store.env, store.state
         self._census = Census(store)
-        store.mirror.on_command.append(self._on_command)
+        store.follower.on_command.append(self._on_command)
         self._stages: dict[str, int] = {}  # how far each is known to have begun
         self._env.net.handle(calls.DischargeReplica, lambda call: self._env.pace.run_purge(self._discharge(call)))
-        self._preparation = Preparation(store.mirror)
+        self._preparation = Preparation(store.follower)
         FormerReplicaCustodian(store)
         ReachedRecords(store)
 
@@ -58,7 +58,7 @@ class ReplicaCustodian:
             self._stages[command.stage] = max(self._stages.get(command.stage, 0), command.position)
 
     async def _discharge(self, call: calls.DischargeReplica) -> Clean:
-        await self._store.mirror.reach(call.position)
+        await self._store.follower.reach(call.position)
         return await discharge(self._env, self, call.debt)
 
     def _progress(self, stage: Literal["purging", "verifying"], debt: Debt) -> list[c.Command]:
@@ -69,7 +69,7 @@ class ReplicaCustodian:
         await asyncio.sleep(SHORT_VERIFICATION_S)
         if commands := self._progress("verifying", debt):
             self._stages["verifying"] = debt.position
-            await attempt(self._store.mirror.propose(*commands))
+            await attempt(self._store.follower.propose(*commands))
 
     def _replica(self, shard: int, term: int | None = None) -> Replica:
         """Only a replica in sync knows every subject of every record, so only it can vouch for an erasure.
@@ -172,7 +172,7 @@ class FormerReplicaCustodian:
         self._env.net.handle(calls.DropReplica, self._discharge)
 
     async def _discharge(self, call: calls.DropReplica) -> Clean:
-        await self._store.mirror.reach(call.position)
+        await self._store.follower.reach(call.position)
         return await discharge(self._env, self, call.debt)
 
     def _replica(self, debt: Debt) -> Replica:

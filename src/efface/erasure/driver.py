@@ -1,6 +1,6 @@
 """The one way from a debt to a receipt, for every holder of copies: mark, purge, verify, sign.
 
-`discharge` runs in the process that can reach the copies, and `sign` in the steward. Nothing that the purge says or
+`discharge` runs in the process that can reach the copies, and `sign` in the coordinator. Nothing that the purge says or
 does is handed to the verifier, so a purge that skips any step gets no receipt.
 """
 
@@ -56,17 +56,17 @@ def report(env: Environment, shard: int, leftovers: Leftovers) -> None:
 
 
 def sign(
-    mirror: StateFollower, signer: Signer, custodian: str, clean: Sequence[Clean], through: int | None = None
+    follower: StateFollower, signer: Signer, custodian: str, clean: Sequence[Clean], through: int | None = None
 ) -> Receipt:
     """For this node, or for the snapshots. What is clean through a position is so `through` any before it."""
     kind, incarnation = (
-        ("snapshots", 0) if custodian == CUSTODIAN else ("node", mirror.state.nodes[custodian].incarnation)
+        ("snapshots", 0) if custodian == CUSTODIAN else ("node", follower.state.nodes[custodian].incarnation)
     )
-    return signer.receipt(custodian, kind, incarnation, clean, mirror.env.wall_ms(), through)
+    return signer.receipt(custodian, kind, incarnation, clean, follower.env.wall_ms(), through)
 
 
 async def log_counts(
-    mirror: StateFollower,
+    follower: StateFollower,
     custodian: str,
     shard: int,
     counts: Counts,
@@ -77,5 +77,5 @@ async def log_counts(
     """Any number of them. The commands `also` share the last one's entry."""
     *ahead, last = list(in_parts(counts.items(), COUNTS_BYTES)) or [[]]
     for part in ahead:
-        await mirror.propose(c.Counted(custodian, shard, dict(part)))
-    await mirror.propose(c.Counted(custodian, shard, dict(last), exact, shared or {}), *also)
+        await follower.propose(c.Counted(custodian, shard, dict(part)))
+    await follower.propose(c.Counted(custodian, shard, dict(last), exact, shared or {}), *also)

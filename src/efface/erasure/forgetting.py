@@ -24,7 +24,7 @@ async def forget_erased_people(store: Store) -> None:
         if due := [(replica, one) for replica, one in store.slices() if one.catalog.naming_stubs]:
             position = store.state.position
             call = calls.ListIncomplete(position, list({slice_.tenant: None for _, slice_ in due}))
-            incomplete = set(unpack(await env.net.call(Address(env.node, "steward"), call, ASK_S)))
+            incomplete = set(unpack(await env.net.call(Address(env.node, "coordinator"), call, ASK_S)))
             for replica, slice_ in due:
                 await attempt(env.pace.run(_forget(replica, slice_, position, incomplete)))
 

@@ -27,14 +27,14 @@ class Cosign(Call[SignedHead]):
 
 
 class Notary:
-    def __init__(self, mirror: StateFollower, log: MerkleLog, signer: Signer, is_away: Callable[[str], bool]) -> None:
-        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+    def __init__(self, follower: StateFollower, log: MerkleLog, signer: Signer, is_away: Callable[[str], bool]) -> None:
+        self._follower, self._env, self._state = follower, follower.env, follower.state
         self._log, self._signer, self._is_away = log, signer, is_away
         self._latest: SignedHead | None = None
         self._env.net.handle(Cosign, self._cosign)
 
     async def _cosign(self, call: Cosign) -> SignedHead:
-        await self._mirror.reach(call.position)
+        await self._follower.reach(call.position)
         if call.size > self._log.size:
             raise Unavailable("this node's log of completions is shorter")
         return certificate.head_at(call.size, self._log, self._signer)
@@ -81,4 +81,4 @@ class Notary:
         raise Unavailable("a certificate needs the signatures of two nodes, and no other node that stays gives one now")
 
     async def _ask(self, node: str, call: Cosign) -> SignedHead:
-        return await self._env.net.call(Address(node, "steward"), call, ASK_S)
+        return await self._env.net.call(Address(node, "coordinator"), call, ASK_S)

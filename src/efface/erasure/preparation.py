@@ -19,8 +19,8 @@ class PrepareFor(Call[int]):
 
 
 class Preparation:
-    def __init__(self, mirror: StateFollower) -> None:
-        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+    def __init__(self, follower: StateFollower) -> None:
+        self._follower, self._env, self._state = follower, follower.env, follower.state
         self._env.net.handle(PrepareFor, self._prepare_for)
 
     async def prepare(self, debt: Debt) -> None:
@@ -31,13 +31,13 @@ class Preparation:
             if not (others := [node for node in shard.trusted if node not in (env.node, shard.primary)]):
                 raise
             call = PrepareFor(self._state.position, debt)
-            await self._mirror.reach(await env.net.call(env.store_of(others[0], debt.shard), call, PRIMARY_S))
+            await self._follower.reach(await env.net.call(env.store_of(others[0], debt.shard), call, PRIMARY_S))
 
     async def _prepare_for(self, call: PrepareFor) -> int:
-        await self._mirror.reach(call.position)
+        await self._follower.reach(call.position)
         await self._ask_primary(call.debt)
         return self._state.position
 
     async def _ask_primary(self, debt: Debt) -> None:
-        await flush(self._mirror, debt.shard)
-        await ask_primary(self._mirror, debt.shard, LogReached, b"", debt.position, debt.erasures)
+        await flush(self._follower, debt.shard)
+        await ask_primary(self._follower, debt.shard, LogReached, b"", debt.position, debt.erasures)

@@ -72,17 +72,17 @@ _COLUMNS = ", ".join(Row._fields).replace("batch,", "id,")
 class StatusQueries:
     def __init__(
         self,
-        mirror: StateFollower,
+        follower: StateFollower,
         ledger: Ledger,
         signer: Signer,
         is_away: Callable[[str], bool],
         is_lost: Callable[[int], bool],
     ) -> None:
-        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+        self._follower, self._env, self._state = follower, follower.env, follower.state
         self._ledger, self._db, self._signer, self._is_away = ledger, ledger.book.db, signer, is_away
         self._is_lost = is_lost
-        self._announcer = Announcer(mirror.env, mirror.state)
-        self._notary = Notary(mirror, ledger.book.merkle, signer, is_away)
+        self._announcer = Announcer(follower.env, follower.state)
+        self._notary = Notary(follower, ledger.book.merkle, signer, is_away)
         self._erasure_cursors = Cursors("erasures", self._erasure_at)
         self._event_cursors = Cursors("events", self._event_at)
         self._env.net.handle(calls.MayHaveLost, self._may_have_lost)
@@ -100,14 +100,14 @@ class StatusQueries:
 
     def _answer(self, kind: type[Asked], read: Callable[[Asked], object]) -> None:
         async def handle(call: Asked) -> object:
-            await self._mirror.reach(call.position)
+            await self._follower.reach(call.position)
             answer = await found if isawaitable(found := read(call)) else found
             position = self._state.position
             newest = self._newest_shown(call)
             newest_erasure = self._newest_blocked(call, newest)
             await self._announcer.announce(position)
-            await self._mirror.bundled(newest if self._state.bundle.shared else position)
-            await self._mirror.unrivalled(newest_erasure)
+            await self._follower.bundled(newest if self._state.bundle.shared else position)
+            await self._follower.unrivalled(newest_erasure)
             return answer
 
         self._env.net.handle(kind, handle)
@@ -160,7 +160,7 @@ class StatusQueries:
         return self._env.sealer.open_name(self._state.tenants[tenant].sealed_name)
 
     async def _may_have_lost(self, call: calls.MayHaveLost) -> tuple[bool, int | None]:
-        await self._mirror.reach(call.position)
+        await self._follower.reach(call.position)
         assert call.tenant
         return self._ledger.is_bereft(call.tenant), self._ledger.doubted_after(call.tenant)
 

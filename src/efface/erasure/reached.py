@@ -51,7 +51,7 @@ class ReachedRecords:
 
     async def _propose(self, primary: Primary, commands: list[c.Command]) -> None:
         async with self._proposing:
-            await primary.mirror.propose(*commands)
+            await primary.follower.propose(*commands)
 
 
 async def _reached(primary: Primary, tenant: bytes, targets: bytes, done: int) -> dict[bytes, int]:

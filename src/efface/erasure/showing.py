@@ -13,18 +13,18 @@ GAP_S = 0.05
 STAGE_S = 1.0  # a stage waits so long for the completion, since a small purge can show them all at once
 
 
-async def note_bundled(mirror: StateFollower, ledger: Ledger) -> NoReturn:
-    state, me = mirror.state, mirror.env.node
+async def note_bundled(follower: StateFollower, ledger: Ledger) -> NoReturn:
+    state, me = follower.state, follower.env.node
 
     async def note() -> None:
         position = state.position
-        await mirror.bundled(position)
-        await mirror.propose(c.Bundled(position))
+        await follower.bundled(position)
+        await follower.propose(c.Bundled(position))
 
     while True:
-        await mirror.wait_until(lambda: ledger.unshown and me in state.control)
+        await follower.wait_until(lambda: ledger.unshown and me in state.control)
         turn = state.control.index(me)
-        await attempt(mirror.changed.until(lambda: ledger.tally.proven, STAGE_S, "nothing is complete yet"))
+        await attempt(follower.changed.until(lambda: ledger.tally.proven, STAGE_S, "nothing is complete yet"))
         oldest = ledger.unshown
         await asyncio.sleep(GAP_S + TURN_S * turn)
         if oldest and ledger.unshown == oldest:

@@ -1,4 +1,4 @@
-"""A steward's signer: its node's own key, under the endorsement that the log holds for it."""
+"""A coordinator's signer: its node's own key, under the endorsement that the log holds for it."""
 
 from efface.base.config.settings import Admission
 from efface.base.errors import Unavailable
@@ -7,15 +7,15 @@ from efface.cluster.control.follower import StateFollower
 from efface.proof.receipt import Signer, shared_admission
 
 
-def signer_of(mirror: StateFollower) -> Signer:
-    env, config = mirror.env, mirror.env.config
+def signer_of(follower: StateFollower) -> Signer:
+    env, config = follower.env, follower.env.config
     entries = local_log.LocalLog(env.open_database(local_log.DATABASE))
     shared = config.cluster_signing_key and shared_admission(
         config.cluster_id, config.cluster_signing_key, config.node_signing_key
     )
 
     def admission() -> Admission:
-        known = mirror.state.admissions
+        known = follower.state.admissions
         if found := known.members.get(env.node) if known.authority else shared:
             return found
         raise Unavailable("the log has not admitted this node's key")

@@ -41,9 +41,9 @@ class Gate:
     - It reads no clock, and where it cannot tell it is not open.
     """
 
-    def __init__(self, mirror: StateFollower) -> None:
-        env = mirror.env
-        self._state, self._board, self._node, self._stores = mirror.state, env.board, env.node, env.settings.stores
+    def __init__(self, follower: StateFollower) -> None:
+        env = follower.env
+        self._state, self._board, self._node, self._stores = follower.state, env.board, env.node, env.settings.stores
 
     def check(self, at: ReadIndex, tenant: Tenant, shard: int) -> Verdict:
         return self._verdict(self._standing(at, shard), tenant, shard)

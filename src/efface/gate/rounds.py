@@ -51,8 +51,8 @@ class _Round:
 
 
 class Rounds:
-    def __init__(self, mirror: StateFollower) -> None:
-        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+    def __init__(self, follower: StateFollower) -> None:
+        self._follower, self._env, self._state = follower, follower.env, follower.state
         self._loop = asyncio.get_running_loop()
         self._marks = Marks.of(self._env)
         self._urgent: list[Callback] = []
@@ -69,7 +69,7 @@ class Rounds:
         self._failed: dict[str, bool] = {}  # those whose last call failed, and whether another is under way
         self.head = 0  # the highest position that a round has learnt
         self.succeeded_s: float | None = None
-        mirror.on_entry.append(self._entry_applied)
+        follower.on_entry.append(self._entry_applied)
 
     def when_fresh(self, callback: Callback, urgent: bool = False) -> None:
         """Calls back, after a round that begins after this call: with its read index, or None if it failed."""
@@ -168,7 +168,7 @@ class Rounds:
         if self._state.position >= this.head:
             self._applied(this)
         else:
-            self._mirror.chase(this.head)
+            self._follower.chase(this.head)
             this.timer = self._loop.call_later(CATCH_UP_S, self._end, this, False)
 
     def _entry_applied(self) -> None:
@@ -184,7 +184,7 @@ class Rounds:
                 replaced = (
                     self._state.bundle.shared and self._env.uptime_s() >= self._env.board.look_ends_s()
                 )  # perhaps
-                fresh = self._mirror.booted and not replaced and all(map(self._marks.is_ours, this.marks))
+                fresh = self._follower.booted and not replaced and all(map(self._marks.is_ours, this.marks))
             finally:  # that reads the disk, and a round that never ended would hold up every later one
                 self._end(this, fresh)
         else:  # later announcements may have gone to the new control nodes alone

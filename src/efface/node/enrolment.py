@@ -1,4 +1,4 @@
-"""Carries the roll of members from the log to the warden, the disk and etcd, and stops a node that is off it."""
+"""Carries the roll of members from the log to the etcd manager, the disk and etcd, and stops a node that is off it."""
 
 import asyncio
 import logging
@@ -22,7 +22,7 @@ log = logging.getLogger(__name__)
 
 
 class Enrol(Call[None]):
-    """To the warden, which follows no log."""
+    """To the etcd manager, which follows no log."""
 
     own_node_only = True
     roll: Roll
@@ -38,7 +38,7 @@ async def report_roll(network: TcpNetwork, node: str) -> None:
 
 
 def keep_roll(network: TcpNetwork, config: NodeConfig) -> None:
-    """In the warden."""
+    """In the etcd manager."""
     turn = asyncio.Lock()
 
     def store(roll: Roll) -> None:
@@ -59,13 +59,13 @@ def keep_roll(network: TcpNetwork, config: NodeConfig) -> None:
 
 
 async def report_dismissal(network: TcpNetwork, node: str) -> None:
-    """In the steward, which calls every node. It is for one that was down or cut off during its own removal."""
+    """In the coordinator, which calls every node. It is for one that was down or cut off during its own removal."""
     await _withdrawn(network)
     await insist(partial(network.call, Address(node, "supervisor"), Enrol(Roll(withdrawn={node: b""})), 10.0))
 
 
 async def leave_once_withdrawn(network: TcpNetwork, config: NodeConfig) -> None:
-    """In the warden, which is the last process to be stopped, so that nothing writes while it wipes."""
+    """In the etcd manager, which is the last process to be stopped, so that nothing writes while it wipes."""
     await _withdrawn(network)
     stop_node()
     try:

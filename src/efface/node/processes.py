@@ -31,7 +31,7 @@ from efface.server import console
 from efface.server.http import server as http
 from efface.server.http.balancing import Siblings
 from efface.server.service import NodeService
-from efface.snapshots import seed
+from efface.snapshots.restore import seed
 
 log = logging.getLogger(__name__)
 
@@ -67,7 +67,7 @@ async def run(context: Context) -> None:
     gc.freeze()
     gc.set_threshold(20_000, 20, 1000)
     beside = [enrolment.report_roll(network, me.node)] if me.role == "log" else []
-    beside += [enrolment.report_dismissal(network, me.node)] if me.role == "steward" else []
+    beside += [enrolment.report_dismissal(network, me.node)] if me.role == "coordinator" else []
     beside += [trim_after_growth(env.disk)] if me.role != "store" else []
     try:
         await together(_run_role(context, env), *beside)
@@ -95,8 +95,8 @@ async def _run_role(context: Context, env: Environment) -> None:
                         env.net.learn(member.name, member.host, member.port)
 
             await roles.run_log(env, store, context.disk_is_current, follow_control)
-        case "steward":
-            await roles.run_steward(env, on_removed=enrolment.stop_node)
+        case "coordinator":
+            await roles.run_coordinator(env, on_removed=enrolment.stop_node)
         case "store":
             index = IndexHeap(context.arena_fd, slot, env.disk.run)
             await together(roles.run_store(env, index), trim_after_growth(env.disk, index.heap.trim))

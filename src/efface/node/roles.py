@@ -54,7 +54,7 @@ from efface.shard.spread.moving import Mover
 from efface.shard.store import Store
 from efface.snapshots.leader import SnapshotLeader
 from efface.snapshots.replicas import SnapshotService
-from efface.upgrade import coordinator, replicas
+from efface.upgrade import passes, replicas
 
 CHECKPOINT_S = 10.0
 
@@ -85,7 +85,7 @@ async def run_log(
     await together(every(1.0, show_state), following, witness.run(), recovery.run(), revocations.run())
 
 
-async def run_steward(
+async def run_coordinator(
     env: Environment,
     open_store: Callable[[str], ObjectStore] = places.open_store,
     on_removed: Callable[[], None] = lambda: None,
@@ -94,15 +94,15 @@ async def run_steward(
     await StateFollower.open(env)  # the log process deals with a corrupt database before any other opens one
     erasures = book.LedgerStore(env.open_database(book.DATABASE), config.cluster_id)
     saved = erasures.last_checkpoint()
-    mirror = StateFollower(env, ClusterState.decode(saved[0]) if saved else ClusterState())
-    ledger = Ledger(mirror.state, msgspec.msgpack.decode(saved[1], type=Tally) if saved else Tally(), erasures)
-    mirror.on_command.append(ledger.apply)
-    signer = signer_of(mirror)
-    health, keeper = Health(mirror), Keeper(mirror)
-    vault = Vault(mirror, lambda: health.leads)
-    overseer, lost = Overseer(mirror, health, ledger, vault), LostShards(mirror, health, ledger, vault)
-    inquiries = StatusQueries(mirror, ledger, signer, health.is_away, lost.has)
-    supervisor, checkpointed = Address(env.node, "supervisor"), mirror.state.position
+    follower = StateFollower(env, ClusterState.decode(saved[0]) if saved else ClusterState())
+    ledger = Ledger(follower.state, msgspec.msgpack.decode(saved[1], type=Tally) if saved else Tally(), erasures)
+    follower.on_command.append(ledger.apply)
+    signer = signer_of(follower)
+    health, keeper = Health(follower), Keeper(follower)
+    vault = Vault(follower, lambda: health.leads)
+    overseer, lost = Overseer(follower, health, ledger, vault), LostShards(follower, health, ledger, vault)
+    inquiries = StatusQueries(follower, ledger, signer, health.is_away, lost.has)
+    supervisor, checkpointed = Address(env.node, "supervisor"), follower.state.position
 
     async def stats(_: Stats) -> dict[str, float]:
         found = dict(env.metrics) | inquiries.gauges() | {"efface_cluster_healthy": float(overseer.describe().healthy)}
@@ -115,30 +115,30 @@ async def run_steward(
         return found
 
     async def proven_through(call: ProvenThrough) -> int:
-        await mirror.reach(call.position)
+        await follower.reach(call.position)
         return ledger.proven_through
 
     async def checkpoint() -> None:
         nonlocal checkpointed
-        if checkpointed < mirror.state.position:
-            checkpointed = mirror.state.position
-            erasures.checkpoint(mirror.state.encode(), msgspec.msgpack.encode(ledger.tally))
+        if checkpointed < follower.state.position:
+            checkpointed = follower.state.position
+            erasures.checkpoint(follower.state.encode(), msgspec.msgpack.encode(ledger.tally))
 
     async def hold_key_until_removed() -> None:
-        await DataKeyHolder(mirror, vault).run(lambda: health.in_touch)
+        await DataKeyHolder(follower, vault).run(lambda: health.in_touch)
         await overseer.left_etcd()
         on_removed()
 
     async def once_upgrading() -> None:
-        await coordinator.begin(mirror, erasures)
+        await passes.begin(follower, erasures)
         await together(
-            NodeCustodian(mirror, ledger, signer).run(),
-            SnapshotLeader(mirror, ledger, vault, signer, open_store).run(),
-            keep_up(env, upgrading=partial(coordinator.finish, mirror)),
+            NodeCustodian(follower, ledger, signer).run(),
+            SnapshotLeader(follower, ledger, vault, signer, open_store).run(),
+            keep_up(env, upgrading=partial(passes.finish, follower)),
         )
 
     async def once_booted() -> None:
-        await mirror.wait_until(lambda: mirror.booted)
+        await follower.wait_until(lambda: follower.booted)
         await insist(lambda: env.net.call(supervisor, DiskRecovered(), 2.0))
         await together(
             keeper.run(),
@@ -147,30 +147,30 @@ async def run_steward(
                 env,
                 dealing=vault.run,
                 regrouping=lost.run,
-                doorkeeping=Doorkeeper(mirror).run,
-                showing=partial(note_bundled, mirror, ledger),
+                doorkeeping=Doorkeeper(follower).run,
+                showing=partial(note_bundled, follower, ledger),
             ),
             once_upgrading(),
         )
 
     env.net.handle(Stats, stats)
     env.net.handle(ProvenThrough, proven_through)
-    await together(mirror.run(), health.run(), overseer.run(), every(CHECKPOINT_S, checkpoint), once_booted())
+    await together(follower.run(), health.run(), overseer.run(), every(CHECKPOINT_S, checkpoint), once_booted())
 
 
 async def _data_key(env: Environment) -> DataKey:
-    return await insist(lambda: env.net.call(Address(env.node, "steward"), GetDataKey(), 5.0), 0.05)
+    return await insist(lambda: env.net.call(Address(env.node, "coordinator"), GetDataKey(), 5.0), 0.05)
 
 
 async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[bytes | None], Cipher] = Cipher) -> None:
     key = await _data_key(env)
-    mirror = await StateFollower.open(env)
+    follower = await StateFollower.open(env)
 
     def sealing(shard: int) -> tuple[Cipher, str]:
         replica_key, folder = key.of(shard)
         return make_cipher(replica_key), folder
 
-    store = Store(mirror, heap, sealing)
+    store = Store(follower, heap, sealing)
     custody = ReplicaCustodian(store)
     jobs = JobService(store, env.pace.would_slow_a_purge)
     SnapshotService(store)
@@ -183,7 +183,7 @@ async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[by
         parsing=partial(upkeep.parse_the_rest, store),
         sweeping=partial(upkeep.sweep, store),
     )
-    await together(mirror.run(), store.run(), custody.run(), lease.hold(mirror), chores)
+    await together(follower.run(), store.run(), custody.run(), lease.hold(follower), chores)
 
 
 class _ChunksOnceKeyed:
@@ -223,12 +223,12 @@ async def run_serve(
 ) -> None:
     """`open_index` is told which thread reads. `listen` serves clients while it is entered, and gives its metrics."""
     serve_witness(env)
-    mirror, chunks = await StateFollower.open(env), _ChunksOnceKeyed(env)
-    service = NodeService(mirror, LocalIndex(Gate(mirror), open_index(chunks, 0), open_index(chunks, 1), env.disk))
+    follower, chunks = await StateFollower.open(env), _ChunksOnceKeyed(env)
+    service = NodeService(follower, LocalIndex(Gate(follower), open_index(chunks, 0), open_index(chunks, 1), env.disk))
     service.kept_its_log = await insist(lambda: env.net.call(Address(env.node, "log"), KeptItsLog(), 5.0))
 
     probing = [keep_up(env, probing=Probe(service).run)] if env.me.slot == 0 else []
-    following = asyncio.ensure_future(together(mirror.run(), service.run(), chunks.fetch_keys(), *probing))
+    following = asyncio.ensure_future(together(follower.run(), service.run(), chunks.fetch_keys(), *probing))
     try:
         async with listen(service) as gauges:
             _report(env, service.gauges, gauges)

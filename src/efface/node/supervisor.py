@@ -2,7 +2,7 @@
 
 It has one thread and no event loop, so forking is always safe, and it has imported everything, so a child starts in
 milliseconds. A serving process only reads shared memory and is replaced alone. Any other may have died in the middle of
-a write to it, so all are killed and begin a new boot with new memory. etcd, under the warden, runs on through that.
+a write to it, so all are killed and begin a new boot with new memory. The etcd member runs on through that.
 """
 
 import contextlib
@@ -30,9 +30,9 @@ from efface.base.net.rpc import Address
 from efface.base.presence import open_presence
 from efface.base.signals import stop_signals
 from efface.engine.index.arena import create_arena
-from efface.node import child, logs, ports, wal_indexes, warden
+from efface.node import child, etcd_manager, logs, ports, wal_indexes
 from efface.node.context import BOARD_BYTES, Context
-from efface.node.watchdog import Pulse
+from efface.node.watchdog import LeaderHeartbeat
 from efface.placement.checkup import SETTLED_S
 from efface.server.http.balancing import Inbox
 
@@ -106,29 +106,29 @@ class _Supervisor:
         self._folder, self._early_ends, self._ended = folder, 0, ""
         self._config, self._run, self._parent = config, run, parent
         name, settings = config.me.name, config.settings
-        self._warden = Address(name, "supervisor")
+        self._etcd_manager = Address(name, "supervisor")
         self._serving = [Address(name, "serve", slot) for slot in range(settings.workers)]
         stores = [Address(name, "store", slot) for slot in range(settings.stores)]
-        self._writing = [Address(name, "log"), Address(name, "steward"), *stores]
+        self._writing = [Address(name, "log"), Address(name, "coordinator"), *stores]
         self._neighbours = max(1, sum(member.machine == config.me.machine for member in config.founders))
         self._pids: dict[Address, int] = {}
-        self._pulses: dict[Address, Pulse] = {}
+        self._heartbeats: dict[Address, LeaderHeartbeat] = {}
         self._held_back: Address | None = None
         self._stuck: set[int] = set()  # pids that have been killed. One that waits for a frozen disk does not end
         self._started: dict[Address, tuple[float, float]] = {}  # when, and the pause that its early death costs
 
     def run(self) -> None:
         while True:
-            self._to_warden, theirs = multiprocessing.Pipe()
-            with self._to_warden, theirs:
-                self._start(self._warden, functools.partial(warden.run, self._config, theirs))
-                while (disk_is_current := self._ask_warden()) is not None:
+            self._to_etcd_manager, theirs = multiprocessing.Pipe()
+            with self._to_etcd_manager, theirs:
+                self._start(self._etcd_manager, functools.partial(etcd_manager.run, self._config, theirs))
+                while (disk_is_current := self._ask_etcd_manager()) is not None:
                     self._boot(disk_is_current)
-            self._pause(self._warden)
+            self._pause(self._etcd_manager)
 
     def stop(self) -> None:
         # Requests in flight need the stores, and the stores need etcd.
-        for stage in (self._serving, self._writing, [self._warden]):
+        for stage in (self._serving, self._writing, [self._etcd_manager]):
             self._signal(stage, signal.SIGTERM)
             deadline = time.monotonic() + STOP_GRACE_S
             while self._pids.keys() & stage and time.monotonic() < deadline:
@@ -136,20 +136,20 @@ class _Supervisor:
                 self._reap()
             self._kill(stage)
 
-    def _ask_warden(self) -> bool | None:
-        """Whether the disk is current, or None if the warden has died."""
-        self._to_warden.send(None)
-        while not self._to_warden.poll():
-            if self._warden not in self._pids:
+    def _ask_etcd_manager(self) -> bool | None:
+        """Whether the disk is current, or None if the etcd manager has died."""
+        self._to_etcd_manager.send(None)
+        while not self._to_etcd_manager.poll():
+            if self._etcd_manager not in self._pids:
                 return None
             self._wait(0.005)
-        answer: bool | str = self._to_warden.recv()
+        answer: bool | str = self._to_etcd_manager.recv()
         if isinstance(answer, str):
             raise ConfigError(answer)
-        return answer if self._warden in self._pids else None
+        return answer if self._etcd_manager in self._pids else None
 
     def _boot(self, disk_is_current: bool) -> None:
-        """Runs the children on new shared memory until one that writes to it, or the warden, has died."""
+        """Runs the children on new shared memory until one that writes to it, or the etcd manager, has died."""
         self._require_folder()
         ownership.check(RealDisk(self._config.data), self._config)  # the last boot may have learnt the fixed settings
         began_s, keeps_ending = time.monotonic(), self._ended * (self._early_ends >= CRASH_LOOP)
@@ -174,7 +174,7 @@ class _Supervisor:
         if self._held_back:
             self._pause(self._held_back)
             start(self._held_back)
-        while not (dead := list(filter(self._has_ended, (self._warden, *self._writing)))):
+        while not (dead := list(filter(self._has_ended, (self._etcd_manager, *self._writing)))):
             missing = [address for address in self._serving if address not in self._pids]
             for address in missing:
                 if time.monotonic() >= self._restart_at(address):
@@ -205,7 +205,7 @@ class _Supervisor:
         try:
             require_same_folder(self._config.data, self._folder)
         except OSError as error:
-            self._kill(list(self._pids.keys() - {self._warden}))
+            self._kill(list(self._pids.keys() - {self._etcd_manager}))
             problem = f"{self._config.data} has gone from under the running node ({error.strerror})"
             raise ConfigError(f"{problem}: put it back, and start the node again") from None
 
@@ -213,10 +213,10 @@ class _Supervisor:
         now = time.monotonic()
         before, pause_s = self._started.get(address, (now - SETTLED_S, 0.0))
         self._started[address] = (now, 0.05 if now - before >= SETTLED_S else min(2 * pause_s, MAX_PAUSE_S))
-        self._pulses[address] = pulse = Pulse()
+        self._heartbeats[address] = heartbeat = LeaderHeartbeat()
 
         async def beating() -> None:
-            pulse.keep_beating()
+            heartbeat.keep_beating()
             await main()
 
         self._pids[address] = child.fork(address.node, _label(address), beating)
@@ -236,9 +236,9 @@ class _Supervisor:
         self._require_folder()
         for address, status in self._reap():
             logger.warning("%s ended with status %d, and will be started again", _label(address), status)
-        for address in [address for address, pid in self._pids.items() if self._pulses[address].has_stopped(pid)]:
+        for address in [address for address, pid in self._pids.items() if self._heartbeats[address].has_stopped(pid)]:
             logger.error("%s is stuck, and is killed", _label(address))
-            self._pulses[address] = Pulse()
+            self._heartbeats[address] = LeaderHeartbeat()
             if address in self._writing:
                 self._stuck.add(self._pids[address])
             self._signal([address], signal.SIGKILL)
@@ -264,5 +264,5 @@ class _Supervisor:
 
 def _label(address: Address) -> str:
     if address.role == "supervisor":
-        return "warden"
+        return "etcd manager"
     return f"{address.role}{address.slot}" if address.role in ("store", "serve") else address.role

@@ -22,7 +22,9 @@ class WrongTls(Exception):
 async def require_peers_tls(network: TcpNetwork, config: NodeConfig) -> None:
     """Raises if most founders answer only under the other setting. Returns once the log has told the node."""
     tls = config.settings.tls
-    otherwise = TcpNetwork(replace(config, settings=replace(config.settings, tls=not tls)), _warden(config.me.name))
+    otherwise = TcpNetwork(
+        replace(config, settings=replace(config.settings, tls=not tls)), _etcd_manager(config.me.name)
+    )
     peers = [member.name for member in config.founders if member.name != config.me.name]
     try:
         while True:
@@ -48,9 +50,9 @@ def _is_told(config: NodeConfig) -> bool:
 
 
 async def _answering(network: TcpNetwork, nodes: list[str]) -> list[str]:
-    replies = await attempt_all(network.call(_warden(node), Usage(), ASK_S) for node in nodes)
+    replies = await attempt_all(network.call(_etcd_manager(node), Usage(), ASK_S) for node in nodes)
     return [node for node, reply in zip(nodes, replies, strict=True) if reply]
 
 
-def _warden(node: str) -> Address:
+def _etcd_manager(node: str) -> Address:
     return Address(node, "supervisor")

@@ -12,7 +12,7 @@ import psutil
 
 from efface.node.calls import Used
 
-KINDS = "serve", "store", "log", "steward", "etcd"
+KINDS = "serve", "store", "log", "coordinator", "etcd"
 
 
 class Meter:
@@ -45,7 +45,7 @@ def _cpu_s(process: psutil.Process) -> tuple[str, float]:
         times, name = process.cpu_times(), process.name().removeprefix("efface-")
     except psutil.Error:
         return "other", 0.0
-    kind = next(filter(name.startswith, KINDS), "other")
+    kind = next((kind for kind in KINDS if name.startswith(kind[:8])), "other")  # Linux keeps 15 bytes of a name
     return kind, times.user + times.system + times.children_user + times.children_system
 
 

@@ -13,7 +13,7 @@ LOOK_S = 1.0
 STUCK_LOOKS = 60  # counted, so that a pause of the whole node blames nobody
 
 
-class Pulse:
+class LeaderHeartbeat:
     """One child's. It is made before the fork, and so is shared."""
 
     def __init__(self) -> None:

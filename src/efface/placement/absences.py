@@ -12,8 +12,8 @@ LEAST_GAP_S = 2.0
 
 
 class AbsenceNotes:
-    def __init__(self, mirror: StateFollower, health: Health, owing: Callable[[], list[c.Waited]]) -> None:
-        self._mirror, self._state, self._health, self._owing = mirror, mirror.state, health, owing
+    def __init__(self, follower: StateFollower, health: Health, owing: Callable[[], list[c.Waited]]) -> None:
+        self._follower, self._state, self._health, self._owing = follower, follower.state, health, owing
         self._well_s: dict[str, float] = {}  # of those that the log calls sick
         self._unlogged_s: dict[tuple[str, int], float] = {}  # by node and the position of its mark
 
@@ -30,8 +30,8 @@ class AbsenceNotes:
             if unlogged_s >= self._gap_s(node) and absences.mark(node).away_s < self._health.limit_s(node):
                 notes.append(c.Away(node, follows, unlogged_s if follows else 0))
         notes += [*filter(self._is_news, [*self._sicknesses(), *self._owing()]), *self._recoveries()]
-        if notes and self._health.leads and self._mirror.booted:
-            await self._mirror.propose(*notes)
+        if notes and self._health.leads and self._follower.booted:
+            await self._follower.propose(*notes)
 
     def _gap_s(self, node: str) -> float:
         return max(self._health.limit_s(node) / NOTES, LEAST_GAP_S)

@@ -59,7 +59,9 @@ class CallBacks:
         ports = [process for process in env.processes if process.role != "serve"]
         call = CallBack([*ports, Address(env.node, "serve", ANY), Address(env.node, "supervisor")])
         timeout_s = (STUCK_TICKS + 2) * TICK_S
-        asked = asyncio.ensure_future(attempt_all(env.net.call(Address(p, "steward"), call, timeout_s) for p in peers))
+        asked = asyncio.ensure_future(
+            attempt_all(env.net.call(Address(p, "coordinator"), call, timeout_s) for p in peers)
+        )
         ticks = 0
         while not (await asyncio.wait([asked], timeout=TICK_S))[0]:
             ticks += 1

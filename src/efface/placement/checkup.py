@@ -1,4 +1,4 @@
-"""The steward's look at its own node: what its processes have to tell, and whether it is sick.
+"""The coordinator's look at its own node: what its processes have to tell, and whether it is sick.
 
 A sick node half works: a process is stuck, it cannot be dialled, or it gets no more of the log. Heartbeats would not
 show that, so it says so in them, and the others then treat it as if it were away.
@@ -103,4 +103,6 @@ class Checkups:
 
 
 def _names(processes: Iterable[Address]) -> str:
-    return ", ".join(dict.fromkeys("warden" if process.role == "supervisor" else process.role for process in processes))
+    return ", ".join(
+        dict.fromkeys("etcd manager" if process.role == "supervisor" else process.role for process in processes)
+    )

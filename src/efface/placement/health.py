@@ -25,7 +25,7 @@ UNFIT_S = 6.0  # a busy node may be away for a moment, which is not worth a fail
 RELAPSE_S = 10.0  # a shorter break, as between two boots of a crash loop, does not start a sickness anew
 KNOCK_S = 2.0
 NODES_AT_FULL_PACE = 125
-MUTE = Notice("mute", "it is up, but its steward process is stuck or cannot dial out", True)
+MUTE = Notice("mute", "it is up, but its coordinator process is stuck or cannot dial out", True)
 UNHEARD = Notice("unheard", "it has yet to report", True)
 
 
@@ -63,27 +63,27 @@ class Heartbeat(Call[View]):
 class Health:
     """Absence is counted in this process's own beats, so that its pause or its clock blames nobody."""
 
-    def __init__(self, mirror: StateFollower) -> None:
-        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+    def __init__(self, follower: StateFollower) -> None:
+        self._follower, self._env, self._state = follower, follower.env, follower.state
         self._unheard_s: dict[str, float] = {}
         self._silent_s: dict[str, float] = {}  # those unheard for long enough to count as away
         self._rejoined_s: dict[str, float] = {}  # how long ago, while too recently for a new absence to count
         self._ticks = 0
         self._regained_s = math.inf  # how long ago this voter last found most voters silent
-        full_disk = FullDisk(mirror.env, mirror.state, self._roomy)
-        self.checkups = Checkups(mirror.env, mirror.state, lambda: self.unfit, full_disk)
+        full_disk = FullDisk(follower.env, follower.state, self._roomy)
+        self.checkups = Checkups(follower.env, follower.state, lambda: self.unfit, full_disk)
         self._mute: list[str] = []
         self._sick_s: dict[str, float] = {}
         self._ailments: dict[str, tuple[float, int]] = {}  # how long each has been sick, and the tick when it last was
         self._said: dict[str, set[Notice]] = {}  # by or of each node, as of the last beat
         self._notices: dict[str, tuple[Notice, ...]] = {}  # as each node last told this one
-        self._bulletin = _bulletin({mirror.env.node: (STARTING,)})
+        self._bulletin = _bulletin({follower.env.node: (STARTING,)})
         self._bulletins: dict[str, Bulletin] = {}  # from the control nodes that answered the last beat
         self.away_s: dict[str, float] = {}  # by a majority of the control nodes, or sick by their own word
         self.in_touch = False
         self.balanced_at = 0  # the last position at which a leader found nothing to move
         self._env.net.handle(Heartbeat, self._heard)
-        mirror.on_command.append(self._on_command)
+        follower.on_command.append(self._on_command)
 
     async def run(self) -> None:
         counting, beating = every(BEAT_S, self._count), every(BEAT_S, self._beat)
@@ -193,7 +193,7 @@ class Health:
         self._regained_s = 0 if is_cut_off else self._regained_s + BEAT_S
         self._rejoined_s = {node: s + BEAT_S for node, s in self._rejoined_s.items() if s + BEAT_S < limit_s}
         notices = {node: some for node in watched if (some := self._notices_of(node))}
-        if self._mirror.booted and notices != self._bulletin.notices:
+        if self._follower.booted and notices != self._bulletin.notices:
             self._bulletin = _bulletin(notices)
 
     def _notices_of(self, node: str) -> tuple[Notice, ...]:
@@ -219,7 +219,7 @@ class Health:
         env, control, own = self._env, self._state.control, self.checkups.notices
         known = {node: self._bulletins.get(node, Bulletin()) for node in control}
         answers = await attempt_all(
-            env.net.call(Address(node, "steward"), Heartbeat(env.node, own, known[node].checksum), 2 * BEAT_S)
+            env.net.call(Address(node, "coordinator"), Heartbeat(env.node, own, known[node].checksum), 2 * BEAT_S)
             for node in control
         )
         views, needed = [view for view in answers if view], majority(len(control))

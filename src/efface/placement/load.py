@@ -63,8 +63,8 @@ class Survey:
 
 
 class Meter:
-    def __init__(self, mirror: StateFollower, health: Health) -> None:
-        self._env, self._state, self._health = mirror.env, mirror.state, health
+    def __init__(self, follower: StateFollower, health: Health) -> None:
+        self._env, self._state, self._health = follower.env, follower.state, health
         self._shard_rates: dict[int, float] = {}
         self._slice_rates: dict[SliceId, float] = {}
         self._counted_s = self._reported_s = now_s()
@@ -92,7 +92,7 @@ class Meter:
         }
         named = [(name, Load(count, self._slice_rates.get(name, 0))) for name, count in large.items()]
         report = Report(env.node, position, shards, named, room_on(env.disk).spare_bytes, env.board.incoming_bytes())
-        await env.net.call(Address(leader, "steward"), report, CALL_S)
+        await env.net.call(Address(leader, "coordinator"), report, CALL_S)
 
     async def _update_rates(self, large: Collection[SliceId]) -> None:
         env = self._env

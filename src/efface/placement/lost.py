@@ -40,8 +40,8 @@ class GiveUpShard(Call[s.GivenUp]):
 
 
 class LostShards:
-    def __init__(self, mirror: StateFollower, health: Health, ledger: Ledger, vault: Vault) -> None:
-        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+    def __init__(self, follower: StateFollower, health: Health, ledger: Ledger, vault: Vault) -> None:
+        self._follower, self._env, self._state = follower, follower.env, follower.state
         self._health, self._ledger, self._vault = health, ledger, vault
         self._announcer = Announcer(self._env, self._state)
         self._env.net.handle(GiveUpShard, self._give_up)
@@ -61,7 +61,7 @@ class LostShards:
 
     async def _look(self) -> None:
         state, health = self._state, self._health
-        if health.leads and self._mirror.booted:
+        if health.leads and self._follower.booted:
             gone = {name for name in self._down() if health.away_s[name] >= REGROUP_AFTER_S}
             await attempt_all(self._regroup(n) for n in state.losses.write_sets if is_lost(state, n, gone))
             await self._end_refills_from_nothing()
@@ -71,7 +71,7 @@ class LostShards:
         snapshots = self._state.snapshots
         for number, refill in list(snapshots.refills.items()):
             if not refill.unemptied and not snapshots.is_ready(refill.snapshot):
-                await self._mirror.propose(c.Refilled(number, refill.position))
+                await self._follower.propose(c.Refilled(number, refill.position))
 
     async def _probe(self, number: int, node: str) -> str:
         """A replica that answers has been loaded, and has told the log of any damage."""
@@ -86,7 +86,7 @@ class LostShards:
         nodes = tuple(filter(None, await attempt_all(self._probe(number, name) for name in [*copies, *others])))
         if len(nodes) >= state.min_disks and have_all_writes(state, number, nodes):
             log.warning("the replicas in sync of shard %d are away, and it is made whole from the others", number)
-            await attempt(self._mirror.propose(c.Regroup(number, epoch, nodes)))
+            await attempt(self._follower.propose(c.Regroup(number, epoch, nodes)))
 
     def _copies(self, number: int) -> tuple[str, ...]:
         """The holders that are up, the earliest first."""
@@ -96,7 +96,7 @@ class LostShards:
         )
 
     async def _give_up(self, call: GiveUpShard) -> s.GivenUp:
-        await self._mirror.reach(call.position)
+        await self._follower.reach(call.position)
         state, number = self._state, call.shard
         keyless = await self._keyless(number) if self.has(number) else []
         if not self._health.in_touch or state.snapshots.restoring:
@@ -108,11 +108,11 @@ class LostShards:
             epoch, copies = state.shards[number].epoch, tuple(n for n in self._copies(number) if n not in keyless)
             await self._require_up(sorted({*homes, *copies} - self._health.away_s.keys()))
             command = c.GiveUp(number, epoch, homes, self._newest_snapshot(number), call.by, copies)
-            position = await self._mirror.propose(command)
+            position = await self._follower.propose(command)
             if state.losses.reloaded_at.get(number) != position:
                 raise Unavailable(f"shard {number} or the snapshots changed meanwhile")
             await self._announcer.announce(position)
-            await self._mirror.published(position)
+            await self._follower.published(position)
             return self._describe(number, Refill(position, command.snapshot, ()))
         if refill := state.snapshots.refills.get(number):  # a repeat
             return self._describe(number, refill)

@@ -39,19 +39,19 @@ class GetCluster(Call[s.Cluster]):
 
 
 class Overseer:
-    def __init__(self, mirror: StateFollower, health: Health, ledger: Ledger, vault: Vault) -> None:
-        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+    def __init__(self, follower: StateFollower, health: Health, ledger: Ledger, vault: Vault) -> None:
+        self._follower, self._env, self._state = follower, follower.env, follower.state
         self._health, self._ledger, self._vault = health, ledger, vault
         self._announcer = Announcer(self._env, self._state)
         self._owing_s: dict[tuple[str, tuple[int, ...]], float] = {}  # by node and case
         self._etcd_in_step = False
-        self._meter = Meter(mirror, health)
+        self._meter = Meter(follower, health)
         self._weights: list[float] = []  # of the shards, at the last survey
         self._stirred_at = 0
         self._avoided_s = -AVOID_S
         self._yielded_s = self._rejoin_by_s = 0.0
         self._moved_at = 0  # the position of the latest change to where replicas should be
-        mirror.on_command.append(self._on_command)
+        follower.on_command.append(self._on_command)
         self._env.net.handle(GetCluster, lambda _: self.describe())
 
     async def run(self) -> None:
@@ -59,7 +59,7 @@ class Overseer:
             self._env,
             overseeing=lambda: every(STEP_S, self._oversee),
             voting=lambda: every(1.0, self._look_after_node),
-            noting=AbsenceNotes(self._mirror, self._health, self._longest_debts).run,
+            noting=AbsenceNotes(self._follower, self._health, self._longest_debts).run,
             outwaiting=lambda: every(STEP_S, self._end_leases),
             metering=self._meter.run,
             balancing=lambda: every(BALANCE_S, self._balance),
@@ -96,7 +96,7 @@ class Overseer:
         ]
         sick = list(filter(health.is_sick, state.nodes))
         problems = health.notices(problems=True) + plan.problems(state, health.away_s, sick) + health.memory_problems()
-        if not health.in_touch or not self._mirror.booted:
+        if not health.in_touch or not self._follower.booted:
             problems.append(f"{self._env.node} is not in touch with a majority of the control nodes")
         elif not problems and state.bundle.shared and self._env.uptime_s() >= self._env.board.look_ends_s():
             problems.append(f"{self._env.node} has yet to see that no restore has replaced the cluster")
@@ -111,18 +111,18 @@ class Overseer:
 
     async def _look_after_node(self) -> None:
         state, me = self._state, self._env.node
-        if self._mirror.booted:
+        if self._follower.booted:
             wanted = SetControl([state.nodes[name].member for name in state.control], state.position)
             self._etcd_in_step = bool(await attempt(self._env.net.call(Address(me, "supervisor"), wanted, 2.0)))
         notices = self._env.notices
-        if self._etcd_in_step or not self._mirror.booted or me not in state.control:
+        if self._etcd_in_step or not self._follower.booted or me not in state.control:
             notices.clear("etcd_members")
         else:
             notices.problem("etcd_members", "the members of etcd are changing")
 
     async def _oversee(self) -> None:
         state, settings, away = self._state, self._env.settings, self._health.away_s
-        if not self._health.leads or not self._mirror.booted:
+        if not self._health.leads or not self._follower.booted:
             self._owing_s = {}
             self._env.notices.clear("stuck_vote")
             return
@@ -143,12 +143,12 @@ class Overseer:
         elif change := voters.next_change(state, away, lost, self._health.sick_s, self._meter.unclaimed_bytes):
             commands.append(change)
         if commands:
-            await self._mirror.propose(*commands)
+            await self._follower.propose(*commands)
         keyless = [name for name in lost if not state.nodes[name].leaving or name in long_gone]
         for some in plan.replica_revocations(state, away, keyless) if settings.encrypt else ():
             log.warning("revoking the replicas of %s, except those of lost shards", some.node)
             await replica_keys.set_aside(self._vault, state.nodes[some.node], some.kept)
-            await self._mirror.propose(some)
+            await self._follower.propose(some)
 
     async def _end_leases(self) -> None:
         """A removed node is revoked at once, but may run on with its key in memory until its lease ends (lease.py).
@@ -156,10 +156,10 @@ class Overseer:
         Only its own word or that much silence shows the end. Closed ports do not, since a firewall can close them.
         """
         state, health = self._state, self._health
-        nodes = state.nodes.items() if health.leads and self._mirror.booted else ()
+        nodes = state.nodes.items() if health.leads and self._follower.booted else ()
         held = [name for name, node in nodes if node.has_lease and state.is_destroyed(node.secret)]
         if lapsed := list(filter(health.is_long_gone, held)):
-            await self._mirror.propose(*map(c.Lapsed, lapsed))
+            await self._follower.propose(*map(c.Lapsed, lapsed))
 
     def _tell_of_stuck_vote(self, lost: Collection[str]) -> None:
         health, notices, spare = self._health, self._env.notices, self._meter.unclaimed_bytes
@@ -171,7 +171,7 @@ class Overseer:
     async def _balance(self) -> None:
         state, health, position = self._state, self._health, self._state.position
         busy = state.snapshots.rebuilding or state.snapshots.restoring or self._awaits_rejoin()
-        if not health.leads or not self._mirror.booted or busy or (survey := self._meter.survey()) is None:
+        if not health.leads or not self._follower.booted or busy or (survey := self._meter.survey()) is None:
             return
         self._weights = weights = balance.weights(survey)
         present = [name for name in plan.staying(state, health.away_s) if not state.nodes[name].stopping]
@@ -191,7 +191,7 @@ class Overseer:
             self._avoided_s = now_s()
             commands.append(c.AvoidShards(avoided))
         if commands:
-            await self._mirror.propose(*commands)
+            await self._follower.propose(*commands)
 
     def _moves(self, present: list[str], survey: Survey, spared: Collection[int]) -> list[c.Want]:
         moves = balance.move_replicas(self._state, present, self._weights, spared, survey.has_room)

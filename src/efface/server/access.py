@@ -20,15 +20,15 @@ from efface.server.front import Front, not_found
 
 
 class Access(Front):
-    def __init__(self, mirror: StateFollower) -> None:
-        super().__init__(mirror)
+    def __init__(self, follower: StateFollower) -> None:
+        super().__init__(follower)
         self._grants: dict[bytes, s.Grant] = {}  # by the text of tokens that were valid
         self._by_id: dict[str, tuple[bytes, Token]] = {}  # each with its hash
         self._of_tenant: dict[bytes | None, dict[str, Token]] = {}  # so that no tenant's call reads another's tokens
         self._issuing = Counter[bytes | None]()  # tokens on their way, by tenant
         self.kept_its_log = False
         self._index(self.state.tokens)
-        mirror.on_command.append(self._follow_tokens)
+        follower.on_command.append(self._follow_tokens)
 
     def _follow_tokens(self, _: c.Entry, command: c.Command) -> None:
         tokens = self.state.tokens
@@ -53,7 +53,7 @@ class Access(Front):
         known = self.state.tokens.get(hashlib.sha256(token).digest())
         # A replay passes through every token that there ever was. A node that only waits for a majority may go by
         # what it last knew, so that it can still be asked what is wrong.
-        if not self.mirror.booted and not (known and self.kept_its_log):
+        if not self.follower.booted and not (known and self.kept_its_log):
             raise Unavailable("this node is starting")
         return self._grants.setdefault(token, self._describe(known)) if known else None
 
@@ -66,7 +66,7 @@ class Access(Front):
 
     async def create_token(self, grant: s.Grant, request: s.NewToken) -> s.IssuedToken:
         await self.refuse_if_erased(grant)
-        await self.mirror.bundled(self.state.position)  # or each try while it is away would leave a token to nobody
+        await self.follower.bundled(self.state.position)  # or each try while it is away would leave a token to nobody
         issued = s.IssuedToken(f"tok-{secrets.token_hex(6)}", f"efface-{secrets.token_urlsafe(32)}")
         sealed = self.sealer.seal_name(request.tenant) if request.tenant else None
         if sealed and len(self._of_tenant.get(sealed, ())) + self._issuing[sealed] >= limits.TOKENS:
@@ -89,12 +89,12 @@ class Access(Front):
         token_hash, token_id = bytes.fromhex(request.token_hash), f"tok-{request.token_hash[:12]}"
         if request.node != self.env.node:
             raise Refused(409, "other_node", "send the proof to the node that made the challenge")
-        if not self.mirror.booted:
+        if not self.follower.booted:
             raise Unavailable("this node is starting")
         expected = recovery_key.proof_for(self.env.boot_secret, token_hash)
         if not hmac.compare_digest(bytes.fromhex(request.proof), expected):
             raise Refused(403, "bad_proof", "this node has sealed no such proof since it last started; begin again")
-        await self.mirror.bundled(self.state.position)  # as for any other token
+        await self.follower.bundled(self.state.position)  # as for any other token
         if token_hash in self.state.tokens:
             await self._announcer.announce(self.state.position)
         elif token_id not in self.state.removed_tokens:
@@ -112,7 +112,7 @@ class Access(Front):
         token_hash, token = self._by_id.get(token_id, (b"", None))
         if token is None or grant.tenant not in (None, self._describe(token).tenant):
             await self._announcer.announce(self.state.position)
-            await self.mirror.bundled(self.state.bundle.irrevocable_at)
+            await self.follower.bundled(self.state.bundle.irrevocable_at)
             if grant.tenant or token_id not in self.state.removed_tokens:
                 raise not_found("token")
             return s.Empty()

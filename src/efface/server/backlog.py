@@ -20,7 +20,7 @@ from efface.shard.routing import ask_primary
 T = TypeVar("T")
 
 COUNT_S = 2.0
-CONDENSE_STINT_S = 3.0
+CONDENSE_BUDGET_S = 3.0
 _CONDENSE_CURSOR = re.compile("[0-9]{1,4}")  # how many shards are done
 _LIST_CURSOR = re.compile("[0-9a-f]{64}")
 
@@ -33,7 +33,7 @@ class Backlog(Front):
         async def count(shard: int) -> list[s.RecipeBacklog] | None:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(COUNT_S):
-                    return await attempt_for_client(ask_primary(self.mirror, shard, calls.CountJobs, key))
+                    return await attempt_for_client(ask_primary(self.follower, shard, calls.CountJobs, key))
             return None
 
         parts = await asyncio.gather(*map(count, shards))
@@ -75,14 +75,14 @@ class Backlog(Front):
         if (known := self.living(key)) is None:
             return s.Condensed(0, None)
         shards = *known.shards[1:], known.shards[0]
-        done, ends_s, is_whole = int(cursor), now_s() + CONDENSE_STINT_S, True
+        done, ends_s, is_whole = int(cursor), now_s() + CONDENSE_BUDGET_S, True
         while done < len(shards) and not (request.paged and now_s() > ends_s):
-            asking = ask_primary(self.mirror, shards[done], calls.Condense, key, name, CONDENSE_STINT_S)
+            asking = ask_primary(self.follower, shards[done], calls.Condense, key, name, CONDENSE_BUDGET_S)
             is_whole &= (is_done := await attempt_for_client(asking)) is not None
             done += is_done is not False
         if not is_whole:
             raise Unavailable("not all of the tenant's records are condensed yet; ask again to go on")
-        queued = await ask_primary(self.mirror, known.shards[0], calls.CountQueued, key, name)
+        queued = await ask_primary(self.follower, known.shards[0], calls.CountQueued, key, name)
         return s.Condensed(queued, str(done) if done < len(shards) else None)
 
     def _shards_of(self, tenant: str | None) -> tuple[bytes, tuple[int, ...]]:
@@ -94,7 +94,7 @@ class Backlog(Front):
 
     async def _ask_shards(self, tenant: str | None, kind: Callable[..., Call[T]], *fields: object) -> list[T]:
         key, shards = self._shards_of(tenant)
-        asking = (ask_primary(self.mirror, shard, kind, key, *fields) for shard in shards)
+        asking = (ask_primary(self.follower, shard, kind, key, *fields) for shard in shards)
         answers = await asyncio.gather(*map(attempt_for_client, asking))
         if silent := [shard for shard, answer in zip(shards, answers, strict=True) if answer is None]:
             raise Unavailable(f"the primary of shard {silent[0]} does not answer")

@@ -15,16 +15,18 @@ from efface.server.scatter import Share
 
 
 class CacheCustodian:
-    def __init__(self, mirror: StateFollower, cache: ResultCache, index: LocalIndex, long: LongSearches[Share]) -> None:
-        self._mirror, self._cache, self._index, self._long = mirror, cache, index, long
-        mirror.env.net.handle(DischargeCache, self._discharge)
+    def __init__(
+        self, follower: StateFollower, cache: ResultCache, index: LocalIndex, long: LongSearches[Share]
+    ) -> None:
+        self._follower, self._cache, self._index, self._long = follower, cache, index, long
+        follower.env.net.handle(DischargeCache, self._discharge)
 
     async def _discharge(self, call: DischargeCache) -> Clean:
-        await self._mirror.reach(call.position)
-        return await discharge(self._mirror.env, self, call.debt)
+        await self._follower.reach(call.position)
+        return await discharge(self._follower.env, self, call.debt)
 
     def _owes(self, debt: Debt, tenant: bytes) -> bool:
-        return debt.shard in self._mirror.state.tenants[tenant].shards if debt.whole else tenant in debt.erasures
+        return debt.shard in self._follower.state.tenants[tenant].shards if debt.whole else tenant in debt.erasures
 
     async def mark(self, debt: Debt) -> None:
         """It needs none."""

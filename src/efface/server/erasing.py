@@ -43,7 +43,7 @@ class Erasing(Previewing, Noting):
             await self._digests_of(key, request)
             return s.Blocked([])
         if key not in self.state.tenants:  # digests depend on its `subject_match`, which a racing PUT may yet choose
-            await self.mirror.propose(c.PutTenant(key, sealed_name, 0, 0, DEFAULT_MATCH))
+            await self.follower.propose(c.PutTenant(key, sealed_name, 0, 0, DEFAULT_MATCH))
         digests = await self._digests_of(key, request)
         # A repeat, such as of the call that erased the tenant, adds no tombstone.
         if self.state.tenants[key].gone and {*digests} - self.tombstones.among(digests, self.state.position):
@@ -69,7 +69,7 @@ class Erasing(Previewing, Noting):
 
     async def _outlast_predecessor(self, position: int) -> None:
         try:
-            await self.mirror.unrivalled(position)
+            await self.follower.unrivalled(position)
         except Unavailable as failure:
             raise Unavailable(
                 f"this is in force, but cannot be acknowledged yet, so send it again: {failure}"
@@ -140,7 +140,7 @@ class Erasing(Previewing, Noting):
             at, some = carried(self.state.position), list(questions.values())
             return attempt_all(self.readers.read(at, shard, ListNear, key, some) for shard in known.shards)
 
-        for answer in await across_moves(self.mirror, known, ask) if questions else ():
+        for answer in await across_moves(self.follower, known, ask) if questions else ():
             if answer is None:
                 place = f"`targets[{min(questions)}].subject`"
                 raise Unavailable(f"{place} {problem}, and a shard cannot say now; in lower case it needs no answer")
@@ -153,7 +153,7 @@ class Erasing(Previewing, Noting):
         earlier: list[bytes] = []
         async for some in paced(digests, 1024):
             earlier += sorted(self.tombstones.among(some, position - 1))
-        states = await self.ask_steward(calls.GetStates(position, None, earlier)) if earlier else []
+        states = await self.ask_coordinator(calls.GetStates(position, None, earlier)) if earlier else []
         return dict(zip(earlier, states, strict=True))
 
     def _asker(self, grant: s.Grant, tenant: str | None = None) -> tuple[int, bytes | None]:
@@ -161,16 +161,16 @@ class Erasing(Previewing, Noting):
         return self.state.position, self.tenant_key(name) if name else None
 
     async def get_erasure(self, grant: s.Grant, erasure: str) -> s.Erasure:
-        return await self.ask_steward(calls.GetErasure(*self._asker(grant), _digest_in(erasure)))
+        return await self.ask_coordinator(calls.GetErasure(*self._asker(grant), _digest_in(erasure)))
 
     async def list_erasures(self, grant: s.Grant, request: s.ErasureQuery) -> s.Erasures:
         asker, cursor = self._asker(grant, request.tenant), request.cursor
-        return await self.ask_steward(
+        return await self.ask_coordinator(
             calls.ListErasures(*asker, request.state, request.reference, cursor, request.limit, request.span)
         )
 
     async def certificate(self, grant: s.Grant, erasure: str) -> dict[str, Any]:
-        return await self.ask_steward(calls.GetCertificate(*self._asker(grant), _digest_in(erasure)))
+        return await self.ask_coordinator(calls.GetCertificate(*self._asker(grant), _digest_in(erasure)))
 
     async def report(self, grant: s.Grant, erasure: str, at: ReadIndex) -> str:
         certificate, status = await self.certificate(grant, erasure), await self.get_erasure(grant, erasure)
@@ -188,19 +188,21 @@ class Erasing(Previewing, Noting):
         return s.Remains(reach.mentions_count, reach.named_artifacts_count, reach.mentions, reach.named_artifacts)
 
     async def events(self, grant: s.Grant, request: s.Page) -> s.Events:
-        return await self.ask_steward(calls.GetEvents(*self._asker(grant), request.cursor, request.limit))
+        return await self.ask_coordinator(calls.GetEvents(*self._asker(grant), request.cursor, request.limit))
 
     async def audit(self, grant: s.Grant, request: s.Period) -> s.AuditTrail:
         await attempt(self.send_note())
         sealed = self.sealer.seal_name(grant.tenant) if grant.tenant else None
         call = calls.GetAuditTrail(*self._asker(grant), sealed, request.cursor, request.limit, request.span)
-        return await self.ask_steward(call)
+        return await self.ask_coordinator(call)
 
     async def proof_head(self) -> dict[str, Any]:
-        return await self.ask_steward(calls.GetProofHead(self.state.position, None))
+        return await self.ask_coordinator(calls.GetProofHead(self.state.position, None))
 
     async def proof_consistency(self, request: s.ConsistencyQuery) -> s.Consistency:
-        proof = await self.ask_steward(calls.GetConsistency(self.state.position, None, request.first, request.second))
+        proof = await self.ask_coordinator(
+            calls.GetConsistency(self.state.position, None, request.first, request.second)
+        )
         return msgspec.convert(proof, s.Consistency)
 
 

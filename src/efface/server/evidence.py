@@ -15,7 +15,7 @@ class Evidence(Erasing):
                 self.names.check_asked(key, target.subject, f"`targets[{len(digests)}].subject`")
                 digests.append(self.names.digest(key, target.kind, target.name))
         known, whole = self.state.tenants.get(key), self.names.digest(key, "everything")
-        found = await self.ask_steward(calls.FindErasures(self.state.position, key, digests, whole))
+        found = await self.ask_coordinator(calls.FindErasures(self.state.position, key, digests, whole))
         return s.Found(found, unknown_tenant=not (known and known.shards))
 
     async def certificates(self, grant: s.Grant, request: s.CaseQuery) -> s.Case:

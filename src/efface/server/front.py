@@ -19,17 +19,17 @@ from efface.shard.routing import Readers
 
 T = TypeVar("T")
 
-STEWARD_S = 10.0
+COORDINATOR_S = 10.0
 
 _KEPT_BY_A_RESTORE = c.Irrevocable | c.AddToken | c.ChangeSettings | c.Entrust | c.ChangeModel
 
 
 class Front:
-    def __init__(self, mirror: StateFollower) -> None:
-        self.mirror, self.env, self.state = mirror, mirror.env, mirror.state
+    def __init__(self, follower: StateFollower) -> None:
+        self.follower, self.env, self.state = follower, follower.env, follower.state
         self.digests, self.sealer = self.env.digests, self.env.sealer
         self.names = Names(self.state, self.digests)
-        self.readers = Readers(mirror)
+        self.readers = Readers(follower)
         self.tombstones = local_log.Tombstones.of(self.env)
         self.tenant_key = lru_cache(65536)(self.digests.tenant)
         self._announcer = Announcer(self.env, self.state)
@@ -42,7 +42,7 @@ class Front:
     async def refuse_if_erased(self, grant: s.Grant) -> None:
         """An erased tenant's tokens can still fetch its certificate, but add nothing that is kept for ever."""
         if grant.tenant and (tenant := self.state.tenants.get(self.tenant_key(grant.tenant))) and tenant.gone:
-            await self.mirror.bundled(tenant.erased_at)
+            await self.follower.bundled(tenant.erased_at)
             raise Refused(403, "tenant_erased", "this token's tenant has been erased")
 
     async def decide(self, *commands: c.Command) -> int:
@@ -51,8 +51,8 @@ class Front:
         They are in force by then. The call also waits until the recovery bundle has them, and fails for want of that
         if a restore must keep them. The others are for running the cluster, which must go on while the bundle is away.
         """
-        position = await self.mirror.propose(*commands)
-        bundling = asyncio.ensure_future(self.mirror.bundled(position))
+        position = await self.follower.propose(*commands)
+        bundling = asyncio.ensure_future(self.follower.bundled(position))
         bundling.add_done_callback(lambda done: done.cancelled() or done.exception())  # if nobody awaits it
         await self._announcer.announce(position)
         try:
@@ -63,7 +63,7 @@ class Front:
                     f"this is in force, but a restore could undo it, so send it again: {failure}"
                 ) from None
             if self.state.outnumbers_voters:  # or `cluster recover` could undo it
-                await self.mirror.published(position)
+                await self.follower.published(position)
         return position
 
     async def ensure_tenant(
@@ -79,17 +79,17 @@ class Front:
         tenant = self.state.tenants.get(key)
         if tenant is None or (not tenant.gone and (not tenant.shards or (dim and not tenant.dim))):
             if not self.state.bundle.shared:  # a cluster that could acknowledge no erasure takes no data
-                await self.mirror.bundled(self.state.position)
-            await self.mirror.propose(c.PutTenant(key, sealed_name, shards, dim, match or DEFAULT_MATCH, language))
+                await self.follower.bundled(self.state.position)
+            await self.follower.propose(c.PutTenant(key, sealed_name, shards, dim, match or DEFAULT_MATCH, language))
             tenant = self.state.tenants[key]
         await self._announcer.announce(shaped_at := tenant.shaped_at)
-        await self.mirror.published(shaped_at)  # or a rebuilt control store might not know where its records are
+        await self.follower.published(shaped_at)  # or a rebuilt control store might not know where its records are
         if dim and tenant.dim not in (0, dim):
             raise Refused(400, "bad_vector", f"a vector has {dim} dimensions where {tenant.dim} are expected")
         return tenant
 
-    async def ask_steward(self, call: Call[T]) -> T:
-        return await self.env.net.call(Address(self.env.node, "steward"), call, STEWARD_S)
+    async def ask_coordinator(self, call: Call[T]) -> T:
+        return await self.env.net.call(Address(self.env.node, "coordinator"), call, COORDINATOR_S)
 
 
 def number_in(cursor: str | None) -> int:

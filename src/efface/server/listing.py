@@ -56,7 +56,7 @@ class Listing(Front):
                 records, place = [], end
                 break
             some, place = await across_moves(
-                self.mirror, known, partial(step, known, place, request.limit - len(records))
+                self.follower, known, partial(step, known, place, request.limit - len(records))
             )
             records += some
             size += sum(map(len, some))
@@ -83,7 +83,7 @@ class Listing(Front):
         if (known := self.living(key := self.tenant_key(name))) is None:
             return None
         counts = await across_moves(
-            self.mirror,
+            self.follower,
             known,
             lambda: _all([self.readers.read(at, shard, CountRecords, key) for shard in known.shards]),
         )

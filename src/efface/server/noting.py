@@ -53,8 +53,8 @@ class _Caller:
 
 
 class Noting(Front):
-    def __init__(self, mirror: StateFollower) -> None:
-        super().__init__(mirror)
+    def __init__(self, follower: StateFollower) -> None:
+        super().__init__(follower)
         self._tallies: dict[Line, _Count] = {}
         self._unsent: tuple[c.Note, list[Line]] | None = None
         self._noted_s: dict[Line, float] = {}
@@ -127,7 +127,7 @@ class Noting(Front):
                 self._made += 1
             if self._unsent:
                 note, lines = self._unsent
-                await self.mirror.propose(note)
+                await self.follower.propose(note)
                 recent = {line: at_s for line, at_s in self._noted_s.items() if now_s() < at_s + LONGEST_GAP_S}
                 self._noted_s = recent | dict.fromkeys(lines, now_s())
                 self._unsent, self._landed = None, self._made

@@ -21,7 +21,7 @@ from efface.server.front import Front, not_found, number_in
 
 class Operating(Front):
     async def cluster(self) -> s.Cluster:
-        return await self.ask_steward(GetCluster())
+        return await self.ask_coordinator(GetCluster())
 
     async def add_node(self, grant: s.Grant, request: s.NewNode) -> s.Empty:
         member = Member(request.name, request.host, request.port, request.zone)
@@ -55,7 +55,7 @@ class Operating(Front):
             return
         keepers = state.shareholders
         answers = await attempt_all(
-            self.env.net.call(Address(name, "steward"), MissingShares([]), KEEPER_S) for name in keepers
+            self.env.net.call(Address(name, "coordinator"), MissingShares([]), KEEPER_S) for name in keepers
         )
         if silent := [name for name, answer in zip(keepers, answers, strict=True) if answer is None]:
             raise Unavailable(
@@ -100,7 +100,7 @@ class Operating(Front):
         return s.Empty()
 
     async def heads(self, request: s.Page) -> s.Heads:
-        return await self.ask_steward(GetHeads(self.state.position, None, number_in(request.cursor), request.limit))
+        return await self.ask_coordinator(GetHeads(self.state.position, None, number_in(request.cursor), request.limit))
 
     def _check_joining(self, member: Member, replaces: str) -> None:
         if objection := joining.objection(self.state, member, replaces):
@@ -109,7 +109,7 @@ class Operating(Front):
     async def give_up_shard(self, grant: s.Grant, shard: str) -> s.GivenUp:
         if shard not in map(str, range(len(self.state.shards))):
             raise Refused(404, "unknown_shard", f"the shards are numbered 0 to {len(self.state.shards) - 1}")
-        return await self.ask_steward(GiveUpShard(self.state.position, int(shard), grant.id))
+        return await self.ask_coordinator(GiveUpShard(self.state.position, int(shard), grant.id))
 
     async def remove_node(self, grant: s.Grant, name: str) -> s.Empty:
         if (node := self.state.nodes.get(name)) is None:

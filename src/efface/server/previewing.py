@@ -45,7 +45,7 @@ class Previewing(Front):
             for place, matched in zip(erased, found, strict=True):
                 reaches.results[place].found = matched
             shown = [self.names.digest(key, "everything"), *digests]
-            await self.mirror.bundled(self.tombstones.newest(shown))
+            await self.follower.bundled(self.tombstones.newest(shown))
         return reaches
 
     def _question(self, tenant: bytes, target: s.Target) -> calls.Question:
@@ -125,7 +125,7 @@ class Previewing(Front):
         # Stubs forget a person once her erasure is complete, and the ledger then knows what it took.
         unmatched = [target for target, each in zip(targets, found, strict=True) if not each]
         if erased := self.tombstones.among(unmatched, before):
-            took = await attempt(self.ask_steward(TookRecords(self.state.position, None, sorted(erased))))
+            took = await attempt(self.ask_coordinator(TookRecords(self.state.position, None, sorted(erased))))
             known = {target: None if took is None else took[target] for target in erased}
             return [
                 each if known.get(target, False) is False else known[target]
@@ -140,7 +140,7 @@ class Previewing(Front):
         if False not in found or not (self.state.tenants[key].shards or self.state.losses.latest_at):
             return found
         call = MayHaveLost(self.state.position, key)
-        answer = await attempt(self.env.net.call(Address(self.env.node, "steward"), call, DOUBTED_S))
+        answer = await attempt(self.env.net.call(Address(self.env.node, "coordinator"), call, DOUBTED_S))
         is_bereft, after = answer or (True, None)
         if is_bereft:
             return [each or None for each in found]
@@ -188,7 +188,7 @@ class Previewing(Front):
                 self.readers.read(at, shard, kind, *fields, timeout_s=PREVIEW_S) for shard in tenant.shards
             )
 
-        answers = await across_moves(self.mirror, tenant, ask)
+        answers = await across_moves(self.follower, tenant, ask)
         if None in answers:
             raise Unavailable("a shard of this tenant cannot answer now, and a preview is never partial")
         return [answer for answer in answers if answer is not None]

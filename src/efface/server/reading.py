@@ -32,7 +32,7 @@ class Reading(Front):
         if known is None:
             raise not_found("record")
         item = await across_moves(
-            self.mirror, known, lambda: self.readers.read(at, known.shard_of(digest), calls.GetRecord, key, digest)
+            self.follower, known, lambda: self.readers.read(at, known.shard_of(digest), calls.GetRecord, key, digest)
         )
         if not item:
             raise not_found("record")
@@ -56,7 +56,7 @@ class Reading(Front):
         key = self.tenant_key(tenant)
         if (known := self.living(key)) is None:
             return s.Suggestions([], False)
-        return await across_moves(self.mirror, known, lambda: self._suggest(key, known, request, at))
+        return await across_moves(self.follower, known, lambda: self._suggest(key, known, request, at))
 
     async def _suggest(self, key: bytes, known: Tenant, request: s.Suggest, at: ReadIndex) -> s.Suggestions:
         """Across shards, asks each for more until no phrase that none has named could be among the best.

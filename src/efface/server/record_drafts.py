@@ -14,7 +14,7 @@ from efface.base.items import EMBED, Body, Chunk, Head, Item, Kind, RecordDetail
 from efface.base.parts import encoded_size
 from efface.base.spellings import names_several
 from efface.base.tasks import paced_by
-from efface.engine.effort import parsing_us, stemming_us
+from efface.engine.cost import parsing_us, stemming_us
 from efface.engine.parsing import IndexFrame, frames_of_drafts
 from efface.engine.slice import size_of
 from efface.server.growth import check_growth

@@ -129,9 +129,9 @@ class Searcher:
         self._searches: defaultdict[SliceId, int] = defaultdict(int)
         self._searched: list[bytes] = []  # the tenants of further ones, which were of all their shards
         self.cache = ResultCache(index.writes, self._loop.time)
-        front.mirror.on_command.append(self._on_command)
+        front.follower.on_command.append(self._on_command)
         self._env.net.handle(CountSearches, self._count_searches)
-        CacheCustodian(front.mirror, self.cache, index, self._long)
+        CacheCustodian(front.follower, self.cache, index, self._long)
 
     def search_many(self, searches: Sequence[A], at: ReadIndex, answer: Answers[A]) -> list[A]:
         taken, left, key_of, living = [], [], self._front.tenant_key, self._front.living
@@ -283,7 +283,7 @@ class Searcher:
         if search.awaited > search.flipped_at:
             if search.polls > MOVE_POLLS:
                 raise Unavailable("this node lags the control log")
-            self._front.mirror.chase(search.awaited)
+            self._front.follower.chase(search.awaited)
             self._retry_soon(search)
         elif view := self._index.view(search.at, search.key, tenant, tenant.shards):
             if reply := self._replies([(view, search.query)], self._search_singly)[0]:
@@ -413,7 +413,7 @@ class Searcher:
         return replies
 
     async def _gather_later(self, call: Gather, position: int) -> Share:
-        await self._front.mirror.reach(position)
+        await self._front.follower.reach(position)
         await self._outwait_lag(carried(call.position), self._state.tenants[call.tenant], call.shards, GATHER_LAG_POLLS)
         gathering = _Gathering(call.tenant, call, self._loop.create_future(), _is_plain_and_whole(call))
         self._queue.add([gathering])

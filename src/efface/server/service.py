@@ -30,9 +30,9 @@ HAND_OVER_S = 2.0
 
 
 class NodeService(Access, Writing, Reading, Listing, Working, Backlog, Evidence, Operating, Configuring, Snapshotting):
-    def __init__(self, mirror: StateFollower, index: LocalIndex) -> None:
-        super().__init__(mirror)
-        self.rounds, self.searcher = Rounds(mirror), Searcher(self, index)
+    def __init__(self, follower: StateFollower, index: LocalIndex) -> None:
+        super().__init__(follower)
+        self.rounds, self.searcher = Rounds(follower), Searcher(self, index)
         self.when_fresh, self.search = self.rounds.when_fresh, self.searcher.search
         self.search_many = self.searcher.search_many
         self._caught_up = self._stopping = False
@@ -47,13 +47,13 @@ class NodeService(Access, Writing, Reading, Listing, Working, Backlog, Evidence,
                 self.when_fresh(lambda _: None)
             if self._round_succeeded_within(3 * READY_ROUND_S):
                 self.env.notices.clear("no_rounds")
-            elif self.mirror.booted and now_s() > began_s + READY_ROUND_S:
+            elif self.follower.booted and now_s() > began_s + READY_ROUND_S:
                 self.env.notices.problem("no_rounds", "it answers no read, since no freshness round succeeds")
-            if not self.mirror.booted:
+            if not self.follower.booted:
                 return
             self._caught_up = self._caught_up or (await self._votes_if_wanted() and self._has_caught_up())
             if self.state.nodes[self.env.node].stopping and not self._stopping and self.env.me.slot == 0:
-                await self.mirror.propose(c.Restarted(self.env.node, self.env.boot, False))  # only a process stopped
+                await self.follower.propose(c.Restarted(self.env.node, self.env.boot, False))  # only a process stopped
 
         await keep_up(self.env, readiness=lambda: every(0.25, probe), noting=self.keep_noting)
 
@@ -66,7 +66,7 @@ class NodeService(Access, Writing, Reading, Listing, Working, Backlog, Evidence,
         if self.env.me.slot == 0 and self._round_succeeded_within(3 * READY_ROUND_S):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(HAND_OVER_S):
-                    if position := await attempt(self.mirror.propose(c.Stopping(self.env.node, self.env.boot))):
+                    if position := await attempt(self.follower.propose(c.Stopping(self.env.node, self.env.boot))):
                         await attempt(self._announcer.announce(position))
 
     async def _votes_if_wanted(self) -> bool:

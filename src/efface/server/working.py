@@ -33,8 +33,8 @@ VectorForm = Callable[[bytes | None], s.Vector | None]
 
 
 class Working(Front):
-    def __init__(self, mirror: StateFollower) -> None:
-        super().__init__(mirror)
+    def __init__(self, follower: StateFollower) -> None:
+        super().__init__(follower)
         self._rota = Rota()
 
     async def lease_jobs(self, grant: s.Grant, request: s.Lease) -> bytes:
@@ -122,7 +122,7 @@ class Working(Front):
         answers: list[T | None] = [None] * len(tickets)
 
         async def ask(shard: int, key: bytes, places: list[int]) -> None:
-            some = await ask_primary(self.mirror, shard, kind, key, [items[at] for at in places], *fields)
+            some = await ask_primary(self.follower, shard, kind, key, [items[at] for at in places], *fields)
             for at, answer in zip(places, some, strict=True):
                 answers[at] = answer
 

@@ -41,8 +41,8 @@ _MAY_BE_OWN_DOING = ("replaced", "conflict", "erased")  # a try in an earlier te
 
 
 class Writing(Erasing):
-    def __init__(self, mirror: StateFollower) -> None:
-        super().__init__(mirror)
+    def __init__(self, follower: StateFollower) -> None:
+        super().__init__(follower)
         self._seen: dict[bytes, Seqnos] = {}  # by tenant, for clients that send none
         self._forgotten_s = now_s()
 
@@ -64,13 +64,13 @@ class Writing(Erasing):
             await self._check_settings(key, request)  # another caller may have come first
         if request.shards and request.shards > len(known.shards):
             await self.decide(c.Spread(key, request.shards, ()))
-        await self.mirror.bundled(known.shaped_at)  # or after a restore, its next write would choose its settings
+        await self.follower.bundled(known.shaped_at)  # or after a restore, its next write would choose its settings
         return self.get_tenant(tenant)
 
     async def _check_settings(self, key: bytes, request: s.TenantSettings) -> None:
         known = self.state.tenants.get(key)
         if known and known.gone:
-            await self.mirror.bundled(known.erased_at)
+            await self.follower.bundled(known.erased_at)
             raise Refused(409, "tenant_erased", "this tenant has been erased, and its name cannot be used again")
         if known and known.dim and request.dim not in (None, known.dim):
             raise Refused(
@@ -139,7 +139,7 @@ class Writing(Erasing):
             return _checked(given, request.seen)
         known = self.state.tenants[key]
         if known.gone:
-            await self.mirror.bundled(known.erased_at)
+            await self.follower.bundled(known.erased_at)
             return s.WriteResults([s.WriteResult(record.id, "erased") for record in records], request.seen or "")
         frames = await frames_of_batch(self.digests, key, drafts, known.language)
         outcomes = await self._send(
@@ -217,7 +217,7 @@ class Writing(Erasing):
             fields = [key, before.get(shard, 0), earlier, *([column[at] for at in places] for column in columns)]
             fields += [before] * (kind is calls.WriteRecords)  # only records move between shards
             retried: list[None] = []
-            reply = await ask_primary(self.mirror, shard, kind, *fields, on_retry=lambda: retried.append(None))
+            reply = await ask_primary(self.follower, shard, kind, *fields, on_retry=lambda: retried.append(None))
             seen[shard] = self._seen.setdefault(key, {})[shard] = reply.seen
             earlier.own = reply.own
             answers = list(zip(places, reply.outcomes, strict=False))
@@ -248,7 +248,7 @@ class Writing(Erasing):
                 deadline_s = now_s() + MOVED_S
             left = sorted(moving + fenced)
             while left and not fenced and known.shaped_at == shaped_at and not known.gone and now_s() < deadline_s:
-                await self.mirror.changed.wait(0.1)
+                await self.follower.changed.wait(0.1)
         for failure in failures:
             if isinstance(failure, Internal):
                 raise failure
@@ -274,7 +274,7 @@ class Writing(Erasing):
             return _checked(given, request.seen)
         known = self.state.tenants[key]
         if known.gone:
-            await self.mirror.bundled(known.erased_at)
+            await self.follower.bundled(known.erased_at)
             return s.WriteResults([s.WriteResult(artifact.id, "erased") for artifact in artifacts], request.seen or "")
         drafts = [self._artifact_draft(key, each, chunker, mark(each)) async for [each] in paced(artifacts, 1)]
         keys = [draft.key for draft in drafts]

@@ -22,8 +22,8 @@ class Intake:
     It stays so until the copy has ended or is needed no more. A start clears the board, so the primaries are asked.
     """
 
-    def __init__(self, mirror: StateFollower, replicas: Mapping[int, Replica]) -> None:
-        self._mirror, self._env, self._replicas = mirror, mirror.env, replicas
+    def __init__(self, follower: StateFollower, replicas: Mapping[int, Replica]) -> None:
+        self._follower, self._env, self._replicas = follower, follower.env, replicas
         self._offers: dict[int, tuple[int, float]] = {}  # by shard: its size, and when the offer ends
         self._refused_until_s, self._recall_until_s = 0.0, now_s() + RECALL_S
 
@@ -34,7 +34,7 @@ class Intake:
         return room_on(self._env.disk, self._env.node in self._env.notices.unfit, self._env.is_short_of_memory())
 
     async def probe(self, call: calls.Probe) -> None:
-        await self._mirror.reach(call.position)
+        await self._follower.reach(call.position)
         (replica := self._replicas[call.shard]).require_open()
         me, room, shard = self._env.node, self.room(), replica.shard
         if call.nbytes and me not in shard.holders and self._is_recalling():
@@ -51,7 +51,7 @@ class Intake:
         return replica.nbytes
 
     def _is_needed_in(self, shard: Shard) -> bool:
-        return self._env.node in (*shard.members, *shard.wanted) or len(shard.members) < self._mirror.state.min_disks
+        return self._env.node in (*shard.members, *shard.wanted) or len(shard.members) < self._follower.state.min_disks
 
     def _is_copying(self, shard: Shard) -> bool:
         """Or was, and will be taken back with no look at its room."""
@@ -61,7 +61,7 @@ class Intake:
     def _is_recalling(self) -> bool:
         return now_s() < self._recall_until_s and any(
             self._is_copying(shard) and not self._env.board.is_incoming(number)
-            for number, shard in enumerate(self._mirror.state.shards)
+            for number, shard in enumerate(self._follower.state.shards)
         )
 
     def _offer(self, shard: int, nbytes: int, room: Room) -> bool:

@@ -20,11 +20,11 @@ LOADING_S = 0.5
 
 
 class Renewing:
-    def __init__(self, mirror: StateFollower, replicas: Mapping[int, Replica]) -> None:
-        self._state, self._board, self._replicas = mirror.state, mirror.env.board, replicas
+    def __init__(self, follower: StateFollower, replicas: Mapping[int, Replica]) -> None:
+        self._state, self._board, self._replicas = follower.state, follower.env.board, replicas
         self._slices: dict[Slice, None] = {}
         self._stirred = Signal()
-        mirror.on_command.append(self._on_command)
+        follower.on_command.append(self._on_command)
         self._tell_readers(max((tenant.model_at for tenant in self._state.tenants.values()), default=0), replicas)
 
     def _on_command(self, _: c.Entry, command: c.Command) -> None:

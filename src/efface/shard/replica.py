@@ -38,16 +38,16 @@ class Replica:
     - Content comes in only by `apply` or a parcel, and leaves only by a view. A `View` needs an open gate.
     - Any failure in a change, a read or a sync of a slice closes it. It opens again only after that slice has been
       loaded afresh from its files, and after the log has been told that it may have lost items.
-    - It answers readers only while it is open, trusted by the log and vouched for (replication/vouching.py).
+    - It answers readers only while it is open, trusted by the log and vouched for (replication/startup_comparison.py).
     - Its files do not say which records were committed. So after a load it answers only once it is level: every
       trusted replica has what it has.
     - It signs only while it is open and trusted.
     - It does neither while a slice is `unregained`.
     """
 
-    def __init__(self, mirror: StateFollower, context: EngineContext, number: int) -> None:
-        self.mirror, self.context, self.number = mirror, context, number
-        self.env, self.state = mirror.env, mirror.state
+    def __init__(self, follower: StateFollower, context: EngineContext, number: int) -> None:
+        self.follower, self.context, self.number = follower, context, number
+        self.env, self.state = follower.env, follower.state
         self.folder = f"{context.folder}/{number}"
         self.manifest = context.manifest(number)
         self._slices: dict[bytes, Slice] = {}
@@ -70,7 +70,7 @@ class Replica:
         self._stored = (0, 0, 0, 0)  # the last step of a batch that was applied
         self._nbytes, self._remeasure_s = 0, 0.0
         self._syncing_copies: asyncio.Task[None] | None = None
-        self._gate = Gate(mirror)
+        self._gate = Gate(follower)
 
     @property
     def shard(self) -> Shard:
@@ -281,7 +281,7 @@ class Replica:
 
     async def _declare_suspect(self, synced: bool, lacks_items: bool | None = None) -> None:
         log.error("shard %d may have lost items here, and will be repaired from its other replicas", self.number)
-        await insist(lambda: self.mirror.propose(c.Suspect(self.number, self.env.node, synced, lacks_items)))
+        await insist(lambda: self.follower.propose(c.Suspect(self.number, self.env.node, synced, lacks_items)))
 
     def condemn(self, tenant: bytes, lost: bool = True) -> None:
         """Closes the replica until this slice has been loaded afresh."""
@@ -324,7 +324,7 @@ class Replica:
 
     async def follow(self, call: calls.FromPrimary[Any], batch: int = 0) -> None:
         """Checks that the call is from the primary's newest link, and fences all earlier ones."""
-        await self.mirror.reach(call.position)
+        await self.follower.reach(call.position)
         self._check_link(call)
         self.heard += 1
         self._seen = max(self._seen, (call.term, call.link, batch))

@@ -42,7 +42,7 @@ def by_shard(tenant: Tenant, keys: list[bytes]) -> dict[int, list[bytes]]:
 
 
 async def ask_primary(
-    mirror: StateFollower,
+    follower: StateFollower,
     shard: int,
     kind: Callable[..., Call[T]],
     *fields: Any,
@@ -52,7 +52,7 @@ async def ask_primary(
 
     It never asks twice in one term: the first call might still act after the second, but cannot in a later term.
     """
-    env, state = mirror.env, mirror.state
+    env, state = follower.env, follower.state
     deadline_s = now_s() + NEW_PRIMARY_S
     while True:
         known = state.shards[shard]
@@ -70,7 +70,7 @@ async def ask_primary(
             raise
         except Unavailable as failure:
             env.detours.doubt(primary, state.members)
-            await mirror.changed.until(
+            await follower.changed.until(
                 lambda term=known.term: state.shards[shard].term != term,  # type: ignore[misc]
                 deadline_s - now_s(),
                 str(failure),
@@ -84,20 +84,20 @@ async def ask_primary(
             on_retry()
 
 
-async def flush(mirror: StateFollower, shard: int) -> None:
+async def flush(follower: StateFollower, shard: int) -> None:
     """Afterwards a replica in sync knows all that the erasures so far reach.
 
     A write that the primary admitted just before a tombstone may give an old record the erased subject.
     """
-    await mirror.reach(await ask_primary(mirror, shard, Flush, b""))
+    await follower.reach(await ask_primary(follower, shard, Flush, b""))
 
 
-async def settle_links(mirror: StateFollower, tenant: bytes, records: Iterable[bytes] | None = None) -> None:
+async def settle_links(follower: StateFollower, tenant: bytes, records: Iterable[bytes] | None = None) -> None:
     """Afterwards the tenant's first shard knows every subject of these records, or of all."""
-    state = mirror.state
+    state = follower.state
     pending = state.links[tenant].pending if tenant in state.links else {}
     if linked := [record for record in (pending if records is None else records) if record in pending]:
-        await mirror.reach(await ask_primary(mirror, state.tenants[tenant].shards[0], SettleLinks, tenant, linked))
+        await follower.reach(await ask_primary(follower, state.tenants[tenant].shards[0], SettleLinks, tenant, linked))
 
 
 def moved() -> Refused:
@@ -105,7 +105,7 @@ def moved() -> Refused:
     return Refused(503, MOVED, "some of the tenant's records have just moved to another shard")
 
 
-async def across_moves(mirror: StateFollower, tenant: Tenant, read: Callable[[], Awaitable[T]]) -> T:
+async def across_moves(follower: StateFollower, tenant: Tenant, read: Callable[[], Awaitable[T]]) -> T:
     """Repeats a read of a tenant's shards until no range has changed its owner meanwhile."""
     deadline_s = now_s() + MOVED_S
     while now_s() < deadline_s:
@@ -117,24 +117,24 @@ async def across_moves(mirror: StateFollower, tenant: Tenant, read: Callable[[],
         except Refused as refusal:
             if refusal.code != MOVED:
                 raise
-            await learn_of_move(mirror, tenant, seen)
+            await learn_of_move(follower, tenant, seen)
     raise Unavailable("the tenant's records are being moved between its shards")
 
 
-async def learn_of_move(mirror: StateFollower, tenant: Tenant, flipped_at: int) -> None:
+async def learn_of_move(follower: StateFollower, tenant: Tenant, flipped_at: int) -> None:
     """Waits for a change of owner that another process has seen."""
     if tenant.flipped_at == flipped_at:
-        mirror.chase(mirror.state.position + 1)
-        await mirror.changed.until(lambda: tenant.flipped_at > flipped_at, MOVED_S, "this node lags the control log")
+        follower.chase(follower.state.position + 1)
+        await follower.changed.until(lambda: tenant.flipped_at > flipped_at, MOVED_S, "this node lags the control log")
 
 
 class Readers:
     """Asks any replica that may answer: this node's own first, and another when one fails or is slow."""
 
-    def __init__(self, mirror: StateFollower) -> None:
-        self._env, self._state = mirror.env, mirror.state
+    def __init__(self, follower: StateFollower) -> None:
+        self._env, self._state = follower.env, follower.state
         self._shunned: dict[str, float] = {}
-        self._turn = mirror.env.me.slot
+        self._turn = follower.env.me.slot
 
     def candidates(self, shard: int) -> list[str]:
         trusted, me, now = self._state.shards[shard].trusted, self._env.node, now_s()

@@ -30,7 +30,7 @@ from efface.shard.intake import Intake
 from efface.shard.regaining import regain_subjects
 from efface.shard.renewing import Renewing
 from efface.shard.replica import Replica
-from efface.shard.replication import mending, succession, vouching
+from efface.shard.replication import peer_repair, startup_comparison, succession
 from efface.shard.replication.primary import WRITABLE_S, Primary
 from efface.shard.replication.steering import heirs
 from efface.shard.routing import moved
@@ -44,9 +44,9 @@ Read = TypeVar("Read", bound=calls.Read[Any])
 
 
 class Store:
-    def __init__(self, mirror: StateFollower, heap: IndexHeap, sealing: Callable[[int], tuple[Cipher, str]]) -> None:
+    def __init__(self, follower: StateFollower, heap: IndexHeap, sealing: Callable[[int], tuple[Cipher, str]]) -> None:
         """`sealing` gives the cipher of a shard's replica, and the folder in which it has its own."""
-        self.mirror, self.env, self.state = mirror, mirror.env, mirror.state
+        self.follower, self.env, self.state = follower, follower.env, follower.state
         env = self.env
         door = Door(self.state, local_log.Tombstones.of(env))
 
@@ -55,25 +55,25 @@ class Store:
             return EngineContext(env, self.state, door, cipher, heap, folder, self._slice_changed, self._slice_failed)
 
         numbers = range(env.me.slot, len(self.state.shards), env.settings.stores)
-        self.replicas = {number: Replica(mirror, context(number), number) for number in numbers}
+        self.replicas = {number: Replica(follower, context(number), number) for number in numbers}
         self.primaries: dict[int, Primary] = {}
         self.duties: list[Callable[[Primary], Coroutine[Any, Any, object]]] = []  # run beside each primary
         self.duties += [linking.settle_leftovers, pending.finish_leftovers, markers.forget_markers]
         self.index_due: dict[Slice, None] = {}
         self.index_stirred = Signal()
         self._hiding = Hiding(env, numbers)
-        self._intake = Intake(mirror, self.replicas)
+        self._intake = Intake(follower, self.replicas)
         self._roles_changed = Signal()
         self._published: dict[int, Shard] = {}
         self._probations: dict[int, dict[str, Probation]] = {number: {} for number in numbers}
         self._announcer = Announcer(env, self.state)
-        mirror.on_command.append(self._apply)
-        mirror.on_entry.append(self._publish)
+        follower.on_command.append(self._apply)
+        follower.on_entry.append(self._publish)
         flipped_at = max((tenant.flipped_at for tenant in self.state.tenants.values()), default=0)
         flipped_at = max([flipped_at, *(t.shaped_at for t in self.state.tenants.values() if t.move)])
         for number in numbers:
             env.board.set_flipped(number, flipped_at)
-        self._renewing = Renewing(mirror, self.replicas)
+        self._renewing = Renewing(follower, self.replicas)
         self._publish()
 
     async def run(self) -> None:
@@ -85,8 +85,10 @@ class Store:
         net.handle(calls.Fetch, lambda call: self.replicas[call.shard].fetch(call))
         net.handle(calls.Confirm, lambda call: self.replicas[call.shard].confirm(call))
         net.handle(calls.Level, lambda call: self.replicas[call.shard].level(call))
-        net.handle(vouching.WillCompare, lambda call: vouching.will_compare(self.replicas[call.shard]))
-        net.handle(mending.Lend, lambda call: mending.lend(self.replicas[call.shard], call))
+        net.handle(
+            startup_comparison.WillCompare, lambda call: startup_comparison.will_compare(self.replicas[call.shard])
+        )
+        net.handle(peer_repair.Lend, lambda call: peer_repair.lend(self.replicas[call.shard], call))
         net.handle(calls.Probe, self._intake.probe)
         net.handle(calls.Measure, self._intake.measure)
         net.handle(succession.IsFollowed, lambda c: c.shard in self.primaries and self.primaries[c.shard].is_followed)
@@ -111,7 +113,7 @@ class Store:
         self.as_reader(calls.ListNear, previews.list_near, lambda call: [[] for _ in call.questions])
         self.as_reader(calls.ListReached, previews.list_reached, lambda _: [])
         replicas = self.replicas.values()
-        work = (self._live, vouching.vouch_if_alone, regain_subjects)
+        work = (self._live, startup_comparison.vouch_if_alone, regain_subjects)
         chores = self._hiding.run(), self._renewing.run(), self._intake.run()
         await together(*chores, *(do(replica) for do in work for replica in replicas))
 
@@ -169,13 +171,13 @@ class Store:
             elif (refill := self.state.snapshots.refills.get(replica.number)) and me in refill.unemptied:
                 with suppress(Unavailable):
                     await refilling.admit_again(replica)
-                    await self.mirror.propose(c.Emptied(replica.number, refill.position, me))
-                await self.mirror.changed.wait(0.1)
+                    await self.follower.propose(c.Emptied(replica.number, refill.position, me))
+                await self.follower.changed.wait(0.1)
             elif self.state.snapshots.is_loading(replica.number):
-                await self.mirror.changed.wait(1.0)
+                await self.follower.changed.wait(1.0)
             elif is_emptied(self.state, replica.number):
-                await mending.mend(replica)
-                await self.mirror.changed.wait(1.0)
+                await peer_repair.mend(replica)
+                await self.follower.changed.wait(1.0)
             elif replica.open and replica.shard.primary == me:
                 await self._lead(replica)
             elif replica.open and me in heirs(replica.shard):
@@ -206,7 +208,7 @@ class Store:
         return self._intake.room()
 
     async def _weigh(self, call: calls.Weigh) -> calls.Weights:
-        await self.mirror.reach(call.position)
+        await self.follower.reach(call.position)
         weights = calls.Weights({}, [], {})
         for number, replica in self.replicas.items():
             if replica.open and self.env.node in replica.shard.trusted:
@@ -217,7 +219,7 @@ class Store:
         return weights
 
     async def primary(self, shard: int, term: int, position: int) -> Primary:
-        await self.mirror.reach(position)
+        await self.follower.reach(position)
         replica = self.replicas[shard]
 
         def settled() -> bool:
@@ -231,7 +233,7 @@ class Store:
 
     def as_primary(self, kind: type[ToPrimary], handler: Callable[[Primary, ToPrimary], Awaitable[Any]]) -> None:
         async def handle(call: ToPrimary) -> Any:
-            await self.mirror.reach(call.position)
+            await self.follower.reach(call.position)
             await self._hiding.wait(call.shard, call.tenant)
             return await handler(await self.primary(call.shard, call.term, call.position), call)
 
@@ -250,7 +252,7 @@ class Store:
             return answer
 
         async def later(call: Read) -> Any:
-            await self.mirror.reach(call.position)
+            await self.follower.reach(call.position)
             await self._hiding.wait(call.shard, call.tenant)
             answer = begin(call)
             answer = await answer if inspect.isawaitable(answer) else answer

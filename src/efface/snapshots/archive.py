@@ -19,7 +19,7 @@ from efface.base.tasks import attempt
 from efface.bundle.copies import Damaged
 from efface.bundle.stores.objects import ArchiveError, TakenOver, own_names
 from efface.cluster.control import commands as c
-from efface.snapshots import pulse
+from efface.snapshots import heartbeats
 from efface.snapshots.bundle import (
     HEAD,
     KEY_FOLDERS,
@@ -50,7 +50,7 @@ class Archive:
         self.site, self.secret, self.catalog, self._tag = site, secret, catalog, tag
         self.turns: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)  # held to change a shard's part
         self.head = b""  # as it was last written
-        self.pulse = pulse.Pulse(0, 0, 0, 0)
+        self.heartbeat = heartbeats.LeaderHeartbeat(0, 0, 0, 0)
         self.has_litter = True  # a task may have left objects that nothing refers to
         self._tasks, self._beats = count(1), count(1)
         self._committing, self._beating = asyncio.Lock(), asyncio.Lock()
@@ -156,13 +156,13 @@ class Archive:
         """Goes into the log with whatever relies on the head, so that a later leader can tell an old copy."""
         return c.ArchiveCommitted(self.catalog.archive, self._version)
 
-    async def beat(self, marker: str) -> pulse.Pulse:
-        """Writes a pulse. A head that is no longer what was written ends this turn, and the next mends it."""
+    async def beat(self, marker: str) -> heartbeats.LeaderHeartbeat:
+        """Writes a heartbeat. A head that is no longer what was written ends this turn, and the next mends it."""
         async with self._beating:
             turn, commits = self._version
-            latest = pulse.Pulse(turn, next(self._beats), commits, max(self.catalog.ready, default=0))
-            await pulse.write(self.site, marker, latest, is_first=not self.pulse.beat)
-            self.pulse = latest
+            latest = heartbeats.LeaderHeartbeat(turn, next(self._beats), commits, max(self.catalog.ready, default=0))
+            await heartbeats.write(self.site, marker, latest, is_first=not self.heartbeat.beat)
+            self.heartbeat = latest
         async with self._committing:
             if (stored := await self.site.bundle.get(HEAD)) is None or stored.data != self.head:
                 self._broken = True

@@ -1,4 +1,4 @@
-"""Calls about snapshots: from their leader to the workers in the stewards, and from those to store processes."""
+"""Calls about snapshots: from their leader to the workers in the coordinators, and from those to store processes."""
 
 from typing import Generic
 
@@ -10,13 +10,13 @@ from efface.cluster.control.commands import Loss
 from efface.shard.calls import Read, ReadRanges, ToShard
 from efface.snapshots.archive import Change
 from efface.snapshots.bundle import Turn
-from efface.snapshots.pulse import Pulse
+from efface.snapshots.heartbeats import LeaderHeartbeat
 from efface.snapshots.section import Ticket
 
 
 class Sight(Struct, array_like=True):
     blindness: str  # why it does not find the marker in both the snapshots and the bundle
-    has_pulse: bool
+    has_heartbeat: bool
     leads: bool
     has_lapsed: bool
     unwritable: bool
@@ -29,7 +29,7 @@ class Sight(Struct, array_like=True):
 class SeesArchive(Call[Sight]):
     marker: str
     places: dict[str, str] | None = None  # in the stead of those in force, by the setting's name
-    pulse: Pulse | None = None
+    heartbeat: LeaderHeartbeat | None = None
 
 
 # To a worker
@@ -39,7 +39,7 @@ class Brief(Struct, array_like=True, frozen=True):
     ticket: Ticket
     position: int  # the worker first applies the log this far
     replica: str  # the node whose replica it deals with: as a rule, its own
-    pulse: Pulse  # a worker that does not find it has other storage before it
+    heartbeat: LeaderHeartbeat  # a worker that does not find it has other storage before it
 
 
 class Answer(Struct, array_like=True):

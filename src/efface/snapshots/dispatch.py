@@ -35,10 +35,10 @@ class Waiting(Unavailable):
 
 class Dispatcher:
     def __init__(
-        self, mirror: StateFollower, archive: Archive, on_losses: Callable[[int, list[Loss]], Awaitable[None]]
+        self, follower: StateFollower, archive: Archive, on_losses: Callable[[int, list[Loss]], Awaitable[None]]
     ) -> None:
-        self.archive, self._env, self._state, self._on_losses = archive, mirror.env, mirror.state, on_losses
-        self._mirror = mirror
+        self.archive, self._env, self._state, self._on_losses = archive, follower.env, follower.state, on_losses
+        self._follower = follower
 
     async def send(self, shard: int, replica: str, kind: Callable[..., calls.SnapshotTask[A]], *fields: Any) -> A:
         """Losses are in the log when it returns, unless the shard's manifest has changed, which explains them."""
@@ -59,10 +59,10 @@ class Dispatcher:
         def call() -> calls.SnapshotTask[A]:
             self.archive.require_sound()  # or the manifest may not be committed, and a worker drops what it lacks
             ticket = Ticket(self.archive.catalog.archive, shard, manifest, self.archive.next_turn())
-            return kind(calls.Brief(ticket, self._state.position, replica, self.archive.pulse), *fields)
+            return kind(calls.Brief(ticket, self._state.position, replica, self.archive.heartbeat), *fields)
 
         me, look = self._env.node, calls.SeesArchive(self._state.snapshots.marker)
-        sight = await self._env.net.call(Address(replica, "steward"), look, ASK_S) if replica != me else None
+        sight = await self._env.net.call(Address(replica, "coordinator"), look, ASK_S) if replica != me else None
         if sight and sight.sees and not sight.unwritable:
             try:
                 if not (answer := await self._run(replica, call())).losses:
@@ -77,7 +77,7 @@ class Dispatcher:
 
         Or when another node than the leader cannot write any more, since the leader can do its part.
         """
-        net, address, ticket = self._env.net, Address(worker, "steward"), call.brief.ticket
+        net, address, ticket = self._env.net, Address(worker, "coordinator"), call.brief.ticket
         answer, unanswered = asyncio.ensure_future(net.call(address, call, math.inf)), 0
         doubted_s = math.inf if worker == self._env.node else now_s() + DOUBT_S
         try:
@@ -96,21 +96,21 @@ class Dispatcher:
                 answer.exception()
 
     async def await_writers(self, shard: int) -> None:
-        await await_writers(self._mirror, self.archive, shard)
+        await await_writers(self._follower, self.archive, shard)
 
 
-async def await_writers(mirror: StateFollower, archive: Archive, shard: int) -> None:
+async def await_writers(follower: StateFollower, archive: Archive, shard: int) -> None:
     """A plain file needs no key, so none may still be on its way from a task that was given up.
 
     Without encryption no node is ever revoked, so erasures wait for each of these nodes anyway.
     """
     if archive.site.plain:
-        env, state = mirror.env, mirror.state
+        env, state = follower.env, follower.state
         call, holders = calls.AwaitTasks(shard, state.position), state.shards[shard].holders
 
         async def ask(node: str) -> None:
             try:
-                await env.net.call(Address(node, "steward"), call, AWAIT_S)
+                await env.net.call(Address(node, "coordinator"), call, AWAIT_S)
             except Unavailable as failure:
                 raise Waiting(str(failure)) from failure
 

@@ -15,7 +15,7 @@ from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control.bundle import sharers
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import majority
-from efface.snapshots import calls, pulse
+from efface.snapshots import calls, heartbeats
 from efface.snapshots.bundle import HEAD
 from efface.snapshots.sites import MARKERS, Site, Sites
 
@@ -27,9 +27,9 @@ LAPSE_S = 30.0  # for so long after it has failed as the leader, a node lets oth
 
 
 class Election:
-    def __init__(self, mirror: StateFollower, sites: Sites) -> None:
-        self._mirror = mirror
-        self._env, self._state, self._sites = mirror.env, mirror.state, sites
+    def __init__(self, follower: StateFollower, sites: Sites) -> None:
+        self._follower = follower
+        self._env, self._state, self._sites = follower.env, follower.state, sites
         self._seen, self._seen_s = ("", "", ""), 0.0
         self._lapsed_s = float("-inf")
         self._is_doubted = False
@@ -66,7 +66,7 @@ class Election:
     async def probe(self) -> None:
         """Tries a write while there is a reason to doubt that this node can."""
         snapshots, site = self._state.snapshots, self._sites.at()
-        problem, name = "", f"{pulse.name_of(site.cluster)}-{self._env.node}"
+        problem, name = "", f"{heartbeats.name_of(site.cluster)}-{self._env.node}"
         is_doubted, self._is_doubted = self._is_doubted, False
         if snapshots.marker and (is_doubted or self.has_lapsed or self.unwritable or snapshots.trouble):
             for store in site.stores:
@@ -98,11 +98,11 @@ class Election:
             f" bundle_path ({site.bundle.place}): {min(blind.values())}. Every control node must share both"
         )
 
-    async def require_agreement(self, latest: pulse.Pulse) -> None:
+    async def require_agreement(self, latest: heartbeats.LeaderHeartbeat) -> None:
         """A copy of the places has the marker too. Of nodes that have different copies before them, most are right."""
-        answers = await self._ask(calls.SeesArchive(self._state.snapshots.marker, pulse=latest))
-        others = [name for name, sight in answers.items() if sight and sight.sees and not sight.has_pulse]
-        if len(others) > sum(bool(sight and sight.has_pulse) for sight in answers.values()):
+        answers = await self._ask(calls.SeesArchive(self._state.snapshots.marker, heartbeat=latest))
+        others = [name for name, sight in answers.items() if sight and sight.sees and not sight.has_heartbeat]
+        if len(others) > sum(bool(sight and sight.has_heartbeat) for sight in answers.values()):
             raise ArchiveError(f"{', '.join(others)} have other storage at the snapshots' places than {self._env.node}")
 
     async def forget_other_markers(self) -> None:
@@ -110,27 +110,29 @@ class Election:
         for store in site.stores:
             ours = set(filter(site.is_own_marker, await store.names(MARKERS)))
             if ours - {snapshots.marker, *snapshots.abandoned}:
-                await self._mirror.propose()  # this node may have been paused, and the marker in force be another
+                await self._follower.propose()  # this node may have been paused, and the marker in force be another
             if snapshots.marker:
                 await store.delete(sorted(ours - {snapshots.marker, *snapshots.abandoned}))
 
     async def _ask(self, call: calls.SeesArchive, nodes: Sequence[str] = ()) -> dict[str, calls.Sight | None]:
         keepers = nodes or self._state.usable_voters
-        answers = await attempt_all(self._env.net.call(Address(keeper, "steward"), call, ASK_S) for keeper in keepers)
+        answers = await attempt_all(
+            self._env.net.call(Address(keeper, "coordinator"), call, ASK_S) for keeper in keepers
+        )
         return dict(zip(keepers, answers, strict=True))
 
     async def _sight(self, call: calls.SeesArchive) -> calls.Sight:
-        problem, has_pulse = "", False
+        problem, has_heartbeat = "", False
         try:
             async with asyncio.timeout(LOOK_S):
                 if call.marker:
                     await self._look(site := self._sites.at(call.places), call.marker)
-                    has_pulse = bool(call.pulse and await pulse.is_in(site, call.pulse))
+                    has_heartbeat = bool(call.heartbeat and await heartbeats.is_in(site, call.heartbeat))
         except (ArchiveError, TimeoutError) as failure:
             problem = str(failure) or "the snapshots' places do not answer"
         if call.marker == self._state.snapshots.marker:
             self.blindness = problem
-        return calls.Sight(problem, has_pulse, self.leads, self.has_lapsed, bool(self.unwritable))
+        return calls.Sight(problem, has_heartbeat, self.leads, self.has_lapsed, bool(self.unwritable))
 
     async def _look(self, site: Site, marker: str) -> None:
         seen = marker, site.content.place, site.bundle.place

@@ -23,18 +23,19 @@ from efface.cluster.control.follower import StateFollower
 from efface.cluster.keys.vault import Vault
 from efface.erasure.ledger import Ledger
 from efface.proof.receipt import Signer
-from efface.snapshots import schedule, seed
 from efface.snapshots.archive import Archive
-from efface.snapshots.disowning import Disowning
 from efface.snapshots.election import Election, NotShared
+from efface.snapshots.heartbeats import HEARTBEAT_S
 from efface.snapshots.leadership import Leadership
-from efface.snapshots.moving import ArchiveMover
-from efface.snapshots.outlook import Outlook
-from efface.snapshots.pulse import PULSE_S
-from efface.snapshots.relapse import adopt_earlier_copy, drop_earlier_head
+from efface.snapshots.move.abandoned_places import Disowning
+from efface.snapshots.move.moving import ArchiveMover
+from efface.snapshots.restore import seed
+from efface.snapshots.restore.older_bundle import adopt_earlier_copy, drop_earlier_head
 from efface.snapshots.shedding import Shedding
 from efface.snapshots.sites import MARKERS, Sites
-from efface.snapshots.taking import GIVE_UP_S, fail_snapshot
+from efface.snapshots.status import Outlook
+from efface.snapshots.take import schedule
+from efface.snapshots.take.taking import GIVE_UP_S, fail_snapshot
 from efface.snapshots.worker import SnapshotWorker
 
 log = logging.getLogger(__name__)
@@ -55,19 +56,22 @@ LOST_KEY = (
 class SnapshotLeader:
     def __init__(
         self,
-        mirror: StateFollower,
+        follower: StateFollower,
         ledger: Ledger,
         vault: Vault,
         signer: Signer,
         open_store: Callable[[str], ObjectStore],
     ) -> None:
-        self._mirror, self._env, self._state, self._vault = mirror, mirror.env, mirror.state, vault
-        self._snapshots, self._sites = mirror.state.snapshots, Sites(mirror, open_store)
-        self._ledger, self._signer, self._election = ledger, signer, Election(mirror, self._sites)
-        self._outlook, self._mover = Outlook(mirror, self._election), ArchiveMover(mirror, self._sites, self._election)
+        self._follower, self._env, self._state, self._vault = follower, follower.env, follower.state, vault
+        self._snapshots, self._sites = follower.state.snapshots, Sites(follower, open_store)
+        self._ledger, self._signer, self._election = ledger, signer, Election(follower, self._sites)
+        self._outlook, self._mover = (
+            Outlook(follower, self._election),
+            ArchiveMover(follower, self._sites, self._election),
+        )
         self._disowning = Disowning(self._snapshots, self._sites)
-        self._shedding = Shedding(mirror, self._sites, self._secret)
-        SnapshotWorker(mirror, ledger, self._sites, self._election)
+        self._shedding = Shedding(follower, self._sites, self._secret)
+        SnapshotWorker(follower, ledger, self._sites, self._election)
         self._founded_ms, self._since_scheduled = 0, Age()
         self._leadership: Leadership | None = None
         self._progress_s, self._patience_s = now_s(), SILENT_S
@@ -82,7 +86,7 @@ class SnapshotLeader:
             every(IDLE_S, self._judge_itself),
             every(IDLE_S, self._report),
             every(RETRY_S, self._election.probe),
-            every(RETRY_S, self._stand_by, self._mirror.changed),
+            every(RETRY_S, self._stand_by, self._follower.changed),
             keep_up(self._env, snapshots=self._lead),  # with no progress, it gives the role up
             keep_up(self._env, disowning=lambda: every(SEARCH_S, self._disown)),
             keep_up(self._env, shedding=lambda: every(RETRY_S, self._shedding.look)),
@@ -107,11 +111,11 @@ class SnapshotLeader:
         await election.hold()
         if election.leads and due:
             try:
-                await self._mirror.propose(*due)
+                await self._follower.propose(*due)
             except Unavailable:
                 election.lapse()
         elif election.leads != led:
-            self._mirror.changed.notify()
+            self._follower.changed.notify()
 
     async def _disown(self) -> None:
         if self._election.leads:
@@ -168,7 +172,7 @@ class SnapshotLeader:
             if trouble and leadership:
                 await leadership.archive.require_current()
             self._reported_s = now_s()
-            await self._mirror.propose(c.ArchiveTrouble(trouble))
+            await self._follower.propose(c.ArchiveTrouble(trouble))
         if self._failure and now_s() > self._first_failed[1] + GIVE_UP_S:
             await self._give_up(self._failure)
 
@@ -176,11 +180,11 @@ class SnapshotLeader:
         """Whoever waits for one of these learns the cause. Erasures can only wait."""
         snapshots = self._snapshots
         if (snapshot := snapshots.taking) and not snapshots.is_frozen:
-            await fail_snapshot(self._mirror, snapshot, reason)
+            await fail_snapshot(self._follower, snapshot, reason)
         if operation := snapshots.rebuilding:
-            await self._mirror.propose(c.EndRebuild(operation, reason))
+            await self._follower.propose(c.EndRebuild(operation, reason))
         if (name := snapshots.moving) and (stage := snapshots.moves[name].stage) in ("copying", "frozen"):
-            await self._mirror.propose(c.AdvanceArchiveMove(name, stage, reason))
+            await self._follower.propose(c.AdvanceArchiveMove(name, stage, reason))
 
     # Leading
 
@@ -196,12 +200,12 @@ class SnapshotLeader:
                 self._note(failure)
                 await asyncio.sleep(RETRY_S)
             if position == self._state.position:
-                await self._mirror.changed.wait(IDLE_S)
+                await self._follower.changed.wait(IDLE_S)
 
     async def _until_outdated(self) -> NoReturn:
         began = self._mover.situation(), self._election.unseen
         while self._election.leads and (self._mover.situation(), self._election.unseen) == began:
-            await self._mirror.changed.wait(IDLE_S)
+            await self._follower.changed.wait(IDLE_S)
         raise _Ended
 
     async def _step(self) -> NoReturn:
@@ -221,7 +225,7 @@ class SnapshotLeader:
         work: list[Coroutine[Any, Any, object]] = [self._beat(archive), self._mover.run(archive)]
         if not self._snapshots.is_frozen:
             self._leadership = Leadership(
-                self._mirror, self._ledger, self._signer, archive, self._election, self._shedding
+                self._follower, self._ledger, self._signer, archive, self._election, self._shedding
             )
             work.append(self._leadership.run())
         try:
@@ -236,7 +240,7 @@ class SnapshotLeader:
         """Shows that this node can reach the log and write to both places."""
         while True:
             try:
-                await self._mirror.propose()
+                await self._follower.propose()
                 if archive:
                     await archive.beat(self._snapshots.marker)
                 self._allow_twice(now_s() - self._progress_s)
@@ -245,7 +249,7 @@ class SnapshotLeader:
                 raise
             except Unavailable as failure:
                 self._note(failure)
-            await asyncio.sleep(RETRY_S if self._failure else PULSE_S)
+            await asyncio.sleep(RETRY_S if self._failure else HEARTBEAT_S)
 
     async def _miss(self) -> None:
         """Deleting every snapshot is the operator's word that an archive which no node finds is destroyed."""
@@ -255,7 +259,7 @@ class SnapshotLeader:
             return
         if self._election.lost and not snapshots.kept and self._failure and now_s() > self._failing_s + FAILING_S:
             log.error("the snapshot archive is abandoned, and certificates will say so")
-            await self._mirror.propose(c.AbandonArchive(snapshots.marker, snapshots.taken, self._env.wall_ms()))
+            await self._follower.propose(c.AbandonArchive(snapshots.marker, snapshots.taken, self._env.wall_ms()))
             return
         raise ArchiveError(
             f"no control node finds the snapshots and the recovery bundle: {self._election.blindness}. Bring them back,"
@@ -280,19 +284,19 @@ class SnapshotLeader:
             await drop_earlier_head(site, self._env.config, self._state, secret := await self._secret())
             archive = await Archive.claim(site, secret, None, snapshots.archive, anew=True)
             await archive.begin(self._state.position)
-            await self._mirror.propose()  # after the takeover, so no earlier leader can register and write unseen
+            await self._follower.propose()  # after the takeover, so no earlier leader can register and write unseen
             if not snapshots.marker:
                 await archive.empty(range(len(self._state.shards)))  # no erasure has reached what it still holds
-                await self._mirror.propose(c.OpenArchive(marker, found))
+                await self._follower.propose(c.OpenArchive(marker, found))
                 await self._election.hold()
         except ArchiveError as failure:
             if not isinstance(failure, NotShared) or not snapshots.taking:
                 raise
-            await fail_snapshot(self._mirror, snapshots.taking, str(failure))
+            await fail_snapshot(self._follower, snapshots.taking, str(failure))
 
     async def _open(self) -> Archive:
         snapshots, site, secret = self._snapshots, self._sites.at(), await self._secret()
-        await self._mirror.propose()
+        await self._follower.propose()
         marker, known = snapshots.marker, snapshots.version  # before the head is read, which can only be newer
         if snapshots.restoring:
             archive = await Archive.claim(site, secret, seed.read_secret(self._env.config.folder), None)
@@ -303,11 +307,11 @@ class SnapshotLeader:
             raise ArchiveError(f"{site.content.place} or {site.bundle.place} is empty, or not the same storage")
         if archive.catalog.version < known or not archive.catalog.turn:
             log.error("the head of the recovery bundle is lost or an old copy, so the snapshots will be taken anew")
-            await self._mirror.propose(c.ArchiveOutdated(snapshots.taken))
+            await self._follower.propose(c.ArchiveOutdated(snapshots.taken))
         await archive.begin(max(self._state.position, known[0] + 1))
         await self._election.require_agreement(await archive.beat(marker))
         # Only a state from after the takeover knows of every snapshot that earlier writers have put into the archive.
-        await self._mirror.propose(archive.committed())
+        await self._follower.propose(archive.committed())
         await self._election.forget_other_markers()
         return archive
 

@@ -24,15 +24,15 @@ from efface.proof.custody import Debt
 from efface.proof.receipt import Signer
 from efface.snapshots import calls
 from efface.snapshots.archive import Archive, Change
-from efface.snapshots.custody import ArchiveCustodian, AwaitsRepair
 from efface.snapshots.dispatch import Dispatcher, Waiting
 from efface.snapshots.election import Election
+from efface.snapshots.erase.custody import ArchiveCustodian, AwaitsRepair
 from efface.snapshots.inventory import Inventory
-from efface.snapshots.loading import Loader
+from efface.snapshots.restore.loading import Loader
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.shedding import Shedding
 from efface.snapshots.sites import for_each
-from efface.snapshots.taking import Taking, fail_snapshot
+from efface.snapshots.take.taking import Taking, fail_snapshot
 
 log = logging.getLogger(__name__)
 
@@ -53,16 +53,21 @@ SCRUB_BYTES_S = 256 << 10  # of each shard, so 22 GB a day
 class Leadership:
     def __init__(
         self,
-        mirror: StateFollower,
+        follower: StateFollower,
         ledger: Ledger,
         signer: Signer,
         archive: Archive,
         election: Election,
         shedding: Shedding,
     ) -> None:
-        self._mirror, self._env, self._state, self._snapshots = mirror, mirror.env, mirror.state, mirror.state.snapshots
-        self.archive, self._dispatcher = archive, Dispatcher(mirror, archive, self._report_losses)
-        self._custodian, self._election = ArchiveCustodian(mirror, ledger, signer, self._dispatcher), election
+        self._follower, self._env, self._state, self._snapshots = (
+            follower,
+            follower.env,
+            follower.state,
+            follower.state.snapshots,
+        )
+        self.archive, self._dispatcher = archive, Dispatcher(follower, archive, self._report_losses)
+        self._custodian, self._election = ArchiveCustodian(follower, ledger, signer, self._dispatcher), election
         self._tending: dict[int, asyncio.Task[None]] = {}
         self._thinned: dict[int, Retention] = {}  # what each shard was last thinned for
         self._scrubs = dict.fromkeys(range(len(self._state.shards)), (now_s() + SCRUB_REST_S, calls.Cursor()))
@@ -88,7 +93,7 @@ class Leadership:
     async def _pause(self, position: int, is_busy: object) -> None:
         await asyncio.sleep(TICK_S)
         if not is_busy and position == self._state.position:
-            await self._mirror.changed.wait(IDLE_S)
+            await self._follower.changed.wait(IDLE_S)
 
     # Each shard's part
 
@@ -110,7 +115,7 @@ class Leadership:
     def _follow_taking(self) -> Taking | None:
         snapshot = None if self._snapshots.restoring else self._snapshots.taking
         if snapshot != (self._taking and self._taking.snapshot):
-            self._taking = Taking(self._mirror, self._dispatcher, snapshot) if snapshot else None
+            self._taking = Taking(self._follower, self._dispatcher, snapshot) if snapshot else None
             self._troubles = {where: trouble for where, trouble in self._troubles.items() if where[1] != "save"}
         return self._taking
 
@@ -201,7 +206,7 @@ class Leadership:
                 news.append(known)
         self.archive.has_litter = True
         for at in range(0, len(news), LOSSES_KEPT):
-            await self._mirror.propose(c.SnapshotsDamaged(news[at : at + LOSSES_KEPT]))
+            await self._follower.propose(c.SnapshotsDamaged(news[at : at + LOSSES_KEPT]))
 
     # What concerns all shards
 
@@ -224,7 +229,7 @@ class Leadership:
             ask = Follow(parts[-1].last - 1, 0)
             ours = await self._env.net.call(Address(self._env.node, "log"), ask, 10.0)
             if ours and c.link_of(ours[0]) == parts[-1].link:
-                await self._mirror.bundled(self._state.position)
+                await self._follower.bundled(self._state.position)
                 self.archive.catalog.log = []
                 await self.archive.commit()
                 self.archive.has_litter = True
@@ -236,11 +241,11 @@ class Leadership:
             except Unavailable as failure:
                 if isinstance(failure, TakenOver) or taking.idle_s < UNFINISHED_S:
                     raise
-                await fail_snapshot(self._mirror, taking.snapshot, str(failure))
+                await fail_snapshot(self._follower, taking.snapshot, str(failure))
                 return
-            await self._mirror.propose(self.archive.committed(), c.EndSnapshot(taking.snapshot, ""))
+            await self._follower.propose(self.archive.committed(), c.EndSnapshot(taking.snapshot, ""))
         elif taking and taking.failure:
-            await fail_snapshot(self._mirror, taking.snapshot, taking.failure)
+            await fail_snapshot(self._follower, taking.snapshot, taking.failure)
 
     async def _make_restorable(self, taking: Taking) -> None:
         """Looks for all of the snapshot as a restore would, in the places as this node and most others have them."""
@@ -255,7 +260,7 @@ class Leadership:
                     await self._report_losses(shard, losses)
 
         await for_each(list(catalog.manifests), check)
-        await self._mirror.bundled(self._state.position)  # a restore looks the snapshot up in the log
+        await self._follower.bundled(self._state.position)  # a restore looks the snapshot up in the log
         catalog.ready = sorted({*catalog.ready, taking.number})
         await archive.commit()
         await self._election.require_agreement(await archive.beat(self._snapshots.marker))
@@ -284,14 +289,14 @@ class Leadership:
     async def _load(self) -> NoReturn:
         snapshots = self._snapshots
         while True:
-            await self._mirror.wait_until(lambda: snapshots.restoring or snapshots.rebuilding)
+            await self._follower.wait_until(lambda: snapshots.restoring or snapshots.rebuilding)
             operation, restoring = snapshots.rebuilding, snapshots.restoring
             number = snapshots.by_id[snapshots.rebuilds[operation].snapshot if operation else restoring].number
-            loader = Loader(self._mirror, self._dispatcher, number)
+            loader = Loader(self._follower, self._dispatcher, number)
             async with asyncio.TaskGroup() as group:
                 loading = group.create_task(self._load_to_the_end(loader, operation))
                 while (snapshots.rebuilding, snapshots.restoring) == (operation, restoring):
-                    await self._mirror.changed.wait(IDLE_S)
+                    await self._follower.changed.wait(IDLE_S)
                 loading.cancel()
             self._load_trouble = ""
 
@@ -305,11 +310,11 @@ class Leadership:
                 for position, (shard, refill) in due.items():
                     if position not in loads:
                         loads[position] = group.create_task(self._refill_shard(shard, refill))
-                await self._mirror.changed.wait(60)
+                await self._follower.changed.wait(60)
         raise AssertionError("unreachable")
 
     async def _refill_shard(self, shard: int, refill: Refill) -> None:
-        loader = Loader(self._mirror, self._dispatcher, self._snapshots.by_id[refill.snapshot].number)
+        loader = Loader(self._follower, self._dispatcher, self._snapshots.by_id[refill.snapshot].number)
         try:
             while not await self._try(shard, "refill", loader.refill(shard, refill)):
                 await asyncio.sleep(RETRY_S)
@@ -334,7 +339,7 @@ class Leadership:
             except ArchiveError as failure:
                 await asyncio.sleep(2 * RETRY_S)  # if another node has taken the archive over, this is cancelled
                 if operation:
-                    await attempt(self._mirror.propose(c.EndRebuild(operation, str(failure))))
+                    await attempt(self._follower.propose(c.EndRebuild(operation, str(failure))))
                 else:
                     self._load_trouble = str(failure)
             except Unavailable:

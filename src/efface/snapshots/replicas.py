@@ -11,7 +11,7 @@ from efface.engine.view import View
 from efface.shard.refilling import as_owned
 from efface.shard.store import Store
 from efface.snapshots import calls
-from efface.snapshots.headroom import Headroom
+from efface.snapshots.restore.headroom import Headroom
 
 SEQNOS_A_PAGE = 200_000
 SCAN_HEADS = 4096
@@ -33,7 +33,7 @@ class SnapshotService:
         return await self._env.pace.run(view.export_committed(call.keys))
 
     async def _load(self, call: calls.Load) -> None:
-        await self._store.mirror.reach(call.position)
+        await self._store.follower.reach(call.position)
         replica, touched = self._store.replicas[call.shard], {}
         for step in steps(call.items):
             await self._require_room(call.shard)

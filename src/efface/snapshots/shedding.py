@@ -26,8 +26,8 @@ REST_S = 5.0  # between two looks, each of which lists the whole archive
 
 
 class Shedding:
-    def __init__(self, mirror: StateFollower, sites: Sites, secret: Callable[[], Awaitable[bytes]]) -> None:
-        self._mirror, self._snapshots, self._sites, self._secret = mirror, mirror.state.snapshots, sites, secret
+    def __init__(self, follower: StateFollower, sites: Sites, secret: Callable[[], Awaitable[bytes]]) -> None:
+        self._follower, self._snapshots, self._sites, self._secret = follower, follower.state.snapshots, sites, secret
         self._next_s = float("-inf")
         self.is_due = False  # a write has found a place full
 
@@ -60,7 +60,7 @@ class Shedding:
             return
         needed, unshown = await _sort_out(site, catalog, kept, snapshots.outdated_through) if kept else (set(), {*keys})
         needed.update(ref.name for ref in catalog.manifests.values())
-        await self._mirror.propose()
+        await self._follower.propose()
         if self._situation() != began:
             return
         is_earlier = Turn(catalog.turn, 0).follows

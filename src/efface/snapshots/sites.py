@@ -106,8 +106,8 @@ def _disowning(marker: str) -> str:
 class Sites:
     """Follows the cluster's settings."""
 
-    def __init__(self, mirror: StateFollower, open_store: Callable[[str], ObjectStore]) -> None:
-        self._env, self._state, self._open_store = mirror.env, mirror.state, cache(open_store)
+    def __init__(self, follower: StateFollower, open_store: Callable[[str], ObjectStore]) -> None:
+        self._env, self._state, self._open_store = follower.env, follower.state, cache(open_store)
 
     def at(self, others: Mapping[str, str] | None = None) -> Site:
         """The places that are in force, or with `others` in the stead of some, by the setting's name."""

@@ -27,12 +27,13 @@ from efface.engine.traces import Traces
 from efface.erasure.ledger import Ledger
 from efface.shard.routing import ask_primary, settle_links
 from efface.shard.spread.taking import TakeMoved
-from efface.snapshots import calls, pulse, slices, verify
+from efface.snapshots import calls, heartbeats, slices
 from efface.snapshots.bundle import Turn
 from efface.snapshots.dispatch import FULL, WAITING, Waiting
 from efface.snapshots.election import Election
-from efface.snapshots.purge import purge, retain
-from efface.snapshots.reach import Erased, Reach
+from efface.snapshots.erase import verify
+from efface.snapshots.erase.purge import purge, retain
+from efface.snapshots.erase.reach import Erased, Reach
 from efface.snapshots.scrub import scrub
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import Sites, for_each
@@ -44,25 +45,25 @@ STEP_S = 2.0
 READ_S = 20.0
 LOAD_S = 60.0
 AWAIT_S = 5.0
-PULSE_READ_S = 5.0
+HEARTBEAT_READ_S = 5.0
 EXPORT_KEYS = 512
 
 
 async def _require_answer(store: ObjectStore) -> None:
     """Erasures wait for a write of plain text for as long as it hangs. So one that changes nothing goes first."""
     try:
-        async with asyncio.timeout(PULSE_READ_S):
+        async with asyncio.timeout(HEARTBEAT_READ_S):
             await store.delete(["probe"])
     except TimeoutError:
         raise ArchiveError(f"{store.place} does not answer") from None
 
 
 class SnapshotWorker:
-    def __init__(self, mirror: StateFollower, ledger: Ledger, sites: Sites, election: Election) -> None:
+    def __init__(self, follower: StateFollower, ledger: Ledger, sites: Sites, election: Election) -> None:
         self._ledger = ledger
-        self._mirror, self._env, self._state, self._site = mirror, mirror.env, mirror.state, sites.at
+        self._follower, self._env, self._state, self._site = follower, follower.env, follower.state, sites.at
         self._running: dict[Turn, int | None] = {}  # with the shard that it may write to
-        self._ended, self._reach, self._election = Signal(), Reach(mirror), election
+        self._ended, self._reach, self._election = Signal(), Reach(follower), election
         self._take(calls.SaveSlices, self._save)
         self._take(calls.PurgeSlices, self._purge)
         self._take(calls.VerifySlices, self._verify)
@@ -78,10 +79,12 @@ class SnapshotWorker:
             ticket = call.brief.ticket
             self._running[ticket.turn] = None if kind is calls.LoadSlices else ticket.shard
             try:
-                await self._mirror.reach(call.brief.position)
-                await self._require_pulse(call.brief)
+                await self._follower.reach(call.brief.position)
+                await self._require_heartbeat(call.brief)
                 answer = await run(call)
-                await self._require_pulse(call.brief)  # what it found absent, it did not miss on an empty mount point
+                await self._require_heartbeat(
+                    call.brief
+                )  # what it found absent, it did not miss on an empty mount point
                 return answer
             except TakenOver:
                 raise
@@ -102,11 +105,11 @@ class SnapshotWorker:
             self._election.doubt()
         return call.turn in self._running and not (call.must_write and self._election.unwritable)
 
-    async def _require_pulse(self, brief: calls.Brief) -> None:
+    async def _require_heartbeat(self, brief: calls.Brief) -> None:
         site = self._site()
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(PULSE_READ_S):
-                if await pulse.is_in(site, brief.pulse):
+            async with asyncio.timeout(HEARTBEAT_READ_S):
+                if await heartbeats.is_in(site, brief.heartbeat):
                     return
         places = f"{site.content.place} and {site.bundle.place}"
         raise ArchiveError(f"{self._env.node} does not find in {places} what the snapshot leader has just written")
@@ -117,13 +120,13 @@ class SnapshotWorker:
             await _require_answer(site.content)
         section = await Section.claim(site, ticket)
         if site.holds_plain:
-            await self._mirror.propose()
+            await self._follower.propose()
             if self._site().content is not site.content:
                 raise Unavailable("the snapshots have moved")
         return section
 
     async def _await_tasks(self, call: calls.AwaitTasks) -> None:
-        await self._mirror.reach(call.position)
+        await self._follower.reach(call.position)
         earlier = {turn for turn, shard in self._running.items() if shard == call.shard}
         problem = f"{self._env.node} is still writing to the snapshots"
         await self._ended.until(lambda: earlier.isdisjoint(self._running), AWAIT_S, problem)
@@ -148,7 +151,7 @@ class SnapshotWorker:
             try:
                 if not self._state.tenants[tenant].gone:
                     await self._settle_links(section.shard, tenant)
-                    live = _LiveSlice(self._mirror, brief, tenant, self._reach.logged, signed)
+                    live = _LiveSlice(self._follower, brief, tenant, self._reach.logged, signed)
                     await slices.save(section, number, tenant, live, base)
                 saved.append(tenant)
             except ArchiveError:
@@ -163,8 +166,8 @@ class SnapshotWorker:
         """A record that is saved already may have a subject that the first shard has yet to learn of."""
         first, *others = self._state.tenants[tenant].shards
         if others and shard == first:
-            await self._mirror.propose()  # to know of every link so far
-            await settle_links(self._mirror, tenant)
+            await self._follower.propose()  # to know of every link so far
+            await settle_links(self._follower, tenant)
 
     async def _thin(self, call: calls.ThinSlices) -> calls.Changed:
         section = await self._claim(call.brief.ticket)
@@ -246,40 +249,44 @@ class SnapshotWorker:
                 records = (item for item in items if item.head.kind is Kind.RECORD)
                 moved = [item for item in records if known.shard_of(item.head.key) == call.target]
                 for step in steps(moved) if moved and not known.gone else ():
-                    await ask_primary(self._mirror, call.target, TakeMoved, call.tenant, call.given_up_at, moved[step])
+                    await ask_primary(
+                        self._follower, call.target, TakeMoved, call.tenant, call.given_up_at, moved[step]
+                    )
         return calls.Answer(section.losses)
 
     async def _send(self, brief: calls.Brief, tenant: bytes, items: list[Item]) -> None:
         snapshots, began_s = self._state.snapshots, now_s()
         if not (snapshots.rebuilding or snapshots.is_loading(brief.ticket.shard)):
             raise Unavailable("the rebuild has ended")
-        await _ask(self._mirror, brief, calls.Load, tenant, items, timeout_s=LOAD_S)
+        await _ask(self._follower, brief, calls.Load, tenant, items, timeout_s=LOAD_S)
         if snapshots.rebuilding:  # it has no deadline, so it leaves the store's allowance to erasures half the time
             await asyncio.sleep(now_s() - began_s)
 
 
 class _LiveSlice:
     def __init__(
-        self, mirror: StateFollower, brief: calls.Brief, tenant: bytes, logged: Tombstones, signed: int
+        self, follower: StateFollower, brief: calls.Brief, tenant: bytes, logged: Tombstones, signed: int
     ) -> None:
         """No purge of the archive is to come for the erasures through the position `signed`."""
-        self._mirror, self._brief, self._tenant, self._logged, self._signed = mirror, brief, tenant, logged, signed
-        self._known, self._traces = mirror.state.tenants[tenant], Traces(mirror.env.digests, tenant)
+        self._follower, self._brief, self._tenant, self._logged, self._signed = follower, brief, tenant, logged, signed
+        self._known, self._traces = follower.state.tenants[tenant], Traces(follower.env.digests, tenant)
 
     async def states(self) -> dict[bytes, int]:
-        page = await _ask(self._mirror, self._brief, calls.ListSeqnos, self._tenant, 0)
+        page = await _ask(self._follower, self._brief, calls.ListSeqnos, self._tenant, 0)
         states = page.states
         while page.next_bucket:
-            page = await _ask(self._mirror, self._brief, calls.ListSeqnos, self._tenant, page.next_bucket)
+            page = await _ask(self._follower, self._brief, calls.ListSeqnos, self._tenant, page.next_bucket)
             states |= page.states
         return states
 
     async def items(self, keys: list[bytes]) -> AsyncIterator[list[Item]]:
         at = 0
         while at < len(keys):
-            items, used = await _ask(self._mirror, self._brief, calls.Export, self._tenant, keys[at : at + EXPORT_KEYS])
+            items, used = await _ask(
+                self._follower, self._brief, calls.Export, self._tenant, keys[at : at + EXPORT_KEYS]
+            )
             at += used
-            self._mirror.env.metrics["efface_snapshot_items_saved_total"] += len(items)
+            self._follower.env.metrics["efface_snapshot_items_saved_total"] += len(items)
             items = [slices.with_people_in_meta(item, self._traces, self._logged, self._signed) for item in items]
             yield [self._nameless(item) if item.head.purged and item.head.subjects else item for item in items]
 
@@ -293,9 +300,9 @@ class _LiveSlice:
 
 
 async def _ask(
-    mirror: StateFollower, brief: calls.Brief, kind: Callable[..., Call[T]], *fields: Any, timeout_s: float = READ_S
+    follower: StateFollower, brief: calls.Brief, kind: Callable[..., Call[T]], *fields: Any, timeout_s: float = READ_S
 ) -> T:
-    env, shard = mirror.env, brief.ticket.shard
+    env, shard = follower.env, brief.ticket.shard
     return await env.net.call(
-        env.store_of(brief.replica, shard), kind(shard, mirror.state.position, *fields), timeout_s
+        env.store_of(brief.replica, shard), kind(shard, follower.state.position, *fields), timeout_s
     )

@@ -40,7 +40,7 @@ def take_part(store: Store) -> None:
 
     if upgrade.began_at:
         begun.set()
-    store.mirror.on_command.append(on_command)
+    store.follower.on_command.append(on_command)
     store.duties.append(lambda primary: keep_up(store.env, upgrading=partial(as_primary, primary)))
 
 
@@ -52,13 +52,13 @@ async def _log_shard(primary: Primary) -> None:
             each.handing_over and shard in each.shards for each in map(state.tenants.__getitem__, state.spreading)
         )
 
-    await primary.mirror.wait_until(lambda: not may_get_strays())
+    await primary.follower.wait_until(lambda: not may_get_strays())
     await primary.writable()
     for slice_ in primary.replica.slices():
         await _log_slice(primary, slice_)
     primary.check()
     primary.replica.require_open()
-    await primary.mirror.propose(c.ShardUpgraded(shard))
+    await primary.follower.propose(c.ShardUpgraded(shard))
 
 
 async def _log_slice(primary: Primary, slice_: Slice) -> None:
@@ -76,6 +76,6 @@ async def _log_slice(primary: Primary, slice_: Slice) -> None:
         if len(found) + len(dead) >= RECORDS_A_BATCH or buckets[-1] == BUCKETS - 1:
             await primary.committed()  # the log holds no subject of a write that may yet be lost
             for some in in_commands(found):
-                await primary.mirror.propose(c.LogSubjects(slice_.tenant, some, is_backdated=True))
+                await primary.follower.propose(c.LogSubjects(slice_.tenant, some, is_backdated=True))
             await log_erased(primary, slice_, dead)  # an erasure that is still open may have come by a gained subject
             found, dead = {}, []

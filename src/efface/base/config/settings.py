@@ -21,7 +21,7 @@ SECRETS_FILE = "secrets.toml"
 # A node's ports, as offsets from its public one.
 ETCD_CLIENT_PORT = 1
 ETCD_PEER_PORT = 2
-ROLE_PORTS = {"supervisor": 3, "log": 4, "steward": 5, "serve": 6, "store": 10}
+ROLE_PORTS = {"supervisor": 3, "log": 4, "coordinator": 5, "serve": 6, "store": 10}
 NODE_PORTS = 50
 
 MAX_STORES = 16

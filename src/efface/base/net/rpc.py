@@ -9,7 +9,7 @@ from efface.base.net.roll import Roll
 
 Reply = TypeVar("Reply")
 
-Role = Literal["supervisor", "log", "steward", "store", "serve"]
+Role = Literal["supervisor", "log", "coordinator", "store", "serve"]
 
 ANY = -1
 

@@ -159,7 +159,7 @@ class Appender:
         async for page in bundle.pages(tail):
             for raw in page:
                 entry = c.decode(raw)
-                if self._log.archive.link(entry.position) == c.link_of(raw):
+                if self._log.local_log.link(entry.position) == c.link_of(raw):
                     agreed = entry.position
                 else:
                     forked.append(entry)
@@ -179,7 +179,7 @@ class Appender:
     async def _catch_up(self, bundle: Bundle, parts: list[Part], least: int) -> tuple[list[Part], list[bytes]]:
         """The next tail's parts and entries. A long backlog goes in steps, none of which holds less than `least`."""
         end = self._log.tip.position
-        while _end(parts) + len(entries := self._log.archive.read(_end(parts))) < end:
+        while _end(parts) + len(entries := self._log.local_log.read(_end(parts))) < end:
             parts = await self._extend(bundle, parts, entries)
             if _end(parts) >= least:
                 return parts, []
@@ -196,7 +196,7 @@ class Appender:
     def entries(self, after: int, last: int) -> list[bytes]:
         found: list[bytes] = []
         while len(found) < last - after:
-            found += self._log.archive.read(after + len(found))
+            found += self._log.local_log.read(after + len(found))
         return found[: last - after]
 
     async def _draft_parts(self) -> NoReturn:

@@ -82,5 +82,5 @@ class Revocations:
         for raw in page:
             entry = c.decode(raw)
             revoked = {command.id for command in entry.commands if isinstance(command, c.RemoveToken)}
-            if revoked and self._log.archive.link(entry.position) != c.link_of(raw):
+            if revoked and self._log.local_log.link(entry.position) != c.link_of(raw):
                 self._revoked |= revoked

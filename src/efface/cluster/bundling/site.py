@@ -79,7 +79,7 @@ class Site:
         if not 1 < last.position < tail.position or log.has_left_fork:
             return
         raw = (await anext(bundle.pages(tail, last.position - 1)))[0]
-        if c.decode(raw).previous == log.archive.link(last.position - 1) and c.link_of(raw) != last.link:
+        if c.decode(raw).previous == log.local_log.link(last.position - 1) and c.link_of(raw) != last.link:
             await attempt(log.leave_stray(last))
             raise _behind(tail, last.position - 1)
 
@@ -90,11 +90,11 @@ class Site:
         if tail.position > (own := log.tip.position):
             async for page in bundle.pages(tail, own):
                 first = c.decode(page[0])
-                if first.previous != log.archive.link(first.position - 1):
+                if first.previous != log.local_log.link(first.position - 1):
                     return False
                 if tail.position > log.tip.position:
                     raise _behind(tail, log.tip.position)
-        return log.archive.link(tail.position) == tail.link
+        return log.local_log.link(tail.position) == tail.link
 
 
 def _behind(tail: Tail, position: int) -> Behind:

@@ -10,9 +10,9 @@ from efface.base.tasks import attempt, now_s, together
 from efface.bundle.stores.objects import ObjectStore
 from efface.cluster.bundling import calls
 from efface.cluster.bundling.appender import Appender
+from efface.cluster.bundling.bundle_scrub import BundleScrub
 from efface.cluster.bundling.leasing import Outwaiting
 from efface.cluster.bundling.lookout import Lookout
-from efface.cluster.bundling.mending import Mending
 from efface.cluster.bundling.sharing import Sharing
 from efface.cluster.bundling.site import Site
 from efface.cluster.control import calls as control_calls
@@ -31,7 +31,7 @@ class OutsideWitness:
         self._site = site = Site(env, log, open_store)
         self._appender, self._sharing = Appender(env, log, site), Sharing(env, log, site)
         self._lookout = Lookout(env, log, site, self._appender)
-        self._mending = Mending(env, log, site, self._lookout, self._appender)
+        self._mending = BundleScrub(env, log, site, self._lookout, self._appender)
         self.admit, self.join = self._lookout.admit, self._sharing.join
         self._passed_by: dict[str, float] = {}  # appenders that have failed, and until when they are asked last
         self._failing: set[bool] = set()  # the kinds of wait, with a note or without, that have just failed
@@ -80,10 +80,10 @@ class OutsideWitness:
         return self._noted if self._needs_note(is_noted) else self._appender.held
 
     async def _ask_in_turn(self, position: int, is_noted: bool, deadline_s: float) -> str:
-        """Asks the log's hub, which has each entry first, so that swaps seldom race. Returns why no node wrote."""
+        """Asks the log appender, which has each entry first, so that swaps seldom race. Returns why no node wrote."""
         env, problem = self._env, ""
         call = calls.AppendToBundle(position, self._log.feed.link(position), is_noted := self._needs_note(is_noted))
-        for node in sorted(self._log.hubs.in_order(), key=lambda node: now_s() < self._passed_by.get(node, 0)):
+        for node in sorted(self._log.appenders.in_order(), key=lambda node: now_s() < self._passed_by.get(node, 0)):
             try:
                 held = await env.net.call(Address(node, "log"), call, TURN_S)
             except Unavailable as failure:

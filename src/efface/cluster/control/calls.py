@@ -30,7 +30,7 @@ class KeptItsLog(Call[bool]):
 
 
 class ProvenThrough(Call[int]):
-    """To the steward, once it has reached this position: how far every erasure has all its receipts."""
+    """To the coordinator, once it has reached this position: how far every erasure has all its receipts."""
 
     own_node_only = True
 

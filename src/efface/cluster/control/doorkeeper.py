@@ -17,8 +17,8 @@ SHARED_KEY = (
 
 
 class Doorkeeper:
-    def __init__(self, mirror: StateFollower) -> None:
-        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+    def __init__(self, follower: StateFollower) -> None:
+        self._follower, self._env, self._state = follower, follower.env, follower.state
         self._done_since_s: dict[str, float] = {}
         self._barred: dict[str, bytes] = {}  # the withdrawn nodes that have no connection to this node's etcd
         self._unbarred_since_s: float | None = None
@@ -37,7 +37,7 @@ class Doorkeeper:
             # Its member of etcd may be needed for the vote that removes it.
             wanted = SetControl([state.nodes[name].member for name in state.control], state.position)
             if await self._env.net.call(Address(me, "supervisor"), wanted, 2.0):
-                await self._mirror.propose(*(c.Withdraw(name, state.control) for name in due))
+                await self._follower.propose(*(c.Withdraw(name, state.control) for name in due))
 
     async def _bar(self) -> None:
         """Etcd checks a connection only when it is made. So the voters start it again, one at a time."""
@@ -52,7 +52,7 @@ class Doorkeeper:
         is_due = now_s() >= self._unbarred_since_s + TURN_S * len(before)
         if is_due and await self._env.net.call(Address(me, "supervisor"), Bar(withdrawn), 2.0):
             if me in owing:
-                await self._mirror.propose(c.Barred(me, len(withdrawn)))
+                await self._follower.propose(c.Barred(me, len(withdrawn)))
             self._barred, self._unbarred_since_s = withdrawn, None
 
     def _is_done(self, name: str) -> bool:

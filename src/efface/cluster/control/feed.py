@@ -18,7 +18,7 @@ from efface.cluster.control.shared import ring_of
 from efface.cluster.control.state import ClusterState
 
 MOST_BEHIND = 32  # entries, so that catching up is a short step
-STEWARD_GAP_S = 0.25  # between its wake-ups for a stream of erasures. It takes a pause of twice that for their end
+COORDINATOR_GAP_S = 0.25  # between its wake-ups for a stream of erasures. It takes a pause of twice that for their end
 EXPIRE_S = 1.0
 
 
@@ -29,12 +29,12 @@ class _Waiter(NamedTuple):
 
 
 class Feed:
-    def __init__(self, env: Environment, state: ClusterState, archive: LocalLog) -> None:
-        self._env, self._state, self._archive, self._ring = env, state, archive, ring_of(env)
-        self._steward = Address(env.node, "steward")
+    def __init__(self, env: Environment, state: ClusterState, local_log: LocalLog) -> None:
+        self._env, self._state, self._local_log, self._ring = env, state, local_log, ring_of(env)
+        self._coordinator = Address(env.node, "coordinator")
         self._waiting: list[_Waiter] = []
         self._due: dict[Address | None, int] = {}  # the position that each process should have without delay
-        self._is_steward_resting = self._is_steward_owed = False
+        self._is_coordinator_resting = self._is_coordinator_owed = False
         for process in env.processes:
             self._concern(process, state.position)
 
@@ -45,11 +45,11 @@ class Feed:
 
     def page(self, after: int) -> list[bytes]:
         page = self._ring.page(after)
-        return page if after + len(page) >= self._state.position else self._archive.read(after)
+        return page if after + len(page) >= self._state.position else self._local_log.read(after)
 
     def link(self, position: int) -> bytes:
         """Empty for a position that the log lacks."""
-        return c.link_of(raw) if (raw := self._ring.get(position)) else self._archive.link(position)
+        return c.link_of(raw) if (raw := self._ring.get(position)) else self._local_log.link(position)
 
     def follow(self, call: calls.Follow) -> list[bytes] | asyncio.Future[list[bytes]]:
         if not call.wait_s or self._is_due(call):
@@ -89,28 +89,28 @@ class Feed:
         env, state = self._env, self._state
         match command:
             case c.Erase() if not state.tenants[command.tenant].gone:
-                self._tell_steward()
+                self._tell_coordinator()
                 for shard in state.tenants[command.tenant].shards:
                     if env.node in state.shards[shard].holders:
                         yield env.store_of(env.node, shard)
             case c.Progress():
-                self._tell_steward()
+                self._tell_coordinator()
             case c.Receipted() | c.Bundled() | c.ArchiveCommitted() | c.Note():
-                yield self._steward
+                yield self._coordinator
             case c.Counted() | c.LogReached(is_rescued=False) | c.LogSubjects(is_rescued=False):
                 pass
             case _:
                 yield from env.processes
 
-    def _tell_steward(self) -> None:
-        self._is_steward_owed = self._is_steward_resting
-        if not self._is_steward_resting:
-            self._is_steward_resting = True
-            self._concern(self._steward, self._state.position)
-            asyncio.get_running_loop().call_later(STEWARD_GAP_S, self._end_stewards_rest)
+    def _tell_coordinator(self) -> None:
+        self._is_coordinator_owed = self._is_coordinator_resting
+        if not self._is_coordinator_resting:
+            self._is_coordinator_resting = True
+            self._concern(self._coordinator, self._state.position)
+            asyncio.get_running_loop().call_later(COORDINATOR_GAP_S, self._end_coordinators_rest)
 
-    def _end_stewards_rest(self) -> None:
-        self._is_steward_resting = False
-        if self._is_steward_owed:
-            self._tell_steward()
+    def _end_coordinators_rest(self) -> None:
+        self._is_coordinator_resting = False
+        if self._is_coordinator_owed:
+            self._tell_coordinator()
             self.answer()

@@ -14,8 +14,8 @@ QUIET_S, LONGEST_WAIT_S = 5.0, 60.0
 
 
 class Indexing:
-    def __init__(self, archive: LocalLog, sieve: Sieve) -> None:
-        self._archive, self._sieve = archive, sieve
+    def __init__(self, local_log: LocalLog, sieve: Sieve) -> None:
+        self._local_log, self._sieve = local_log, sieve
         self._first_s = self._last_s = -math.inf  # when the reached records came that may be unindexed
 
     def note(self, entry: c.Entry) -> None:
@@ -26,17 +26,17 @@ class Indexing:
         """Once a purge has logged them all, so that each page of the table is written once."""
         if now_s() >= min(self._last_s + QUIET_S, self._first_s + LONGEST_WAIT_S):
             self._first_s = self._last_s = math.inf
-            for _ in self._archive.index_reached():
+            for _ in self._local_log.index_reached():
                 await asyncio.sleep(PAUSE_S)
 
     async def grow_sieve(self) -> None:
         """Also its first filling, after a start."""
         if self._sieve.is_crowded:
-            page = self._archive.tombstones(b"", STEP_DIGESTS)
+            page = self._local_log.tombstones(b"", STEP_DIGESTS)
             share = (int.from_bytes(page[-1][:8]) + 1) / 2**64 if len(page) == STEP_DIGESTS else 1  # they lie evenly
             self._sieve.clear(int(len(page) / share))
             while page:
                 self._sieve.fill(b"".join(page))
                 await asyncio.sleep(0)
-                page = self._archive.tombstones(page[-1], STEP_DIGESTS)
+                page = self._local_log.tombstones(page[-1], STEP_DIGESTS)
             self._sieve.publish()

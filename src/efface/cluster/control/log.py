@@ -23,10 +23,10 @@ from efface.cluster.control.admissions import Admissions, entrusting
 from efface.cluster.control.ballots import Acceptor, Poll, Proposer
 from efface.cluster.control.feed import Feed
 from efface.cluster.control.follower import apply, learn_members
-from efface.cluster.control.hubs import FORWARD_S, Hubs
 from efface.cluster.control.images import Images
 from efface.cluster.control.indexing import Indexing
 from efface.cluster.control.introductions import Introductions
+from efface.cluster.control.log_appenders import FORWARD_S, LogAppenders
 from efface.cluster.control.marks import Marks, position_of
 from efface.cluster.control.model import majority, without
 from efface.cluster.control.proposals import PROPOSAL_S, Proposal, Proposals, checked_size
@@ -62,26 +62,26 @@ class Log:
     def __init__(self, env: Environment, store: ControlStore, disk_is_current: bool) -> None:
         self._env, self._store, self._disk_is_current = env, store, disk_is_current
         sieve = sieve_of(env)
-        self.archive, self._marks = local_log.LocalLog(env.open_database(local_log.DATABASE), sieve), Marks.of(env)
-        self._indexing = Indexing(self.archive, sieve)
-        self.state = self.archive.last_checkpoint()
+        self.local_log, self._marks = local_log.LocalLog(env.open_database(local_log.DATABASE), sieve), Marks.of(env)
+        self._indexing = Indexing(self.local_log, sieve)
+        self.state = self.local_log.last_checkpoint()
         self._durable = self.state.position
         self._is_store_outside = bool(env.config.settings.etcd_endpoints)
         self._introductions = Introductions(env, store, self._know_the_end)
         self._acceptor, self._proposer = Acceptor(env, self._stand_at, self._may_forget_vote), Proposer(env)
         self._may_have_forked = False
         self.has_seceded = False  # from its era's control store (cluster/recovery.py)
-        while page := self.archive.read(self.state.position):
+        while page := self.local_log.read(self.state.position):
             for raw in page:
                 self._apply(c.decode(raw))
-        self.tip = self.archive.tip()
+        self.tip = self.local_log.tip()
         self._index_all_reached()
-        self.grown, self.feed = Signal(), Feed(env, self.state, self.archive)
+        self.grown, self.feed = Signal(), Feed(env, self.state, self.local_log)
         self._known_head = 0
         self._behind = Signal()
         self._proposals, self._proposal_ids = Proposals(), itertools.count(env.boot)
         self._queued, self._spacing = Signal(), Spacing()
-        self.hubs = Hubs(env, self.state)
+        self.appenders = LogAppenders(env, self.state)
         self._appending_since_s = math.inf
         self._is_refused = self._store_doubted = self._admitted = False
         self._turn = 0
@@ -108,7 +108,7 @@ class Log:
             self._watch(),
             self._catch_up(),
             self._append_queued(),
-            self.hubs.watch(),
+            self.appenders.watch(),
             self._introductions.run(),
             self._announce_boot(outside),
             every(CHECKPOINT_S, self._checkpoint),
@@ -152,7 +152,7 @@ class Log:
             # With an outside etcd, a vote on the next entry says that this one is on disk.
             # And a node that starts with no majority judges tokens by its own copy.
             revokes = any(isinstance(command, c.RemoveToken) for entry, _ in taken for command in entry.commands)
-            self.archive.append(taken, sync=revokes or self._is_store_outside or len(self.state.control) <= 1)
+            self.local_log.append(taken, sync=revokes or self._is_store_outside or len(self.state.control) <= 1)
             self.tip = tip
             for entry, raw in taken:
                 self._apply(entry)
@@ -171,7 +171,7 @@ class Log:
 
     def _index_all_reached(self) -> None:
         """After a loss the doors look every record up, and would have to search whatever is not indexed."""
-        for _ in self.archive.index_reached() if self.state.losses.latest_at else ():
+        for _ in self.local_log.index_reached() if self.state.losses.latest_at else ():
             pass
 
     async def _watch(self) -> None:
@@ -241,8 +241,8 @@ class Log:
         return page
 
     def _beyond(self, call: calls.Beyond) -> list[bytes] | None:
-        if call.position < self.tip.position and self.archive.link(call.position) == call.link:
-            return self.archive.read(call.position)
+        if call.position < self.tip.position and self.local_log.link(call.position) == call.link:
+            return self.local_log.read(call.position)
         return [] if self._can_vote and self._introductions.shares_store(call.boot) else None
 
     @property
@@ -351,13 +351,13 @@ class Log:
 
     async def _forward(self, proposal: int, commands: list[c.Command], deadline_s: float) -> int | None:
         before = self.tip.position
-        appended = await self.hubs.forward(calls.Forward(commands, before, proposal, deadline_s))
+        appended = await self.appenders.forward(calls.Forward(commands, before, proposal, deadline_s))
         # Only an append of our own mends a control store that is behind our log.
         if not appended or appended.position <= before:
             return None
         self.take(appended.entries[self.tip.position - before :])
         self._chase(appended.position)
-        if self.feed.link(appended.position) == appended.link:  # the hub may be on the other side of a fork
+        if self.feed.link(appended.position) == appended.link:  # the log appender may be on the other side of a fork
             self._env.board.raise_announced(appended.position * appended.is_announced)
             self._env.board.raise_bundled(appended.position * appended.is_bundled)
         return appended.position
@@ -398,15 +398,15 @@ class Log:
             await self._restore_store(tip)
 
     async def _proven_through(self) -> int:
-        steward = Address(self._env.node, "steward")
-        return await self._env.net.call(steward, calls.ProvenThrough(self.tip.position), PROPOSAL_S)
+        coordinator = Address(self._env.node, "coordinator")
+        return await self._env.net.call(coordinator, calls.ProvenThrough(self.tip.position), PROPOSAL_S)
 
     async def _announce_boot(self, outside: Outside) -> None:
         """The node's witness and replicas wait for this write: its position bounds all that they have forgotten."""
         env, config = self._env, self._env.config
         found = c.Found(config.founders, config.control, config.shards, config.admin_token_hash)
-        warden = Address(env.node, "supervisor")
-        standing = await insist(lambda: env.net.call(warden, GetStanding(), PROPOSAL_S))
+        etcd_manager = Address(env.node, "supervisor")
+        standing = await insist(lambda: env.net.call(etcd_manager, GetStanding(), PROPOSAL_S))
         await outside.admit()
         self._admitted = True
         await outside.join()
@@ -448,7 +448,7 @@ class Log:
         if standing.unvouched:  # a node that is only cut off may have a write to the bundle under way, which must fail
             await insist(partial(outside.hold, position))
         env.board.learn_head(self._marks.at(position))
-        await attempt(env.net.call(warden, BootWitnessed(), PROPOSAL_S))
+        await attempt(env.net.call(etcd_manager, BootWitnessed(), PROPOSAL_S))
         if rescued:
             env.disk.shred_file(RESCUED)
 
@@ -479,10 +479,10 @@ class Log:
         """Appends again, byte for byte, the entries that the store has lost."""
         if not tip.position and (self._env.era.number or self.state.snapshots.restored_at):
             return await self._begin_store()
-        if self.archive.link(tip.position) != tip.link:
+        if self.local_log.link(tip.position) != tip.link:
             self._abandon_fork()
         log.error("the control store is behind this node's log; appending the missing entries again")
-        for raw in self.archive.read(tip.position):
+        for raw in self.local_log.read(tip.position):
             ours = Tip(tip.position + 1, c.link_of(raw))
             if (tip := await self._store.append(tip, raw, ours.link)) != ours:
                 break
@@ -493,8 +493,8 @@ class Log:
         if (era := self._env.era) != self.state.era:
             raise Unavailable("the new control store has yet to be begun")
         before = (era.position or self.state.snapshots.restored_at) - 1
-        raw = self.archive.read(before)[0]
-        await self._store.append(Tip(before, self.archive.link(before)), raw, c.link_of(raw), is_first=True)
+        raw = self.local_log.read(before)[0]
+        await self._store.append(Tip(before, self.local_log.link(before)), raw, c.link_of(raw), is_first=True)
 
     def _leave_earlier_era(self) -> None:
         era, mine = self._env.era, self.state.era.number
@@ -544,7 +544,7 @@ class Log:
         log.critical("the control store has forked from this node's log; adopting it and keeping every tombstone")
         earlier = self._env.disk.read_file(RESCUED)
         erasures = c.decode(earlier).commands if earlier else []
-        erasures += [command for entry in rescue.rescued(self.archive.entries(0)) for command in entry.commands]
+        erasures += [command for entry in rescue.rescued(self.local_log.entries(0)) for command in entry.commands]
         tenants = self.state.links.items()
         striking = [link for tenant, links in tenants for link in links.striking_again(tenant)]
         pending = [link for tenant, links in tenants for link in links.pending_again(tenant)]
@@ -561,7 +561,7 @@ class Log:
             self._save()
 
     def _save(self) -> None:
-        self.archive.checkpoint(self.state)
+        self.local_log.checkpoint(self.state)
         self._durable, self._unsynced_bytes = self.state.position, 0
 
     async def _checkpoint(self) -> None:

@@ -11,7 +11,7 @@ from efface.base.counters import SharedCounters
 from efface.base.tasks import attempt_all, now_s
 from efface.cluster.control.spacing import Spacing
 
-SETTLE_S = 0.12  # from a proposal's arrival. It is well within the time after which a hub is passed by
+SETTLE_S = 0.12  # from a proposal's arrival. It is well within the time after which a log appender is passed by
 
 Step = Callable[[int], Awaitable[object]]
 

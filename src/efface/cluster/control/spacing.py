@@ -1,4 +1,4 @@
-"""How long proposals wait at the hub to share an entry, which costs the cluster about as much whatever it holds.
+"""How long proposals wait at the log appender to share an entry, which costs about the same whatever it holds.
 
 Erasures wait only while they overlap, so a lone one never does, nor a client that sends one after another. They then
 wait for as long as the limit on `blocked` allows, given how long entries have lately taken (journal/log-entries.md).
@@ -11,7 +11,9 @@ from efface.base.tasks import now_s
 from efface.cluster.control import commands as c
 
 BURST_OVERLAPS, BURST_S = 4, 0.5  # so many erasures that come before an earlier one is answered make a burst
-BUDGET_S = 0.055  # of the 100 ms for `blocked`. The rest is for the way to the hub and back, and for busy cores
+BUDGET_S = (
+    0.055  # of the 100 ms for `blocked`. The rest is for the way to the log appender and back, and for busy cores
+)
 LEAST_GAP_S = 0.025
 QUIET_S = 0.025  # when no erasure has come for so long, their senders may all be waiting
 REPORT_S = 0.025  # the replicas of a shard take each step of a purge at about the same time

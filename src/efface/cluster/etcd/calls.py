@@ -21,7 +21,7 @@ class SetControl(Call[bool]):
     own_node_only = True
 
     members: list[Member]
-    position: int  # of the log state that they were read from, so that a lagging steward undoes nothing
+    position: int  # of the log state that they were read from, so that a lagging coordinator undoes nothing
 
 
 class Bar(Call[bool]):

@@ -52,7 +52,7 @@ class Vigil:
             await self._relieve_leader(status)
 
     async def _relieve_leader(self, status: Status) -> None:
-        """Every member tries: the leader's own warden may be stuck, and the others may be unable to dial it."""
+        """Every member tries: the leader's own etcd manager may be stuck, and the others may be unable to dial it."""
         members, unfit = (await self._registrar.glance([self._url])).members, self._notices.unfit
         leader = next((member for member in members if member.id == status.leader), None)
         heirs = [one for one in members if one.name not in unfit and one.client_urls and not one.is_learner]

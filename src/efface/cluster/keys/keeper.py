@@ -49,8 +49,8 @@ class MissingShares(Call[list[bytes]]):
 
 
 class Keeper:
-    def __init__(self, mirror: StateFollower) -> None:
-        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+    def __init__(self, follower: StateFollower) -> None:
+        self._follower, self._env, self._state = follower, follower.env, follower.state
         self._secrets: dict[bytes, str] = {}  # by the hash of each share, whose value is read from the disk each time
         self._swept_at = 0
         net = self._env.net
@@ -86,7 +86,7 @@ class Keeper:
         return [old for old in state.obsolete if me in old.dealing.keepers and state.swept.get(me, 0) < old.since]
 
     async def _keep(self, call: KeepShare) -> None:
-        await self._mirror.reach(call.position)
+        await self._follower.reach(call.position)
         share = call.share
         if not self._is_wanted(share.hash, share.secret):
             raise Unavailable("the secret has been dealt again or destroyed meanwhile")
@@ -95,7 +95,7 @@ class Keeper:
 
     def _require_booted(self) -> None:
         """Until then the caller may be a node that has been withdrawn."""
-        if not self._mirror.booted:
+        if not self._follower.booted:
             raise Unavailable(f"{self._env.node} is starting")
 
     def _give(self, call: GetShare) -> Share:
@@ -119,7 +119,7 @@ class Keeper:
             env.disk.shred_file(f"{FOLDER}/{share_hash.hex()}")
             del self._secrets[share_hash]
         if any(old.since <= position for old in self._unswept()):
-            await self._mirror.propose(c.Swept(env.node, position))
+            await self._follower.propose(c.Swept(env.node, position))
         self._swept_at = position
 
     async def _report_losses(self) -> None:
@@ -132,4 +132,4 @@ class Keeper:
         ]
         if not all(self._read(share_hash.hex()) for share_hash in mine):
             # Past every dealing so far, and short of the next.
-            await self._mirror.propose(c.SharesLost(me, state.position + 1))
+            await self._follower.propose(c.SharesLost(me, state.position + 1))

@@ -27,24 +27,24 @@ LONGEST_PAUSE_S = 5.0
 VOTER_S = 2.0
 
 
-async def hold(mirror: StateFollower, is_heard: Callable[[], bool] | None = None) -> NoReturn:
+async def hold(follower: StateFollower, is_heard: Callable[[], bool] | None = None) -> NoReturn:
     """Raises Reboot when the key must go.
 
-    The steward speaks for its node, and gives `is_heard`: whether the voters hear this node's heartbeats.
+    The coordinator speaks for its node, and gives `is_heard`: whether the voters hear this node's heartbeats.
     """
-    env, absences = mirror.env, mirror.state.absences
-    node = mirror.state.nodes[env.node]
+    env, absences = follower.env, follower.state.absences
+    node = follower.state.nodes[env.node]
     incarnation, renewed_s = node.incarnation, now_s()
 
     async def report(seen: int) -> None:
         if is_heard and not is_heard():
             raise Unavailable("the voters do not hear this node")
         if is_heard and absences.awaits(env.node, seen):
-            await mirror.propose(c.Present(env.node, seen))
+            await follower.propose(c.Present(env.node, seen))
 
     async def renew(seen: int) -> float:
         began_s = now_s()
-        await mirror.reach(await _head(mirror))
+        await follower.reach(await _head(follower))
         await report(seen)
         return began_s
 
@@ -52,9 +52,9 @@ async def hold(mirror: StateFollower, is_heard: Callable[[], bool] | None = None
         return absences.lowered_at > seen
 
     while not node.revoked_at and node.incarnation == incarnation:
-        lease_s, seen = SHARE_OF_EVICTION * env.settings.evict_after_s, mirror.state.position
+        lease_s, seen = SHARE_OF_EVICTION * env.settings.evict_after_s, follower.state.position
         pause_s = min(lease_s / RENEWALS, LONGEST_PAUSE_S)
-        await attempt(mirror.changed.until(partial(is_lowered, seen), pause_s, "it is time to renew"))
+        await attempt(follower.changed.until(partial(is_lowered, seen), pause_s, "it is time to renew"))
         if env.settings.encrypt:  # or else no node that holds anything is ever revoked
             try:
                 async with asyncio.timeout_at(renewed_s + lease_s):
@@ -66,10 +66,10 @@ async def hold(mirror: StateFollower, is_heard: Callable[[], bool] | None = None
     raise Reboot("this node has been revoked")
 
 
-async def _head(mirror: StateFollower) -> int:
+async def _head(follower: StateFollower) -> int:
     """The furthest that any of some majority of the voters has come in the log."""
-    voters, known, pages = mirror.state.control, mirror.state.position, []
-    asked = [attempt(mirror.env.net.call(Address(name, "log"), Follow(known, 0), VOTER_S)) for name in voters]
+    voters, known, pages = follower.state.control, follower.state.position, []
+    asked = [attempt(follower.env.net.call(Address(name, "log"), Follow(known, 0), VOTER_S)) for name in voters]
     for answer in asyncio.as_completed(asked):
         if (page := await answer) is not None:
             pages.append(page)

@@ -39,8 +39,8 @@ def combine(shares: Sequence[Share]) -> bytes:
 
 
 class Vault:
-    def __init__(self, mirror: StateFollower, leads: Callable[[], bool]) -> None:
-        self._mirror, self._env, self._state, self._leads = mirror, mirror.env, mirror.state, leads
+    def __init__(self, follower: StateFollower, leads: Callable[[], bool]) -> None:
+        self._follower, self._env, self._state, self._leads = follower, follower.env, follower.state, leads
         self._own: dict[str, bytes] = {}  # in use by this node, which can deal them again even if shares are lost
         self._spare: dict[str, bytes] = {}  # held only until every keeper has a share
         self._shunned_until_s: dict[str, float] = {}
@@ -99,19 +99,19 @@ class Vault:
             return False
         for dealing in living:
             answers = await attempt_all(
-                self._env.net.call(Address(keeper, "steward"), MissingShares([wanted]), KEEPER_S)
+                self._env.net.call(Address(keeper, "coordinator"), MissingShares([wanted]), KEEPER_S)
                 for keeper, wanted in zip(dealing.keepers, dealing.share_hashes, strict=True)
             )
             if sum(not missing for missing in answers) >= dealing.threshold:
                 return False
         # Shares are also missing once they have been replaced, and the log would say so.
-        await self._mirror.propose()
+        await self._follower.propose()
         return self._state.living(name) == living
 
     async def silent(self, nodes: Iterable[str]) -> set[str]:
         names = list(nodes)
         answers = await attempt_all(
-            self._env.net.call(Address(name, "steward"), MissingShares([]), KEEPER_S) for name in names
+            self._env.net.call(Address(name, "coordinator"), MissingShares([]), KEEPER_S) for name in names
         )
         return {name for name, answer in zip(names, answers, strict=True) if answer is None}
 
@@ -126,7 +126,7 @@ class Vault:
         return tuple(name for name in asked if name not in silent)
 
     async def _fetch(self, dealing: Dealing, keeper: str, wanted: bytes) -> tuple[Dealing, Share] | None:
-        share = await self._env.net.call(Address(keeper, "steward"), GetShare(wanted), KEEPER_S)
+        share = await self._env.net.call(Address(keeper, "coordinator"), GetShare(wanted), KEEPER_S)
         return (dealing, share) if share.hash == wanted else None
 
     async def _deal(self, name: str, key: bytes, present: tuple[str, ...], *, is_new: bool) -> None:
@@ -139,20 +139,20 @@ class Vault:
         values = split(key, threshold, len(present))
         shares = [Share(FORMAT, name, follows, index, value) for index, value in enumerate(values, 1)]
         hashes = tuple(share.hash for share in shares)
-        await self._mirror.propose(c.OpenDealing(name, follows, is_new, present, threshold, hashes))
+        await self._follower.propose(c.OpenDealing(name, follows, is_new, present, threshold, hashes))
         if (dealing := state.open_dealings.get(name)) is None or dealing.share_hashes != hashes:
             raise Unavailable("another node is dealing the key, or it has been destroyed")
         self._opened[name] = dealing.position
 
         async def send(keeper: str, share: Share) -> str:
-            await net.call(Address(keeper, "steward"), KeepShare(dealing.position, share), KEEPER_S)
+            await net.call(Address(keeper, "coordinator"), KeepShare(dealing.position, share), KEEPER_S)
             return keeper
 
         if failed := set(present).difference(await attempt_all(map(send, present, shares))):
             if state.open_dealings.get(name) == dealing:
                 self._shunned_until_s |= dict.fromkeys(failed, now_s() + SHUN_S)
             raise Unavailable(f"{', '.join(sorted(failed))} could not keep a key share")
-        await self._mirror.propose(c.ConfirmDealing(name, dealing.position))
+        await self._follower.propose(c.ConfirmDealing(name, dealing.position))
 
     async def _mend(self) -> None:
         """A node sees to the keys that it uses, and the leader to those that have been left undone."""

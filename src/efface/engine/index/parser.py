@@ -5,7 +5,7 @@ from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcon
 
 from efface.base.items import Item
 from efface.base.tasks import paced_by
-from efface.engine.effort import STEP_US, stemming_us, words_us
+from efface.engine.cost import STEP_US, stemming_us, words_us
 from efface.engine.index.terms import words_of
 
 _LEAST_SLOW_CHARS = 16_384
@@ -13,7 +13,7 @@ _LEAST_SLOW_CHARS = 16_384
 _Text = tuple[str, str]  # with its language
 
 
-def _effort_us(text: _Text) -> int:
+def _cost_us(text: _Text) -> int:
     return words_us(text[0]) + (stemming_us(text[0]) if text[1] else 0)
 
 
@@ -21,7 +21,7 @@ def _slow_texts(items: Iterable[Item], language: str) -> list[_Text]:
     """None, unless they would make a long step together."""
     plain = [chunk.text for item in items if item.body for chunk in item.body.chunks]
     texts = [(text, language) for text in plain] if sum(map(len, plain)) >= _LEAST_SLOW_CHARS else []
-    return list(filter(_effort_us, texts)) if sum(map(_effort_us, texts)) >= 4 * STEP_US else []
+    return list(filter(_cost_us, texts)) if sum(map(_cost_us, texts)) >= 4 * STEP_US else []
 
 
 class Parser:
@@ -38,7 +38,7 @@ class Parser:
     @asynccontextmanager
     async def _parsing(self, texts: list[_Text]) -> AsyncIterator[None]:
         try:
-            async for some in paced_by((text for text in texts if text not in self.parsed), STEP_US, _effort_us):
+            async for some in paced_by((text for text in texts if text not in self.parsed), STEP_US, _cost_us):
                 self.parsed.update({text: words_of(*text) for text in some})
             yield
         finally:

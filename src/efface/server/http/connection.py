@@ -23,12 +23,14 @@ _FOUND, _REFUSED = (SEARCH.name, 200), (SEARCH.name, OVERLOADED.status)
 
 
 class Connection(Peer):
-    def __init__(self, desk: ServerState, peers: dict[Peer, None]) -> None:
-        super().__init__(desk, peers)
+    def __init__(self, server_state: ServerState, peers: dict[Peer, None]) -> None:
+        super().__init__(server_state, peers)
         self._held: deque[Exchange] = deque()
         self._running: deque[Exchange] = deque()
-        self._intake = Intake(desk, self._held, self._advance)
-        self._in_batch = Exchange(desk, OVERLOADED, b"", lambda: None)  # stands in for a search with no exchange
+        self._intake = Intake(server_state, self._held, self._advance)
+        self._in_batch = Exchange(
+            server_state, OVERLOADED, b"", lambda: None
+        )  # stands in for a search with no exchange
         self._search: Search | None = None  # which is this one
         self._exclusive = self._advancing = self.abandoned = self._has_hung_up = False
         self._backlog_bytes = 0  # not 0: requests are held, and reading is paused
@@ -48,16 +50,16 @@ class Connection(Peer):
         self._unsent = _NOTHING
 
     def data_received(self, data: bytes) -> None:
-        desk = self._desk
+        server_state = self._server_state
         is_at_rest = not (self._running or self._held or self._is_stalled)
-        if is_at_rest and desk.ordinary.requests > 0 and (lone := self._intake.lone_search(data)):
-            desk.ordinary.requests -= 1
+        if is_at_rest and server_state.ordinary.requests > 0 and (lone := self._intake.lone_search(data)):
+            server_state.ordinary.requests -= 1
             self._exclusive, self.has_searched = False, True
             self._running.append(self._in_batch)
             self._search = search = Search(self, *lone)
-            desk.batches.add(search)
+            server_state.batches.add(search)
             return
-        self._intake.may_upgrade = is_at_rest and not desk.draining
+        self._intake.may_upgrade = is_at_rest and not server_state.draining
         self._intake.feed(data)
         if (token := self._intake.upgraded) is not None:
             self._become_stream(token)
@@ -67,30 +69,30 @@ class Connection(Peer):
         self._advance()
         if self._held and not self._transport.is_closing():
             self._set_backlog(self._backlog_bytes + len(data) + len(self._held) * _HELD_OVERHEAD_BYTES)
-            if self._desk.backlog_bytes <= self._desk.capacity.backlog_bytes:
+            if self._server_state.backlog_bytes <= self._server_state.capacity.backlog_bytes:
                 self._transport.pause_reading()
             else:
                 self._drop_held()
-                self._intake.end_with(Exchange(self._desk, OVERLOADED, b"", self._advance))
+                self._intake.end_with(Exchange(self._server_state, OVERLOADED, b"", self._advance))
 
     def answer(self, search: Search, reply: bytes | None) -> bool:
         """Ends the search that has no exchange, unless more is to be done than to send a small reply or a refusal."""
-        desk, running = self._desk, self._running
+        server_state, running = self._server_state, self._running
         head, body, outcome = (OK[JSON], reply, _FOUND) if reply else (OVERLOADED.head, OVERLOADED.body, _REFUSED)
         is_alone = len(running) == 1 and not (self._held or self._intake.ended or self._intake.owes_continue)
-        if not is_alone or self._hand_over or len(body) > desk.capacity.small_reply_bytes:
+        if not is_alone or self._hand_over or len(body) > server_state.capacity.small_reply_bytes:
             return False
         running.clear()
         self._search = None
-        desk.ordinary.requests += 1
-        desk.replies[outcome] += 1
-        self._active_s = desk.now_s
+        server_state.ordinary.requests += 1
+        server_state.replies[outcome] += 1
+        self._active_s = server_state.now_s
         self._transport.write(_FRAMED % (head, b"", len(body), body))
         return True
 
     def single(self, search: Search) -> Exchange:
         """Gives that search an exchange after all."""
-        exchange, self._search = exchange_of(self._desk, search, self._advance), None
+        exchange, self._search = exchange_of(self._server_state, search, self._advance), None
         if not self.abandoned:
             self._running[0] = exchange
         return exchange
@@ -111,7 +113,7 @@ class Connection(Peer):
         return True
 
     def _check_quiet(self, quiet_s: float) -> None:
-        capacity, now_s, intake = self._desk.capacity, self._desk.now_s, self._intake
+        capacity, now_s, intake = self._server_state.capacity, self._server_state.now_s, self._intake
         if self._running:
             return
         if intake.began_s is not None:
@@ -130,7 +132,7 @@ class Connection(Peer):
 
     def _become_stream(self, token: bytes) -> None:
         self.connection_lost(None)
-        self._transport.set_protocol(stream := Stream(self._desk, self._peers, token))
+        self._transport.set_protocol(stream := Stream(self._server_state, self._peers, token))
         stream.connection_made(self._transport)
         self._transport.write(SWITCHED)
 
@@ -138,7 +140,13 @@ class Connection(Peer):
         if self._advancing:
             return
         self._advancing = True
-        desk, held, running, transport, intake = self._desk, self._held, self._running, self._transport, self._intake
+        server_state, held, running, transport, intake = (
+            self._server_state,
+            self._held,
+            self._running,
+            self._transport,
+            self._intake,
+        )
         while not transport.is_closing():
             if running and not self._is_stalled and (response := running[0].response):
                 if self._unsent:
@@ -152,17 +160,17 @@ class Connection(Peer):
                         intake.end()
                     last = b"Connection: close\r\n" if intake.ended and len(running) == 1 and not held else b""
                     transport.write(_FRAMED % (response.head, last, size, body))
-                self._active_s = desk.now_s
+                self._active_s = server_state.now_s
                 if not self._unsent:
-                    desk.reply_bytes -= running.popleft().reply_bytes
+                    server_state.reply_bytes -= running.popleft().reply_bytes
             elif held and not self._is_stalled:
                 match = held[0].match
                 exclusive = not (type(match) is Match and match.route.reads_only)
                 if running and (
                     exclusive
                     or self._exclusive
-                    or len(running) >= desk.capacity.pipeline
-                    or desk.reply_bytes >= desk.capacity.reply_bytes
+                    or len(running) >= server_state.capacity.pipeline
+                    or server_state.reply_bytes >= server_state.capacity.reply_bytes
                 ):
                     break
                 self._exclusive = exclusive
@@ -198,7 +206,7 @@ class Connection(Peer):
 
     def _is_busy(self) -> bool:
         is_answered = bool(self._running) and not self._is_stalled
-        return is_answered or len(self._intake.body) > self._desk.capacity.unchecked_body_bytes
+        return is_answered or len(self._intake.body) > self._server_state.capacity.unchecked_body_bytes
 
     def _token(self) -> bytes:
         exchange = self._running[0] if self._running else self._intake.arriving
@@ -210,5 +218,5 @@ class Connection(Peer):
         self._set_backlog(0)
 
     def _set_backlog(self, size: int) -> None:
-        self._desk.backlog_bytes += size - self._backlog_bytes
+        self._server_state.backlog_bytes += size - self._backlog_bytes
         self._backlog_bytes = size

@@ -81,7 +81,7 @@ class ServerState:
 
 
 class Exchange(msgspec.Struct, eq=False):
-    desk: ServerState
+    server_state: ServerState
     match: Match | Response
     token: bytes
     done: Callable[[], None]
@@ -102,15 +102,15 @@ class Exchange(msgspec.Struct, eq=False):
         if not isinstance(self.match, Match):
             return False
         try:
-            self.match.route.authorize(self.desk.service.grant(self.token), self.match.tenant)
+            self.match.route.authorize(self.server_state.service.grant(self.token), self.match.tenant)
         except (Refused, Unavailable):
             return False
         return True
 
     def has_room(self, size: int) -> bool:
         """Whether a body of this size in all would fit now."""
-        allowance, capacity = self._allowance or self._choose_allowance(), self.desk.capacity
-        is_large = size > capacity.large_body_bytes and allowance is self.desk.ordinary
+        allowance, capacity = self._allowance or self._choose_allowance(), self.server_state.capacity
+        is_large = size > capacity.large_body_bytes and allowance is self.server_state.ordinary
         return size - self._reserved_bytes <= allowance.body_bytes - (capacity.body_bytes // 4 if is_large else 0)
 
     def reserve(self, size: int) -> bool:
@@ -134,11 +134,11 @@ class Exchange(msgspec.Struct, eq=False):
         """It will not get its turn."""
         self.release()
         if type(self.match) is Match and self.overwrites:
-            self.desk.replies[self.match.route.name, DROPPED.status] += 1
+            self.server_state.replies[self.match.route.name, DROPPED.status] += 1
 
     def abandon(self) -> None:
         """Its client has gone."""
-        self.desk.reply_bytes -= self.reply_bytes
+        self.server_state.reply_bytes -= self.reply_bytes
         self.reply_bytes, self.abandoned = 0, True
         if self._search:
             self._search.abandoned = True
@@ -156,34 +156,34 @@ class Exchange(msgspec.Struct, eq=False):
             self.run(None)
         elif not match.route.fresh:
             try:  # for the token's sake: a node that can learn of a revocation does so first
-                self.desk.service.when_fresh(self.run, False)
+                self.server_state.service.when_fresh(self.run, False)
             except Overloaded:
                 self.run(None)
-        elif (allowance.requests < 0 or self.desk.line) and not self._has_place(match, allowance):
+        elif (allowance.requests < 0 or self.server_state.line) and not self._has_place(match, allowance):
             self._finish(OVERLOADED)
         elif match.route is SEARCH and self.body is not None:
             self._search = Search(self, match, self.token, self.body)
-            self.desk.batches.add(self._search)
+            self.server_state.batches.add(self._search)
         else:
             try:
-                self.desk.service.when_fresh(self.run, allowance is self.desk.urgent)
+                self.server_state.service.when_fresh(self.run, allowance is self.server_state.urgent)
             except Exception as error:
                 self._finish(_response_to(error))
 
     def _has_place(self, match: Match, allowance: Allowance) -> bool:
         """A search has a queue of its own. A call without a valid token may take a free place, and holds none."""
-        if allowance is self.desk.urgent or match.route is SEARCH or not self.is_permitted():
+        if allowance is self.server_state.urgent or match.route is SEARCH or not self.is_permitted():
             return allowance.requests >= 0
         body, target = self.body or b"", (match.route.name, match.tenant, match.id, match.query)
         call = hash((self.token, target, len(body), bytes(body[:_KNOWN_BY_BYTES])))
-        return self.desk.line.admits(call, allowance.requests, self.desk.now_s)
+        return self.server_state.line.admits(call, allowance.requests, self.server_state.now_s)
 
     def answer(self, search: Search, reply: bytes | None) -> bool:
         return False
 
     def single(self, search: Search) -> "Exchange":
         """For a search that has left its batch, with the place that it has there among the allowed requests."""
-        self._allowance, self._search, self._began_s = self.desk.ordinary, None, search.began_s
+        self._allowance, self._search, self._began_s = self.server_state.ordinary, None, search.began_s
         return self
 
     def settle(self, reply: bytes | Exception) -> None:
@@ -198,12 +198,12 @@ class Exchange(msgspec.Struct, eq=False):
 
     def _choose_allowance(self) -> Allowance:
         urgent = type(self.match) is Match and self.match.route.urgent and self.is_permitted()
-        self._allowance = self.desk.urgent if urgent else self.desk.ordinary
+        self._allowance = self.server_state.urgent if urgent else self.server_state.ordinary
         return self._allowance
 
     def run(self, at: ReadIndex | None) -> None:
         match: Match = self.match  # type: ignore[assignment]  # start() has checked, and cast() costs a call
-        route, service = match.route, self.desk.service
+        route, service = match.route, self.server_state.service
         fresh = at or not route.fresh
         if not fresh or (self.abandoned and (route.overwrites or route.reads_only)):
             self._finish(DROPPED if fresh else _NOT_FRESH)
@@ -225,8 +225,8 @@ class Exchange(msgspec.Struct, eq=False):
                 if type(answer) is CoroutineType:
                     answer = asyncio.create_task(answer)
                     self._write = answer if route.overwrites else None
-                    self.desk.tasks.add(answer)
-                    answer.add_done_callback(self.desk.tasks.discard)
+                    self.server_state.tasks.add(answer)
+                    answer.add_done_callback(self.server_state.tasks.discard)
                 if isinstance(answer, asyncio.Future):
                     answer.add_done_callback(self._answered)
                     return
@@ -244,16 +244,16 @@ class Exchange(msgspec.Struct, eq=False):
     def _fail(self, error: Exception) -> None:
         response = _response_to(error)
         if note := self._note(error):
-            noted = asyncio.create_task(attempt(self.desk.service.until_noted(note, REFUSAL_WAIT_S)))
-            self.desk.tasks.add(noted)
-            noted.add_done_callback(self.desk.tasks.discard)
+            noted = asyncio.create_task(attempt(self.server_state.service.until_noted(note, REFUSAL_WAIT_S)))
+            self.server_state.tasks.add(noted)
+            noted.add_done_callback(self.server_state.tasks.discard)
             noted.add_done_callback(lambda _: self._finish(response))
         else:
             self._finish(response)
 
     def _note(self, error: Exception) -> int:
         """Tells the audit trail, if it lists such refusals. Returns the note to wait for, or 0."""
-        match, service = self.match, self.desk.service
+        match, service = self.match, self.server_state.service
         if isinstance(error, Refused) and type(match) is Match and match.route.roles is not None:
             with contextlib.suppress(Unavailable):
                 if grant := service.grant(self.token):
@@ -272,16 +272,16 @@ class Exchange(msgspec.Struct, eq=False):
             self._finish(response)
 
     def _finish(self, response: Response) -> None:
-        desk, match = self.desk, self.match
+        server_state, match = self.server_state, self.match
         if type(match) is Match and not self.abandoned:  # other responses are constants
             size = len(response.body)
             if (
-                size <= desk.capacity.small_reply_bytes
-                or self._allowance is desk.urgent
-                or desk.has_room_for_reply(size)
+                size <= server_state.capacity.small_reply_bytes
+                or self._allowance is server_state.urgent
+                or server_state.has_room_for_reply(size)
             ):
                 self.reply_bytes = size
-                desk.reply_bytes += size
+                server_state.reply_bytes += size
             else:
                 response = OVERLOADED
         self.response = None if self.abandoned else response
@@ -289,17 +289,17 @@ class Exchange(msgspec.Struct, eq=False):
         if self._reserved_bytes:
             self.release()
         name = match.route.name if type(match) is Match else "other"
-        desk.replies[name, response.status] += 1
-        if response.status == 200 and name in desk.latencies:
-            desk.latencies[name].note([took_s := time.monotonic() - self._began_s])
-            if took_s > SLOW_ERASURE_S and self._allowance is desk.urgent:
-                desk.batches.slow_at_s = self._began_s + took_s
+        server_state.replies[name, response.status] += 1
+        if response.status == 200 and name in server_state.latencies:
+            server_state.latencies[name].note([took_s := time.monotonic() - self._began_s])
+            if took_s > SLOW_ERASURE_S and self._allowance is server_state.urgent:
+                server_state.batches.slow_at_s = self._began_s + took_s
         self.done()
 
 
-def exchange_of(desk: ServerState, search: Search, done: Callable[[], None]) -> Exchange:
+def exchange_of(server_state: ServerState, search: Search, done: Callable[[], None]) -> Exchange:
     """For a search that has had none so far."""
-    exchange = Exchange(desk, search.match, search.token, done, search.body, vector=search.vector)
+    exchange = Exchange(server_state, search.match, search.token, done, search.body, vector=search.vector)
     exchange.abandoned = search.abandoned
     return exchange.single(search)
 

@@ -32,8 +32,8 @@ def _token_in(headers: dict[bytes, bytes]) -> bytes:
 
 
 class Intake:
-    def __init__(self, desk: ServerState, arrived: deque[Exchange], done: Callable[[], None]) -> None:
-        self._desk, self._arrived, self._done = desk, arrived, done
+    def __init__(self, server_state: ServerState, arrived: deque[Exchange], done: Callable[[], None]) -> None:
+        self._server_state, self._arrived, self._done = server_state, arrived, done
         self.began_s: float | None = None  # None between requests
         self.body = bytearray()
         self.owes_continue = False
@@ -54,7 +54,7 @@ class Intake:
     def lone_search(self, data: bytes) -> tuple[Match, bytes, bytes] | None:
         """Its match, token and body, if these bytes are exactly one search with a known head. Else `feed` them."""
         head, _, body = data.partition(_END_OF_HEAD)
-        if self.began_s is None and not self.ended and (known := self._desk.known_heads.get(head)):
+        if self.began_s is None and not self.ended and (known := self._server_state.known_heads.get(head)):
             match, token, body_bytes = known
             if match.route is SEARCH and 0 < body_bytes == len(body):
                 return match, token, body
@@ -67,14 +67,14 @@ class Intake:
         # A client's searches repeat the same head byte for byte, so the parser's verdict on it is reused.
         while self.began_s is None and (end := data.find(_END_OF_HEAD, at, at + _KNOWN_HEAD_BYTES)) >= 0:
             head = data[at:end]
-            if not (known := self._desk.known_heads.get(head)):
+            if not (known := self._server_state.known_heads.get(head)):
                 self._new_head = head
                 break
             match, token, body_bytes = known
             stop = end + 4 + body_bytes
             if stop > size:
                 break
-            self._arrived.append(Exchange(self._desk, match, token, self._done, body=data[end + 4 : stop]))
+            self._arrived.append(Exchange(self._server_state, match, token, self._done, body=data[end + 4 : stop]))
             if stop == size:
                 return
             at = stop
@@ -89,7 +89,7 @@ class Intake:
 
     def refuse(self, response: Response) -> None:
         if not self.ended:
-            self.end_with(Exchange(self._desk, response, b"", self._done))
+            self.end_with(Exchange(self._server_state, response, b"", self._done))
 
     def end_with(self, exchange: Exchange) -> None:
         self.end()
@@ -139,7 +139,7 @@ class Intake:
     def on_message_begin(self) -> None:
         if self.ended:
             raise _NoMoreRequests
-        self.began_s = self._desk.now_s
+        self.began_s = self._server_state.now_s
         self._url.clear()
         self._headers.clear()
 
@@ -155,22 +155,22 @@ class Intake:
         headers = self._lowered_headers()
         token = _token_in(headers)
         method = parser.get_method()
-        match = self._desk.router.find(method, bytes(self._url))
+        match = self._server_state.router.find(method, bytes(self._url))
         if headers.get(b"content-encoding", b"identity") != b"identity":
             match = _BAD_ENCODING
-        self.arriving = Exchange(self._desk, match, token, self._done, head_only=method == b"HEAD")
+        self.arriving = Exchange(self._server_state, match, token, self._done, head_only=method == b"HEAD")
         self._keep_alive = parser.should_keep_alive() and parser.get_http_version() == "1.1"
         self._chunked = b"transfer-encoding" in headers
         self.owes_continue = b"expect" in headers
         size = int(headers.get(b"content-length", 0))
-        if size > self._desk.capacity.unchecked_body_bytes:
+        if size > self._server_state.capacity.unchecked_body_bytes:
             self._admit(self.arriving, size)
         elif head.startswith(b"POST ") and self._keep_alive and not self._chunked and not self.owes_continue:
             self._remember(head, match, token, size)
 
     def on_body(self, part: bytes) -> None:
         self._unparsed_bytes = 0
-        if (size := len(self.body) + len(part)) > self._desk.capacity.unchecked_body_bytes:
+        if (size := len(self.body) + len(part)) > self._server_state.capacity.unchecked_body_bytes:
             exchange = cast(Exchange, self.arriving)
             if self._chunked:
                 self._admit(exchange, size)
@@ -185,7 +185,7 @@ class Intake:
             self.arriving = self.began_s = None
             self._url.clear()
             self.owes_continue = False
-            self.ended = not self._keep_alive or self._desk.draining
+            self.ended = not self._keep_alive or self._server_state.draining
             self._arrived.append(exchange)
 
     def _head_bytes(self) -> int:
@@ -194,7 +194,7 @@ class Intake:
     def _remember(self, head: bytes, match: Match | Response, token: bytes, body_bytes: int) -> None:
         # The URL of a POST names no person or record. A bare line feed might have ended the head earlier.
         if isinstance(match, Match) and not match.query and head.count(b"\n") == head.count(b"\r\n"):
-            known = self._desk.known_heads
+            known = self._server_state.known_heads
             if len(known) >= _KNOWN_HEADS:
                 known.clear()
             known[head] = match, token, body_bytes

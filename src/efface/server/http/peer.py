@@ -25,19 +25,19 @@ def _acknowledged(client: socket.socket) -> int:
 class Peer(Client, ABC):
     _transport: asyncio.Transport
 
-    def __init__(self, desk: ServerState, peers: dict["Peer", None]) -> None:
+    def __init__(self, server_state: ServerState, peers: dict["Peer", None]) -> None:
         """`peers` are the open connections of this process, oldest first."""
-        self._desk, self._peers = desk, peers
+        self._server_state, self._peers = server_state, peers
         self.has_searched = False
         self._hand_over: HandOver | None = None  # set while it is to leave this process
         self._is_stalled = False  # the client is behind with reading
         self._taken_bytes = 0  # by the client's kernel, at the last look
-        self._active_s = desk.now_s
+        self._active_s = server_state.now_s
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._peers[self] = None
-        if len(self._peers) > self._desk.capacity.connections:
+        if len(self._peers) > self._server_state.capacity.connections:
             self._least_deserving().abort()
 
     def _least_deserving(self) -> "Peer":
@@ -51,19 +51,19 @@ class Peer(Client, ABC):
 
     def pause_writing(self) -> None:
         self._is_stalled = True
-        self._active_s = self._desk.now_s
+        self._active_s = self._server_state.now_s
 
     def resume_writing(self) -> None:
         self._is_stalled = False
         self._advance()
 
     def check_patience(self) -> None:
-        quiet_s = self._desk.now_s - self._active_s
+        quiet_s = self._server_state.now_s - self._active_s
         if not self._transport.get_write_buffer_size():
             self._check_quiet(quiet_s)
         elif (taken := _acknowledged(self._transport.get_extra_info("socket"))) > self._taken_bytes:
-            self._taken_bytes, self._active_s = taken, self._desk.now_s
-        elif quiet_s > self._desk.capacity.stall_s:
+            self._taken_bytes, self._active_s = taken, self._server_state.now_s
+        elif quiet_s > self._server_state.capacity.stall_s:
             self.abort()
 
     def leave(self, hand_over: HandOver) -> None:

@@ -32,25 +32,30 @@ class Server:
         self,
         listener: Greeter,
         clients: Sockets,
-        desk: ServerState,
+        server_state: ServerState,
         connections: dict[Peer, None],
         balancer: Balancer | None,
     ) -> None:
-        self._listener, self._clients, self._desk, self._connections = listener, clients, desk, connections
+        self._listener, self._clients, self._server_state, self._connections = (
+            listener,
+            clients,
+            server_state,
+            connections,
+        )
         self._balancer, self._searches = balancer, 0
         self._watcher = asyncio.create_task(self._watch())
         self.port: int = listener.sockets[0].getsockname()[1]
 
     def reply_counts(self) -> dict[tuple[str, int], int]:
         """How many replies this process has given, by route name and status."""
-        return dict(self._desk.replies)
+        return dict(self._server_state.replies)
 
     def latencies(self) -> dict[str, float]:
-        reports = (histogram.report(HISTOGRAMS[route]) for route, histogram in self._desk.latencies.items())
+        reports = (histogram.report(HISTOGRAMS[route]) for route, histogram in self._server_state.latencies.items())
         return {series: value for report in reports for series, value in report.items()}
 
     def report_load(self, busy: float, over_s: float) -> None:
-        before, self._searches = self._searches, self._desk.replies[SEARCH.name, 200]
+        before, self._searches = self._searches, self._server_state.replies[SEARCH.name, 200]
         if self._balancer:
             self._balancer.look(busy, (self._searches - before) / over_s)
 
@@ -59,27 +64,27 @@ class Server:
         self._listener.close()
         if self._balancer:
             self._balancer.close()
-        self._desk.draining = True
+        self._server_state.draining = True
         for connection in list(self._connections):
             connection.finish()
         loop = asyncio.get_running_loop()
-        deadline = loop.time() + self._desk.capacity.drain_s
-        while (self._connections or self._desk.tasks) and loop.time() < deadline:
+        deadline = loop.time() + self._server_state.capacity.drain_s
+        while (self._connections or self._server_state.tasks) and loop.time() < deadline:
             await asyncio.sleep(_DRAIN_POLL_S)
         for connection in list(self._connections):
             connection.abort()
         self._clients.close()
-        tasks = [self._watcher, *self._desk.tasks]
+        tasks = [self._watcher, *self._server_state.tasks]
         for task in tasks:
             task.cancel()
         await asyncio.wait(tasks)
 
     async def _watch(self) -> None:
-        tick_s = self._desk.capacity.tick_s
+        tick_s = self._server_state.capacity.tick_s
         while True:
             await asyncio.sleep(tick_s)
             # Counting ticks, not reading the clock: time that this process spent frozen is not the clients' fault.
-            self._desk.now_s += tick_s
+            self._server_state.now_s += tick_s
             for connection in list(self._connections):
                 connection.check_patience()
 
@@ -98,23 +103,28 @@ async def serve(
     description = Response(200, head(200, JSON), msgspec.json.encode(openapi.describe()))
     router = Router({"/openapi.json": description, stream.PATH: NO_UPGRADE, **(pages or {})})
     connections: dict[Peer, None] = {}
-    desk = ServerState(service, router, capacity)
+    server_state = ServerState(service, router, capacity)
     listeners = await listen_on(host, port, _BACKLOG)
     pacer = Pacer(capacity.beat_s, capacity.longest_beat_s)
 
     def all_read(now_s: float, ready: int, sockets: int) -> float:
-        requests, desk.hurried = max(max(ready, desk.batches.begin_round()) - desk.hurried, 0), 0
-        streamed = capacity.requests * (desk.now_s <= desk.unhurried_s + capacity.tick_s)  # at once, on few sockets
-        return pacer.rest_s(now_s, requests, sockets + streamed, desk.batches.slow_at_s)
+        requests, server_state.hurried = (
+            max(max(ready, server_state.batches.begin_round()) - server_state.hurried, 0),
+            0,
+        )
+        streamed = capacity.requests * (
+            server_state.now_s <= server_state.unhurried_s + capacity.tick_s
+        )  # at once, on few sockets
+        return pacer.rest_s(now_s, requests, sockets + streamed, server_state.batches.slow_at_s)
 
     clients = Sockets(all_read)
 
     def make(token: bytes | None) -> Peer:
-        return Connection(desk, connections) if token is None else Stream(desk, connections, token)
+        return Connection(server_state, connections) if token is None else Stream(server_state, connections, token)
 
-    greeter = Greeter(listeners, make, clients, tls, capacity, desk.replies.total)
+    greeter = Greeter(listeners, make, clients, tls, capacity, server_state.replies.total)
     balancer = siblings and Balancer(siblings, connections, capacity.tls_moves if tls else capacity.moves)
     if balancer:
         balancer.listen(greeter.take)
         greeter.passes_on = balancer.passes_on
-    return Server(greeter, clients, desk, connections, balancer)
+    return Server(greeter, clients, server_state, connections, balancer)

@@ -28,8 +28,8 @@ _HEADER_BYTES, _unpack, _pack = wire.SEARCH.size, wire.SEARCH.unpack_from, wire.
 
 
 class Stream(Peer):
-    def __init__(self, desk: ServerState, peers: dict[Peer, None], token: bytes) -> None:
-        super().__init__(desk, peers)
+    def __init__(self, server_state: ServerState, peers: dict[Peer, None], token: bytes) -> None:
+        super().__init__(server_state, peers)
         self._own_token = token
         self._unread = b""  # the start of a frame, or frames for which there is no room yet
         self._numbered: dict[int, Search] = {}
@@ -66,16 +66,16 @@ class Stream(Peer):
     # As the asker of searches in a batch
 
     def answer(self, search: Search, reply: bytes | None) -> bool:
-        desk = self._desk
-        if reply and len(reply) > desk.capacity.small_reply_bytes:
+        server_state = self._server_state
+        if reply and len(reply) > server_state.capacity.small_reply_bytes:
             return False
         if not self._made:
-            desk.batches.unflushed.append(self._advance)
+            server_state.batches.unflushed.append(self._advance)
         self._end(search)
-        desk.ordinary.requests += 1
+        server_state.ordinary.requests += 1
         if reply:
-            desk.replies[_FOUND] += 1
-            self._found_s = desk.now_s
+            server_state.replies[_FOUND] += 1
+            self._found_s = server_state.now_s
             self._made += _pack(search.number, 200, len(reply)), reply
         else:
             self._refuse(search.number, OVERLOADED)
@@ -84,13 +84,13 @@ class Stream(Peer):
     def single(self, search: Search) -> Exchange:
         def done() -> None:
             exchange = exchanges.pop()  # which breaks the cycle, so that the reply is freed at once
-            self._desk.reply_bytes -= exchange.reply_bytes
+            self._server_state.reply_bytes -= exchange.reply_bytes
             self._end(search)
             if not self._is_lost:
                 self._reply(search.number, exchange.response or DROPPED)
                 self._advance()
 
-        exchanges = [exchange_of(self._desk, search, done)]
+        exchanges = [exchange_of(self._server_state, search, done)]
         return exchanges[0]
 
     def _end(self, search: Search) -> None:
@@ -102,7 +102,7 @@ class Stream(Peer):
         self._made += _pack(number, response.status, len(response.body)), response.body
 
     def _refuse(self, number: int, response: Response) -> None:
-        self._desk.replies[SEARCH.name, response.status] += 1
+        self._server_state.replies[SEARCH.name, response.status] += 1
         self._reply(number, response)
 
     # Reading and writing
@@ -128,13 +128,18 @@ class Stream(Peer):
 
     def _room(self) -> int:
         """How many more searches may start now."""
-        desk = self._desk
-        most = desk.capacity.pipeline if desk.reply_bytes < desk.capacity.reply_bytes else 1
+        server_state = self._server_state
+        most = server_state.capacity.pipeline if server_state.reply_bytes < server_state.capacity.reply_bytes else 1
         return 0 if self._is_stalled else max(most - self._running, 0)
 
     def _start_searches(self) -> None:
-        desk, data, at, room = self._desk, self._unread, 0, self._room()
-        size, numbered, allowance, match_of = len(data), self._numbered, desk.ordinary, desk.router.search_of
+        server_state, data, at, room = self._server_state, self._unread, 0, self._room()
+        size, numbered, allowance, match_of = (
+            len(data),
+            self._numbered,
+            server_state.ordinary,
+            server_state.router.search_of,
+        )
         while room and (tenant_at := at + _HEADER_BYTES) <= size:
             number, flags, tenant_bytes, body_bytes, vector_bytes = _unpack(data, at)
             vector_at = (body_at := tenant_at + tenant_bytes) + body_bytes
@@ -155,13 +160,13 @@ class Stream(Peer):
                 allowance.requests -= 1
                 self._running += 1
                 if flags & wire.HURRIED:
-                    desk.hurried += 1
+                    server_state.hurried += 1
                 else:
-                    desk.unhurried_s = desk.now_s
+                    server_state.unhurried_s = server_state.now_s
                 room -= 1
                 search = Search(self, match, self._own_token, data[body_at:vector_at], data[vector_at:end], number)
                 numbered[number] = search
-                desk.batches.add(search)
+                server_state.batches.add(search)
         self._unread, self.has_searched = data[at:], True
 
     def _send(self) -> None:
@@ -175,12 +180,12 @@ class Stream(Peer):
                 unsent.appendleft(memoryview(piece)[PIECE_BYTES:])
                 piece = piece[:PIECE_BYTES]
             self._count(-len(piece))
-            self._active_s = self._desk.now_s
+            self._active_s = self._server_state.now_s
             self._transport.write(piece)
 
     def _count(self, size: int) -> None:
         self._counted_bytes += size
-        self._desk.reply_bytes += size
+        self._server_state.reply_bytes += size
 
     def _try_to_leave(self, transport: asyncio.Transport) -> None:
         if not transport.can_write_eof():
@@ -193,12 +198,12 @@ class Stream(Peer):
                 self.abort()  # this closes only its own copy
 
     def _check_quiet(self, quiet_s: float) -> None:
-        if not self._running and quiet_s > self._desk.capacity.idle_s:
+        if not self._running and quiet_s > self._server_state.capacity.idle_s:
             self.abort()
 
     def _is_busy(self) -> bool:
         """Between two beats even a busy one has nothing under way."""
-        is_recent = self._desk.now_s - self._found_s <= self._desk.capacity.tick_s
+        is_recent = self._server_state.now_s - self._found_s <= self._server_state.capacity.tick_s
         return (self._running > 0 or is_recent) and not self._is_stalled
 
     def _token(self) -> bytes:

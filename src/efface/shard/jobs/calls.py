@@ -75,7 +75,7 @@ class Condense(ToPrimary[bool]):
     """The reply says whether this shard is done."""
 
     request: str
-    stint_s: float
+    budget_s: float
 
 
 class CountQueued(ToPrimary[int]):

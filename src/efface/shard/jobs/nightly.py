@@ -37,7 +37,7 @@ CHECK_S = 5.0
 
 async def condense_now(primary: Primary, call: Condense) -> bool:
     await refresh.report(primary, call.tenant, call.request)
-    return await condense(primary, call.tenant, call.request, call.stint_s)
+    return await condense(primary, call.tenant, call.request, call.budget_s)
 
 
 async def count_queued(primary: Primary, call: CountQueued) -> int:
@@ -47,8 +47,8 @@ async def count_queued(primary: Primary, call: CountQueued) -> int:
     return count
 
 
-async def condense(primary: Primary, tenant: bytes, request: str = "", stint_s: float = math.inf) -> bool:
-    """Returns False if it has stopped after `stint_s`, and the next run goes on from there.
+async def condense(primary: Primary, tenant: bytes, request: str = "", budget_s: float = math.inf) -> bool:
+    """Returns False if it has stopped after `budget_s`, and the next run goes on from there.
 
     Each new summary counts for `request`. After a failure, the next run posts the same ids again.
     """
@@ -60,7 +60,7 @@ async def condense(primary: Primary, tenant: bytes, request: str = "", stint_s: 
     async with slice_.condensing:
         lost_at = primary.state.losses.latest_at
         rechecks = mark_of(slice_, RECHECKED_KEY) < lost_at
-        ends_s = math.inf if rechecks else now_s() + stint_s  # a recheck would begin again from the first record
+        ends_s = math.inf if rechecks else now_s() + budget_s  # a recheck would begin again from the first record
         keys = catalog.numbered_after(0 if rechecks else mark_of(slice_, WATERMARK_KEY), summarised_too=rechecks)
         records = (head for head in map(catalog.readable, keys) if head and head.kind is Kind.RECORD)
         async for group in _groups(primary, tenant, records):
@@ -69,7 +69,7 @@ async def condense(primary: Primary, tenant: bytes, request: str = "", stint_s: 
             while alive := [head.key for head in group if catalog.readable(head.key)]:
                 draft = calls.ArtifactDraft(key, name, SUMMARY, SUMMARY, alive, [], None)
                 fields = tenant, seen, calls.Earlier(), [draft]
-                reply = await ask_primary(primary.mirror, known.shards[0], calls.WriteArtifacts, *fields, request)
+                reply = await ask_primary(primary.follower, known.shards[0], calls.WriteArtifacts, *fields, request)
                 [outcome], seen = reply.outcomes, reply.seen
                 status = outcome and outcome[0]
                 if status == "fenced":
@@ -94,7 +94,7 @@ async def _groups(primary: Primary, tenant: bytes, records: Iterator[Head]) -> A
     while some := list(islice(records, RECORDS_A_SUMMARY)):
         if primary.state.losses.latest_at:
             first, keys = primary.state.tenants[tenant].shards[0], [head.key for head in some]
-            done = set(await ask_primary(primary.mirror, first, FindSummarised, tenant, keys))
+            done = set(await ask_primary(primary.follower, first, FindSummarised, tenant, keys))
             some = [head for head in some if head.key not in done]
         if len(group := group + some) >= RECORDS_A_SUMMARY:
             yield group[:RECORDS_A_SUMMARY]
@@ -129,7 +129,7 @@ async def run_nightly(primary: Primary) -> NoReturn:
         was_at, done_ms = primary.state.nights.get(shard, ("", 0))
         with suppress(Unavailable):
             if nightly_at != was_at:  # no night from before the change is owed
-                await primary.mirror.propose(c.NightsDone(shard, nightly_at, looked_ms))
+                await primary.follower.propose(c.NightsDone(shard, nightly_at, looked_ms))
             elif nightly_at and (night := _night(nightly_at, now_ms)) != _night(nightly_at, done_ms):
                 if night != begun:
                     await primary.writable()
@@ -140,7 +140,7 @@ async def run_nightly(primary: Primary) -> NoReturn:
                         await condense(primary, tenant)
                         del owed[tenant]
                 if not owed:
-                    await primary.mirror.propose(c.NightsDone(shard, nightly_at, now_ms))
+                    await primary.follower.propose(c.NightsDone(shard, nightly_at, now_ms))
             looked_ms = now_ms
         await asyncio.sleep(CHECK_S)
 

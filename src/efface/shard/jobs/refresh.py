@@ -62,7 +62,7 @@ async def report(primary: Primary, tenant: bytes, request: str = "") -> Literal[
         retried = {key: seqno for key in records if (seqno := catalog.unreported.get(key))}
         await primary.committed()
         first = primary.state.tenants[tenant].shards[0]
-        await ask_primary(primary.mirror, first, calls.QueueRefresh, tenant, records, list(retried), request)
+        await ask_primary(primary.follower, first, calls.QueueRefresh, tenant, records, list(retried), request)
         await changes.change_all(primary, tenant, records, partial(_reported, versions, retried))
     if slice_ and (reloaded_at := _unchecked_reload(slice_)):
         await _report_all(primary, tenant, request)
@@ -91,7 +91,7 @@ async def _report_all(primary: Primary, tenant: bytes, request: str) -> None:
         async for some in paced_by(keys, STEP_BYTES, weight_of):
             changed += [key for key in some if slice_.catalog.alive(key) and rewritten_in(slice_.stored(key))]
         if changed:
-            await ask_primary(primary.mirror, slice_.shard, calls.QueueRefresh, tenant, changed, [], request)
+            await ask_primary(primary.follower, slice_.shard, calls.QueueRefresh, tenant, changed, [], request)
 
 
 async def _describe(primary: Primary, tenant: bytes, records: list[bytes]) -> None:

@@ -13,7 +13,7 @@ from efface.base.items import EMBED, Chunk, Item, Kind
 from efface.base.parts import in_parts
 from efface.base.tasks import attempt, now_s
 from efface.engine.catalog import Catalog
-from efface.engine.effort import HEAVY_US, STEP_US, parsing_us, words_us
+from efface.engine.cost import HEAVY_US, STEP_US, parsing_us, words_us
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
 from efface.shard.jobs import changes, states
 from efface.shard.jobs.calls import Ticket
@@ -45,7 +45,7 @@ class Results:
     async def complete(self, results: list[Result]) -> list[JobStatus]:
         """`stored` holds once the primary has committed."""
         jobs, statuses = self._jobs, list[JobStatus]()
-        for some in in_parts(results, STEP_US, self._effort_us):
+        for some in in_parts(results, STEP_US, self._cost_us):
             statuses += await attempt(self._complete(some)) or ["unavailable"] * len(some)
             for ticket, _ in some:
                 if jobs.find(ticket):
@@ -56,12 +56,12 @@ class Results:
             await asyncio.sleep(0)
         return statuses
 
-    def _effort_us(self, result: Result) -> int:
+    def _cost_us(self, result: Result) -> int:
         lease, outputs = self._jobs.find(result[0]), result[1]
         slice_, size = self._primary.replica.find(self._tenant), sum(len(one.vector or b"") for one in outputs)
         if lease and lease.draft:
             text = outputs[0].text if outputs else ""
-            effort = BUILD_US + PARENT_US * len(lease.draft.records) + lease.inheritance.effort_us + words_us(text)
+            effort = BUILD_US + PARENT_US * len(lease.draft.records) + lease.inheritance.cost_us + words_us(text)
             return effort + (size + len(text)) * STEP_US // STEP_BYTES
         if lease and slice_ and self._primary.current and not slice_.closed and slice_.catalog.readable(lease.job[1]):
             size += 4 * slice_.stored_bytes(lease.job[1])  # its text is parsed again, and may be slow to parse

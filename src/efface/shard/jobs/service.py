@@ -31,7 +31,7 @@ class JobService:
         self._rota = Rota()
         self._silent: set[int] = set()
         store.duties.append(self._serve)
-        store.mirror.on_command.append(self._on_command)
+        store.follower.on_command.append(self._on_command)
         store.env.net.handle(calls.LeaseJobs, self._lease)
         store.as_primary(calls.CompleteJobs, self._complete)
         store.as_primary(calls.ReadInputs, inputs.read_inputs)
@@ -89,7 +89,7 @@ class JobService:
             self._env.notices.clear("jobs_set_aside")
 
     async def _lease(self, call: calls.LeaseJobs) -> list[calls.Leased]:
-        await self._store.mirror.reach(call.position)
+        await self._store.follower.reach(call.position)
         everyone = [jobs for primary, jobs in self._jobs.items() if primary.is_writable and primary.may_grow]
         everyone = self._rota.order((call.tenant, *call.recipes), everyone)
         leasing = _lease(everyone, call)

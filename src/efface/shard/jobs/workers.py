@@ -14,7 +14,7 @@ NOTES_AN_ENTRY = 1000
 
 class Workers:
     def __init__(self, primary: Primary) -> None:
-        self._mirror, self._tenants, self._began_s = primary.mirror, primary.state.tenants, now_s()
+        self._follower, self._tenants, self._began_s = primary.follower, primary.state.tenants, now_s()
         self._asked_s: dict[tuple[bytes | None, str, str], float] = {}  # by the worker's tenant, recipe and model
         self._unlogged: dict[bytes, int] = {}  # tenants with an embedder, and their `model_at`
         self._inherited = {slice_.tenant for slice_ in primary.replica.slices() if slice_.catalog.waiting.by_key}
@@ -47,7 +47,7 @@ class Workers:
         while True:
             if not (some := list(self._unlogged.items())[:NOTES_AN_ENTRY]):
                 await self._stirred.wait(60)
-            elif await attempt(self._mirror.propose(*(c.HasEmbedder(*one) for one in some))):
+            elif await attempt(self._follower.propose(*(c.HasEmbedder(*one) for one in some))):
                 logged = set(some)
                 self._unlogged = {tenant: at for tenant, at in self._unlogged.items() if (tenant, at) not in logged}
             else:

@@ -17,7 +17,7 @@ from efface.base.net.rpc import Call
 from efface.base.room import Room
 from efface.base.tasks import Signal, now_s
 from efface.engine.catalog import BUCKETS, is_given_up, seqno_in
-from efface.engine.effort import parsing_us
+from efface.engine.cost import parsing_us
 from efface.engine.parsing import size_of_frame
 from efface.engine.slice import Slice, size_of
 from efface.engine.view import BATCH_BYTES

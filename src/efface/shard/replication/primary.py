@@ -59,7 +59,7 @@ class Primary:
     """
 
     def __init__(self, replica: Replica, announcer: Announcer, probations: dict[str, Probation]) -> None:
-        self.replica, self.env, self.state, self.mirror = replica, replica.env, replica.state, replica.mirror
+        self.replica, self.env, self.state, self.follower = replica, replica.env, replica.state, replica.follower
         self.term = replica.shard.term
         self.on_job: Callable[[Slice, bytes], None] | None = None
         self.turns = Turns(lambda: self._uncommitted_bytes < WINDOW_BYTES or not self.current)
@@ -118,7 +118,7 @@ class Primary:
     async def _declare_salvage(self) -> None:
         """Before any merge. A record may lack the subject by which it was erased, so the doors must now ask the log."""
         log.warning("shard %d has no replica that is known to be whole, so all are merged", self.replica.number)
-        await insist(lambda: self.mirror.propose(c.Salvage(self.replica.number)))
+        await insist(lambda: self.follower.propose(c.Salvage(self.replica.number)))
 
     async def _keep_links(self) -> None:
         async with self._tasks:
@@ -285,7 +285,7 @@ class Primary:
         ] * self._whole
         if merged := [node for node in self._unmerged() if node in reconciled]:
             await self.committed()
-            await self.mirror.propose(*(c.Merged(self.replica.number, self.term, node) for node in merged))
+            await self.follower.propose(*(c.Merged(self.replica.number, self.term, node) for node in merged))
 
     async def _steer(self) -> None:
         async def step() -> None:
@@ -310,7 +310,7 @@ class Primary:
             if heir := self._relief():
                 change = steer(self.replica.number, shard, heir, self.state.min_disks, [me], [], [])
             if change and self.current and shard.epoch == self._epoch:
-                await self.mirror.propose(change)
+                await self.follower.propose(change)
 
         await together(every(TICK_S, step), every(1.0, self._report_merged))
 
@@ -361,7 +361,7 @@ class Primary:
         number, refills = self.replica.number, self.state.snapshots.refills
         if not refilling and number in refills:
             problem = f"shard {number} is being refilled"
-            await self.mirror.changed.until(lambda: number not in refills, WRITABLE_S, problem)
+            await self.follower.changed.until(lambda: number not in refills, WRITABLE_S, problem)
         problem = f"shard {number} has too few replicas in sync"
         await self._progress.until(lambda: not self.current or (self._is_level and self._is_tidy), WRITABLE_S, problem)
         self.check()
@@ -508,13 +508,13 @@ class Primary:
             await self._outdate_lost_disks()
         # A replica that was left out must stop answering, and its next freshness round tells it so.
         await self._announcer.announce(self._configured_at)
-        await self.mirror.published(self._configured_at)  # or a rebuilt control store might revoke these members
+        await self.follower.published(self._configured_at)  # or a rebuilt control store might revoke these members
 
     async def _outdate_lost_disks(self) -> None:
         """A write has counted on the disks that took their place, so none may come back and pass for whole."""
         trusted = self.replica.shard.trusted
         if nodes := tuple(node for node in self.state.losses.may_return(self.replica.number) if node not in trusted):
-            await self.mirror.published(await self.mirror.propose(c.Outdated(self.replica.number, nodes)))
+            await self.follower.published(await self.follower.propose(c.Outdated(self.replica.number, nodes)))
             self.check()
 
 

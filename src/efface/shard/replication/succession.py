@@ -60,7 +60,7 @@ async def _take_over(replica: Replica, shard: Shard, is_silent: bool) -> None:
     me, silent = replica.env.node, [shard.primary] * is_silent
     claim = steer(replica.number, shard, me, replica.state.min_disks, silent, [], [])
     replica.env.metrics["efface_failovers_total"] += 1
-    await attempt(replica.mirror.propose(*filter(None, [claim])))
+    await attempt(replica.follower.propose(*filter(None, [claim])))
 
 
 async def _relieve_if_silent(replica: Replica) -> None:

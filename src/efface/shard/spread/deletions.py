@@ -24,7 +24,7 @@ async def untold_deletions(primary: Primary, tenant: bytes, records: list[bytes]
     if not records or not slice_ or slice_.shard == first:
         return []
     is_deleted = {key: key in slice_.catalog.markers for key in records}
-    is_told = await attempt_for_client(ask_primary(primary.mirror, first, NoteDeletions, tenant, is_deleted))
+    is_told = await attempt_for_client(ask_primary(primary.follower, first, NoteDeletions, tenant, is_deleted))
     return [] if is_told else records
 
 

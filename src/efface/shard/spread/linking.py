@@ -27,7 +27,7 @@ async def _settle(primary: Primary, tenant: bytes, records: list[bytes]) -> None
     remote = await RemoteParents(primary, tenant).describe(records, settling=True)
     await primary.committed()
     if settled := [record for record in records if remote.absent.get(record) != "unavailable"]:
-        await primary.mirror.propose(c.UnlinkSubjects(tenant, seen, settled))
+        await primary.follower.propose(c.UnlinkSubjects(tenant, seen, settled))
     if remote.unreachable:
         raise Unavailable("a shard with a record that gains a subject cannot be reached")
 

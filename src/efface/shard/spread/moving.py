@@ -40,11 +40,11 @@ BATCH_KEYS = 512
 
 class Mover:
     def __init__(self, store: Store) -> None:
-        self._mirror, self._state = store.mirror, store.state
+        self._follower, self._state = store.follower, store.state
         self._announcer = Announcer(store.env, store.state)
         self._stirred = Signal()
         store.duties.append(lambda primary: keep_up(store.env, moving=lambda: self._move_ranges(primary)))
-        store.mirror.on_command.append(self._on_command)
+        store.follower.on_command.append(self._on_command)
         store.as_primary(calls.TakeRecords, taking.take_records)
         store.as_primary(taking.TakeMoved, taking.take_moved)
         store.as_primary(taking.TakeStrays, taking.take_strays)
@@ -92,23 +92,23 @@ class Mover:
             if tenant.move is None:
                 # Nothing is frozen until the target has shown that it can take records.
                 forgotten = mark_of(slice_, FORGOTTEN_KEY)  # which stands still while the tenant is being spread
-                await ask_primary(self._mirror, move.target, calls.TakeRecords, key, move, [], [], forgotten)
+                await ask_primary(self._follower, move.target, calls.TakeRecords, key, move, [], [], forgotten)
                 move = _narrowed(move, tenant, slice_)
-                await self._mirror.propose(c.BeginMove(key, shaped_at, move))
+                await self._follower.propose(c.BeginMove(key, shaped_at, move))
             if tenant.move != move:
                 return False
             flipped_at, seen = tenant.flipped_at, self._state.position
             if not tenant.has_flipped:
                 await _copy(primary, slice_, move)
                 await slice_.hide_rest()  # or the flip would, in one step (erasure/census.py)
-                await self._mirror.propose(c.FlipMove(key, move, flipped_at, seen))
+                await self._follower.propose(c.FlipMove(key, move, flipped_at, seen))
             if tenant.move != move or not tenant.has_flipped:
                 return False
             flipped_at = tenant.flipped_at
             await self._announcer.announce(flipped_at)
-            await self._mirror.published(flipped_at)  # or a rebuilt control store might give the range back
+            await self._follower.published(flipped_at)  # or a rebuilt control store might give the range back
             await _let_go(primary, slice_, slice_.catalog.records_in(move))
-            await self._mirror.propose(c.EndMove(key, flipped_at))
+            await self._follower.propose(c.EndMove(key, flipped_at))
         return True
 
 
@@ -127,7 +127,7 @@ async def _copy(primary: Primary, slice_: Slice, move: Move) -> None:
         primary.check()
         items, used = primary.replica.peer_view(slice_.tenant).export(keys[at : at + BATCH_KEYS])
         summarised = taking.are_summarised(items, summarised_through)
-        await ask_primary(primary.mirror, move.target, calls.TakeRecords, slice_.tenant, move, items, summarised)
+        await ask_primary(primary.follower, move.target, calls.TakeRecords, slice_.tenant, move, items, summarised)
         at += used
 
 
@@ -141,10 +141,10 @@ async def _hand_over(primary: Primary, key: bytes) -> None:
             while left:
                 primary.check()
                 items, used = primary.replica.peer_view(key).export(left[:BATCH_KEYS])
-                await ask_primary(primary.mirror, owner, taking.TakeStrays, key, trusted_at, items)
+                await ask_primary(primary.follower, owner, taking.TakeStrays, key, trusted_at, items)
                 del left[:used]
         await _let_go(primary, slice_, keys)
-    await primary.mirror.propose(c.HandedOver(key, shard, trusted_at))
+    await primary.follower.propose(c.HandedOver(key, shard, trusted_at))
 
 
 async def _let_go(primary: Primary, slice_: Slice, keys: list[bytes]) -> None:
@@ -159,7 +159,7 @@ async def log_erased(primary: Primary, slice_: Slice, records: list[bytes]) -> N
     catalog = slice_.catalog
     erased = [key for key in records if key in catalog.hidden or key in catalog.naming_stubs]
     async for keys in paced(erased, BATCH_KEYS):
-        await primary.mirror.propose(c.LogReached(slice_.tenant, b"".join(keys)))
+        await primary.follower.propose(c.LogReached(slice_.tenant, b"".join(keys)))
 
 
 async def _leave_remote_records(primary: Primary, slice_: Slice, records: list[bytes]) -> None:

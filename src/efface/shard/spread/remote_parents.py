@@ -36,7 +36,7 @@ class RemoteParents:
 
     async def describe(self, keys: Iterable[bytes], settling: bool = False) -> "RemoteParents":
         def describer(shard: int, some: list[bytes], versions: list[int]) -> Awaitable[calls.Described]:
-            return ask_primary(self._primary.mirror, shard, calls.Describe, self._tenant, some, versions, settling)
+            return ask_primary(self._primary.follower, shard, calls.Describe, self._tenant, some, versions, settling)
 
         if len(self._primary.state.tenants[self._tenant].shards) > 1:
             await self.ask(list(dict.fromkeys(keys)), describer)
@@ -60,7 +60,7 @@ class RemoteParents:
                     if refusal.code != MOVED:
                         raise
                     if all(known.shard_of(key) == shard for key in keys):
-                        await learn_of_move(primary.mirror, known, flipped_at)
+                        await learn_of_move(primary.follower, known, flipped_at)
                     keys = await self.ask(keys, describer)
                     break
         finally:

@@ -17,16 +17,16 @@ from efface.base.errors import Refused
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Writes, artifact_detail, encode_detail
 from efface.base.job_states import without_job
 from efface.base.tasks import paced_by
-from efface.engine.effort import STEP_US, words_us
+from efface.engine.cost import STEP_US, words_us
 from efface.engine.lineage.encoding import Numbers, count_of, encode, union
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
 from efface.shard import calls
 from efface.shard.jobs import changes, deleting, states, tallies
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
+from efface.shard.writes.budget import WriteBudget
 from efface.shard.writes.fence import Fence
 from efface.shard.writes.inheriting import Inheritance, unite
-from efface.shard.writes.stint import Stint
 from efface.shard.writes.updates import body_of, with_writes, writes_of
 
 STEP_PARENTS = 3000  # the artifacts of one step share a sync and a call to each replica
@@ -57,7 +57,7 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
     await _check_size(primary, call)
     outcomes: list[calls.Outcome] = []
     unpaused, fenced, unanswered = 0, set(call.earlier.fenced), set(call.earlier.unanswered)
-    stint = Stint(primary, call.tenant)
+    budget = WriteBudget(primary, call.tenant)
     for draft in call.drafts:
         inheritance = Inheritance(draft.artifacts)
         await inheritance.gather(primary.replica.find(call.tenant))
@@ -79,10 +79,10 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
             outcomes.append(_publish(primary, slice_, draft, inheritance, remote, fence, call.request))
         if outcomes[-1][0] == "unavailable":
             unanswered.add(draft.key)
-        stint.spend(parsing := words_us(draft.content.text) if draft.content else 0)
+        budget.spend(parsing := words_us(draft.content.text) if draft.content else 0)
         if draft.artifacts:
-            stint.spend(max(inheritance.effort_us, _count_sources(slice_, draft.key) // SOURCES_A_US))
-        if stint.is_over:
+            budget.spend(max(inheritance.cost_us, _count_sources(slice_, draft.key) // SOURCES_A_US))
+        if budget.is_over:
             break
         unpaused += STEP_PARENTS if draft.artifacts else len(draft.records) + DRAFT_PARENTS
         unpaused += parsing * STEP_PARENTS // STEP_US

@@ -33,7 +33,7 @@ class Inheritance:
         self._read: dict[bytes, tuple[Head, int]] = {}  # each as it was, with a hash of its sources
         self._sources = b""
         self._is_stale = False  # it may hold a source that no parent has any longer
-        self.effort_us = 0
+        self.cost_us = 0
 
     async def gather(self, slice_: Slice | None) -> None:
         for _ in self._steps(slice_) if slice_ and self._parents else ():
@@ -74,6 +74,6 @@ class Inheritance:
         return sources
 
     def _add(self, some: list[bytes]) -> None:
-        self.effort_us += sum(map(_weight, some)) // _UNITED_A_US
+        self.cost_us += sum(map(_weight, some)) // _UNITED_A_US
         if sets := list(filter(None, [self._sources, *some])):
             self._sources = union(sets) if len(sets) > 1 else sets[0]

@@ -88,7 +88,7 @@ class _Forgetting:
         await self._primary.writable()
         await self._primary.committed()
         first, versions = self._state.tenants[tenant].shards[0], {head.key: head.version for head in heads}
-        released = set(await ask_primary(self._primary.mirror, first, ReleaseSources, tenant, versions))
+        released = set(await ask_primary(self._primary.follower, first, ReleaseSources, tenant, versions))
         return [head for head in heads if head.key in released and is_wanted(catalog.markers.get(head.key, Marker()))]
 
     def _unchanged(self, heads: list[Head]) -> list[Head]:
@@ -110,7 +110,7 @@ class _Forgetting:
     async def _stamp(self, heads: list[Head]) -> None:
         primary, slice_ = self._primary, self._slice
         began_at = self._state.position
-        await primary.mirror.propose()  # so that the state has every snapshot that was begun before this
+        await primary.follower.propose()  # so that the state has every snapshot that was begun before this
         stamp = began_at, self._state.snapshots.taken
         async for some in paced_by(heads, STEP_BYTES, _weight_of):
             await primary.writable()

@@ -18,7 +18,7 @@ from efface.base.errors import Overloaded
 from efface.base.items import Head, Item, Kind
 from efface.cluster.control import commands as c
 from efface.cluster.control.links import Links
-from efface.engine.effort import HEAVY_US, parsing_us
+from efface.engine.cost import HEAVY_US, parsing_us
 from efface.engine.parsing import Frames, refitted
 from efface.engine.slice import size_of
 from efface.shard import calls
@@ -27,10 +27,10 @@ from efface.shard.replication.turns import Turn
 from efface.shard.routing import settle_links
 from efface.shard.spread.deletions import untold_deletions
 from efface.shard.writes import pending
+from efface.shard.writes.budget import WriteBudget
 from efface.shard.writes.drafts import Draft
 from efface.shard.writes.fence import Fence
 from efface.shard.writes.plan import Plan, is_taken
-from efface.shard.writes.stint import Stint
 from efface.shard.writes.subjects import Bundling, outlived
 
 SMALL_RECORDS = 24
@@ -103,8 +103,8 @@ class _Write:
     async def store(self, parsing: list[int]) -> None:
         """As many of the drafts as the call takes on. The caller sends the rest again."""
         primary, call = self._primary, self._call
-        stint = Stint(primary, self._tenant)
-        for step in stint.steps(call.drafts, call.frames, parsing):
+        budget = WriteBudget(primary, self._tenant)
+        for step in budget.steps(call.drafts, call.frames, parsing):
             if step.start:
                 await asyncio.sleep(0)
             if self._state.tenants[self._tenant].gone:
@@ -119,8 +119,8 @@ class _Write:
             self._deletions += plan.deletions
             self._bundling.note(plan.relisted, plan.shared)
             if step.stop < len(call.drafts):
-                stint.spend(sum([parsing_us(item, self._fitted.get(key)) for key, item in plan.changed.items()]))
-            if stint.is_over or self._stuck:
+                budget.spend(sum([parsing_us(item, self._fitted.get(key)) for key, item in plan.changed.items()]))
+            if budget.is_over or self._stuck:
                 return
 
     @asynccontextmanager
@@ -162,7 +162,7 @@ class _Write:
         if self._tenant in state.links and len(state.links[self._tenant].pending) >= PENDING_LINKS:
             raise Overloaded("too many of this tenant's records are gaining subjects")
         self._linked |= {first + at: plan.outcomes[at] for at, each in enumerate(drafts) if each.item.head.key in links}
-        await self._primary.mirror.propose(c.LinkSubjects(self._tenant, plan.slice.shard, state.position, links))
+        await self._primary.follower.propose(c.LinkSubjects(self._tenant, plan.slice.shard, state.position, links))
 
     async def _finish(self, records: list[bytes]) -> list[Item]:
         finished = await self._turn.wait_for(pending.finish(self._primary, self._tenant, records))
@@ -182,7 +182,7 @@ class _Write:
         primary, outcomes = self._primary, self._outcomes
         await primary.committed()
         if self._tenant in self._state.links:
-            await settle_links(primary.mirror, self._tenant, (key for key in self._keys if key not in self._stuck))
+            await settle_links(primary.follower, self._tenant, (key for key in self._keys if key not in self._stuck))
         if refused := {at: planned for at, planned in self._linked.items() if planned and planned != outcomes[at]}:
             for at, planned in refused.items():
                 outcomes[at] = self._purge_if_struck(self._call.drafts[at].head, planned) or outcomes[at]

@@ -26,7 +26,7 @@ async def log_subjects(primary: Primary, tenant: bytes, subjects: Mapping[bytes,
         lacking[record].pop(subject, None)
     unlogged = {record: b"".join(left) for record, left in lacking.items() if left}
     for some in in_commands(unlogged):
-        await primary.mirror.propose(c.LogSubjects(tenant, some))
+        await primary.follower.propose(c.LogSubjects(tenant, some))
     return list(unlogged)
 
 
@@ -60,7 +60,7 @@ class Bundling:
         needs = {key: max(at, logged.get(key, 0)) for key, at in self._needs.items() if key not in but}
         for position in sorted(set(needs.values()) - {0}):
             try:
-                await primary.mirror.bundled(position)
+                await primary.follower.bundled(position)
             except Unavailable:
                 return failed.union(key for key, at in needs.items() if at >= position)
         return failed
@@ -71,7 +71,7 @@ class Bundling:
         late = await log_subjects(primary, self._tenant, {key: head.subjects for key, head in records.items()})
         erased = primary.replica.context.door.tombstones(self._tenant, [records[key] for key in late])
         if reached := [key for key in late if covers(erased, records[key])]:
-            position = await primary.mirror.propose(c.LogReached(self._tenant, b"".join(reached)))
+            position = await primary.follower.propose(c.LogReached(self._tenant, b"".join(reached)))
             for key in reached:
                 self.require(key, position)
 
@@ -100,7 +100,7 @@ async def outlived(primary: Primary, tenant: bytes, records: list[bytes]) -> set
         return set()
     heads = primary.slice(tenant).catalog.heads
     absent = [record for record in records if record not in heads]
-    return set(await ask_primary(primary.mirror, first, calls.FindSources, tenant, absent)) if absent else set()
+    return set(await ask_primary(primary.follower, first, calls.FindSources, tenant, absent)) if absent else set()
 
 
 async def find_sources(primary: Primary, call: calls.FindSources) -> list[bytes]:

@@ -11,7 +11,7 @@ from efface.cluster.control.state import ClusterState
 from efface.snapshots.folders.copies import Copy, find_copies, shards_in_use
 from efface.snapshots.folders.inputs import BUNDLE, SNAPSHOTS, Folder, Inputs
 from efface.snapshots.folders.keys import Keys
-from efface.snapshots.remains import Remains
+from efface.snapshots.restore.remains import Remains
 
 
 @dataclass(frozen=True)

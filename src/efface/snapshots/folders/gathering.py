@@ -19,12 +19,12 @@ from efface.engine.door import Door
 from efface.snapshots import slices
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import HEAD, Catalog
-from efface.snapshots.checking import Findings
 from efface.snapshots.folders.examining import Examination
 from efface.snapshots.folders.merging import merge
 from efface.snapshots.folders.screening import MergedSlice
 from efface.snapshots.folders.sources import InFolder, InSnapshot, Source
-from efface.snapshots.remains import Remains
+from efface.snapshots.restore.checking import Findings
+from efface.snapshots.restore.remains import Remains
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import CONTENT, Site
 

@@ -7,7 +7,7 @@ from efface.bundle.stores.objects import ObjectStore
 from efface.bundle.tail import Bundle
 from efface.snapshots.bundle import HEAD
 from efface.snapshots.folders.inputs import BUNDLE, SNAPSHOTS, Inputs
-from efface.snapshots.remains import OpenStore, Remains
+from efface.snapshots.restore.remains import OpenStore, Remains
 from efface.snapshots.sites import MARKERS
 
 

@@ -7,9 +7,9 @@ from collections.abc import Iterator, Sequence
 
 from efface.base.digests import DIGEST_BYTES
 from efface.base.items import Item
-from efface.engine.effort import HEAVY_US, STEP_US
+from efface.engine.cost import HEAVY_US, STEP_US
 from efface.engine.parsing import IndexFrame
-from efface.engine.slice import effort_us
+from efface.engine.slice import cost_us
 from efface.shard.replication.primary import Primary
 
 RUN_PIECES = 2048  # subjects and chunks of one record's drafts in a step
@@ -17,13 +17,13 @@ _READ_BYTES_A_US = 200
 _A_SUBJECT_US = 4
 
 
-class Stint:
+class WriteBudget:
     def __init__(self, primary: Primary, tenant: bytes) -> None:
         self._primary, self._tenant = primary, tenant
         self._spent_us = 0
 
-    def spend(self, effort_us: int) -> None:
-        self._spent_us += effort_us
+    def spend(self, cost_us: int) -> None:
+        self._spent_us += cost_us
 
     @property
     def is_over(self) -> bool:
@@ -42,7 +42,7 @@ class Stint:
             if at == first or not is_run:
                 self.spend(stored_us := self._stored_us(draft.head.key))
                 effort, pieces = effort + stored_us, 0
-            effort += effort_us(draft, frames[at], parsing[at])
+            effort += cost_us(draft, frames[at], parsing[at])
             pieces += len(draft.head.subjects) // DIGEST_BYTES + draft.head.chunks
         yield slice(first, len(drafts))
 

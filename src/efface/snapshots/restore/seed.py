@@ -31,11 +31,11 @@ def write_page(file: BinaryIO, entries: list[bytes]) -> None:
     file.write(_PAGE_HEAD.pack(len(page), zlib.crc32(page)) + page)
 
 
-def plant_log(folder: Path, archive: LocalLog) -> None:
+def plant_log(folder: Path, local_log: LocalLog) -> None:
     """Gives a node's own copy of the log whatever it lacks of the seed, before anything reads it."""
     for page in _read_log(folder):
-        if page and c.decode(page[-1]).position > (held := archive.tip().position):
-            archive.append([(entry, raw) for raw in page if (entry := c.decode(raw)).position > held])
+        if page and c.decode(page[-1]).position > (held := local_log.tip().position):
+            local_log.append([(entry, raw) for raw in page if (entry := c.decode(raw)).position > held])
 
 
 def _read_log(folder: Path) -> Iterator[list[bytes]]:

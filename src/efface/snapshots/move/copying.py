@@ -33,8 +33,8 @@ async def copy(source: ObjectStore, target: ObjectStore, names: Iterable[str]) -
 class Copies:
     """A move's copying and clearing at this node. A leader may be paused in them, and a bucket does not shut it out."""
 
-    def __init__(self, mirror: StateFollower) -> None:
-        self._mirror, self._env = mirror, mirror.env
+    def __init__(self, follower: StateFollower) -> None:
+        self._follower, self._env = follower, follower.env
         self._running: set[asyncio.Task[Any]] = set()
         self._env.net.handle(calls.AwaitCopies, self._await_own)
 
@@ -57,18 +57,18 @@ class Copies:
         return asyncio.shield(task)
 
     async def await_all(self) -> None:
-        state = self._mirror.state
+        state = self._follower.state
         nodes = [name for name, node in state.nodes.items() if node.started and not node.revoked_at]
         for name in nodes:
             try:
-                await self._env.net.call(Address(name, "steward"), calls.AwaitCopies(state.position), AWAIT_S)
+                await self._env.net.call(Address(name, "coordinator"), calls.AwaitCopies(state.position), AWAIT_S)
             except Unavailable:
                 raise ArchiveError(
                     f"{name} does not answer, and could still be at work in these places; start it or remove it"
                 ) from None
 
     async def _await_own(self, call: calls.AwaitCopies) -> None:
-        await self._mirror.reach(call.position)
+        await self._follower.reach(call.position)
         await self._ended()
 
     async def _ended(self) -> None:

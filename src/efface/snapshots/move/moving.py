@@ -24,13 +24,14 @@ from efface.bundle.tail import PARTS, Bundle, Tail
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import ArchiveMove
-from efface.snapshots import pulse, verify
+from efface.snapshots import heartbeats
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import HEAD, KEY_FOLDERS, Head
-from efface.snapshots.copying import Copies
 from efface.snapshots.dispatch import await_writers
 from efface.snapshots.election import Election
-from efface.snapshots.hanging import Hung, limited, unless_hung
+from efface.snapshots.erase import verify
+from efface.snapshots.move.copying import Copies
+from efface.snapshots.move.hung_places import Hung, limited, unless_hung
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import MARKERS, Site, Sites, disown, for_each
 
@@ -39,9 +40,14 @@ CLEARED = "moves/cleared"  # in a bucket: a move has sent deletions there
 
 
 class ArchiveMover:
-    def __init__(self, mirror: StateFollower, sites: Sites, election: Election) -> None:
-        self._mirror, self._env, self._state, self._snapshots = mirror, mirror.env, mirror.state, mirror.state.snapshots
-        self._sites, self._election, self._copies = sites, election, Copies(mirror)
+    def __init__(self, follower: StateFollower, sites: Sites, election: Election) -> None:
+        self._follower, self._env, self._state, self._snapshots = (
+            follower,
+            follower.env,
+            follower.state,
+            follower.state.snapshots,
+        )
+        self._sites, self._election, self._copies = sites, election, Copies(follower)
         self._copied: set[str] = set()  # sealed files, which never change
 
     async def run(self, archive: Archive | None) -> NoReturn:
@@ -51,7 +57,7 @@ class ArchiveMover:
         """
         snapshots, began = self._snapshots, self.situation()
         while True:
-            await self._mirror.wait_until(lambda: snapshots.moving and self.situation() == began)
+            await self._follower.wait_until(lambda: snapshots.moving and self.situation() == began)
             await self._advance(snapshots.moving or "", archive)
 
     def situation(self) -> object:
@@ -79,7 +85,7 @@ class ArchiveMover:
                     await self._abandon_bundle(move)
                 await self._require_unreplaced()  # a restore that claims later finds that the bundle is disowned
             elif stage == "switching":
-                async with unless_hung([*new, source.bundle], marker):  # no pulse is written in this stage
+                async with unless_hung([*new, source.bundle], marker):  # no heartbeat is written in this stage
                     await self._move_tail(move, target)
             elif stage == "clearing":
                 await self._clear(move, marker, archive)
@@ -89,10 +95,10 @@ class ArchiveMover:
             if isinstance(error, TakenOver) or stage in ("switching", "clearing"):
                 raise
             failure = str(error)
-        await self._mirror.propose(c.AdvanceArchiveMove(name, stage, failure, switches=True))
+        await self._follower.propose(c.AdvanceArchiveMove(name, stage, failure, switches=True))
 
     async def _try_places(self, move: ArchiveMove, marker: str) -> None:
-        """Of a move that abandons. Erasures wait, and no pulse is written, so each step has a limit."""
+        """Of a move that abandons. Erasures wait, and no heartbeat is written, so each step has a limit."""
         target = self._sites.at(move.target)
         async with limited(target.stores):
             await self._require_unreplaced()
@@ -205,9 +211,9 @@ class ArchiveMover:
 
     async def _copy_the_rest(self, move: ArchiveMove, marker: str, archive: Archive) -> None:
         source, target = archive.site, self._sites.at(move.target)
-        await self._mirror.bundled(self._state.position)  # so that a restore lists the new places if it must
+        await self._follower.bundled(self._state.position)  # so that a restore lists the new places if it must
         stored = await target.bundle.get(HEAD)
-        await self._mirror.propose()  # once the move has gone on, that head is not this leader's to replace
+        await self._follower.propose()  # once the move has gone on, that head is not this leader's to replace
         if move.stage != "frozen" or not await target.has_marker(marker):
             raise ArchiveError(f"{target.content.place} or {target.bundle.place} is no longer the same storage")
         if target.content is not source.content:
@@ -237,7 +243,7 @@ class ArchiveMover:
 
     async def _require_stage(self, move: ArchiveMove, stage: c.MoveStage) -> None:
         """Between a claim or a read and what is done by it, since this node may have been paused before."""
-        await self._mirror.propose()
+        await self._follower.propose()
         if move.stage != stage:
             raise Unavailable("the move has gone on")
 
@@ -275,7 +281,7 @@ class ArchiveMover:
 
     async def _clear(self, move: ArchiveMove, marker: str, archive: Archive | None) -> None:
         here, left = self._sites.at(), self._sites.at(move.left)
-        await self._mirror.bundled(self._state.position)
+        await self._follower.bundled(self._state.position)
         if not archive and not move.failure:
             for store in (store for store in left.stores if store not in here.stores):
                 async with _if_it_answers():  # or a move back would take it for another cluster's
@@ -312,7 +318,7 @@ class ArchiveMover:
         await store.swap(HEAD, signpost.encode(), old.tag if old else None)
         await _require_no_history(store, HEAD)
         await self._discard_keys(move, store)
-        await self._discard(move, store, [self._snapshots.marker, pulse.name_of(signpost.cluster)])
+        await self._discard(move, store, [self._snapshots.marker, heartbeats.name_of(signpost.cluster)])
 
     async def _discard_keys(self, move: ArchiveMove, store: ObjectStore) -> None:
         for folder in (*KEY_FOLDERS, PARTS):
@@ -324,13 +330,13 @@ class ArchiveMover:
         await store.claim()
         for shard in range(len(self._state.shards)) if was_in_force else ():
             if _takes_any_writer(store):
-                await await_writers(self._mirror, archive, shard)
+                await await_writers(self._follower, archive, shard)
             await store.claim_part(f"shard-{shard}")  # which removes the drafts of writers that crashed
         await self._discard(move, store, await own_names(store, archive.catalog.archive))
         if was_in_force:  # no later verification looks there
             await verify.own_files(left, archive.catalog.archive)
         await _require_no_history(store, archive.catalog.archive)
-        await self._discard(move, store, [self._snapshots.marker, pulse.name_of(archive.site.cluster)])
+        await self._discard(move, store, [self._snapshots.marker, heartbeats.name_of(archive.site.cluster)])
         await _require_marker(store, marker)
 
 

@@ -7,7 +7,7 @@ from efface.base.items import Kind
 from efface.cluster.control.commands import Loss
 from efface.cluster.control.snapshots import OUTDATED
 from efface.snapshots import slices
-from efface.snapshots.remains import Remains
+from efface.snapshots.restore.remains import Remains
 from efface.snapshots.section import Section
 
 

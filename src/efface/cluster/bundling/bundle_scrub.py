@@ -21,7 +21,7 @@ REST_S = 10.0  # at least, between two parts
 SCRUB_BYTES_S = 64 << 10
 
 
-class Mending:
+class BundleScrub:
     def __init__(self, env: Environment, own: Log, site: Site, lookout: Lookout, appender: Appender) -> None:
         self._env, self._log, self._state, self._site = env, own, own.state, site
         self._lookout, self._appender = lookout, appender
@@ -46,7 +46,7 @@ class Mending:
             taken = begun
 
     def _holds(self, tail: Tail) -> bool:
-        return self._log.archive.link(tail.position) == tail.link
+        return self._log.local_log.link(tail.position) == tail.link
 
     async def _mend_part(self, bundle: Bundle, tail: Tail, part: Part) -> None:
         """One that is missing has been merged away, or is the appender's to notice."""

@@ -23,9 +23,9 @@ from efface.bundle.stores.objects import fetch
 from efface.engine.lineage.encoding import decode_many
 from efface.snapshots import slices
 from efface.snapshots.bundle import KeyFile, View
+from efface.snapshots.erase.reach import Erased
 from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile, Index, NumberSet
-from efface.snapshots.reach import Erased
 from efface.snapshots.section import Section, views_shown
 from efface.snapshots.sites import Site
 

@@ -33,6 +33,6 @@ async def vouch_if_alone(replica: Replica) -> None:
             alone_since_s = now_s()
         elif not replica.is_vouched and (not peers or now_s() >= alone_since_s + ALONE_S):
             debt = c.Uncompared(replica.number, replica.uncompared)
-            if await attempt(replica.mirror.propose(debt)):
+            if await attempt(replica.follower.propose(debt)):
                 replica.vouch()
         await asyncio.sleep(PAUSE_S)

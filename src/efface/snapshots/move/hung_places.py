@@ -1,4 +1,7 @@
-"""Notices that a place hangs while a move is at work there. The leader's pulse shows that only of those in force."""
+"""Detects a bucket or folder that stops answering during a move of the snapshots.
+
+The leader's heartbeat covers only the places in use, so the move's target needs its own check.
+"""
 
 import asyncio
 import contextlib

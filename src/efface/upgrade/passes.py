@@ -20,39 +20,39 @@ LOOK_S = 0.5
 ROTATION_RETRY_S = 2.0
 
 
-async def begin(mirror: StateFollower, erasures: LedgerStore) -> None:
+async def begin(follower: StateFollower, erasures: LedgerStore) -> None:
     """Returns once the log says what is to be mended. The node must sign no receipt before that."""
-    env, state = mirror.env, mirror.state
+    env, state = follower.env, follower.state
     own_log = LocalLog(env.open_database(DATABASE))
     if not state.upgrade.began_at and needs_pass(own_log):
         found = await survey(own_log, state, erasures.complete_through, env.wall_ms())
         if not state.upgrade.began_at:
-            await insist(partial(mirror.propose, found))
+            await insist(partial(follower.propose, found))
 
 
-async def finish(mirror: StateFollower) -> None:
-    await together(_see_to_the_end(mirror), _rotate_own_key(mirror))
+async def finish(follower: StateFollower) -> None:
+    await together(_see_to_the_end(follower), _rotate_own_key(follower))
 
 
-async def _see_to_the_end(mirror: StateFollower) -> None:
-    env, state, upgrade, age = mirror.env, mirror.state, mirror.state.upgrade, Age()
+async def _see_to_the_end(follower: StateFollower) -> None:
+    env, state, upgrade, age = follower.env, follower.state, follower.state.upgrade, Age()
     if not upgrade.is_running:
         return
     while upgrade.is_running:
         if awaited_keys(state):
             if state.size < REPLICAS or age.seconds(upgrade.began_ms, env.wall_ms()) > env.settings.evict_after_s:
-                await attempt(mirror.propose(c.AbandonSwappedDisks()))
+                await attempt(follower.propose(c.AbandonSwappedDisks()))
         elif not upgrade.unlogged_shards and not any(state.tenants[key].handing_over for key in state.spreading):
-            await attempt(mirror.propose(c.UpgradeEnded()))
+            await attempt(follower.propose(c.UpgradeEnded()))
         await asyncio.sleep(LOOK_S)
     log.info("the pass over the data of earlier releases has ended")
 
 
-async def _rotate_own_key(mirror: StateFollower) -> None:
+async def _rotate_own_key(follower: StateFollower) -> None:
     """Also after the pass has ended, if the cluster was too small or too ill for it before."""
-    state, me = mirror.state, mirror.env.node
+    state, me = follower.state, follower.env.node
     node = state.nodes[me]
     while me in exposed_nodes(state) and not (node.is_rotating or node.leaving):
         if state.size >= REPLICAS and not any(state.nodes[name].is_rotating for name in state.members):
-            await attempt(mirror.propose(c.RotateKey(me, node.incarnation, me)))
+            await attempt(follower.propose(c.RotateKey(me, node.incarnation, me)))
         await asyncio.sleep(ROTATION_RETRY_S)

@@ -3,13 +3,13 @@
 from efface.base.ages import Age
 from efface.base.config.places import unshared_places
 from efface.cluster.control.follower import StateFollower
-from efface.snapshots import schedule
 from efface.snapshots.election import Election
+from efface.snapshots.take import schedule
 
 
 class Outlook:
-    def __init__(self, mirror: StateFollower, election: Election) -> None:
-        self._env, self._state, self._snapshots = mirror.env, mirror.state, mirror.state.snapshots
+    def __init__(self, follower: StateFollower, election: Election) -> None:
+        self._env, self._state, self._snapshots = follower.env, follower.state, follower.state.snapshots
         self._election, self._age = election, Age()
 
     def update(self, founded_ms: int) -> None:

@@ -11,8 +11,8 @@ from efface.bundle.tail import TAIL
 from efface.snapshots import slices
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import HEAD, Catalog, KeyFile, Manifest, write_manifest
-from efface.snapshots.copying import copy
-from efface.snapshots.remains import Remains
+from efface.snapshots.move.copying import copy
+from efface.snapshots.restore.remains import Remains
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import MARKERS
 

@@ -21,9 +21,9 @@ from efface.snapshots.bundle import (
     read_key_file,
     read_manifest,
 )
+from efface.snapshots.erase.reach import Erased
 from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile, Index, NumberSet
-from efface.snapshots.reach import Erased
 from efface.snapshots.section import Ticket
 from efface.snapshots.sites import Site, for_each
 

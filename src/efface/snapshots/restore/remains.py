@@ -17,7 +17,7 @@ from efface.cluster.bundling.union import united
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.state import ClusterState
-from efface.snapshots import pulse
+from efface.snapshots import heartbeats
 from efface.snapshots.bundle import HEAD, Catalog, Head, Turn, read_log_part
 from efface.snapshots.inventory import Inventory
 from efface.snapshots.section import Section, Ticket
@@ -37,7 +37,9 @@ class Remains:
         self.log = Bundle(bundle, head.cluster, credentials, public_key)
         self._holder = self.log  # of the tail: the old place, if a move was cut off just after it had marked that one
         self.tail: Tail | None = None  # formats 1 and 2 have none
-        self.pulse: pulse.Pulse | None = None  # in the snapshots' place, as of before the bundle was read
+        self.heartbeat: heartbeats.LeaderHeartbeat | None = (
+            None  # in the snapshots' place, as of before the bundle was read
+        )
         self.noted: Tail | None = None  # the same of how far the log had come
         self.state, self.last_entry = ClusterState(), b""
         self.unlogged_through = 0  # the number of the last snapshot of a release that logged no subjects
@@ -65,7 +67,7 @@ class Remains:
         if head.moved_to:
             raise ConfigError(f"the recovery bundle has moved from {bundle.place} to {head.moved_to}")
         remains = cls(content, bundle, operator_key, head)
-        remains.pulse = await pulse.read(content, head.cluster)
+        remains.heartbeat = await heartbeats.read(content, head.cluster)
         remains.noted = await remains.log.at(content).read(succession.POSITION)
         await remains.refresh()
         remains.tail = tail = await remains.log.read()
@@ -133,7 +135,7 @@ class Remains:
         """The snapshots that this copy of the folder has seen finished, oldest first, and if all files are there."""
         inventory = await Inventory.take(self.site, self.catalog.archive)
         missing = await self.each_slice(lambda section, _: inventory.missing(section))
-        newest, found = self.pulse.newest if self.pulse else 0, {}
+        newest, found = self.heartbeat.newest if self.heartbeat else 0, {}
         for name, snapshot in self.state.snapshots.by_id.items() if await self.site.content.names(MARKERS) else ():
             is_all_there = not any(loss.first <= snapshot.number <= loss.last for loss in missing)
             is_ready = snapshot.number in self.catalog.ready and snapshot.state != "failed"

@@ -27,8 +27,9 @@ from efface.erasure.ledger_store import Batch
 from efface.proof.custody import Clean, Debt, Leftovers, verdict
 from efface.proof.receipt import Signer
 from efface.shard.calls import REMOVED
-from efface.snapshots import calls, pulse, verify
+from efface.snapshots import calls, heartbeats
 from efface.snapshots.dispatch import Dispatcher, Waiting
+from efface.snapshots.erase import verify
 from efface.snapshots.sites import for_each
 
 ASK_S = 10.0
@@ -44,8 +45,8 @@ class AwaitsRepair(Waiting):
 
 
 class ArchiveCustodian:
-    def __init__(self, mirror: StateFollower, ledger: Ledger, signer: Signer, dispatcher: Dispatcher) -> None:
-        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+    def __init__(self, follower: StateFollower, ledger: Ledger, signer: Signer, dispatcher: Dispatcher) -> None:
+        self._follower, self._env, self._state = follower, follower.env, follower.state
         self._ledger, self._signer, self._dispatcher, self._archive = ledger, signer, dispatcher, dispatcher.archive
         self._logged = local_log.Tombstones(self._env.open_database(local_log.DATABASE))
         self._reckoned_s = float("-inf")
@@ -80,12 +81,12 @@ class ArchiveCustodian:
     async def settle(self, debt: Debt) -> None:
         """The caller holds the shard's turn. A restore must know of every erasure that has taken a row."""
         await self._await_bundle(debt.position)
-        receipt = sign(self._mirror, self._signer, CUSTODIAN, [await discharge(self._env, self, debt)])
-        await self._mirror.propose(self._archive.committed(), c.Receipted(receipt, self._env.boot))
+        receipt = sign(self._follower, self._signer, CUSTODIAN, [await discharge(self._env, self, debt)])
+        await self._follower.propose(self._archive.committed(), c.Receipted(receipt, self._env.boot))
 
     async def _await_bundle(self, position: int) -> None:
         try:
-            await self._mirror.bundled(position)
+            await self._follower.bundled(position)
         except Unavailable as failure:
             raise Waiting(str(failure)) from failure
 
@@ -117,14 +118,14 @@ class ArchiveCustodian:
                 await self._purge(debt_of(self._state, shard, 0, {t: b"".join(some) for t, some in erased.items()}))
         self._unrepeated[shard] = after
         if not after and shard in self._upgrading and self._follows_upgrade(shard):
-            await self._mirror.propose(self._archive.committed(), c.SnapshotsUpgraded(shard))
+            await self._follower.propose(self._archive.committed(), c.SnapshotsUpgraded(shard))
 
     async def close(self, position: int, taken: int) -> None:
         """Gives up custody. No snapshot was left at this position."""
         shards, emptied = range(len(self._state.shards)), EmptiedArchive(self._state, self._dispatcher, taken)
         done = [await discharge(self._env, emptied, Debt(shard, position, whole=True)) for shard in shards]
-        receipt = sign(self._mirror, self._signer, CUSTODIAN, done)
-        await self._mirror.propose(c.CloseArchive(receipt, taken))
+        receipt = sign(self._follower, self._signer, CUSTODIAN, done)
+        await self._follower.propose(c.CloseArchive(receipt, taken))
 
     async def mark(self, debt: Debt) -> Targets:
         """An item that is gone only after this, by some later erasure, is none of this debt's."""
@@ -135,7 +136,7 @@ class ArchiveCustodian:
             erasure: [0, *(n * (kind == "snapshot_items") for kind in REMOVED)]
             for erasure, n in (await self._purge(debt)).items()
         }:
-            await log_counts(self._mirror, CUSTODIAN, debt.shard, counts)
+            await log_counts(self._follower, CUSTODIAN, debt.shard, counts)
 
     async def _purge(self, debt: Debt) -> Counter[bytes]:
         removed = Counter[bytes]()
@@ -270,7 +271,7 @@ class EmptiedArchive:
 
     async def verify(self, debt: Debt, mark: None) -> Clean | Leftovers:
         found = await verify.anything(self._archive.site, self._archive.secret)
-        if not await pulse.is_in(self._archive.site, self._archive.pulse):
+        if not await heartbeats.is_in(self._archive.site, self._archive.heartbeat):
             raise ArchiveError(f"{self._archive.site.content.place} is empty, or no longer the same storage")
         if self._state.snapshots.taken != self._taken:
             raise Waiting("another snapshot has been begun")

@@ -39,15 +39,15 @@ from efface.cluster.control.state import ClusterState
 from efface.erasure.audit import BY_RECOVERY_KEY
 from efface.erasure.ledger import Ledger, Tally
 from efface.erasure.ledger_store import LedgerStore
-from efface.snapshots import drill, liveness, seed
-from efface.snapshots.checking import Findings, check
 from efface.snapshots.folders.examining import Examination, examine
 from efface.snapshots.folders.gathering import Gathering
 from efface.snapshots.folders.inputs import Inputs
 from efface.snapshots.folders.places import open_remains, require_no_snapshots
-from efface.snapshots.remains import Pages, Remains
+from efface.snapshots.restore import drill, liveness, seed
+from efface.snapshots.restore.checking import Findings, check
+from efface.snapshots.restore.remains import Pages, Remains
+from efface.snapshots.restore.unlogged import gained_subjects
 from efface.snapshots.section import Section
-from efface.snapshots.unlogged import gained_subjects
 
 READ_TRIES = 3
 

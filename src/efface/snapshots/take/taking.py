@@ -23,15 +23,15 @@ GIVE_UP_S = 10.0  # of errors from the stores
 STUCK_S = 600.0
 
 
-async def fail_snapshot(mirror: StateFollower, snapshot: str, reason: str) -> None:
+async def fail_snapshot(follower: StateFollower, snapshot: str, reason: str) -> None:
     log.error("a snapshot failed: %s", reason)
-    mirror.env.metrics["efface_snapshots_failed_total"] += 1
-    await mirror.propose(c.EndSnapshot(snapshot, reason))
+    follower.env.metrics["efface_snapshots_failed_total"] += 1
+    await follower.propose(c.EndSnapshot(snapshot, reason))
 
 
 class Taking:
-    def __init__(self, mirror: StateFollower, dispatcher: Dispatcher, snapshot: str) -> None:
-        self._state, self._dispatcher = mirror.state, dispatcher
+    def __init__(self, follower: StateFollower, dispatcher: Dispatcher, snapshot: str) -> None:
+        self._state, self._dispatcher = follower.state, dispatcher
         self.snapshot, self.number = snapshot, self._state.snapshots.by_id[snapshot].number
         self._due: dict[int, dict[bytes, None]] = {}  # by shard
         # Last the tenant's first shard: its stand-ins for other shards' records then have all their subjects.

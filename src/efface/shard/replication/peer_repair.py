@@ -22,7 +22,7 @@ class Lend(calls.ToShard[tuple[list[Item], int]]):
 
 
 async def lend(replica: Replica, call: Lend) -> tuple[list[Item], int]:
-    await replica.mirror.reach(call.position)
+    await replica.follower.reach(call.position)
     replica.require_open()
     return replica.peer_view(call.tenant).export(call.keys) if replica.find(call.tenant) else ([], len(call.keys))
 

@@ -14,7 +14,7 @@ from efface.cluster.control import commands as c
 from efface.shard.writes.subjects import in_commands
 from efface.snapshots import slices
 from efface.snapshots.format import content
-from efface.snapshots.remains import Remains
+from efface.snapshots.restore.remains import Remains
 from efface.snapshots.section import Section
 
 

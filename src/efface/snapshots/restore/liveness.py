@@ -13,9 +13,9 @@ from efface.base.tasks import now_s
 from efface.bundle import succession
 from efface.bundle.stores.objects import ObjectStore
 from efface.bundle.tail import TAIL
-from efface.snapshots import pulse
+from efface.snapshots import heartbeats
 from efface.snapshots.bundle import HEAD
-from efface.snapshots.remains import Remains
+from efface.snapshots.restore.remains import Remains
 
 ANSWER_S = 3.0
 LOOK_S = 0.5
@@ -35,7 +35,7 @@ async def writers(remains: Remains) -> list[ObjectStore]:
     """The places that are being written. One may be a copy, while the other is the living cluster's own."""
     site = remains.site
     watched = [(site.bundle, TAIL), (site.bundle, HEAD), (site.content, succession.POSITION)]
-    watched += [(store, pulse.name_of(site.cluster)) for store in site.stores]
+    watched += [(store, heartbeats.name_of(site.cluster)) for store in site.stores]
     first, end_s = [await store.get(name) for store, name in watched], now_s() + succession.WATCH_S
     while True:
         await asyncio.sleep(LOOK_S)

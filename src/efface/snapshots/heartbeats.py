@@ -11,10 +11,10 @@ from efface.base.tasks import attempt_all
 from efface.bundle.stores.objects import ArchiveError, ObjectStore, Stored, TakenOver
 from efface.snapshots.sites import Site
 
-PULSE_S = 3.0
+HEARTBEAT_S = 3.0
 
 
-class Pulse(Struct, frozen=True, order=True):
+class LeaderHeartbeat(Struct, frozen=True, order=True):
     turn: int  # the catalog's
     beat: int
     commits: int
@@ -29,34 +29,35 @@ def name_of(cluster: str) -> str:
     return f"pulses/{cluster}"
 
 
-async def read(store: ObjectStore, cluster: str) -> Pulse | None:
+async def read(store: ObjectStore, cluster: str) -> LeaderHeartbeat | None:
     return _decode(await store.get(name_of(cluster)))
 
 
-async def write(site: Site, marker: str, pulse: Pulse, is_first: bool) -> None:
+async def write(site: Site, marker: str, heartbeat: LeaderHeartbeat, is_first: bool) -> None:
     """The first of a turn replaces any, since the head that the turn began with may have been an old one."""
 
     async def write_to(store: ObjectStore) -> None:
-        # Before the marker, so that the swap fails if the place goes meanwhile. A pulse would vouch for a mount point.
+        # Before the marker, so that the swap fails if the place goes meanwhile.
+        # A heartbeat would vouch for a mount point.
         stored = await store.get(name_of(site.cluster))
         if await store.get(marker) is None:
             raise ArchiveError(f"{store.place} is empty, or no longer the same storage")
-        if not is_first and (last := _decode(stored)) and last.turn > pulse.turn:
+        if not is_first and (last := _decode(stored)) and last.turn > heartbeat.turn:
             raise TakenOver(store.place)
-        await store.swap(name_of(site.cluster), msgspec.json.encode(pulse), stored.tag if stored else None)
+        await store.swap(name_of(site.cluster), msgspec.json.encode(heartbeat), stored.tag if stored else None)
 
     await write_to(site.bundle)  # first, or a restore would take a bundle that the cluster has just lost for a copy
     await write_to(site.content)
 
 
-async def is_in(site: Site, least: Pulse) -> bool:
-    """Whether both places have this pulse or a later one."""
+async def is_in(site: Site, least: LeaderHeartbeat) -> bool:
+    """Whether both places have this heartbeat or a later one."""
     found = await attempt_all(read(store, site.cluster) for store in site.stores)
     return all(one is not None and one >= least for one in found)
 
 
-def _decode(stored: Stored | None) -> Pulse | None:
+def _decode(stored: Stored | None) -> LeaderHeartbeat | None:
     try:
-        return msgspec.json.decode(stored.data, type=Pulse) if stored else None
+        return msgspec.json.decode(stored.data, type=LeaderHeartbeat) if stored else None
     except (msgspec.DecodeError, UnicodeDecodeError):
         return None

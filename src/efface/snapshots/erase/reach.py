@@ -46,8 +46,8 @@ class Erased:
 
 
 class Reach:
-    def __init__(self, mirror: StateFollower) -> None:
-        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+    def __init__(self, follower: StateFollower) -> None:
+        self._follower, self._env, self._state = follower, follower.env, follower.state
         self.logged = local_log.Tombstones(self._env.open_database(local_log.DATABASE))
 
     async def of(self, site: Site, brief: calls.Brief, tenant: bytes, targets: calls.Targets) -> Erased:
@@ -69,7 +69,7 @@ class Reach:
             await self._ask(brief.replica, own, position, tenant, targets.tombstones, causes)
             return causes
 
-        causes = await across_moves(self._mirror, known, ask_owners)
+        causes = await across_moves(self._follower, known, ask_owners)
         if known.gone:
             raise Unavailable("the tenant has been erased meanwhile, so its replicas know no records")
         if lost_at := self._state.position if lost else self._state.losses.latest_at:

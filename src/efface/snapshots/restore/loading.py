@@ -26,8 +26,8 @@ PAUSE_S = 0.2
 
 
 class Loader:
-    def __init__(self, mirror: StateFollower, dispatcher: Dispatcher, number: int) -> None:
-        self._mirror, self._env, self._state = mirror, mirror.env, mirror.state
+    def __init__(self, follower: StateFollower, dispatcher: Dispatcher, number: int) -> None:
+        self._follower, self._env, self._state = follower, follower.env, follower.state
         self._dispatcher, self._number = dispatcher, number
         self._cursors: dict[tuple[int, str], calls.Cursor | None] = {}  # by shard and node; None once it is filled
         self._troubled_s: dict[tuple[int, str], float] = {}
@@ -51,7 +51,7 @@ class Loader:
 
         while due := [node for node in self._state.nodes if any(self._is_due(number, node) for number in shards)]:
             await together(*map(fill, due))
-        await self._mirror.propose(c.RestoreLoaded())
+        await self._follower.propose(c.RestoreLoaded())
 
     def _is_due(self, shard: int, node: str) -> bool:
         return node in self._state.shards[shard].members and not self._is_filled(shard, node)
@@ -74,7 +74,7 @@ class Loader:
         if (lacking := state.min_disks - len(members)) > 0:
             members += tuple(filter(None, await attempt_all(map(probe, spares))))[:lacking]
         if len(members) >= state.min_disks:
-            await self._mirror.propose(c.Configure(number, shard.epoch, members[0], members, (), members))
+            await self._follower.propose(c.Configure(number, shard.epoch, members[0], members, (), members))
 
     async def refill(self, number: int, refill: Refill) -> None:
         """Each replica of a shard that was given up is filled by itself, since none can copy to another yet."""
@@ -87,9 +87,9 @@ class Loader:
             await together(*map(fill, self._state.shards[number].members))
         if self._moved_to(number, refill):
             if not refill.is_loaded:
-                await self._mirror.propose(c.Refilled(number, refill.position, lacks_moved=True))
+                await self._follower.propose(c.Refilled(number, refill.position, lacks_moved=True))
             await self._load_moved(number, refill)
-        await self._mirror.propose(c.Refilled(number, refill.position))
+        await self._follower.propose(c.Refilled(number, refill.position))
 
     def _moved_to(self, number: int, refill: Refill) -> list[tuple[bytes, int]]:
         """The slices, by tenant and shard, whose files in the snapshot may hold records that are now this shard's."""
@@ -112,11 +112,11 @@ class Loader:
 
         async def rebuild_shard(shard: int) -> None:
             await self._rebuild(shard)
-            await self._mirror.propose(c.RebuiltShard(operation, shard))
+            await self._follower.propose(c.RebuiltShard(operation, shard))
 
         done = set(self._state.snapshots.rebuilds[operation].shards_done)
         await together(*(rebuild_shard(shard) for shard in range(len(self._state.shards)) if shard not in done))
-        await self._mirror.propose(c.EndRebuild(operation, "the snapshot is damaged" if self._has_losses else ""))
+        await self._follower.propose(c.EndRebuild(operation, "the snapshot is damaged" if self._has_losses else ""))
 
     async def _rebuild(self, number: int) -> None:
         """Follows the shard's replicas as they are lost and made again, until it has all and each is filled."""

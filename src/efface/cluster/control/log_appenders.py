@@ -1,0 +1,77 @@
+"""Lets one control node, the log appender, append for all, which spares them racing for the tip. It has no authority.
+
+Each node keeps asking its appender whether it can append. So a proposal seldom pays for finding that it has gone, and
+never for finding that it is still gone. The answer gives the log appender's clock, by which a forwarded copy expires.
+"""
+
+import asyncio
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from efface.base.environment import Environment
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt, attempt_all, now_s, to_tick_s
+from efface.cluster.control import calls
+from efface.cluster.control.state import ClusterState
+
+FORWARD_S = 0.4
+COPY_S = 2 * FORWARD_S  # the life of a forwarded copy, less the time that the log appender's last answer took to come
+LOOK_S = 0.5
+LOOKS_PER_S = 250  # from all nodes together
+
+
+class LogAppenders:
+    def __init__(self, env: Environment, state: ClusterState) -> None:
+        self._env, self._state = env, state
+        self._shunned: set[str] = set()
+        self._ahead_s: dict[str, float] = {}  # how far at least each log appender's clock is ahead of ours
+
+    def _before_me(self) -> tuple[list[str], bool]:
+        """The control nodes that rank before this node, and whether it is one itself."""
+        appenders, me = list(self._state.usable_voters or self._env.config.control), self._env.node
+        appenders.sort(key=self._env.notices.unfit.__contains__)
+        return (appenders[: appenders.index(me)], True) if me in appenders else (appenders, False)
+
+    def in_order(self) -> list[str]:
+        """The control nodes, the log appender in use first."""
+        first = [appender for appender in self._before_me()[0] if appender not in self._shunned] + [self._env.node]
+        return [node for node in dict.fromkeys([*first, *self._state.control]) if node in self._state.control]
+
+    async def forward(self, call: calls.Forward) -> calls.Appended | None:
+        """None if this node should append by itself. The call's deadline is by this node's clock.
+
+        Other nodes try every control node first: a hundred that race slow the appender, so more give up on it.
+        """
+        appenders, controls = self._before_me()
+        for appender in appenders:
+            if appender not in self._shunned and appender not in self._ahead_s:
+                await self._look(appender)
+            if appender not in self._shunned:
+                copy = replace(call, deadline_s=min(call.deadline_s, now_s() + COPY_S) + self._ahead_s[appender])
+                if appended := await attempt(self._env.net.call(Address(appender, "log"), copy, FORWARD_S)):
+                    return appended
+                self._shunned.add(appender)
+                # Several may have gone together, and finding that out in turn would cost a time-out for each.
+                await attempt_all(self._look(other) for other in appenders if other not in self._shunned)
+                if controls:
+                    break
+        return None
+
+    async def watch(self) -> NoReturn:
+        """Looks at the log appender in use, and at the shunned ones that rank before it."""
+        while True:
+            await asyncio.sleep(to_tick_s(max(LOOK_S, self._state.size / LOOKS_PER_S)))
+            appenders = self._before_me()[0]
+            in_use = next(
+                (at for at, appender in enumerate(appenders) if appender not in self._shunned), len(appenders)
+            )
+            await attempt_all(map(self._look, appenders[: in_use + 1]))
+
+    async def _look(self, appender: str) -> None:
+        clock_s = await attempt(self._env.net.call(Address(appender, "log"), calls.CanAppend(), FORWARD_S))
+        if clock_s is None:
+            self._shunned.add(appender)
+        else:
+            self._shunned.discard(appender)
+            self._ahead_s[appender] = clock_s - now_s()

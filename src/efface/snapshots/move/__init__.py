@@ -1,0 +1,1 @@
+"""Moves the snapshots and the bundle to other places."""

@@ -1,0 +1,1 @@
+"""Takes snapshots, on request and on a schedule."""
