@@ -49,6 +49,14 @@ def test_each_step_of_the_load_costs_what_it_adds():
     assert {name: figures[name] for name in wanted} == pytest.approx(wanted)
 
 
+def test_even_a_few_failed_searches_are_named_with_their_cause_and_time():
+    result = sound()
+    result.run.seconds |= {40: second(partial=1), 50: second(partial=2, busy=1)}
+    report = judge([result])
+    assert report.valid
+    assert report.failures == ["3 in second -3, 7 of the burst: partial", "1 in second 7 of the burst: busy"]
+
+
 def test_putting_the_bursts_work_off_gains_nothing():
     result = sound()
     marks = result.run.marks

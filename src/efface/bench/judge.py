@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -20,6 +21,7 @@ RECALL = 0.95
 BLOCKED_P99_MS = 100
 AIMED_TRUE_SHARE = 0.9
 CLOCK_SKEW_S = 1.0  # Allowed between machines. A part's own erasures are judged on its own clock, exactly.
+_LISTED_SECONDS = 5
 
 
 @dataclass
@@ -28,6 +30,7 @@ class Report:
     figures: dict[str, Any] = field(default_factory=dict)
     broken: list[str] = field(default_factory=list)  # Promises.
     missed: list[str] = field(default_factory=list)  # Conditions on speed, recall and the run itself.
+    failures: list[str] = field(default_factory=list)  # Of searches, however few: how many, when and why.
 
     @property
     def valid(self) -> bool:
@@ -106,6 +109,12 @@ def _judge_run(report: Report, runs: Sequence[Run]) -> None:
         report.missed.append("the run was stopped before its audit")
     report.require("searches_per_cpu_s", costs.main_figure(marks, burst.answered))
     figures |= costs.apart(marks, settings, calm.answered, burst.answered)
+    for phase, first, last, tally in (
+        ("calm", marks.calm, marks.burst, calm),
+        ("burst", marks.burst, marks.window, burst),
+    ):
+        rounds = meters.growth(first.nodes, last.nodes, "efface_freshness_rounds_total")
+        figures[f"{phase}_searches_per_round"] = ratio(tally.answered, rounds)
     figures["searches_per_s"] = ratio(burst.answered, marks.window.at_s - marks.burst.at_s)
     metered = (meters.steady(marks.burst.nodes, last.nodes) for last in (marks.window, marks.last))
     figures["nodes_unmetered"] = runs[0].cluster_nodes - min(map(len, metered))
@@ -116,6 +125,7 @@ def _judge_run(report: Report, runs: Sequence[Run]) -> None:
     failed = sum((judged := Tally.total(seconds)).failed.values())
     report.require("failed_share", ratio(failed, failed + judged.answered), most=FAILED_SHARE)
     figures["failed"], figures["cached_share"] = judged.failed, ratio(burst.cached, burst.answered)
+    report.failures = _failures(between(marks.calm, marks.last), marks.calm.at_s - marks.burst.at_s)
     for kind, size in itertools.product(settings["judged"], settings["tenant_sizes"]):
         recall = ratio(counts.get(f"{kind} {size} found", 0), counts.get(f"{kind} {size} wanted", 0))
         report.require(f"recall_{size}" if kind == "vector" else f"{kind}_recall_{size}", recall, least=RECALL)
@@ -148,6 +158,16 @@ def _judge_run(report: Report, runs: Sequence[Run]) -> None:
     figures["late_writes_refused"] = counts.get("late writes refused", 0)
     figures["generator_lag_p99_ms"] = burst.generator_lag.quantile_ms(0.99)
     figures["generator_cores"] = sum(run.generator_cpu_s / max(1, len(run.seconds)) for run in runs)
+
+
+def _failures(seconds: Sequence[Tally], first_s: int) -> list[str]:
+    """The seconds count from the first erasure."""
+    lines = []
+    for reason, count in Counter(Tally.total(list(seconds)).failed).most_common():
+        when = [str(at_s) for at_s, tally in enumerate(seconds, first_s) if tally.failed.get(reason)]
+        more = f" and {len(when) - _LISTED_SECONDS} more" * (len(when) > _LISTED_SECONDS)
+        lines.append(f"{count:,} in second {', '.join(when[:_LISTED_SECONDS])}{more} of the burst: {reason}")
+    return lines
 
 
 def _judge_load(report: Report, loads: Sequence[Load]) -> None:

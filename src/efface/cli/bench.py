@@ -191,9 +191,11 @@ def _show(report: Report) -> None:
     figures = {name: _rounded(value) for name, value in report.figures.items()}
     for name, value in figures.items():
         click.echo(f"{name:<36}{'-' if value is None else value}")
+    for failure in report.failures:
+        click.echo(f"failed searches: {failure}")
     problems = report.broken + report.missed
     click.echo("NOT VALID: " + "; ".join(problems) if problems else "valid")
-    verdict = {"valid": report.valid, "broken": report.broken, "missed": report.missed}
+    verdict = {"valid": report.valid, "broken": report.broken, "missed": report.missed, "failures": report.failures}
     click.echo(msgspec.json.encode({"settings": report.settings, **figures, **verdict}))
 
 
