@@ -98,6 +98,14 @@ async def test_what_a_short_stall_has_left_is_served():
     assert not crowd.refused
 
 
+@pytest.mark.parametrize("tenants", [1, 30])
+async def test_a_busy_process_that_is_working_a_stall_off_refuses_nothing(tenants):
+    """At 85% of its peak, a stall of 0.1 s takes over half a second to work off."""
+    crowd = Crowd(0.0001, busy_tenants=tenants)
+    await crowd.offer([0.0] * 850 + [n / 8500 for n in range(8500)])
+    assert not crowd.refused
+
+
 async def test_cheap_searches_enter_the_index_in_few_calls():
     crowd = Crowd(0.00004, busy_tenants=100)
     await crowd.offer([0.0] * 1000)

@@ -16,7 +16,8 @@ from typing import Generic, Protocol, TypeVar
 
 SLICE_S = 0.003
 LATE_S = 0.025  # work that has waited longer is refused...
-STANDING_S = 0.25  # ...once some has been that late for so long
+STANDING_S = 0.25  # ...once some has been that late for so long...
+WORKED_OFF = 0.9  # ...and the queue has not shrunk to this share meanwhile
 DEAR_S = 0.0003  # a tenant whose searches cost more has each of them made, and timed, by itself
 WIDEST_BATCH = 64
 CREDIT_S = 0.01  # of work that a tenant which has been quiet may have done ahead of the busy ones
@@ -53,6 +54,7 @@ class FairQueue(Generic[W]):
         self._is_serving = False
         self._ends_s = self._ended_s = self._cutting_until_s = -math.inf
         self._late_since_s = self._oldest_s = math.inf
+        self._backlog = 0  # how much work waited at `_late_since_s`
 
     def add(self, work: list[W]) -> None:
         """An idle process does the first slice in this call."""
@@ -162,7 +164,10 @@ class FairQueue(Generic[W]):
         if now_s - self._oldest_s < LATE_S / 2:
             self._late_since_s = math.inf
         elif now_s - self._oldest_s >= LATE_S:
-            self._late_since_s = min(self._late_since_s, now_s)
+            if not 0 <= now_s - self._late_since_s < STANDING_S:
+                backlog = sum(map(len, self._waiting.values()))
+                if self._late_since_s == math.inf or backlog < WORKED_OFF * self._backlog:
+                    self._late_since_s, self._backlog = now_s, backlog
             if now_s < self._cutting_until_s or now_s - self._late_since_s >= STANDING_S:
                 self._cutting_until_s = now_s + STANDING_S
                 self._refuse(self._take_older(now_s - LATE_S))

@@ -1,8 +1,9 @@
 """Keeps a node's searches on as few of its serving processes as can carry them.
 
 A process pays for its wake-ups and rounds however few searches share them. So the first process sets a width, and
-those beyond it hand their searching connections to those within. It widens at once when one of them is nearly full.
-At the full width, as on a quiet node, connections stay where the kernel put them. See journal/search-path.md.
+those beyond it hand their searching connections to those within. It widens at once when they are nearly full, and
+one that is far fuller than the others gives them some connections. Otherwise connections stay where the kernel put
+them, as on a quiet node. See journal/search-path.md.
 
 A plain connection moves between two requests, and its client cannot tell. A TLS connection cannot move, so its client
 is asked to make a new one, which is handed over before its handshake.
@@ -25,15 +26,17 @@ FILL = 0.7  # of a process's time
 OVERHEAD = 0.1  # the least that one pays for searching at all
 TOO_FULL = 0.8
 SATURATED = 0.95  # it cannot tell how much more is wanted
+UNEVEN = 0.15  # above the mean of those that take searches
 WORTH_NARROWING = 300  # searches a second, on the node
 # In looks at the load, of which there are five a second:
 CALM_LOOKS = 5
 CALM_LOOKS_AFTER_WIDENING = 50
 SETTLING_LOOKS = 3
+_LOOKS_A_STALL = 8  # one in so many may show more load than there is
 SILENT_S = 0.7  # a process that has not reported for so long is given nothing, and decides nothing
+UNREAD_BYTES = 96 << 10  # the most that a search stream takes along
 
-
-HandOver = Callable[[socket.socket, bytes | None], bool]  # with the token, if it is a search stream
+HandOver = Callable[[socket.socket, bytes | None], bool]  # with what a search stream takes along, if it is one
 
 
 class Inbox(NamedTuple):
@@ -76,16 +79,18 @@ class Width:
 
     def look(self, loads: Sequence[ServerLoad]) -> int:
         self._needs.append(need := sum(max(0.0, load.busy - OVERHEAD) for load in loads) / (FILL - OVERHEAD))
-        busiest, searches = max(load.busy for load in loads[: self.value]), sum(load.searches_per_s for load in loads)
-        stays_too_full, self._was_too_full = self._was_too_full and busiest > TOO_FULL, busiest > TOO_FULL
-        if busiest >= SATURATED:
+        # One full process shows only a stall or an uneven share, and more processes would make every search dearer.
+        busy, searches = _mean_busy(loads[: self.value]), sum(load.searches_per_s for load in loads)
+        stays_too_full, self._was_too_full = self._was_too_full and busy > TOO_FULL, busy > TOO_FULL
+        if busy >= SATURATED:
             self._change(self._processes, CALM_LOOKS_AFTER_WIDENING)
         elif stays_too_full and len(self._needs) >= SETTLING_LOOKS:
             self._change(max(self.value + 1, math.ceil(need)), CALM_LOOKS_AFTER_WIDENING)
         elif searches < WORTH_NARROWING / (1 if self.value == self._processes else 3):
             self._change(self._processes, CALM_LOOKS)
         elif len(self._needs) >= self._calm_looks:
-            needed = max(1, math.ceil(max(list(self._needs)[-self._calm_looks :])))
+            needs = sorted(list(self._needs)[-self._calm_looks :])
+            needed = max(1, math.ceil(needs[-1 - len(needs) // _LOOKS_A_STALL]))
             if needed < self.value:
                 self._change(needed, CALM_LOOKS)
         return self.value
@@ -93,6 +98,10 @@ class Width:
     def _change(self, value: int, calm_looks: int) -> None:
         self.value, self._calm_looks = min(value, self._processes), calm_looks
         self._needs.clear()
+
+
+def _mean_busy(loads: Sequence[ServerLoad]) -> float:
+    return sum(load.busy for load in loads) / len(loads)
 
 
 class Balancer:
@@ -103,6 +112,7 @@ class Balancer:
         self._decider = Width(len(inboxes)) if slot == 0 else None
         self._width = len(inboxes)
         self._random = random.Random()  # the module's was seeded before the fork
+        self._has_given = False  # connections at the last look, so this one's load is partly from before
         self._room: dict[int, float] = {}  # of those that may be given connections
 
     def listen(self, take: Callable[[socket.socket, bytes | None], None]) -> None:
@@ -127,6 +137,13 @@ class Balancer:
             self._room = {slot: room for slot, room in self._room.items() if slot >= before}
             share = len(self._room) / (before + len(self._room))
             leaving = self._random.sample(list(self._connections), round(share * len(self._connections)))
+        elif busy > max(FILL, (mean := _mean_busy(loads[:width])) + UNEVEN) and not self._has_given:
+            self._room = {slot: mean - loads[slot].busy for slot in self._room if loads[slot].busy < mean}
+            searching = [connection for connection in self._connections if connection.has_searched]
+            # One connection that fills a process would fill any other too.
+            count = min(round((1 - mean / busy) * len(searching)), len(searching) // 2, self._moves)
+            leaving = self._random.sample(searching, count if self._room else 0)
+        self._has_given = bool(leaving)
         for connection in leaving:
             connection.leave(self.hand_over)
 
@@ -134,20 +151,20 @@ class Balancer:
         """Whether another process has taken this new connection, which could not move later."""
         return self._width < len(self._inboxes) and self.hand_over(client)
 
-    def hand_over(self, client: socket.socket, token: bytes | None = None) -> bool:
+    def hand_over(self, client: socket.socket, stream: bytes | None = None) -> bool:
         """Whether another process has a copy of the socket now. The emptier ones are likelier to get it."""
         if self._room:
             (slot,) = self._random.choices(list(self._room), list(self._room.values()))
             with suppress(OSError):
                 return slot != self._slot and bool(
                     socket.send_fds(
-                        self._inboxes[slot].writer, [b"c" if token is None else b"s" + token], [client.fileno()]
+                        self._inboxes[slot].writer, [b"c" if stream is None else b"s" + stream], [client.fileno()]
                     )
                 )
         return False
 
     def _receive(self, take: Callable[[socket.socket, bytes | None], None]) -> None:
         with suppress(BlockingIOError):
-            message, fds, _, _ = socket.recv_fds(self._inboxes[self._slot].reader, 1 + HEAD_BYTES, 1)
+            message, fds, _, _ = socket.recv_fds(self._inboxes[self._slot].reader, 2 + HEAD_BYTES + UNREAD_BYTES, 1)
             for fd in fds:
                 take(socket.socket(fileno=fd), None if message == b"c" else message[1:])
