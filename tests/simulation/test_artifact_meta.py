@@ -104,7 +104,37 @@ def test_no_snapshot_or_stub_keeps_meta_that_names_the_erased_person(saved_as, i
         assert CANARY not in await words_in_snapshots(shop.world, unshown=True)
         await shop.restore(snapshot)
         await shop.serve()
-        assert await metas(shop, nothing={"$exists": False}) == {"his": {}, "plain": META}
+        rebuilt = {"digest": None} if is_reposted else {}
+        assert await metas(shop, nothing={"$exists": False}) == {"his": {}, "plain": META} | rebuilt
+
+    run()
+
+
+@pytest.mark.parametrize("encrypt", [True, False])
+@pytest.mark.parametrize("parents_now", [["hers", "his"], ["his"]])
+@pytest.mark.parametrize("saved_as", ["built", "queued", "stub", "rolled up", "folders"])
+def test_no_snapshot_keeps_earlier_meta_that_tells_of_her_only_by_name(saved_as, parents_now, encrypt):
+    @simulated(encrypt=encrypt)
+    async def run(shop):
+        await shop.store(record("hers", "secret", who="u17"), record("his", "kept"), record("third", "other"))
+        version = (await shop.put(with_meta("plain", ["hers", "his"], META))).results[0].version
+        digest = summary("digest", ["hers", "his", "third"], None if saved_as == "queued" else "kept")
+        if saved_as == "rolled up":
+            digest = replace(digest, parents=[s.Parent(artifact="plain", version=version)])
+        await shop.store(replace(digest, meta={"customer": f"Ada {CANARY}"}))
+        if saved_as == "stub":
+            await shop.certificate(await shop.erase("of third"))
+        if saved_as == "folders":
+            await restore_folders(shop, Backup(shop.world))
+        snapshot = await shop.snapshot()
+        assert CANARY in await words_in_snapshots(shop.world)
+        await shop.store(with_meta("digest", parents_now, META))
+        await shop.certificate(await shop.erase("u17"))
+        assert not remains_on_disks(shop, CANARY)
+        assert CANARY not in await words_in_snapshots(shop.world, unshown=True)
+        await shop.restore(snapshot)
+        await shop.serve()
+        assert await metas(shop, nothing={"$exists": False}) == {"his": {}, "plain": META, "digest": None}
 
     run()
 

@@ -33,6 +33,11 @@ class Digests:
         return state.digest()
 
 
+def meta_digest(artifact: bytes, meta: bytes) -> bytes:
+    """Tells one artifact's `meta` from any other. It could confirm a guess, so it must not outlive that `meta`."""
+    return hashlib.blake2b(meta, key=artifact, digest_size=DIGEST_BYTES).digest()
+
+
 def unpack(packed: bytes) -> Iterator[bytes]:
     """The digests in a concatenation of them."""
     return (packed[at : at + DIGEST_BYTES] for at in range(0, len(packed), DIGEST_BYTES))

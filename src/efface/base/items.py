@@ -7,6 +7,7 @@ from enum import IntEnum
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 EMBED = "embed"
 SET_ASIDE = "\0"  # before the recipe of a job that has failed too often, and is no longer offered
@@ -105,3 +106,7 @@ encode_detail = msgspec.msgpack.Encoder().encode
 record_detail = msgspec.msgpack.Decoder(RecordDetail).decode
 source_detail = msgspec.msgpack.Decoder(RemoteDetail).decode
 artifact_detail = msgspec.msgpack.Decoder(ArtifactDetail).decode
+
+
+def without_meta(artifact: Body) -> Body:
+    return replace(artifact, detail=encode_detail(replace(artifact_detail(artifact.detail), meta=b"")))

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from efface.base.digests import meta_digest
 from efface.base.items import SET_ASIDE, Head, Item, Kind, artifact_detail, record_detail
 from efface.cluster.control.model import Move
 from efface.engine.heads import Heads, Rows, keys_in
@@ -84,6 +85,7 @@ class Catalog:
         self.ancestry = Ancestry()
         self.artifact_keys: dict[bytes, bytes] = {}  # each to itself, so that all that names it shares one object
         self.recipes: dict[bytes, str] = {}
+        self.meta_digests: dict[bytes, bytes] = {}  # of the artifacts whose `meta` a rebuild would keep
         self.parents: dict[bytes, tuple[bytes, ...]] = {}  # between artifacts only
         self.children: dict[bytes, tuple[bytes] | dict[bytes, None]] = {}  # an only child's parents share its tuple
         self.waiting = Waiting(self.heads)
@@ -285,6 +287,8 @@ class Catalog:
             detail = artifact_detail(item.body.detail)
             if detail.recipe:
                 self.recipes[key] = sys.intern(detail.recipe)
+                if detail.meta:
+                    self.meta_digests[key] = meta_digest(key, detail.meta)
             if detail.artifacts:
                 self._link(key, dict.fromkeys(parent for parent, _ in detail.artifacts))
         return key
@@ -307,6 +311,7 @@ class Catalog:
         del self.artifact_keys[key]
         self.withheld.discard(key)
         self.recipes.pop(key, None)
+        self.meta_digests.pop(key, None)
         for parent in self.parents.pop(key, ()):
             self.parent_links -= 1
             others = self.children[parent]

@@ -19,11 +19,9 @@ from efface.base.items import Item, Kind, artifact_detail
 from efface.bundle.copies import Damaged
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control.commands import Loss
-from efface.cluster.control.local_log import Tombstones
 from efface.engine.catalog import seqno_in
 from efface.engine.lineage.encoding import decode
 from efface.engine.slice import size_of
-from efface.engine.traces import Traces
 from efface.snapshots.bundle import LAST, KeyFile, View
 from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile, Inspection
@@ -47,20 +45,6 @@ class Live(Protocol):
         """As they are by then."""
 
     def owns(self, record: bytes) -> bool: ...
-
-
-def with_people_in_meta(item: Item, traces: Traces, logged: Tombstones, purged_through: int) -> Item:
-    """Gives an artifact those whom its `meta` may name as subjects, but for any whose purge is past.
-
-    By their erasure it may have been posted with other `meta`, so no replica could tell that its outline must go.
-    """
-    if item.head.kind is not Kind.ARTIFACT or not item.body:
-        return item
-    if not (detail := artifact_detail(item.body.detail)).meta or not detail.recipe:
-        return item
-    named = traces.contacts("", detail.meta)
-    people = set(named) - logged.among(named, purged_through)
-    return Item(replace(item.head, subjects=b"".join(sorted(people))), item.body)
 
 
 async def save(section: Section, number: int, tenant: bytes, live: Live, base: int = LAST) -> None:

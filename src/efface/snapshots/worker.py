@@ -23,7 +23,6 @@ from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.engine.slice import steps
-from efface.engine.traces import Traces
 from efface.erasure.ledger import Ledger
 from efface.shard.routing import ask_primary, settle_links
 from efface.shard.spread.taking import TakeMoved
@@ -269,7 +268,7 @@ class _LiveSlice:
     ) -> None:
         """No purge of the archive is to come for the erasures through the position `signed`."""
         self._follower, self._brief, self._tenant, self._logged, self._signed = follower, brief, tenant, logged, signed
-        self._known, self._traces = follower.state.tenants[tenant], Traces(follower.env.digests, tenant)
+        self._known = follower.state.tenants[tenant]
 
     async def states(self) -> dict[bytes, int]:
         page = await _ask(self._follower, self._brief, calls.ListSeqnos, self._tenant, 0)
@@ -287,7 +286,6 @@ class _LiveSlice:
             )
             at += used
             self._follower.env.metrics["efface_snapshot_items_saved_total"] += len(items)
-            items = [slices.with_people_in_meta(item, self._traces, self._logged, self._signed) for item in items]
             yield [self._nameless(item) if item.head.purged and item.head.subjects else item for item in items]
 
     def _nameless(self, stub: Item) -> Item:

@@ -167,13 +167,14 @@ class ArchiveCustodian:
         return verdict(debt, {"snapshot": found})
 
     async def _still_gone(self, debt: Debt, mark: Targets) -> Targets:
-        """An id that has been posted again since the mark names a living artifact, which the purge rightly leaves."""
+        """The purge rightly leaves an id or a `meta` that has been posted again since the verifier's first look."""
         kept = dict(mark)
         for tenant, marked in mark.items():
-            if marked and marked.gone_artifacts and not self._state.tenants[tenant].gone:
-                now = set(unpack(await self._gone_artifacts(debt, tenant)))
-                gone = b"".join(filter(now.__contains__, unpack(marked.gone_artifacts)))
-                kept[tenant] = replace(marked, gone_artifacts=gone)
+            if marked and (marked.gone_artifacts or marked.kept_metas) and not self._state.tenants[tenant].gone:
+                keys, metas = await self._gone_artifacts(debt, tenant)
+                gone = b"".join(filter(set(unpack(keys)).__contains__, unpack(marked.gone_artifacts)))
+                metas = metas if metas == marked.kept_metas else marked.kept_metas + metas
+                kept[tenant] = replace(marked, gone_artifacts=gone, kept_metas=metas)
         return kept
 
     def _may_hold(self, shard: int) -> bool:
@@ -187,9 +188,9 @@ class ArchiveCustodian:
         async def of(tenant: bytes) -> tuple[bytes, calls.Targets | None]:
             if self._state.tenants[tenant].gone:
                 return tenant, None
-            gone = await self._gone_artifacts(debt, tenant) if self._may_hold(debt.shard) else b""
+            gone, metas = await self._gone_artifacts(debt, tenant) if self._may_hold(debt.shard) else (b"", b"")
             keys = b"".join(reached.get(tenant, ()))
-            return tenant, calls.Targets(debt.tombstones(tenant), gone, keys, signed[tenant])
+            return tenant, calls.Targets(debt.tombstones(tenant), gone, keys, signed[tenant], metas)
 
         return dict(await for_each(debt.erasures, of))
 
@@ -210,14 +211,15 @@ class ArchiveCustodian:
         await self._await_bundle(max(positions, default=0))  # or a restore would lack both the row and its erasure
         return keys
 
-    async def _gone_artifacts(self, debt: Debt, tenant: bytes) -> bytes:
+    async def _gone_artifacts(self, debt: Debt, tenant: bytes) -> tuple[bytes, bytes]:
+        """Their keys, and the digests of the other artifacts' `meta`."""
         replica = self._env.store_of(self._signed_replica(debt.shard, debt.position), debt.shard)
-        pages, bucket = list[bytes](), 0
+        pages, bucket = list[calls.GoneArtifacts](), 0
         while not pages or bucket:
             call = calls.ListGoneArtifacts(debt.shard, self._state.position, tenant, bucket)
             page = await self._env.net.call(replica, call, ASK_S)
-            pages, bucket = [*pages, page.keys], page.next_bucket
-        return b"".join(pages)
+            pages, bucket = [*pages, page], page.next_bucket
+        return b"".join(page.keys for page in pages), b"".join(page.kept_metas for page in pages)
 
     def _signed_replica(self, shard: int, through: int) -> str:
         if not (node := self._one_that_signed(shard, through)):
@@ -248,8 +250,8 @@ def _parts(targets: Targets) -> Iterator[Targets]:
                 yield part
                 part, size = {}, 0
             gone, reached = whole.gone_artifacts[at : at + PART_BYTES], whole.reached[at : at + PART_BYTES]
-            part[tenant] = calls.Targets(b"" if at else whole.tombstones, gone, reached, whole.signed)
-            size += len(gone) + len(reached)
+            part[tenant] = calls.Targets(b"" if at else whole.tombstones, gone, reached, whole.signed, whole.kept_metas)
+            size += len(gone) + len(reached) + len(whole.kept_metas)
     yield part
 
 

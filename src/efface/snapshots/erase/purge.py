@@ -2,6 +2,7 @@
 
 A row goes when a tombstone names its key or one of its subjects; when its record was reached in a later version
 (reach.py); or when it is a version of an artifact with a source that has no row left, whoever that was about.
+Its `meta` goes likewise, unless the living artifact has the same.
 
 Nobody can tell whose rows are in a file whose index is lost, so the whole file goes, once a whole snapshot does without
 it. Until then its keys may open the last copies of its rows, in some copy of the snapshots. A snapshot that shows only
@@ -148,7 +149,7 @@ class _Search:
 
     def __init__(self, erased: Erased) -> None:
         self.removed: Counter[bytes] = Counter()
-        self._tombstones = erased.tombstones
+        self._tombstones, self._kept_metas = erased.tombstones, erased.kept_metas
         self._by_key: dict[bytes, Sequence[bytes]] = dict.fromkeys(content.digests(erased.gone_artifacts), ())
         self._by_key |= {digest: [digest] for digest in erased.tombstones}
         self._by_key |= erased.records
@@ -188,8 +189,8 @@ class _Search:
         return causes
 
     def _add_derived(self, file: ContentFile, index: Index, causes: dict[int, set[bytes]]) -> None:
-        is_held = file.tree.held().tolist()
-        rows = [row for row in index.sources if is_held[row]]
+        is_held, metas = file.tree.held().tolist(), index.meta_digests()
+        rows = [row for row in index.sources if is_held[row] and metas.get(row) not in self._kept_metas]
         for places, starts, sources in decode_many([index.sources[row] for row in rows]):
             dead = self._living.lacking(sources)
             taken_by = list(map(self._by_number.get, sources[dead].tolist(), repeat(())))

@@ -105,6 +105,7 @@ class _Audit:
 
     def __init__(self, erased: Erased) -> None:
         self._banned = erased.tombstones.union(erased.records, content.digests(erased.gone_artifacts))
+        self._kept_metas = erased.kept_metas
         self._prefixes = np.sort(content.prefixes(b"".join(self._banned)))
         self._open, self._dead = [np.zeros(0, np.uint64)], [np.zeros(0, np.uint64)]  # the numbers of records
 
@@ -115,7 +116,9 @@ class _Audit:
         is_erased[self._banned_places(index.keys)] = True
         is_erased[content.column(index.subject_ends).searchsorted(naming.astype(np.uint64), "right")] = True
         if file.artifacts:
-            rows = np.intersect1d(np.flatnonzero(held), np.fromiter(index.sources, np.intp), assume_unique=True)
+            current = {row for row, digest in index.meta_digests().items() if digest in self._kept_metas}
+            derived = np.fromiter(index.sources.keys() - current, np.intp)
+            rows = np.intersect1d(np.flatnonzero(held), derived, assume_unique=True)
             for places, firsts, sources in decode_many([index.sources[row] for row in rows.tolist()]):
                 is_erased[rows[places][firsts.searchsorted(self._living.lacking(sources), "right") - 1]] = True
         else:

@@ -16,7 +16,6 @@ from efface.engine.traces import Traces
 from efface.shard.refilling import as_owned
 from efface.snapshots.folders.merging import Choices
 from efface.snapshots.folders.sources import Source
-from efface.snapshots.slices import with_people_in_meta
 
 STEP_KEYS = 4096
 
@@ -73,16 +72,13 @@ class MergedSlice:
             if not choice.head.purged:
                 by_source[choice.source].append(choice.head.key)
             elif choice.head.kind is Kind.ARTIFACT:
-                yield [self._as_saved(choice.outline)]
+                yield [choice.outline]
             else:
                 yield as_owned(self._known, self.shard, [Item(replace(choice.head, job=""), None)])
         for source, some in by_source.items():
             async for item in source.fetch(some):
-                saved = self._as_saved(Item(self._chosen[item.head.key].head, item.body))
+                saved = Item(self._chosen[item.head.key].head, item.body)
                 yield as_owned(self._known, self.shard, [saved])
-
-    def _as_saved(self, item: Item) -> Item:
-        return with_people_in_meta(item, self._traces, self._door.logged, self._position)
 
     def owns(self, record: bytes) -> bool:
         return self._known.shard_of(record) == self.shard

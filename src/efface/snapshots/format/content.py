@@ -7,13 +7,15 @@ Every row needs the heads and the index, so a spare copy of both ends the file, 
 
 An artifact that can be rebuilt takes two rows: itself, and its outline (id, recipe and parents, but no content). An
 erased parent takes the first and leaves the second, so that a restored cluster can build it again for the bystanders.
-The outline has the artifact's `meta` too, so its subjects are the people whom that names, and it goes with any of them.
+One with `meta` has two outlines, with it and without. An erased parent takes the first too, unless the living artifact
+still has that very `meta`. The digest that tells this stands in the place of the row's subjects, and so goes with it.
 """
 
 import contextlib
 import zlib
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import count, takewhile
 from typing import Any, TypeVar
 
 import msgspec
@@ -24,8 +26,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from efface.base.digests import DIGEST_BYTES
-from efface.base.items import Body, Head, Item, Kind, artifact_detail
+from efface.base.digests import DIGEST_BYTES, meta_digest
+from efface.base.items import Body, Head, Item, Kind, artifact_detail, without_meta
 from efface.bundle.copies import Damaged
 from efface.bundle.sealing import new_key, seal, unseal
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
@@ -88,14 +90,19 @@ class Index(Struct, array_like=True, frozen=True):
     frame_ends: bytes
     subject_ends: bytes  # counted in digests
     subjects: bytes  # once they are unmasked, zeros for a row without a key
-    sources: dict[int, bytes]  # by row, for artifacts with content
-    outlines: list[int]  # each follows its artifact's row
+    sources: dict[int, bytes]  # by row, for artifacts with content or `meta`
+    outlines: list[int]  # they follow their artifact's row
     deleted: list[int] = []  # the rows that stand for what a client has deleted
+    metas: list[int] = []  # the rows with no content that hold an artifact's `meta`
 
     def frames(self) -> tuple[NDArray[np.uint64], NDArray[np.uint64]]:
         """Where each row's frame starts and ends. A row without a body has an empty one."""
         ends = column(self.frame_ends)
         return np.concatenate([np.array([len(_FORMAT)], np.uint64), ends[:-1]]), ends
+
+    def meta_digests(self) -> dict[int, bytes]:
+        """By row."""
+        return dict(zip(self.metas, digests(self.subjects), strict=True)) if self.metas else {}
 
     def subject_counts(self) -> NDArray[np.int64]:
         return np.diff(np.frombuffer(bytes(8) + self.subject_ends, "<i8"))
@@ -143,15 +150,19 @@ class NumberSet:
 
 def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, bytes]:
     rows: list[Item] = []
-    sources, outlines = {}, []
+    sources, outlines, metas = dict[int, bytes](), list[int](), list[int]()
     for item in items:
-        rows.append(item)
-        if item.head.kind is Kind.ARTIFACT and item.body is not None and item.body.chunks:
-            rows[-1] = Item(replace(item.head, subjects=b""), item.body)  # content goes by its sources alone
-            sources[len(rows) - 1] = item.head.sources
-            if artifact_detail(item.body.detail).recipe:
-                outlines.append(len(rows))
-                rows.append(Item(item.head, replace(item.body, chunks=[])))
+        if item.head.kind is not Kind.ARTIFACT or item.body is None:
+            rows.append(item)
+            continue
+        first = len(rows)
+        rows += _rows_of_artifact(item.head, item.body)
+        outlines += range(first + 1, len(rows))
+        for at, row in enumerate(rows[first:], first):
+            if row.head.subjects:
+                metas.append(at)
+            if row.head.subjects or (row.body and row.body.chunks):
+                sources[at] = item.head.sources
     tree, index_key = KeyTree.new(len(rows)), new_key()
     frames = [
         b"" if row.body is None or key is None else _frame(_encode(row.body), key, plain)
@@ -168,6 +179,7 @@ def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, by
         sources=sources,
         outlines=outlines,
         deleted=[row for row, head in enumerate(heads) if head.deleted],
+        metas=metas,
     )
     heads, index = [replace(head, subjects=b"") for head in heads], _with_masks_flipped(index, tree)
     sealed_heads, sealed_index = seal(index_key, f"heads of {name}", heads), seal(index_key, name, index)
@@ -176,6 +188,17 @@ def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, by
     index_at, bodies = size - len(sealed_index), sum(item.body is not None for item in items)
     heads_at, artifacts = index_at - len(sealed_heads), heads[0].kind is Kind.ARTIFACT
     return ContentFile(name, plain, artifacts, bodies, heads_at, index_at, size, index_key, tree, True), data
+
+
+def _rows_of_artifact(head: Head, body: Body) -> list[Item]:
+    """Each holds less than the one before."""
+    if not (detail := artifact_detail(body.detail)).recipe:
+        return [Item(head, body)]
+    rows, outline = [Item(head, body)] if body.chunks else [], replace(body, chunks=[])
+    if detail.meta:
+        rows.append(Item(replace(head, subjects=meta_digest(head.key, detail.meta)), outline))
+        outline = without_meta(outline)
+    return [*rows, Item(head, outline)]
 
 
 async def read(store: ObjectStore, file: ContentFile) -> bytes:
@@ -252,7 +275,7 @@ def unpack(file: ContentFile, data: bytes, wanted: NDArray[np.bool_]) -> Iterato
         else:
             if whole is None:
                 yield None
-            if row + 1 in outlines and (outline := body(row + 1)):
+            if outline := next(filter(None, map(body, takewhile(outlines.__contains__, count(row + 1)))), None):
                 yield to_rebuild(heads[row], _decode_body(outline))
             elif whole is not None:
                 yield Item(replace(heads[row], subjects=b"", sources=b"", job="", purged=True), None)
