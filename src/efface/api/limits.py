@@ -59,3 +59,9 @@ CERTIFICATES = 100  # on a page
 LEASE_S = 3600
 JOB_INPUT_BYTES = 48 * MIB  # of text in one job, and again of vectors
 JOB_TOKEN_BYTES = 64 * KIB
+
+# Stores outside the cluster
+GATE_KEYS = 10_000
+CUSTODIANS = 100
+CUSTODIAN_TENANTS = 2000  # that are listed by name
+TASKS = 10_000

@@ -1,4 +1,4 @@
-"""Seals the few things that leave a custodian and must be read again: tenants' names, job tokens and cursors."""
+"""Seals the few things that leave a custodian and must be read again: tenants' names, tokens of work, and cursors."""
 
 from typing import Literal
 
@@ -7,7 +7,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-Purpose = Literal["tenant", "job", "cursor"]
+Purpose = Literal["tenant", "job", "cursor", "task"]
 
 
 class Sealer:

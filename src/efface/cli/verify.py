@@ -76,7 +76,9 @@ def verify(
 
 
 def _summary(certificate: Certificate) -> list[str]:
-    custodians = ", ".join(f"{custodian.name} {custodian.outcome}" for custodian in certificate.custodians)
+    custodians = ", ".join(
+        f"{one.name} {one.outcome}" + f" ({one.level})" * bool(one.level) for one in certificate.custodians
+    )
     reason = "never had data" if certificate.found is False else "had no shards"
     lines = [
         f"valid: erasure {certificate.erasure} is complete",
@@ -116,7 +118,9 @@ def _case_summary(case: Case) -> list[str]:
 
 
 def _unchecked(certificates: list[Certificate]) -> Iterator[str]:
-    custodians = (custodian for certificate in certificates for custodian in certificate.custodians)
+    custodians = [custodian for certificate in certificates for custodian in certificate.custodians]
+    if attested := {custodian.name: None for custodian in custodians if custodian.outcome == "attested"}:
+        yield f"gone on the word of its purger, and perhaps not from its logs or backups: {', '.join(attested)}"
     if abandoned := {custodian.name: None for custodian in custodians if custodian.outcome == "abandoned"}:
         yield f"not checked, and gone only on the operator's word: {', '.join(abandoned)}"
 

@@ -15,6 +15,7 @@ from efface.base.spellings import fold
 from efface.proof import merkle
 from efface.proof.completion import claimed_leaf
 from efface.proof.documents import (
+    OUTSIDE,
     Case,
     Certificate,
     Consistency,
@@ -128,7 +129,12 @@ def _check_custodian(custodian: ListedCustodian, certificate: Certificate, trust
             raise Invalid(f"{name} shows another custodian's receipt")
         if receipt.position < certificate.position:
             raise Invalid(f"the receipt of {name} is from before the erasure")
-    if custodian.outcome == "revoked":
+    if bool(custodian.level) != (custodian.outcome == "attested"):
+        raise Invalid(f"{name} must have a level if it is attested, and only then")
+    if custodian.outcome == "attested":
+        if custodian.kind != OUTSIDE or custodian.receipts or custodian.keepers or custodian.revoked_at:
+            raise Invalid(f"{name} is attested, so it must be an outside store, and show only its level")
+    elif custodian.outcome == "revoked":
         if custodian.revoked_at is None or not custodian.keepers:
             raise Invalid(f"{name} is revoked, but nobody is named as having destroyed its key")
     elif custodian.outcome == "abandoned":

@@ -6,6 +6,7 @@ from typing import Literal
 
 from msgspec import UNSET, Struct, UnsetType
 
+from efface.api.outside import Level
 from efface.proof.documents import Certificate, ListedCustodian, Outcome, canonical, own_canonical, rfc3339
 from efface.proof.merkle import leaf_hash
 from efface.proof.receipt import Receipt
@@ -19,6 +20,7 @@ class Custodian(Struct):
     receipts: list[Receipt]
     revoked_at_ms: int | None  # or when it was abandoned
     keepers: list[str]  # who destroyed their shares of its key
+    level: Level | UnsetType = UNSET
 
     def document(self) -> ListedCustodian:
         return ListedCustodian(
@@ -29,6 +31,7 @@ class Custodian(Struct):
             receipts=[receipt.document() for receipt in self.receipts],
             revoked_at=None if self.revoked_at_ms is None else rfc3339(self.revoked_at_ms),
             keepers=self.keepers,
+            level=self.level,
         )
 
 

@@ -14,13 +14,17 @@ import msgspec
 import rfc8785
 from msgspec import UNSET, Meta, Struct, UnsetType
 
+from efface.api.outside import Level
+
 Count = Annotated[int, Meta(ge=0, le=2**53 - 1)]  # what every JSON reader holds exactly
 Hex16 = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
 Hex32 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 Hex64 = Annotated[str, Meta(pattern=r"^[0-9a-f]{128}\Z")]
 Time = Annotated[str, Meta(pattern=r"^[0-9]{4}-[0-9]{2}-[0-9]{2}T[0-9]{2}:[0-9]{2}:[0-9]{2}\.[0-9]{3}Z\Z")]
 # `abandoned` rests on an operator's word alone: nobody inspected the disk, and nobody saw its key destroyed.
-Outcome = Literal["verified", "revoked", "abandoned"]
+# `attested` rests on the word of an outside store's purger.
+Outcome = Literal["verified", "revoked", "abandoned", "attested"]
+OUTSIDE = "outside"  # the kind of such a store's custodian
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
@@ -71,6 +75,7 @@ class ListedCustodian(Document, frozen=True, kw_only=True):
     receipts: list[SignedReceipt]
     revoked_at: Time | None
     keepers: list[str]
+    level: Level | UnsetType = UNSET  # only with `attested`
 
 
 class Inclusion(Document, frozen=True, kw_only=True):

@@ -36,11 +36,12 @@ class Match(msgspec.Struct, frozen=True, gc=False):
     decoder: msgspec.json.Decoder[Any] | None
 
     def decode(self, body: bytes | bytearray, vector: bytes = b"") -> Any:
-        """The route's request: its body or its query, with a stream's `vector` in place of its own. Raises Refused."""
+        """The route's request: its body, its query or both, with a stream's `vector` as its own. Raises Refused."""
         try:
-            if self.route.query:
-                return msgspec.convert(_parameters(self.query), self.route.query, strict=False)
-            if self.query:
+            query = self.route.query and msgspec.convert(_parameters(self.query), self.route.query, strict=False)
+            if query and not self.decoder:
+                return query
+            if self.query and not query:
                 raise Refused(400, "invalid_request", "this call takes no query parameters")
             if len(body) > limits.BODY_BRACKETS:
                 _check_density(body, self.route.body)
@@ -49,7 +50,7 @@ class Match(msgspec.Struct, frozen=True, gc=False):
                 _check_keys(body)
             if vector and request:
                 request.vector = vector
-            return request
+            return msgspec.structs.replace(request, **msgspec.to_builtins(query)) if query and request else request
         except msgspec.ValidationError as error:
             raise Refused(400, "invalid_request", str(error)[:_MESSAGE_CHARS]) from None
         except msgspec.DecodeError as error:
