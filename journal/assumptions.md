@@ -77,6 +77,8 @@ on x86-64. A number such as #14370 is an etcd issue or pull request. **Wrong** r
 | Memory reaches no disk | `node/supervisor.py`, `deploy/efface.service` | The code | Core dumps are off. Swap is off only under the service file; otherwise it is the operator's to turn off |
 | Processes see shared memory change in order | `base/counters.py`, `index/native` | The code | The arena uses acquire, release and fences. The board's plain loads and stores are in order on x86. On Arm they lean on the C code's fences and on the interpreter's lock around each cffi call; never run there |
 | After a failed `fdatasync`, dropping the cache shows what the disk has | `base/disk.py` | Rebello and others, *Can Applications Recover from fsync Failures?* (its abstract) | ext4, XFS and Btrfs all mark the pages clean, which is what lets them be dropped. [Run on ext4](failed-syncs.md) |
+| SQLite opens files through the function that `xSetSystemCall` installs | `node/wal_indexes.py` | SQLite's header offers that call for testing, and reserves the right to change it | Holds today. Each process checks it as it starts, and `apsw` has an upper bound |
+| httptools bounds neither a request's head nor its body, and stops at an upgrade | `server/http/intake.py` | `tests/http/test_intake.py` and `tests/fuzz` | Holds. The intake counts the bytes itself, and handles the upgrade |
 | systemd takes the unit, and leaves the stamp in `/dev/shm` alone | `deploy/efface.service` | `systemd-analyze verify` of systemd 252; logind.conf(5) | Holds: it misses only the program, and `RemoveIPC` spares system users. Never run as a service |
 | Prometheus takes the alert rules, and each can fire | `deploy/alerts.yml` | `promtool` 2.42 on `deploy/alerts.test.yml` | **Wrong** for the first finding of `EffaceLeftovers` |
 

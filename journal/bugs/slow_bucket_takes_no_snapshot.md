@@ -24,7 +24,9 @@ never ended. In the simulation, once each, in seconds:
 **Cost.** A node whose mount hangs still gives the role up after 9 s. If it is elected again before any beat of its own succeeds, it keeps the role
 for up to 72 s, and erasures wait meanwhile.
 
-**What is left.** From 0.9 s, the two reads by which a node sees the places outlast their limit of 1.8 s. The places then count as away,
-and the status says that they do not answer. That limit lies within the election's 2 s, which is how a hung node is passed over. Not tried.
+**From 0.9 s a request,** the two reads by which a node sees the places outlasted their limit of 1.8 s, and the places counted as away.
+The two reads now run side by side, and a later snapshot ends within 200 s at 1 s a request. A place that needs 1.8 s for one read still
+counts as away, and the status says that it does not answer. We did not raise that limit: it lies within the election's 2 s, which is how a
+hung node is passed over.
 
-**Tests.** `test_a_snapshot_ends_in_a_slow_bucket`, and for what is left `test_a_snapshot_ends_in_a_very_slow_bucket`.
+**Test.** `test_a_snapshot_ends_in_a_slow_bucket`.

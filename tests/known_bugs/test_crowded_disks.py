@@ -2,7 +2,6 @@
 
 import asyncio
 
-from efface.base.room import room_on
 from efface.shard.intake import RECALL_S
 from tests.known_bugs.marks import known_bug
 from tests.set_up import need
@@ -49,21 +48,3 @@ async def test_a_leaving_node_that_restarts_keeps_its_replica_until_that_is_copi
     leaving.start()
     await asyncio.sleep(60)
     assert len(shop.shards[0].trusted) == 3
-
-
-@known_bug("copy_takes_the_room_of_etcd")
-@simulated()
-async def test_a_copy_does_not_take_the_room_that_etcd_frees_as_it_starts(shop):
-    """The simulation's etcd has no files. So the test deletes its spare log file, and makes it again."""
-    await store_a_megabyte(shop)
-    new, spare_log = await shop.admit(replaces="n3"), bytes(900_000)
-    new.disk.write_file("spare log", spare_log)
-    leave_room(shop, new.name, 400_000)
-    new.start()
-    await asyncio.sleep(2 * RECALL_S)
-    need(new.name not in shop.shards[0].holders, "a disk with no room for the copy")
-    new.disk.remove("spare log")
-    await asyncio.sleep(1.5)
-    new.disk.write_file("spare log", spare_log)
-    await asyncio.sleep(30)
-    assert room_on(new.disk).spare_bytes > 0

@@ -19,7 +19,7 @@ async def check_a_snapshot_ends(shop, is_first, delay_s):
         assert await within(200, lambda: shop.world.etcd.state.snapshots.is_ready(taken.id))
 
 
-@pytest.mark.parametrize(("is_first", "delay_s"), [(True, 0.4), (False, 0.6)])
+@pytest.mark.parametrize(("is_first", "delay_s"), [(True, 0.4), (False, 0.6), (False, 1.0)])
 @simulated()
 async def test_a_snapshot_ends_in_a_slow_bucket(shop, is_first, delay_s):
     await check_a_snapshot_ends(shop, is_first, delay_s)

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from efface.base.room import fits_a_backup
+from efface.base.reserve import fits_a_backup
 from efface.bundle.stores.folder import FolderStore
 from efface.bundle.stores.objects import Full, TakenOver
 from efface.snapshots.move.copying import copy

@@ -16,6 +16,6 @@ deletes a replica that is not wanted there (`erasure/custodian.py`). And a leavi
 | Revoke a leaving node only at three other copies | A dead node cannot be told from one that restarts. Its removal, which is how an operator ends the wait of erasures, would then wait for room. |
 
 **Beside it.** The same runs showed [a vote that filled a disk](../vote_fills_disk.md), and one more way into the reserve. While a voter starts
-its etcd again, etcd's spare log file of 61 MB is gone for a second, and [a copy may be given that room](copy_takes_the_room_of_etcd.md).
+its etcd again, etcd's spare log file of 61 MB is gone for a second, and [a copy may be given that room](../copy_takes_the_room_of_etcd.md).
 
 **Test.** `test_a_leaving_node_that_restarts_keeps_its_replica_until_that_is_copied` in `tests/known_bugs/test_crowded_disks.py`.

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Protocol, TypeVar
 
 from efface.base.pace import in_thread
+from efface.base.reserve import space_in
 from efface.base.threads import Threads
 
 T = TypeVar("T")
@@ -169,8 +170,7 @@ class RealDisk:
         return await in_thread(self._threads.start, fn)
 
     def space(self) -> tuple[int, int]:
-        status = os.statvfs(self.root)
-        return status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize
+        return space_in(os.statvfs(self.root))
 
     def listdir(self, path: str) -> list[str]:
         try:

@@ -4,9 +4,12 @@ That index has no checksums, and damage to it makes a reader take an older page 
 outlive the processes, so it need not be on a disk.
 """
 
+import contextlib
 import ctypes
 import os
 from collections.abc import Mapping
+
+import apsw
 
 from efface.base import memory
 from efface.cluster.control import local_log
@@ -27,8 +30,11 @@ def use(indexes: Mapping[str, int]) -> None:
     """Before this process opens a database. SQLite locks these descriptors as it would the files."""
     vfs = checked_vfs()
     open_file = _Open(vfs.xGetSystemCall("open") or 0)
+    is_called = False
 
     def open_file_or_index(path: bytes, flags: int, mode: int) -> int:
+        nonlocal is_called
+        is_called = True
         if (index := indexes.get(os.path.basename(os.fsdecode(path)))) is None:
             return int(open_file(path, flags, mode))
         try:
@@ -39,3 +45,8 @@ def use(indexes: Mapping[str, int]) -> None:
 
     _in_use.append(replacement := _Open(open_file_or_index))
     vfs.xSetSystemCall("open", ctypes.cast(replacement, ctypes.c_void_p).value or 0)
+    # SQLite offers this hook for its own tests, and any release may change it.
+    with contextlib.suppress(apsw.CantOpenError):
+        apsw.Connection(os.devnull, flags=apsw.SQLITE_OPEN_READONLY, vfs=vfs.name).close()
+    if not is_called:
+        raise RuntimeError(f"SQLite {apsw.sqlite_lib_version()} ignores xSetSystemCall: install the locked apsw")

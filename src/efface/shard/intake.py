@@ -7,6 +7,7 @@ from efface.base.room import Room, room_on
 from efface.base.tasks import attempt_all, every, now_s
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Shard
+from efface.cluster.etcd import log_files
 from efface.shard import calls
 from efface.shard.replica import Replica
 
@@ -69,7 +70,7 @@ class Intake:
             return room.spare_bytes > 0
         board = self._env.board
         board.set_incoming_bytes(shard, nbytes)  # first, so that of two processes at least one sees the other
-        if room.spare_bytes > board.incoming_bytes():
+        if room.spare_bytes > board.incoming_bytes() + log_files.lacking_bytes(self._env.disk):
             self._offers[shard] = nbytes, now_s() + OFFER_S
             return True
         board.set_incoming_bytes(shard, self._offers[shard][0] if shard in self._offers else 0)

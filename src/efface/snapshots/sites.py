@@ -86,7 +86,7 @@ class Site:
                 await store.swap(marker, b"efface-marker-1\n", None)
 
     async def has_marker(self, marker: str) -> bool:
-        return bool(await self.content.get(marker) and await self.bundle.get(marker))
+        return all(await for_each(self.stores, lambda store: store.get(marker)))
 
     async def is_disowned(self, marker: str) -> bool:
         return any([await store.get(_disowning(marker)) for store in self.stores])

@@ -28,7 +28,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from efface.base.config.files import sync_folder
-from efface.base.room import fits_a_backup
+from efface.base.reserve import fits_a_backup
 from efface.bundle.stores.objects import ArchiveError, Conflict, Full, Stored, TakenOver
 from efface.bundle.stores.threads import Threads
 

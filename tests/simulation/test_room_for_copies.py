@@ -1,0 +1,29 @@
+"""A copy of a replica begins only if it will fit to its end."""
+
+import asyncio
+from unittest.mock import patch
+
+from efface.base.room import room_on
+from efface.cluster.etcd import log_files
+from tests.set_up import need
+from tests.simulation.scripted import simulated
+from tests.simulation.test_full_disks import leave_room, store_a_megabyte
+
+
+@patch.object(log_files, "FILE_BYTES", 900_000)
+@simulated()
+async def test_a_copy_does_not_take_the_room_that_etcd_frees_as_it_starts(shop):
+    """The simulation's etcd has no files. So the test deletes its spare log file, and makes it again."""
+    await store_a_megabyte(shop)
+    new, spare_log = await shop.admit(replaces="n3"), bytes(900_000)
+    new.disk.write_file(f"{log_files.FOLDER}/0.wal", b"")
+    new.disk.write_file(f"{log_files.FOLDER}/0.tmp", spare_log)
+    leave_room(shop, new.name, 400_000)
+    new.start()
+    await asyncio.sleep(30)
+    need(new.name not in shop.shards[0].holders, "a disk with no room for the copy")
+    new.disk.remove(f"{log_files.FOLDER}/0.tmp")
+    await asyncio.sleep(1.5)
+    new.disk.write_file(f"{log_files.FOLDER}/0.tmp", spare_log)
+    await asyncio.sleep(30)
+    assert room_on(new.disk).spare_bytes > 0
