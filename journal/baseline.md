@@ -154,6 +154,35 @@ were valid. The loss has not been traced to single fixes.
 | Ingest, thousand chunks a second | 64 to 70 | 98 to 126 |
 | CPU for the whole run, with its load generator, s | 409 to 421 | 315 to 362 |
 
+The other costs, as they stood in that release:
+
+- After an older bundle is put in place, the new snapshot waits for its purge. For up to 30 s after a serving process was full, it may take an eighth fewer new calls.
+- The first snapshot after the upgrade writes everything. A snapshot leader that hangs a second time, or in slow places, may hold erasures for up to 72 s.
+- After a restore or a `give-up`, a tenant with recipes reads its first shard's records once more, and may rebuild summaries of edited records.
+  Each batch of new records on a spread tenant's other shards then asks its first shard, also after `--trust-disk`.
+  After any of the three, the first write to each older record counts as an edit, even if it only adds a chunk.
+- After `--trust-disk`, a tenant that was ever spread waits until all its shards take writes.
+  Erasures wait for the merge of a folder that comes late, for up to `evict_after_s`. A shard whose replicas have moved since the backup may wait for its other members.
+- A `give-up` gets 503 until a node that has just died counts as away. After `reembed`, a failed build is listed only once its text has been embedded.
+- A nearly full node gets a vote only where a majority needs it. Until one has room, a cluster with a dead voter is not healthy.
+- A long search waits for its turn, and is not cached.
+- A search reads up to 32,768 alike vectors from disk, and is `partial` if there are more. A token's first write in a minute that gets `erased` waits for the log.
+- Each commit takes one more `fsync`, and a write of new records one more round trip. A write that adds subjects is stored twice.
+  Each item keeps about 25 more bytes.
+- With snapshots, `blocked` waits for one more write to their place, and their purge reads every file's index: 5.1 CPU-seconds for
+  one erasure in a million records, up from 0.8.
+- A vector search scores more rows in full, most of all where vectors are alike or a filter drops the nearest. A keyword search
+  takes about twice as long from an update until the next purge.
+- A hybrid search takes 1.2 to 1.8 times as long in the index. A token's first look-up or refusal in a minute waits for the log.
+- After a start of all nodes, a shard answers when its second replica has loaded, or its third from five nodes up.
+- With an outside etcd, every node syncs every entry.
+- Once its shards go on without a nearly full node, their erasures wait until it has room or is revoked.
+- A removal takes about two seconds more for each voter, which starts its etcd again.
+- With no shared bundle, an erasure takes one more round trip to the voters, and from 11 nodes up reads need a majority of all nodes.
+- A batch of over 4 MiB, or with much text that is not ASCII, is committed in parts. Tickets with over 256 addresses take longer to store.
+- While a range moves, a keyword search takes about 2 ms more for each million chunks on the shard with the second copy. One over
+  several nodes takes a second round where many hits tie.
+
 ## What the changes to recovery cost
 
 `efface bench --dim 384 --rate 45000`, with one benchmark for both sides, three runs each, alternating on an idle machine of 32
