@@ -47,7 +47,7 @@ async def outcomes(behaviours, route):
     pool = Pool(
         find_nodes(None, urls, "token", None), [route], lambda call, *reply: settled.append((call.request, *reply))
     )
-    keepers = pool.keep_connected(per_node=2)
+    keepers = pool.keep_connected([2] * len(urls))
     await asyncio.sleep(0.1)
     for number in range(CALLS):
         pool.send(Call(b"%02d\n" % number, 0, time.monotonic()))

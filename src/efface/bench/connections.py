@@ -7,6 +7,7 @@ only once it has carried a reply, since a frozen node's kernel goes on accepting
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -43,6 +44,9 @@ class Lanes:
         self.idle: deque[Connection] = deque()
         self.open: set[Connection] = set()
         self.waiting: deque[Call] = deque()
+
+    def unanswered(self) -> float:
+        return len(self.open) - len(self.idle) + len(self.waiting) if self.open else math.inf
 
 
 class Connection(asyncio.Protocol):
@@ -105,8 +109,9 @@ class Pool:
         self._routes = [[self._all[index] for index in route] or self._all for route in routes]
         self._turn = 0
 
-    def keep_connected(self, per_node: int) -> list[asyncio.Task[None]]:
-        return [asyncio.create_task(self._keep_one(lanes)) for lanes in self._all for _ in range(per_node)]
+    def keep_connected(self, counts: Sequence[int]) -> list[asyncio.Task[None]]:
+        wanted = zip(self._all, counts, strict=True)
+        return [asyncio.create_task(self._keep_one(lanes)) for lanes, count in wanted for _ in range(count)]
 
     def send(self, call: Call) -> None:
         """Takes the tenant's nodes in turn, passing over any that has no free connection."""
@@ -152,3 +157,16 @@ class Pool:
                     if connection in lanes.open:
                         await connection.closed.wait()
             await asyncio.sleep(RECONNECT_S)
+
+
+class LeastBusyPool(Pool):
+    """Chooses as a load balancer's `leastconn` does, so that a slow node gets no more than it answers."""
+
+    def send(self, call: Call) -> None:
+        route = self._routes[call.tenant]
+        self._turn += 1
+        lanes = min(route[self._turn % len(route)], *route, key=Lanes.unanswered)
+        if lanes.idle:
+            lanes.idle.popleft().send(call)
+        else:
+            super().send(call)

@@ -9,11 +9,11 @@ import numpy as np
 
 from efface.api.schemas import Hits, Target
 from efface.base.errors import Unavailable
-from efface.bench.crew import Crew, Stop
+from efface.bench.crew import Crew, Stop, each
 from efface.bench.people import subject_id
 from efface.bench.plan import LEAVING_TENANT, Clock, Plan
 from efface.bench.results import WHOLE_TENANT, Evidence, Fault
-from efface.bench.victims import Victims, Watch
+from efface.bench.victims import Victims, Watch, by_tenant
 from efface.bench.workload import (
     CHUNKS_PER_RECORD,
     RECORDS_PER_BLOCK,
@@ -24,6 +24,7 @@ from efface.bench.workload import (
 )
 
 AIM_AHEAD_S = 0.5
+CALLS_AT_ONCE = 64
 WORD_AIM_EVERY = 4  # A search for the record's id finds the summaries that quote it too.
 
 
@@ -92,7 +93,7 @@ async def erase(plan: Plan, aims: list[Aim], victims: Victims, clock: Clock, sto
         """The second search repeats the first, so it would also be given any stale cache entry."""
         blocking = asyncio.create_task(block(aim.victim, aim.tenant, Target(subject_id(aim.victim)), aim.due_s))
         before = await fire(aim)
-        if not (plan.tenant_leaves and aim.tenant == LEAVING_TENANT):
+        if not (victims.tenant_leaves and aim.tenant == LEAVING_TENANT):
             evidence.count("aimed")
             evidence.count("aimed true", any(hit.record == record_id(aim.record) for hit in before.hits))
         await blocking
@@ -108,6 +109,18 @@ async def erase(plan: Plan, aims: list[Aim], victims: Victims, clock: Clock, sto
             tasks.create_task(pursue(aim))
     watch.finish()
     return result
+
+
+async def finish(plan: Plan, victims: Victims) -> None:
+    """Erases the rest of the people of a round that was cut short, since later rounds take them to be gone."""
+    people = by_tenant(plan.workload, victims.people[victims.earlier :])
+
+    async def erase_all(tenant: int) -> None:
+        targets = map(subject_id, people[tenant].tolist())
+        await client.erase(tenant_name(tenant), *targets, reference=plan.reference, near="ignore")
+
+    async with plan.patient_client() as client:
+        await each(people, erase_all, CALLS_AT_ONCE)
 
 
 def _first_vectors(workload: Workload, wanted: list[tuple[tuple[int, int], list[int]]]) -> dict[int, Vectors]:

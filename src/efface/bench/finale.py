@@ -26,7 +26,7 @@ CACHED_S = 4
 
 async def finale(plan: Plan, victims: Victims, crew: Crew) -> Finale:
     result = await _repeat_queries(plan, victims, crew)
-    if not plan.tenant_leaves:
+    if not victims.tenant_leaves:
         async with plan.client() as client:
             await _erase_wide_person(client, Roster(plan.workload, 0), victims, result.evidence)
             await _erase_in_one_call(client, plan, victims, result.evidence)
@@ -34,7 +34,7 @@ async def finale(plan: Plan, victims: Victims, crew: Crew) -> Finale:
 
 
 async def _repeat_queries(plan: Plan, victims: Victims, crew: Crew) -> Finale:
-    routes, count, search = await find_routes(plan), search_processes(plan), profile_of(plan).search
+    routes, count, search = await find_routes(plan, crew), search_processes(plan), profile_of(plan).search
     clock = Clock.starting_at(time.time() + LEAD_S)
     with stop_at_exit() as stop:
         shares = [searching.Share(index, count, routes, repeats=True) for index in range(count)]

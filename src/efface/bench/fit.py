@@ -1,10 +1,8 @@
 """Refuses a run whose options do not fit what the cluster holds. The judge would blame the cluster for that."""
 
-import numpy as np
-
 from efface.bench.counting import count_erasures
 from efface.bench.people import WIDE_PERSON, Roster, subject_id
-from efface.bench.plan import Plan
+from efface.bench.plan import LEAVING_TENANT, Plan
 from efface.bench.workload import CHUNKS_PER_RECORD, RECORDS_PER_BLOCK, record_id, tenant_name
 from efface.client import AsyncClient
 
@@ -19,21 +17,23 @@ async def check(plan: Plan) -> None:
             found = await count_erasures(plan.client_toml, reference=plan.reference_of(number))
             if number == plan.round and found:
                 raise Misfit(f"round {number} has been run on this cluster; count --round up")
-            if number < plan.round and found != plan.erasures:
+            if number < plan.round and not 0 <= found - plan.erasures <= plan.tenant_has_left:
                 raise Misfit(
                     f"round {number} made {found} erasures, and these options take it to have made {plan.erasures}; "
-                    "all rounds need the same --seed and --erasures, and none can follow --tenant-leaves"
+                    "all rounds need the same --seed and --erasures, and one that was cut short needs --stage finish"
                 )
         if not await _holds_wide_person(plan, client):
             raise Misfit(
                 "the cluster does not hold this workload; run the load stage with the same options. "
-                "No round can follow the finale or --tenant-leaves"
+                "No round can follow the finale, and those that follow --tenant-leaves need --tenant-has-left"
             )
 
 
 async def _holds_wide_person(plan: Plan, client: AsyncClient) -> bool:
     """No round erases this person, and the workload's options decide the place and text of their records."""
-    place = int(np.flatnonzero(Roster(plan.workload, 0).owners == WIDE_PERSON)[-1])
+    if plan.tenant_has_left:
+        return await client.get_tenant(tenant_name(LEAVING_TENANT)) is None
+    place = Roster(plan.workload, 0).last_wide_record
     index, row = divmod(place, RECORDS_PER_BLOCK)
     found = await client.get_record(tenant_name(0), record_id(place))
     expected = [subject_id(WIDE_PERSON)], plan.workload.block(0, index).text(row * CHUNKS_PER_RECORD)

@@ -53,8 +53,9 @@ def judge(results: Sequence[Result], whole: bool = True) -> Report:
         parts = sorted(result.part for result in results if getattr(result, stage))
         if whole and parts and parts != list(range(report.settings["parts"])):
             raise ValueError(f"the {stage} stage needs one result from each of {report.settings['parts']} parts")
+    results = sorted(results, key=lambda result: result.part)
     loads = [result.load for result in results if result.load]
-    runs = [result.run for result in sorted(results, key=lambda result: result.part) if result.run]
+    runs = [result.run for result in results if result.run]
     finales = [result.finale for result in results if result.finale]
     stages: list[Load | Run | Finale] = [*loads, *runs, *finales]
     evidence = Evidence().absorb(*(stage.evidence for stage in stages))
@@ -64,6 +65,8 @@ def judge(results: Sequence[Result], whole: bool = True) -> Report:
         _judge_run(report, runs)
     if loads:
         _judge_load(report, loads)
+    for tenants_s in filter(None, (result.tenants_s for result in results)):
+        report.figures["tenants_created_s"] = tenants_s
     for finale in finales:
         _judge_finale(report, finale)
     report.figures["leaks"] = evidence.faults.get(Fault.LEAK, 0) + evidence.faults.get(Fault.FOREIGN, 0)

@@ -1,30 +1,29 @@
 """The load stage: writes the records, has both levels of summaries built, and waits for the servers to fall idle."""
 
 import asyncio
-import itertools
 import time
-from collections.abc import Iterable, Iterator
-from typing import TypeVar
 
 import numpy as np
 
 from efface.api.schemas import Artifact, Parent, Settings, StoredArtifact
 from efface.base.errors import Unavailable
 from efface.bench import meters
+from efface.bench.bookmark import Bookmark
 from efface.bench.crew import Crew, each
-from efface.bench.people import Roster, overview_id, summary_id
+from efface.bench.people import overview_counts, overview_id, roster_of, summary_id
 from efface.bench.plan import CERTIFIED_WITHIN_S, Plan
 from efface.bench.results import Evidence, Load
-from efface.bench.workload import CHUNKS_PER_RECORD, Ints, Stream, record_id, tenant_name
+from efface.bench.workload import CHUNKS_PER_RECORD, RECORDS_PER_BLOCK, Ints, Stream, Workload, record_id, tenant_name
 from efface.bench.writes import as_requests, time_until_searchable
 from efface.client import AsyncClient
-
-T = TypeVar("T")
 
 CALLS_AT_ONCE = 6
 POLLS_AT_ONCE = 8
 POLL_S = 0.25
 BLOCKS_PER_SAMPLE = 10
+MOST_SAMPLES = 200  # Of each loader.
+TENANTS_IN_ORDER = 40
+TENANTS_AT_ONCE = 128
 LEAST_SHARD_CHUNKS = 2_000_000
 IDLE_CORES_PER_NODE = 0.25
 SETTLE_READING_S = 2.0
@@ -44,7 +43,7 @@ async def load(plan: Plan, crew: Crew) -> Load:
     written = time.monotonic()
     await asyncio.gather(*(crew.do(_have_summaries_built, *share) for share in shares))
     summaries_s = time.monotonic() - written
-    settled = await settle(plan)
+    settled = plan.part > 0 or await settle(plan)  # If every part read the meters, that alone would keep nodes busy.
     ingest_s = max(evidence.timings["ingest ended"]) - began
     return Load(
         evidence.counts["chunks"], ingest_s, summaries_s, settled, await meters.read(plan.client_toml), evidence
@@ -97,39 +96,62 @@ async def built(client: AsyncClient, tenant: int, artifact: str, deadline: float
     return found
 
 
-async def _spread_large_tenants(plan: Plan) -> None:
+async def create_tenants(plan: Plan, crew: Crew) -> float:
+    """Tells the cluster every tenant's size, the largest first, so that it can place them well. Returns the seconds."""
+    began, shards = time.monotonic(), await _shard_counts(plan)
+    tenants = range(plan.workload.tenants)
+    await _create(plan, tenants[:TENANTS_IN_ORDER], shards, 1)
+    shares = (tenants[TENANTS_IN_ORDER + first :: plan.processes] for first in range(plan.processes))
+    await asyncio.gather(*(crew.do(_create, plan, share, shards, TENANTS_AT_ONCE) for share in shares))
+    return time.monotonic() - began
+
+
+async def _create(plan: Plan, tenants: range, shards: Ints, at_once: int) -> None:
+    async def create(tenant: int) -> None:
+        chunks, dim = int(plan.workload.sizes[tenant]) * CHUNKS_PER_RECORD, plan.workload.dim
+        await client.put_tenant(tenant_name(tenant), shards=int(shards[tenant]), dim=dim, expected_chunks=chunks)
+
+    async with plan.patient_client() as client:
+        await each(tenants, create, at_once)
+
+
+async def _shard_counts(plan: Plan) -> Ints:
+    """Of each tenant."""
     async with plan.client() as client:
         shards = (await client.cluster()).shards
-        fits = plan.shard_chunks or max(LEAST_SHARD_CHUNKS, plan.workload.chunks / shards)
-        chunks = plan.workload.sizes * CHUNKS_PER_RECORD
-        spreads = np.ceil(chunks / fits).astype(int)
-        spreads[0] = max(spreads[0], plan.workload.largest_tenants_shards)
-        for tenant in np.flatnonzero(spreads > 1).tolist():
-            spread = min(shards, int(spreads[tenant]))
-            await client.put_tenant(tenant_name(tenant), shards=spread, dim=plan.workload.dim)
+    fits = plan.shard_chunks or max(LEAST_SHARD_CHUNKS, plan.workload.chunks / shards)
+    counts: Ints = np.ceil(plan.workload.sizes * CHUNKS_PER_RECORD / fits).astype(np.int64)
+    counts[0] = max(counts[0], plan.workload.largest_tenants_shards)
+    return counts.clip(max=shards)
+
+
+async def _spread_large_tenants(plan: Plan) -> None:
+    shards = await _shard_counts(plan)
+    async with plan.client() as client:
+        for tenant in np.flatnonzero(shards > 1).tolist():
+            await client.put_tenant(tenant_name(tenant), shards=int(shards[tenant]), dim=plan.workload.dim)
 
 
 async def _write_records(plan: Plan, loader: int, loaders: int) -> Evidence:
     workload, evidence = plan.workload, Evidence(counts={"chunks": 0})
-    everything = ((t, index) for t in range(workload.tenants) for index in range(workload.block_count(t)))
-    blocks: list[tuple[int, int, Ints]] = []
-    for tenant, indexes in _by_tenant(everything, loader, loaders):
-        roster = Roster(workload, tenant)
-        blocks += [(tenant, index, roster.owners_of(workload.block_numbers(tenant, index))) for index in indexes]
+    blocks = _share(workload, -(-workload.sizes // RECORDS_PER_BLOCK), loader, loaders)
+    bookmark = Bookmark(plan.progress and plan.progress / f"loader-{loader}-of-{loaders}")
+    sample_every = max(BLOCKS_PER_SAMPLE, len(blocks) // MOST_SAMPLES)
     samples: list[asyncio.Task[None]] = []
 
-    async def write(place: int) -> None:
-        tenant, index, owners = blocks[place]
-        records = as_requests(workload.block(tenant, index), owners)
+    async def write(turn: int) -> None:
+        tenant, index = blocks[turn]
+        block = workload.block(tenant, index)
+        records = as_requests(block, roster_of(workload, tenant).owners_of(block.numbers))
         if any(result.status != "stored" for result in await client.put_records(tenant_name(tenant), records)):
             raise Unavailable("a record was refused; loading needs a cluster that has erased none of this workload")
+        bookmark.note_done(turn)
         evidence.count("chunks", len(records) * CHUNKS_PER_RECORD)
-        if place % BLOCKS_PER_SAMPLE == 0:
+        if turn % sample_every == 0:
             samples.append(asyncio.create_task(time_until_searchable(client, tenant, records[-1], evidence)))
 
-    async with plan.client() as client:
-        # Shuffled, so that all shards are written to at once.
-        await each(workload.random(Stream.SAMPLES, loader).permutation(len(blocks)).tolist(), write, CALLS_AT_ONCE)
+    async with plan.patient_client() as client:
+        await each(range(bookmark.first_undone, len(blocks)), write, CALLS_AT_ONCE)
         evidence.time("ingest ended", time.monotonic())
         await asyncio.gather(*samples)
     return evidence
@@ -138,11 +160,6 @@ async def _write_records(plan: Plan, loader: int, loaders: int) -> Evidence:
 async def _have_summaries_built(plan: Plan, loader: int, loaders: int) -> None:
     """Works by overview. It can be posted only once its summaries are built, since it names their versions."""
     workload = plan.workload
-    everything = ((t, index) for t in range(workload.tenants) for index in range(len(Roster(workload, t).overviews)))
-    overviews: list[tuple[int, int, dict[int, Ints]]] = []
-    for tenant, indexes in _by_tenant(everything, loader, loaders):
-        roster = Roster(workload, tenant)
-        overviews += [(tenant, i, {s: roster.summaries[s].copy() for s in roster.overviews[i]}) for i in indexes]
 
     async def post(tenant: int, parents_by_id: dict[str, list[Parent]]) -> None:
         artifacts = [Artifact(name, "summary", parents, recipe="summary") for name, parents in parents_by_id.items()]
@@ -161,23 +178,28 @@ async def _have_summaries_built(plan: Plan, loader: int, loaders: int) -> None:
             raise Unavailable("a summary was never built; the benchmark needs the built-in workers")
         return artifact.version
 
-    async def post_summaries(overview: tuple[int, int, dict[int, Ints]]) -> None:
-        tenant, _, summaries = overview
-        await post(tenant, {summary_id(s): [Parent(record_id(n)) for n in of.tolist()] for s, of in summaries.items()})
+    async def post_summaries(overview: tuple[int, int]) -> None:
+        tenant, index = overview
+        roster = roster_of(workload, tenant)
+        records = {summary_id(s): roster.summaries[s].tolist() for s in roster.overviews[index]}
+        await post(tenant, {name: [Parent(record_id(n)) for n in numbers] for name, numbers in records.items()})
 
-    async def post_overview(overview: tuple[int, int, dict[int, Ints]]) -> None:
-        tenant, index, summaries = overview
-        parents = [Parent(artifact=name, version=await version(tenant, name)) for name in map(summary_id, summaries)]
+    async def post_overview(overview: tuple[int, int]) -> None:
+        tenant, index = overview
+        names = map(summary_id, roster_of(workload, tenant).overviews[index])
+        parents = [Parent(artifact=name, version=await version(tenant, name)) for name in names]
         await post(tenant, {overview_id(index): parents})
 
-    async with plan.client() as client:
-        shuffled = [overviews[place] for place in workload.random(Stream.SAMPLES, loader).permutation(len(overviews))]
-        await each(shuffled, post_summaries, CALLS_AT_ONCE)
-        await each(shuffled, post_overview, POLLS_AT_ONCE)
-        await each(shuffled, lambda overview: version(overview[0], overview_id(overview[1])), POLLS_AT_ONCE)
+    async with plan.patient_client() as client:
+        overviews = _share(workload, overview_counts(workload), loader, loaders)
+        await each(overviews, post_summaries, CALLS_AT_ONCE)
+        await each(overviews, post_overview, POLLS_AT_ONCE)
+        await each(overviews, lambda overview: version(overview[0], overview_id(overview[1])), POLLS_AT_ONCE)
 
 
-def _by_tenant(everything: Iterable[tuple[int, T]], loader: int, loaders: int) -> Iterator[tuple[int, list[T]]]:
-    """One loader's share of (tenant, job) pairs, grouped by tenant."""
-    for tenant, pairs in itertools.groupby(itertools.islice(everything, loader, None, loaders), lambda pair: pair[0]):
-        yield tenant, [job for _, job in pairs]
+def _share(workload: Workload, counts: Ints, loader: int, loaders: int) -> list[tuple[int, int]]:
+    """One loader's (tenant, index) pairs, if each tenant has so many jobs. Shuffled, to keep all shards busy."""
+    firsts = np.concatenate([[0], np.cumsum(counts)])
+    jobs = workload.random(Stream.SAMPLES, loader).permutation(np.arange(loader, firsts[-1], loaders))
+    tenants = np.searchsorted(firsts, jobs, side="right") - 1
+    return list(zip(tenants.tolist(), (jobs - firsts[tenants]).tolist(), strict=True))

@@ -20,6 +20,7 @@ LEAVING_TENANT = 0
 
 SEARCHABLE_WITHIN_S = 60
 CERTIFIED_WITHIN_S = 900
+PATIENCE_S = 180
 
 
 @dataclass(frozen=True)
@@ -45,6 +46,10 @@ class Plan:
     parts: int = 1
     backlog: int = 0  # Records of one more tenant, which wait for their vectors when the burst begins.
     transport: Transport = "http"  # Of the searches.
+    least_busy: bool = False  # A search goes to the node with the fewest unanswered, and not to each in turn.
+    tenant_has_left: bool = False  # In an earlier round.
+    snapshot: bool = True  # The load stage ends with one.
+    progress: Path | None = None  # Where the loaders note how far they are, so that they can go on from there.
 
     @property
     def writes_at_s(self) -> int:
@@ -84,6 +89,10 @@ class Plan:
 
     def client(self) -> AsyncClient:
         return AsyncClient(self.client_toml)
+
+    def patient_client(self) -> AsyncClient:
+        """For work that is not judged by its latency, and is dear to begin again."""
+        return AsyncClient(self.client_toml, retry_s=PATIENCE_S)
 
 
 @dataclass(frozen=True)

@@ -15,7 +15,7 @@ from efface.api.schemas import Hit, Hits
 from efface.bench import exact
 from efface.bench.crew import Crew
 from efface.bench.history import History
-from efface.bench.plan import K
+from efface.bench.plan import LEAVING_TENANT, K
 from efface.bench.results import Evidence
 from efface.bench.victims import Victims
 from efface.bench.workload import CHUNKS_PER_RECORD, Ints, Vectors
@@ -32,7 +32,8 @@ async def measure(crew: Crew, victims: Victims, samples: list[Sampled], _: Histo
     workload, evidence = victims.workload, Evidence()
     by_tenant: defaultdict[int, list[Sampled]] = defaultdict(list)
     for sample in samples:
-        by_tenant[sample.tenant].append(sample)
+        if not (victims.tenant_leaves and sample.tenant == LEAVING_TENANT):
+            by_tenant[sample.tenant].append(sample)
 
     async def judge(tenant: int, asked: list[Sampled]) -> None:
         queries, size = np.stack([s.vector for s in asked]), "large" if tenant < workload.large_tenants else "small"

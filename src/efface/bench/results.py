@@ -139,3 +139,4 @@ class Result(Struct):
     load: Load | None = None
     run: Run | None = None
     finale: Finale | None = None
+    tenants_s: float | None = None

@@ -8,7 +8,7 @@ import contextlib
 import math
 import signal
 import time
-from collections.abc import Awaitable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 
 import numpy as np
 
@@ -39,29 +39,36 @@ def search_processes(plan: Plan) -> int:
     return math.ceil(plan.rate / plan.parts / each_s)
 
 
-async def find_routes(plan: Plan) -> list[list[int]]:
-    """For each tenant, the places in client.toml of the nodes that the cluster says to ask."""
-    places = {node.url: place for place, node in enumerate(find_nodes(plan.client_toml, None, None, None))}
-    routes: list[list[int]] = [[] for _ in range(plan.workload.tenants)]
+async def find_routes(plan: Plan, crew: Crew) -> list[list[int]]:
+    """For each tenant, the indexes in client.toml of the nodes that the cluster says to ask."""
+    shares = np.array_split(np.arange(plan.workload.tenants), plan.processes)
+    found = await asyncio.gather(*(crew.do(_ask_for_routes, plan, tenants.tolist()) for tenants in shares))
+    return [route for routes in found for route in routes]
+
+
+async def _ask_for_routes(plan: Plan, tenants: list[int]) -> list[list[int]]:
+    indexes = {node.url: index for index, node in enumerate(find_nodes(plan.client_toml, None, None, None))}
+    routes: dict[int, list[int]] = {tenant: [] for tenant in tenants}
 
     async def ask(tenant: int) -> None:
         if info := await client.get_tenant(tenant_name(tenant)):
-            routes[tenant] = [places[url] for url in info.urls if url in places]
+            routes[tenant] = [indexes[url] for url in info.urls if url in indexes]
         elif tenant == plan.workload.tenants - 1 > 0:
             raise fit.Misfit("the cluster does not hold this workload; run the load stage with the same options")
 
     async with plan.client() as client:
-        await each(range(plan.workload.tenants), ask, audit.CALLS_AT_ONCE)
-    return routes
+        await each(tenants, ask, audit.CALLS_AT_ONCE)
+    return list(routes.values())
 
 
-async def run(plan: Plan, victims: Victims, crew: Crew, start_at: float | None) -> Run:
+async def run(plan: Plan, victims: Victims, crew: Crew, when_to_start: Callable[[], float | None]) -> Run:
+    """`when_to_start` is asked once this part is ready, and gives a UNIX time, or None for at once."""
     profile = profile_of(plan)
     await fit.check(plan)
-    routes, aims = await asyncio.gather(find_routes(plan), erasing.take_aim(plan, victims, crew))
+    routes, aims = await asyncio.gather(find_routes(plan, crew), erasing.take_aim(plan, victims, crew))
     if plan.backlog:
         await backlog.pile_up(plan)
-    if start_at is not None and start_at < time.time():
+    if (start_at := when_to_start()) is not None and start_at < time.time():
         raise Unavailable(f"this part was ready {time.time() - start_at:.0f} s after the start time; give a later one")
     clock, count = Clock.starting_at(start_at or time.time() + LEAD_S), search_processes(plan)
     async with plan.client() as client:

@@ -13,8 +13,9 @@ from dataclasses import dataclass, field
 from typing import Generic, TypeVar, cast
 
 import numpy as np
+from numpy.typing import NDArray
 
-from efface.bench.connections import TIMED_OUT, Call, Pool
+from efface.bench.connections import TIMED_OUT, Call, LeastBusyPool, Pool
 from efface.bench.crew import Stop
 from efface.bench.histogram import Histogram
 from efface.bench.plan import CANDIDATES, Clock, K, Plan
@@ -22,7 +23,7 @@ from efface.bench.recall import Sampled
 from efface.bench.results import Evidence, Tally
 from efface.bench.streams import StreamPool, streamed
 from efface.bench.victims import Victims, Watch
-from efface.bench.workload import Stream, Vectors, tenant_name
+from efface.bench.workload import CHUNKS_PER_RECORD, Stream, Vectors, tenant_name
 from efface.client.access import find_nodes
 from efface.client.searches import Search
 
@@ -32,6 +33,7 @@ TICK_S = 0.001
 SWEEP_S = 0.1
 LEAST_CONNECTIONS = 8
 RECALL_SAMPLES = 4000
+MOST_SCORES = 2e9  # Of one tenant's exact scan: its samples times its chunks.
 MOST_SAMPLED_SHARE = 0.02  # Samples are vector searches, so in the other modes they must stay rare.
 
 Sample = TypeVar("Sample")
@@ -69,7 +71,8 @@ class Searcher(ABC, Generic[Sample]):
         self.rng = plan.workload.random(Stream.QUERIES, plan.round, plan.part, share.index, share.repeats)
         self.result = Searched[Sample]()
         self._nodes = find_nodes(plan.client_toml, None, None, None)
-        self._pool = (StreamPool if plan.transport == "stream" else Pool)(self._nodes, share.routes, self._settle)
+        kind = StreamPool if plan.transport == "stream" else LeastBusyPool if plan.least_busy else Pool
+        self._pool = kind(self._nodes, share.routes, self._settle)
         self._watch = Watch(victims, self.result.evidence)
         self._unsettled = 0
         self._open: defaultdict[int, _Second] = defaultdict(_Second)
@@ -89,9 +92,16 @@ class Searcher(ABC, Generic[Sample]):
         head = (node.base_path, tenant_name(tenant).encode(), node.headers, len(body), body)
         return b"POST %b/v1/tenants/%b/search HTTP/1.1\r\n%bcontent-length: %d\r\n\r\n%b" % head
 
+    def _connections(self) -> list[int]:
+        """To each node, by its share of the searches. Those of a large tenant get several times the mean."""
+        shares = [0.0] * len(self._nodes)
+        for route, size in zip(self.share.routes, self.plan.workload.sizes.tolist(), strict=True):
+            for node in route or range(len(shares)):
+                shares[node] += size / len(route or shares) / self.plan.workload.records
+        return [max(LEAST_CONNECTIONS, math.ceil(self.rate * self.in_flight_s * share)) for share in shares]
+
     async def run(self, stop: Stop) -> Searched[Sample]:
-        per_node = math.ceil(self.rate * self.in_flight_s / len(self._nodes))
-        keepers = self._pool.keep_connected(max(LEAST_CONNECTIONS, per_node))
+        keepers = self._pool.keep_connected(self._connections())
         begins = self.zero + self.share.begins_s
         await stop.comes_within(begins - time.monotonic())
         gc.freeze()
@@ -145,13 +155,11 @@ class _ReferenceSearcher(Searcher[Sampled]):
     def calls(self, due: float) -> Iterator[Call]:
         plan, rng = self.plan, self.rng
         burst_at = self.zero + plan.burst_at_s
-        sampled_share = RECALL_SAMPLES / (plan.rate * plan.burst_s)
-        if plan.mode != "vector":
-            sampled_share = min(sampled_share, MOST_SAMPLED_SHARE)
+        sampled_shares = _sampled_shares(plan)
         batches = itertools.repeat(self._batch()) if self.share.repeats else iter(self._batch, None)
         for tenants, vectors, requests in batches:
             gaps_s = rng.exponential(1 / self.rate, len(requests)).tolist()
-            chosen = (rng.random(len(requests)) < sampled_share).tolist()
+            chosen = (rng.random(len(requests)) < sampled_shares[tenants]).tolist()
             for row, request in enumerate(requests):
                 due += gaps_s[row]
                 if chosen[row] and burst_at <= due < burst_at + plan.burst_s and not self.share.repeats:
@@ -162,7 +170,7 @@ class _ReferenceSearcher(Searcher[Sampled]):
 
     def _batch(self) -> tuple[list[int], Vectors, list[bytes | Search]]:
         workload, mode = self.plan.workload, self.plan.mode
-        tenants = workload.query_tenants(self.rng, QUERIES_PER_BATCH).tolist()
+        tenants = workload.query_tenants(self.rng, QUERIES_PER_BATCH, int(self.plan.tenant_has_left)).tolist()
         vectors = workload.query_vectors(self.rng, QUERIES_PER_BATCH).astype("<f4", copy=False)
         fields = [b""] * QUERIES_PER_BATCH if mode == "keyword" else [_vector_field(vector) for vector in vectors]
         if mode != "vector":
@@ -181,6 +189,17 @@ class _Second:
     def tally(self) -> Tally:
         answered = len(self.latencies_s) - sum(self.failed.values())
         return Tally(answered, self.cached, self.failed, Histogram.of(self.latencies_s), Histogram.of(self.lags_s))
+
+
+def _sampled_shares(plan: Plan) -> NDArray[np.float64]:
+    """How many of each tenant's searches this part keeps for recall. A tenant is judged, and so scanned, by one."""
+    workload = plan.workload
+    scores = RECALL_SAMPLES * (workload.sizes / workload.records) * workload.sizes * CHUNKS_PER_RECORD
+    share = plan.parts * RECALL_SAMPLES / (plan.rate * plan.burst_s)
+    if plan.mode != "vector":
+        share = min(share, MOST_SAMPLED_SHARE)
+    is_own = np.arange(workload.tenants) % plan.parts == plan.part
+    return np.where(is_own, share * np.minimum(1, MOST_SCORES / scores), 0)
 
 
 def _vector_field(vector: np.ndarray) -> bytes:

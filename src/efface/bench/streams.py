@@ -55,7 +55,7 @@ class StreamPool:
             for route in routes
         ]
 
-    def keep_connected(self, _: int) -> list[asyncio.Task[None]]:
+    def keep_connected(self, _: Sequence[int]) -> list[asyncio.Task[None]]:
         return [asyncio.create_task(self._keep_one(place)) for place in self._all]
 
     def send(self, call: Call) -> None:

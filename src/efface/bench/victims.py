@@ -31,6 +31,7 @@ class Victims:
     records: Ints  # All that they owned at loading, sorted.
     record_owners: Ints
     sorted_people: Ints
+    tenant_has_left: bool = False  # In an earlier round. Then `tenant_leaves` is true too.
 
     @classmethod
     def choose(cls, plan: Plan) -> "Victims":
@@ -39,17 +40,15 @@ class Victims:
         if count > starts[-1] // 2:
             raise ValueError(f"{count} erasures, over all rounds, would take more than half of {starts[-1]} people")
         shuffled = _in_order_of_erasure(workload, starts)
-        people = shuffled[shuffled != WIDE_PERSON][:count]
+        people = shuffled[shuffled != WIDE_PERSON][:count].copy()
         records, owners = [], []
-        for tenant in np.unique(np.searchsorted(starts, people, side="right") - 1):
-            roster = Roster(workload, int(tenant))
-            places = np.flatnonzero(np.isin(roster.owners, people, kind="table"))
-            records.append(roster.first_record + places)
-            owners.append(roster.owners[places])
-        earlier = count - plan.erasures
-        return cls(
-            workload, people, earlier, plan.tenant_leaves, np.hstack(records), np.hstack(owners), np.sort(people)
-        )
+        for tenant, theirs in by_tenant(workload, people).items():
+            roster = Roster(workload, tenant)
+            records.append(roster.records_of(theirs))
+            owners.append(roster.owners_of(records[-1]))
+        tables = np.hstack(records), np.hstack(owners), np.sort(people)
+        leaves = plan.tenant_leaves or plan.tenant_has_left
+        return cls(workload, people, count - plan.erasures, leaves, *tables, plan.tenant_has_left)
 
     def owners_of(self, numbers: Ints) -> Ints:
         """For each record, its owner if that is a victim, or else NOBODY."""
@@ -66,6 +65,11 @@ class Victims:
         leaving = self.tenant_leaves & (self.workload.tenant_of(numbers) == LEAVING_TENANT)
         doomed: NDArray[np.bool_] = leaving | (self.owners_of(numbers) != NOBODY)
         return doomed
+
+
+def by_tenant(workload: Workload, people: Ints) -> dict[int, Ints]:
+    tenants = np.searchsorted(people_starts(workload), people, side="right") - 1
+    return {tenant: people[tenants == tenant] for tenant in np.unique(tenants).tolist()}
 
 
 def _in_order_of_erasure(workload: Workload, starts: Ints) -> Ints:
@@ -113,6 +117,7 @@ class Watch:
         np.maximum.at(self._last_shown_s, np.searchsorted(self._victims.sorted_people, owners[shown]), sent_s[shown])
         if self._victims.tenant_leaves and (left := tenants == LEAVING_TENANT).any():
             self._evidence.sight(WHOLE_TENANT, float(sent_s[left].max()))
+            self._evidence.fault(Fault.LEAK, self._victims.tenant_has_left)
 
 
 def find_records(text: bytes) -> tuple[Ints, Ints]:

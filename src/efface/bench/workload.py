@@ -20,6 +20,7 @@ Letters = NDArray[np.uint8]
 
 CHUNKS_PER_RECORD = 4
 RECORDS_PER_BLOCK = 250
+LARGEST_SHARE = 0.1  # Of all data, at least. Zipf sizes alone give the largest of over 12,000 tenants less.
 
 MARK = b"z"
 ID_DIGITS = 8
@@ -96,7 +97,9 @@ class Workload:
 
     @cached_property
     def starts(self) -> Ints:
-        share = np.r_[0, np.cumsum(1 / np.arange(1, self.tenants + 1))]
+        weights = 1 / np.arange(1, self.tenants + 1)
+        weights[0] = max(1.0, weights[1:].sum() * LARGEST_SHARE / (1 - LARGEST_SHARE))
+        share = np.r_[0, np.cumsum(weights)]
         spread: Ints = np.rint(share / share[-1] * (self.records - self.tenants)).astype(np.int64)
         return spread + np.arange(self.tenants + 1)
 
@@ -149,9 +152,9 @@ class Workload:
         numbers = self.numbers_written(call)
         return self.draw_records(int(self.tenant_of(numbers)[0]), numbers, self.random(Stream.WRITES, call))
 
-    def query_tenants(self, rng: np.random.Generator, count: int) -> Ints:
-        """Tenants are queried in proportion to their size."""
-        return self.tenant_of(rng.integers(self.records, size=count))
+    def query_tenants(self, rng: np.random.Generator, count: int, first: int = 0) -> Ints:
+        """The tenants from `first` on are queried in proportion to their size."""
+        return self.tenant_of(rng.integers(self.starts[first], self.records, size=count))
 
     def query_vectors(self, rng: np.random.Generator, count: int) -> Vectors:
         """New vectors, distributed as the chunks are and near none of them in particular."""

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import sys
 import tempfile
 from collections.abc import Iterator
 from dataclasses import replace
@@ -29,6 +30,7 @@ SEARCHES_PER_CORE_S = 300
 
 _count = click.IntRange(1)
 _rate = click.FloatRange(1, 1e8)
+_time = click.FloatRange(0, 1e10)
 
 
 @click.command(context_settings={"show_default": True})
@@ -52,11 +54,18 @@ _rate = click.FloatRange(1, 1e8)
     default="http",
     help="Send each search as a request of plain HTTP, or many at once on the Python client's streams.",
 )
+@click.option(
+    "--least-busy",
+    is_flag=True,
+    # Off, since with few nodes it would hide one node's stalls. Use it with faults (journal/large-run.md).
+    help="Send a search of plain HTTP to the replica with the fewest unanswered, and not to each in turn.",
+)
 @click.option("--write-rate", type=_rate, show_default="2,000, or 1,200; scaled down", help="Chunks a second.")
 @click.option("--erasures", type=_count, show_default="8,000, fewer for fewer chunks")
 @click.option("--calm-s", type=_count, show_default="20, scaled down", help="Length of the phase with no erasures.")
 @click.option("--burst-s", type=click.IntRange(1, 600), show_default="60, scaled down", help="Erasures span this.")
 @click.option("--tenant-leaves", is_flag=True, help="Erase the largest tenant halfway through the burst.")
+@click.option("--tenant-has-left", is_flag=True, help="An earlier round had --tenant-leaves.")
 @click.option("--trickle", type=click.FloatRange(0.01, 600), metavar="SECONDS", help="Erase one person so often.")
 @click.option("--backlog", type=click.IntRange(0, 10**9), default=0, help="Records that wait for their vectors.")
 @click.option("--nodes", type=click.IntRange(1, 99), default=3, help="Of the cluster that the benchmark starts.")
@@ -70,10 +79,24 @@ _rate = click.FloatRange(1, 1e8)
     help="Use this client.toml's cluster. It keeps the workload's tenants and tombstones, so use a throw-away one.",
 )
 @click.option("--shard-chunks", type=_count, help="Spread a tenant over a shard for each so many chunks.")
-@click.option("--stage", "chosen", type=click.Choice(stages.STAGES), multiple=True, help="Only these. Repeatable.")
+@click.option(
+    "--stage",
+    "chosen",
+    type=click.Choice(stages.STAGES + stages.OPTIONAL_STAGES),
+    multiple=True,
+    help="Only these. Repeatable. Two run only if named: `tenants` first creates each tenant with its size, and"
+    " `finish` erases the rest of the people of a round that was cut short.",
+)
+@click.option("--no-snapshot", is_flag=True, help="End the load stage without a snapshot, where none would fit.")
+@click.option(
+    "--progress",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="Note in this folder how far the loading is, and go on from what it says.",
+)
 @click.option("--round", "round_", type=click.IntRange(0, 100), default=0, help="Count up to repeat the run stage.")
 @click.option("--part", default="0/1", metavar="I/N", help="This machine's share of the load, counted from 0.")
-@click.option("--start-at", type=click.FloatRange(0, 1e10), metavar="UNIX_TIME", help="When all parts start the run.")
+@click.option("--start-at", type=_time, metavar="UNIX_TIME", help="When all parts start the run.")
+@click.option("--ask-start", is_flag=True, help="Print `ready` when the run could start, and read its time from stdin.")
 @click.option("--processes", type=click.IntRange(1, 256), help="For loading and auditing. The same in all parts.")
 @click.option("--output", type=click.File("wb", lazy=False), help="Write the observations here, for --merge.")
 @click.option("--merge", is_flag=True, help="Run nothing; judge the RESULTS of all parts together.")
@@ -104,12 +127,14 @@ def _measure(given: dict[str, Any]) -> Report:
         raise click.UsageError("--part, --round and leaving out the load stage all need --cluster")
     if given["client_toml"] and (given["pairs"] or given["workers"] or given["shards"]):
         raise click.UsageError("--set, --workers and --shards cannot change the cluster that --cluster names")
-    if plan.parts > 1 and ("finale" in chosen or ("run" in chosen and given["start_at"] is None)):
-        raise click.UsageError("--part needs either --stage load, or --stage run with --start-at")
+    has_start = given["start_at"] is not None or given["ask_start"]
+    if plan.parts > 1 and ("finale" in chosen or ("run" in chosen and not has_start)):
+        raise click.UsageError("--part needs either --stage load, or --stage run with --start-at or --ask-start")
+    when_to_start = _ask_start if given["ask_start"] else lambda: given["start_at"]
     with _cluster(given) as client_toml:
         plan = replace(plan, client_toml=client_toml)
         try:
-            result = uvloop.run(stages.perform(plan, victims, chosen, given["start_at"], _progress))
+            result = uvloop.run(stages.perform(plan, victims, chosen, when_to_start, _progress))
         except Misfit as error:
             raise click.UsageError(str(error)) from error
     if given["output"]:
@@ -119,12 +144,19 @@ def _measure(given: dict[str, Any]) -> Report:
     return judge([result], whole=False)
 
 
+def _ask_start() -> float:
+    click.echo("ready")
+    return float(_time(sys.stdin.readline()))
+
+
 def _plan(given: dict[str, Any]) -> Plan:
     part, _, parts = given["part"].partition("/")
     if not (part.isdecimal() and parts.isdecimal() and int(part) < int(parts)):
         raise ValueError("--part is I/N, with I from 0 to N - 1")
     if given["trickle"] and given["erasures"]:
         raise ValueError("--trickle and --burst-s decide the number of erasures, so leave out --erasures")
+    if given["tenant_has_left"] and (given["tenant_leaves"] or not given["round_"] or given["tenants"] == 1):
+        raise ValueError("--tenant-has-left needs other tenants, and a later --round than that of --tenant-leaves")
     if given["backlog"] and int(parts) > 1:
         raise ValueError("--backlog needs a run of one part")
     profile, scale = PROFILES[given["profile"]], given["scale"]
@@ -159,6 +191,10 @@ def _plan(given: dict[str, Any]) -> Plan:
         part=int(part),
         parts=int(parts),
         backlog=given["backlog"],
+        least_busy=given["least_busy"],
+        tenant_has_left=given["tenant_has_left"],
+        snapshot=not given["no_snapshot"],
+        progress=given["progress"],
     )
 
 
