@@ -43,6 +43,8 @@ class Model:
         return s.Snapshot(snapshot, "ready")
 
     def get_tenant(self, tenant):
+        if (tenant, "") in self.erased_at:
+            raise not_found("tenant")
         return s.TenantInfo(1, None, [self.url])
 
     def alive(self, tenant, record, lag_s=0.0):

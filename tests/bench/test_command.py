@@ -115,6 +115,19 @@ async def test_a_round_whose_options_do_not_fit_the_cluster_is_refused(tmp_path)
         assert (await run(*options, "--stage", "run", "--round", 1))["broken"] == []
 
 
+async def test_rounds_go_on_after_one_that_was_cut_short_and_after_the_largest_tenant_has_left(tmp_path):
+    async with served(model := Model(), tmp_path) as options:
+        await run(*options, "--stage", "load", "--stage", "finish")
+        assert len(model.erased_at) == 24
+        await run(*options, "--stage", "run", "--round", 1, "--tenant-leaves")
+        later = "--stage", "run", "--round", 2, "--tenant-has-left", "--ask-start"
+        process = await start(*options, *later, stdin=asyncio.subprocess.PIPE)
+        assert await process.stdout.readline() == b"ready\n"
+        process.stdin.write(b"%f\n" % (time.time() + 3))
+        report = await report_of(process)
+    assert (report["broken"], report["erasures_blocked"], len(model.erased_at)) == ([], 24, 73)
+
+
 async def test_a_stopped_run_gives_its_figures_and_is_not_valid(tmp_path):
     async with served(model := Model(), tmp_path) as options:
         process = await start(*options, "--burst-s", 600, "--erasures", 100)

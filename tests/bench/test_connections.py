@@ -6,7 +6,7 @@ import time
 import pytest
 
 from efface.bench import connections
-from efface.bench.connections import TIMED_OUT, Call, Pool
+from efface.bench.connections import TIMED_OUT, Call, LeastBusyPool, Pool
 from efface.client.access import find_nodes
 
 CALLS = 40
@@ -40,17 +40,19 @@ async def is_frozen(reader, writer):
     await reader.read()
 
 
-async def outcomes(behaviours, route):
+async def outcomes(behaviours, route, kind=Pool, lanes=2):
     servers = [await asyncio.start_server(behaviour, "127.0.0.1") for behaviour in behaviours]
     urls = [f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}" for server in servers]
     settled = []
-    pool = Pool(
+    pool = kind(
         find_nodes(None, urls, "token", None), [route], lambda call, *reply: settled.append((call.request, *reply))
     )
-    keepers = pool.keep_connected([2] * len(urls))
+    keepers = pool.keep_connected([lanes] * len(urls))
     await asyncio.sleep(0.1)
     for number in range(CALLS):
         pool.send(Call(b"%02d\n" % number, 0, time.monotonic()))
+        while kind is LeastBusyPool and len(settled) < number:
+            await asyncio.sleep(0.001)
     while len(settled) < CALLS:
         await asyncio.sleep(0.01)
         pool.sweep()
@@ -71,3 +73,8 @@ async def test_a_node_that_hangs_up_or_only_accepts_connections_is_passed_over(m
 async def test_requests_that_no_node_answers_time_out(monkeypatch, behaviour):
     monkeypatch.setattr(connections, "TIME_OUT_S", 0.3)
     assert await outcomes([behaviour], [0]) == [(b"%02d\n" % n, TIMED_OUT, b"") for n in range(CALLS)]
+
+
+async def test_a_node_that_does_not_answer_gets_no_second_request_while_another_is_less_busy():
+    settled = await outcomes([answers, stays_silent], [0, 1], LeastBusyPool, lanes=8)
+    assert [status for _, status, _ in settled].count(200) >= CALLS - 1
