@@ -22,6 +22,8 @@ tests:
       - {series: 'efface_cluster_healthy{instance="n1"}', values: 0x90}
       - {series: 'efface_shards_lost{instance="n1"}', values: 1x90}
       - {series: 'efface_problems{instance="n1",name="disk_full"}', values: 1x90}
+      - {series: 'efface_node_slow{instance="n1",node="n2",reason="slow_disk"}', values: 0x89 1}
+      - {series: 'efface_node_slow{instance="n3",node="n2",reason="slow_disk"}', values: 0x89 1}
       - {series: 'efface_warnings{instance="n1",name="swap"}', values: 1x90}
       - {series: 'efface_corruption_total{instance="n1"}', values: 0x80 1x10}
       - {series: 'efface_disk_errors_total{instance="n1"}', values: 0x85 1x5}
@@ -36,7 +38,7 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 90m
-        exp_samples: [{value: 17}]
+        exp_samples: [{value: 18}]
 
   - name: a cluster that is wholly down is not silent
     interval: 1m

@@ -41,8 +41,12 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "A shard has no replica in sync up. Its erasures wait until one is back, or it is given up."}
+      - alert: EffaceNodeSlow
+        expr: max by (node, reason) (efface_node_slow) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} is far slower than the other nodes: {{ $labels.reason }}."}
       - alert: EffaceProblem
-        expr: efface_problems > 0
+        expr: efface_problems{name!~"slow_.*"} > 0
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has the problem {{ $labels.name }}. `efface status` says more."}

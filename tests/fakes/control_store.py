@@ -41,6 +41,7 @@ class MemoryControlStore:
     """One client. `trouble()` is the share of reads that are stale, of events lost, and of appends that time out.
 
     `later(delay_s, action)` must outlive this client, since a request does that has left it.
+    `distance_s()` is added to each way.
     """
 
     def __init__(
@@ -50,16 +51,17 @@ class MemoryControlStore:
         has_quorum: Callable[[], bool],
         trouble: Callable[[], float],
         later: Callable[[float, Callable[[], object]], object],
+        distance_s: Callable[[], float] = lambda: 0.0,
     ) -> None:
         self._entries, self._random = entries, rng
         self._has_quorum, self._trouble, self._later = has_quorum, trouble, later
-        self._seen = 0
+        self._distance_s, self._seen = distance_s, 0
 
     def _troubled(self) -> bool:
         return self._random.random() < self._trouble()
 
     async def _travel(self) -> None:
-        await asyncio.sleep(self._random.uniform(0.0002, 0.003))
+        await asyncio.sleep(self._random.uniform(0.0002, 0.003) + self._distance_s())
 
     async def _reach_quorum(self) -> None:
         await self._travel()

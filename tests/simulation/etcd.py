@@ -26,7 +26,12 @@ class Etcd:
     def client(self, node: str) -> MemoryControlStore:
         world = self.world
         return MemoryControlStore(
-            self.entries, world.random, lambda: self._has_quorum(node), lambda: self.trouble, world.later
+            self.entries,
+            world.random,
+            lambda: self._has_quorum(node),
+            lambda: self.trouble,
+            world.later,
+            lambda: world.wires.held_s(Address(node, "log"), OUTSIDE, 0) / 2,
         )
 
     def set_control(self, node: str, call: SetControl) -> bool:

@@ -13,7 +13,7 @@ from typing import Any
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address, Call
 from efface.base.tasks import attempt
-from tests.simulation import archive_faults, engine_faults
+from tests.simulation import archive_faults, engine_faults, slowness
 from tests.simulation.archive import places_of
 from tests.simulation.clients import Clients
 from tests.simulation.machine import Machine
@@ -48,6 +48,7 @@ class Faults:
             *(self.strike_a_minority, self.rotate_a_data_key),
             *(self.stick_a_process, self.refuse_dials, self.flap, self.nearly_fill_disks, self.lose_a_shard),
             *(self.run_out_of_memory, self.old_shards),
+            *(self.slow_disk, self.slow_link, self.starve),
         ]
         # Each schedule has its own few kinds, so that rare meetings of two are common in some.
         self._kinds = self._random.sample(kinds, self._random.choice((2, 4, 8, len(kinds))))
@@ -357,6 +358,24 @@ class Faults:
                 victims = [self._world.machines[name] for name in self._random.choice(weak).trusted]
                 await asyncio.gather(*(self._random.choice(losses)(victim) for victim in victims))
                 return
+
+    # Slowness
+
+    async def _sicken(self, machine: Machine, *names: str) -> None:
+        """Often for long enough that the node is found slow, and its roles pass on."""
+        self._world.note(f"{machine.name} has a {(name := self._random.choice(names))}")
+        with slowness.SICKNESSES[name](machine):
+            await asyncio.sleep(self._random.uniform(1, 16))
+        self._world.note(f"{machine.name}'s {name} ends")
+
+    async def slow_disk(self, machine: Machine) -> None:
+        await self._sicken(machine, "few_iops", "narrow_disk")
+
+    async def slow_link(self, machine: Machine) -> None:
+        await self._sicken(machine, "lossy_link", "late_link", "narrow_link", "flapping_link")
+
+    async def starve(self, machine: Machine) -> None:
+        await self._sicken(machine, "starved_cpu", "throttled_cpu")
 
     # Absence
 

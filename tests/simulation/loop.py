@@ -30,6 +30,7 @@ class Process:
         self.name = name
         self.dead = False
         self.pauses = 0
+        self.on_sync: Callable[[int], None] = lambda _: None  # is told of each sync, with its bytes
         self.held: list[_Handle] = []
         self.context = Context()
         self.context.run(_OWNER.set, self)
@@ -64,6 +65,7 @@ class VirtualLoop(asyncio.AbstractEventLoop):
         self._ready: deque[_Handle] = deque()
         self._timers: list[tuple[float, int, _Handle]] = []
         self._serials = count(1)
+        self._clock = Process("clock")
 
     def run(self, main: Coroutine[Any, Any, T], most_steps: int) -> T:
         asyncio._set_running_loop(self)
@@ -106,6 +108,11 @@ class VirtualLoop(asyncio.AbstractEventLoop):
 
     def start(self, process: Process, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         return self.create_task(work, context=process.context.copy())
+
+    def block(self, process: Process, seconds: float) -> None:
+        """The callback that is running ends, and the process's next one waits."""
+        process.pauses += 1
+        self.call_later(seconds, self.resume, process, context=self._clock.context)
 
     def resume(self, process: Process) -> None:
         process.pauses -= 1
@@ -153,3 +160,8 @@ class VirtualLoop(asyncio.AbstractEventLoop):
 
 def current() -> Process:
     return _OWNER.get()
+
+
+def note_sync(size: int) -> None:
+    if process := _OWNER.get(None):
+        process.on_sync(size)

@@ -40,7 +40,8 @@ from tests.simulation.archive import Mounted
 from tests.simulation.loop import Process
 from tests.simulation.network import Endpoint
 from tests.simulation.presence import SimulatedPresence
-from tests.simulation.storage import Databases, Drive
+from tests.simulation.sensors import SimulatedSensors
+from tests.simulation.storage import Databases, Drive, Throttle
 from tests.simulation.words import WORD
 
 if TYPE_CHECKING:
@@ -70,6 +71,8 @@ class Machine:
     def __init__(self, world: "World", config: NodeConfig) -> None:
         self.world, self.config, self.name = world, config, config.me.name
         self._random = random.Random(world.random.random())
+        self.throttle = Throttle(world.loop)
+        self.sensors = SimulatedSensors(world.loop, self.throttle)
         self.disk, self.databases = self.new_drive(), Databases()
         self.disk_is_current, self.standing = True, Standing()
         self.taken_out: list[tuple[int, Drive]] = []  # each with the position of the log just then
@@ -91,7 +94,9 @@ class Machine:
         self._presence = SimulatedPresence(self.host, [])
 
     def new_drive(self) -> Drive:
-        return Drive(self._random.getrandbits(32), max_delay_s=self.world.shape.disk_s)
+        drive = Drive(self._random.getrandbits(32), max_delay_s=self.world.shape.disk_s)
+        drive.throttle = self.throttle
+        return drive
 
     def swap_disk(self, image: tuple[Drive, Databases] | None = None) -> None:
         """For an old image, or an empty disk. The machine must be down."""
@@ -187,7 +192,7 @@ class Machine:
 
     def _endpoint(self, address: Address) -> Endpoint:
         process = Process("/".join(map(str, address)))
-        process.pauses = self.frozen
+        process.pauses, process.on_sync = self.frozen, self.throttle.sync
         self.ends[address] = Endpoint(self.world.wires, address, process)
         return self.ends[address]
 
@@ -195,7 +200,7 @@ class Machine:
         end, board = self._endpoint(address), SharedCounters(self._board, self.config.settings.workers, CELLS_BYTES)
         env = Environment(self.config, address, self._boot, end, self.disk, board, self._wall_ms, self.databases.open)
         self.envs[address], env.era, end.era, env.speaks = env, self.era, self.era.number, self.speaks
-        env.presence = self._presence
+        env.presence, env.sensors = self._presence, self.sensors
         self.world.keep(self.world.loop.start(end.process, self._supervise(env, end.process)))
 
     def _open_store(self, place: str) -> Any:

@@ -4,6 +4,7 @@ import asyncio
 import random
 import zlib
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
@@ -17,6 +18,35 @@ from tests.simulation.loop import Process, VirtualLoop
 
 Tap = Callable[[Address, Address, Call[Any]], float | None]  # sees each call, and may return a delay for it
 
+HEADER_BYTES = 100
+RESEND_S = 0.2  # TCP's first wait for a lost packet, which doubles with each further loss
+QUEUE_S = 2.0  # a link that is further behind than this drops what it is given
+
+
+@dataclass(eq=False)
+class SlowLink:
+    """One node's. As TCP does, it turns a loss into a delay, for that message and those behind it."""
+
+    node: str
+    delay_s: float
+    loss: float
+    bytes_per_s: float
+    _free_s: dict[bool, float] = field(default_factory=dict)  # outwards and inwards
+    _last_s: dict[tuple[Address, Address], float] = field(default_factory=dict)
+
+    def hold_s(self, sender: Address, to: Address, size: int, now_s: float, rng: random.Random) -> float:
+        is_outward = sender.node == self.node
+        if not is_outward and to.node != self.node:
+            return 0.0
+        due_s = max(self._free_s.get(is_outward, 0.0), now_s) + (HEADER_BYTES + size) / self.bytes_per_s
+        self._free_s[is_outward] = min(due_s, now_s + QUEUE_S)
+        if is_outward:
+            due_s, resend_s = due_s + self.delay_s, RESEND_S
+            while rng.random() < self.loss:
+                due_s, resend_s = due_s + resend_s, 2 * resend_s
+        self._last_s[sender, to] = due_s = max(due_s, self._last_s.get((sender, to), 0.0))
+        return due_s - now_s
+
 
 class Wires:
     def __init__(self, loop: VirtualLoop, rng: random.Random, latency_s: float, workers: int) -> None:
@@ -26,11 +56,16 @@ class Wires:
         self.unpowered: set[str] = set()
         self.cuts: list[Callable[[Address, Address], bool]] = []
         self.taps: list[Tap] = []
+        self.slow_links: list[SlowLink] = []
         self.loss = self.lateness = 0.0  # shares of the messages between nodes
         self.digest = 0  # of every call so far, with its time
 
     def is_cut(self, sender: Address, to: Address) -> bool:
         return sender.node != to.node and any(cut(sender, to) for cut in self.cuts)
+
+    def held_s(self, sender: Address, to: Address, size: int) -> float:
+        links = self.slow_links if sender.node != to.node else ()
+        return sum(link.hold_s(sender, to, size, self.loop.now_s, self._random) for link in links)
 
     def carry(self, sender: Address, to: Address, arrive: Callable[[], None], delay_s: float = 0.0) -> None:
         chance = self._random.random
@@ -117,8 +152,11 @@ class Endpoint:
                 reply.set_exception(wire.decode_failure(outcome, answered))
 
         def answer(outcome: int, answered: bytes) -> None:
-            wires.carry(to, self.me, partial(loop.call_soon, settle, outcome, answered, context=context))
+            held_s = wires.held_s(to, self.me, len(answered)) if wires.slow_links else 0.0
+            wires.carry(to, self.me, partial(loop.call_soon, settle, outcome, answered, context=context), held_s)
 
+        if wires.slow_links:
+            delay_s += wires.held_s(self.me, to, len(body))
         timer = loop.call_later(timeout_s, settle, wire.UNAVAILABLE, _TIMED_OUT, context=context)
         wires.carry(self.me, to, partial(wires.deliver, self.era, self.me, to, kind, body, answer), delay_s)
         return reply

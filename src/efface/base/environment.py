@@ -20,6 +20,7 @@ from efface.base.notices import Notices
 from efface.base.pace import Pace
 from efface.base.presence import Presence
 from efface.base.sealing import Sealer
+from efface.base.sensors import Sensors
 from efface.base.tasks import now_s
 from efface.base.versions import SPOKEN, Versions
 
@@ -42,6 +43,7 @@ class Environment:
     introduced: tuple[str, ...] = ()  # the voters as the etcd manager knows them, for a log that may be of any age
     keeps_ending: str = ""  # the process that has ended this node's last few boots early, if any
     is_short_of_memory: Callable[[], bool] = lambda: False
+    sensors: Sensors = field(default_factory=Sensors)
     presence: Presence = field(default_factory=Presence)
     # All processes of this boot of the node have it, and it is on no disk.
     boot_secret: bytes = field(default_factory=secrets.token_bytes, repr=False)

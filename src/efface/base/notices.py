@@ -8,7 +8,7 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from efface.base.net.rpc import Call, Network
-from efface.base.tasks import now_s
+from efface.base.tasks import Signal, now_s
 
 log = logging.getLogger(__name__)
 
@@ -29,6 +29,7 @@ class Checkup(Call[list[Notice]]):
     """From a node's coordinator to each of its processes."""
 
     unfit: tuple[str, ...]
+    slow: tuple[str, ...] = ()
 
 
 class Knock(Call[bool]):
@@ -42,7 +43,9 @@ class Notices:
         self._is_short_of_memory = is_short_of_memory
         self._standing: dict[str, Notice] = {}
         self._unfit: tuple[str, ...] = ()
+        self._slow: tuple[str, ...] = ()
         self._told_s = -math.inf
+        self.changed = Signal()  # when other nodes are unfit or slow than before
         net.handle(Checkup, self._checkup)
         net.handle(Knock, lambda _: True)
 
@@ -50,6 +53,11 @@ class Notices:
     def unfit(self) -> tuple[str, ...]:
         """The nodes that should hold no role while another can. It affects time, never safety."""
         return self._unfit if self._unfit and now_s() < self._told_s + BELIEVED_S else ()
+
+    @property
+    def slow(self) -> tuple[str, ...]:
+        """The nodes that work, but far more slowly than most. Nothing should wait for one if another will do."""
+        return self._slow if self._slow and now_s() < self._told_s + BELIEVED_S else ()
 
     def problem(self, name: str, text: str) -> None:
         self._post(Notice(name, text, True))
@@ -67,5 +75,7 @@ class Notices:
         self._standing[notice.name] = notice
 
     def _checkup(self, call: Checkup) -> list[Notice]:
-        self._unfit, self._told_s = call.unfit, now_s()
+        if (call.unfit, call.slow) != (self._unfit, self._slow):
+            self.changed.notify()
+        self._unfit, self._slow, self._told_s = call.unfit, call.slow, now_s()
         return [*self._standing.values(), *[MEMORY_FULL] * self._is_short_of_memory()]

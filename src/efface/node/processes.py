@@ -26,6 +26,7 @@ from efface.node import enrolment, roles, swap, wal_indexes
 from efface.node.busy import report_busy_share
 from efface.node.context import BOARD_BYTES, Context
 from efface.node.databases import Databases
+from efface.node.sensors import RealSensors
 from efface.node.trimming import trim_after_growth
 from efface.server import console
 from efface.server.http import server as http
@@ -59,6 +60,7 @@ async def run(context: Context) -> None:
         era=era,
         keeps_ending=context.keeps_ending,
         is_short_of_memory=Headroom().is_short,
+        sensors=RealSensors(config.data),
         presence=context.presence,
         boot_secret=context.boot_secret,
     )

@@ -106,7 +106,7 @@ async def run_coordinator(
 
     async def stats(_: Stats) -> dict[str, float]:
         found = dict(env.metrics) | inquiries.gauges() | {"efface_cluster_healthy": float(overseer.describe().healthy)}
-        found |= health.checkups.gauges() | lost.gauges()
+        found |= health.gauges() | lost.gauges()
         if used := await attempt(env.net.call(supervisor, Usage(), 1.5)):
             found["efface_node_cpu_seconds_total"] = used.cpu_s
             for kind, cpu_s in used.cpu_s_by_kind.items():

@@ -33,6 +33,12 @@ class CallBack(Call[Called]):
     processes: list[Address]
 
 
+def next_peers(state: ClusterState, me: str, passed_over: Container[str]) -> list[str]:
+    """The next few nodes in a ring, so that every node is asked by as few."""
+    names = [name for name, node in state.nodes.items() if node.state == "active" and node.started and name != me]
+    return sorted((name for name in names if name not in passed_over), key=lambda name: (name < me, name))[:PEERS]
+
+
 class CallBacks:
     def __init__(self, env: Environment, state: ClusterState, unfit: Callable[[], Container[str]]) -> None:
         self._env, self._state, self._unfit = env, state, unfit
@@ -48,14 +54,8 @@ class CallBacks:
     async def run(self) -> None:
         await every(PAUSE_S, self._ask)
 
-    def _peers(self) -> list[str]:
-        """The next few in a ring, so that every node is asked by as few."""
-        me, unfit = self._env.node, self._unfit()
-        names = [n for n, node in self._state.nodes.items() if node.state == "active" and node.started and n != me]
-        return sorted((name for name in names if name not in unfit), key=lambda name: (name < me, name))[:PEERS]
-
     async def _ask(self) -> None:
-        env, peers = self._env, self._peers()
+        env, peers = self._env, next_peers(self._state, self._env.node, self._unfit())
         ports = [process for process in env.processes if process.role != "serve"]
         call = CallBack([*ports, Address(env.node, "serve", ANY), Address(env.node, "supervisor")])
         timeout_s = (STUCK_TICKS + 2) * TICK_S

@@ -4,7 +4,6 @@ A sick node half works: a process is stuck, it cannot be dialled, or it gets no 
 show that, so it says so in them, and the others then treat it as if it were away.
 """
 
-import asyncio
 from collections.abc import Callable, Iterable
 
 from efface.base.environment import Environment
@@ -12,10 +11,11 @@ from efface.base.net.rpc import Address
 from efface.base.notices import SICK, Checkup, Notice
 from efface.base.probation import Probation
 from efface.base.room import room_on
-from efface.base.tasks import attempt, every, now_s, to_tick_s, together
+from efface.base.tasks import Signal, attempt, every, now_s, to_tick_s, together
 from efface.cluster.control.state import ClusterState
-from efface.placement.callback import STUCK_TICKS, TICK_S, CallBacks
+from efface.placement.callback import STUCK_TICKS, TICK_S, CallBacks, next_peers
 from efface.placement.full_disk import FullDisk
+from efface.placement.slowness.verdict import Slowness
 
 CHECKUP_S = 1.0
 ANSWER_S = 30.0
@@ -26,20 +26,29 @@ STARTING = Notice("starting", "it is starting", True)
 
 class Checkups:
     def __init__(
-        self, env: Environment, state: ClusterState, unfit: Callable[[], tuple[str, ...]], full_disk: FullDisk
+        self,
+        env: Environment,
+        state: ClusterState,
+        news: Callable[[], Checkup],
+        full_disk: FullDisk,
+        on_slowness: Callable[[], None],
     ) -> None:
-        self._env, self._state, self._unfit, self._full_disk = env, state, unfit, full_disk
+        """`news` gives what the processes are to be told. `on_slowness` is called when this node's verdict changes."""
+        self._env, self._state, self._news, self._full_disk = env, state, news, full_disk
+        self.has_news = Signal()
         processes = [Address(env.node, "supervisor"), *env.processes]
         self._told = {process: [STARTING] for process in processes}
         self._unanswered = dict.fromkeys(processes, 0)  # ticks; counting them keeps our own pause from blaming it
-        self._call_backs = CallBacks(env, state, unfit)
+        self._call_backs = CallBacks(env, state, lambda: news().unfit)
+        self.slowness = Slowness(env, lambda: next_peers(state, env.node, news().unfit + news().slow), on_slowness)
         self._probation = Probation()
         self._sickness = ""
         self._room, self._began_s = room_on(env.disk), now_s()
 
     async def run(self) -> None:
         asking = (self._keep_asking(process) for process in self._told)
-        await together(*asking, every(TICK_S, self._judge), self._call_backs.run(), self._full_disk.run())
+        parts = self._call_backs, self._full_disk, self.slowness
+        await together(*asking, every(TICK_S, self._judge), *(part.run() for part in parts))
 
     @property
     def notices(self) -> tuple[Notice, ...]:
@@ -53,6 +62,8 @@ class Checkups:
             found[SICK] = Notice(SICK, f"its {self._env.keeps_ending} process keeps ending; its log says why", True)
         elif self._probation.is_running:
             found[SICK] = Notice(SICK, self._sickness, True)
+        if slow := self.slowness.notice:
+            found[slow.name] = slow
         if self._room.spare_bytes <= 0:
             found[DISK_FULL.name] = DISK_FULL
         if closed := self._closed_shards():
@@ -60,7 +71,7 @@ class Checkups:
         return tuple(sorted(found.values()))
 
     def gauges(self) -> dict[str, float]:
-        return {
+        return self.slowness.gauges() | {
             f'{"efface_problems" if notice.is_problem else "efface_warnings"}{{name="{notice.name}"}}': 1.0
             for notice in self.notices
         }
@@ -73,11 +84,12 @@ class Checkups:
     async def _keep_asking(self, process: Address) -> None:
         while True:
             self._unanswered[process] = self._unanswered[process] or 1
-            told = await attempt(self._env.net.call(process, Checkup(self._unfit()), ANSWER_S))
+            told = await attempt(self._env.net.call(process, news := self._news(), ANSWER_S))
             if told is not None:
                 self._told[process], self._unanswered[process] = told, 0
             is_unsettled = any(notice.is_problem for notice in self._told[process])
-            await asyncio.sleep(to_tick_s(CHECKUP_S / 4 if is_unsettled else CHECKUP_S))
+            if told is None or news == self._news():
+                await self.has_news.wait(to_tick_s(CHECKUP_S / 4 if is_unsettled else CHECKUP_S))
 
     async def _judge(self) -> None:
         self._unanswered = {process: ticks and ticks + 1 for process, ticks in self._unanswered.items()}

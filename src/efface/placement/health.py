@@ -1,5 +1,6 @@
-"""Who is away or sick. Every node reports to the control nodes, and hears back what each of them sees."""
+"""Who is away, sick or slow. Every node reports to the control nodes, and hears back what each of them sees."""
 
+import asyncio
 import math
 import zlib
 from collections import Counter, defaultdict
@@ -9,7 +10,7 @@ import msgspec
 from msgspec import Struct
 
 from efface.base.net.rpc import Address, Call
-from efface.base.notices import MEMORY_FULL, SICK, Knock, Notice
+from efface.base.notices import MEMORY_FULL, SICK, Checkup, Knock, Notice
 from efface.base.room import too_many_short
 from efface.base.tasks import attempt_all, every, together
 from efface.cluster.control import commands as c
@@ -18,13 +19,16 @@ from efface.cluster.control.model import majority
 from efface.cluster.control.state import ClusterState
 from efface.placement.checkup import DISK_FULL, STARTING, Checkups
 from efface.placement.full_disk import FullDisk
+from efface.placement.slowness import verdict
 
 BEAT_S = 0.5
 AWAY_S = 3.0
 UNFIT_S = 6.0  # a busy node may be away for a moment, which is not worth a failover
 RELAPSE_S = 10.0  # a shorter break, as between two boots of a crash loop, does not start a sickness anew
 KNOCK_S = 2.0
+STILL_SLOW_S = 10.0  # without a word from a slow node, as when its link is down again
 NODES_AT_FULL_PACE = 125
+ETCD_MEMBERS = "etcd_members"  # a problem that any node may get from waiting for a slow one
 MUTE = Notice("mute", "it is up, but its coordinator process is stuck or cannot dial out", True)
 UNHEARD = Notice("unheard", "it has yet to report", True)
 
@@ -71,7 +75,9 @@ class Health:
         self._ticks = 0
         self._regained_s = math.inf  # how long ago this voter last found most voters silent
         full_disk = FullDisk(follower.env, follower.state, self._roomy)
-        self.checkups = Checkups(follower.env, follower.state, lambda: self.unfit, full_disk)
+        self.checkups = Checkups(follower.env, follower.state, self._news, full_disk, self._tell_of_slowness)
+        self._slow: dict[str, Notice] = {}
+        self._telling: asyncio.Task[object] | None = None
         self._mute: list[str] = []
         self._sick_s: dict[str, float] = {}
         self._ailments: dict[str, tuple[float, int]] = {}  # how long each has been sick, and the tick when it last was
@@ -94,7 +100,7 @@ class Health:
         nodes = defaultdict[str, set[str]](set)
         for node, some in self._all_said().items():
             for notice in some:
-                if notice.is_problem == problems:
+                if notice.is_problem == problems and not (self._slow and notice.name == ETCD_MEMBERS):
                     nodes[notice.text].add(node)
         return sorted(f"{', '.join(sorted(names))}: {text}" for text, names in nodes.items())
 
@@ -107,7 +113,21 @@ class Health:
         ]
 
     def _all_said(self) -> Mapping[str, Collection[Notice]]:
-        return self._said | {self._env.node: set(self.checkups.notices)}
+        slow = {node: {*self._said.get(node, ()), notice} for node, notice in self._slow.items()}
+        return self._said | slow | {self._env.node: set(self.checkups.notices)}
+
+    def gauges(self) -> dict[str, float]:
+        """Every node names the slow ones, whose own metrics may be out of reach."""
+        slow = {f'efface_node_slow{{node="{node}",reason="{why.name}"}}': 1.0 for node, why in self._slow.items()}
+        return self.checkups.gauges() | slow
+
+    def _news(self) -> Checkup:
+        return Checkup(self.unfit, self.slow)
+
+    @property
+    def slow(self) -> tuple[str, ...]:
+        """The nodes that nothing should wait for. They are not away, so they are never revoked for it."""
+        return tuple(self._slow) if len(self._slow) < majority(self._state.size) else ()
 
     @property
     def unfit(self) -> tuple[str, ...]:
@@ -157,11 +177,8 @@ class Health:
 
     @property
     def leader(self) -> str | None:
-        return (
-            next((name for name in self._state.usable_voters if name not in self.away_s), None)
-            if self.in_touch
-            else None
-        )
+        present = (name for name in self._state.usable_voters if name not in self.away_s)
+        return min(present, key=self.slow.__contains__, default=None) if self.in_touch else None
 
     @property
     def leads(self) -> bool:
@@ -179,7 +196,9 @@ class Health:
     def _heard(self, call: Heartbeat) -> View:
         self._unheard_s[call.node] = 0
         self._silent_s.pop(call.node, None)
-        self._notices[call.node] = call.notices
+        if call.notices != self._notices.get(call.node):
+            self._notices[call.node] = call.notices
+            self._find_slow()
         news = None if call.bulletin == self._bulletin.checksum else self._bulletin
         return View(self._silent_s, news, self.balanced_at)
 
@@ -199,6 +218,8 @@ class Health:
     def _notices_of(self, node: str) -> tuple[Notice, ...]:
         """Silence vouches for nothing: after a power cut, no node is taken to be well before it has said so."""
         if node in self._silent_s:
+            if self._silent_s[node] < STILL_SLOW_S and (slow := _slow_among(self._notices.get(node, ()))):
+                return slow
             return (MUTE,) if node in self._mute else ()
         is_expected = self._state.nodes[node].started and self._state.usable(node)
         return self._notices.get(node, (UNHEARD,) if is_expected else ())
@@ -255,3 +276,26 @@ class Health:
         kept = {node: one for node, one in self._ailments.items() if (self._ticks - one[1]) * BEAT_S < RELAPSE_S}
         self._ailments = kept | {node: (sick_s, self._ticks) for node, sick_s in self._sick_s.items()}
         self.away_s = self._sick_s | self.away_s
+        self._find_slow()
+
+    def _find_slow(self) -> None:
+        """A control node goes by what it has heard itself too, since clients wait for a slow node until it is known."""
+        heard = ((node, self._notices_of(node)) for node in self._unheard_s if node in self._state.nodes)
+        slow = {node: notice for node, some in (*self._said.items(), *heard) for notice in _slow_among(some)}
+        slow.pop(self._env.node, None)
+        if own := self.checkups.slowness.notice:
+            slow[self._env.node] = own
+        if slow != self._slow:
+            self._slow = dict(sorted(slow.items()))
+            self.checkups.has_news.notify()
+
+    def _tell_of_slowness(self) -> None:
+        """It does not wait for the next beat."""
+        env, beat = self._env, Heartbeat(self._env.node, self.checkups.notices)
+        calls = [env.net.call(Address(node, "coordinator"), beat, KNOCK_S) for node in self._state.control]
+        self._telling = asyncio.create_task(attempt_all(calls))
+        self._find_slow()
+
+
+def _slow_among(notices: Collection[Notice]) -> tuple[Notice, ...]:
+    return tuple(filter(notices.__contains__, verdict.NOTICES))

@@ -20,7 +20,7 @@ from efface.erasure.ledger import Ledger
 from efface.gate.witness import Announcer
 from efface.placement import balance, plan, voters
 from efface.placement.absences import AbsenceNotes
-from efface.placement.health import Health
+from efface.placement.health import ETCD_MEMBERS, Health
 from efface.placement.load import Meter, Survey
 
 log = logging.getLogger(__name__)
@@ -80,10 +80,13 @@ class Overseer:
         state, health, tls = self._state, self._health, self._env.settings.tls
         held = Counter(name for shard in state.shards for name in shard.trusted)
         wanted = Counter(name for shard in state.shards for name in shard.wanted)
+        sick = [*filter(health.is_sick, state.nodes), *health.slow]
+        # A slow node that hears nobody has only itself to blame.
+        away = health.away_s if health.in_touch or self._env.node not in health.slow else {}
         nodes = [
             s.Node(
                 name,
-                plan.shown_state(node, health.is_away(name), health.is_sick(name)),
+                plan.shown_state(node, name in away, name in sick),
                 node.member.url(tls),
                 node.member.zone,
                 name in state.control,
@@ -94,8 +97,7 @@ class Overseer:
             for name, node in state.nodes.items()
             if not plan.is_shut_out(state, name, health.away_s)
         ]
-        sick = list(filter(health.is_sick, state.nodes))
-        problems = health.notices(problems=True) + plan.problems(state, health.away_s, sick) + health.memory_problems()
+        problems = health.notices(problems=True) + plan.problems(state, away, sick) + health.memory_problems()
         if not health.in_touch or not self._follower.booted:
             problems.append(f"{self._env.node} is not in touch with a majority of the control nodes")
         elif not problems and state.bundle.shared and self._env.uptime_s() >= self._env.board.look_ends_s():
@@ -116,9 +118,9 @@ class Overseer:
             self._etcd_in_step = bool(await attempt(self._env.net.call(Address(me, "supervisor"), wanted, 2.0)))
         notices = self._env.notices
         if self._etcd_in_step or not self._follower.booted or me not in state.control:
-            notices.clear("etcd_members")
+            notices.clear(ETCD_MEMBERS)
         else:
-            notices.problem("etcd_members", "the members of etcd are changing")
+            notices.problem(ETCD_MEMBERS, "the members of etcd are changing")
 
     async def _oversee(self) -> None:
         state, settings, away = self._state, self._env.settings, self._health.away_s

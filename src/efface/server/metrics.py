@@ -78,6 +78,11 @@ HELP = {
     "efface_snapshot_items_loaded_total": "Items that this node's replicas took from a snapshot.",
     "efface_cluster_healthy": "1 if every shard answers with all its replicas in sync, and no node has a problem.",
     "efface_shards_lost": "Shards with no replica in sync that is up.",
+    "efface_node_slow": "1 for each node of the cluster that is far slower than the others, with the reason.",
+    "efface_disk_probe_seconds": "How long the node's disk last took to sync a page and read it back.",
+    "efface_round_trip_seconds": "The last round trip from the node to each of the peers that it probes.",
+    "efface_core_wait_ratio": "How long the node's processes have lately waited for a core, for each second of work.",
+    "efface_slowness_tests_total": "Tests of its disk, cores or link that the node has taken, for itself or a peer.",
     "efface_problems": "This node's problems, by name. Each makes the cluster unhealthy.",
     "efface_warnings": "This node's warnings, by name.",
 }

@@ -89,8 +89,12 @@ class NodeService(Access, Writing, Reading, Listing, Working, Backlog, Evidence,
         return s.Liveness(True, self.state.bundle.origin, self.env.board.beats_seen())
 
     def ready(self) -> bool:
-        """Whether it reaches a majority, and has loaded and caught up, so that the next node may be restarted."""
-        if self._stopping or not self._caught_up or not self.state.usable(self.env.node):
+        """Whether it reaches a majority, and has loaded and caught up, so that the next node may be restarted.
+
+        A node that is far slower than the others is not ready. Load alone makes none unready, or all would be at once.
+        """
+        me = self.env.node
+        if self._stopping or not self._caught_up or not self.state.usable(me) or me in self.env.notices.slow:
             return False
         is_loaded = self._serves_trusted_replicas() and not self.state.snapshots.restoring
         return is_loaded and self._round_succeeded_within(3 * READY_ROUND_S)

@@ -1,0 +1,70 @@
+"""Whether the node gets a core when it has work. Other programs may take the cores, or a quota may stop the node."""
+
+import asyncio
+from collections import deque
+from typing import NamedTuple
+
+from efface.base.notices import Notice
+from efface.base.sensors import Sensors, Totals
+from efface.base.tasks import every, now_s
+from efface.placement.slowness.resource import PROBE_S
+from efface.placement.slowness.stalls import Stalls
+
+DOUBTFUL_RATIO, DOUBTFUL_STALLS_S = 1.0, 0.05
+SPINS, SPIN_S, REST_S = 4, 0.01, 0.03  # a test is longer than a quota's period, and never holds the event loop for long
+
+
+class _Sample(NamedTuple):
+    at_s: float
+    totals: Totals
+    stalled_s: float
+
+
+class Cores:
+    notice = Notice("slow_cpu", "it is slow: its processes wait far longer for a core than other nodes' do", True)
+    good_result, heavy_load, times_peers_load = 2.0, 0.5, 0.8
+
+    def __init__(self, sensors: Sensors, stalls: Stalls) -> None:
+        self._sensors, self._stalls = sensors, stalls
+        self._samples = deque([self._sample()], maxlen=3)
+
+    async def run(self) -> None:
+        await every(PROBE_S, self._probe)
+
+    async def _probe(self) -> None:
+        self._samples.append(self._sample())
+
+    def _sample(self) -> _Sample:
+        return _Sample(now_s(), self._sensors.totals(), self._stalls.total_s)
+
+    @property
+    def rates(self) -> Totals:
+        """How much each of the node's totals has lately risen in a second."""
+        first, last = self._samples[0], self._samples[-1]
+        span_s = max(last.at_s - first.at_s, PROBE_S)
+        return Totals(*((now - then) / span_s for now, then in zip(last.totals, first.totals, strict=True)))
+
+    @property
+    def wait_ratio(self) -> float:
+        """How long the node has lately waited for each second of work."""
+        rates = self.rates
+        return rates.core_wait_s / max(rates.cpu_s, SPIN_S)
+
+    def is_doubtful(self) -> bool:
+        """The kernel counts no wait while a process, or the whole machine, is stopped."""
+        stalled_s = self._stalls.total_s - self._samples[0].stalled_s
+        return stalled_s > DOUBTFUL_STALLS_S or self.wait_ratio > DOUBTFUL_RATIO
+
+    async def test(self) -> float:
+        """The wait for each second of work. A rest that ends late for the process's own work is no wait."""
+        sensors, waited_s = self._sensors, 0.0
+        for _ in range(SPINS):
+            waited_s += sensors.spin(SPIN_S)
+            await asyncio.sleep(0)  # which sets the loop's clock
+            began_s, used_s = now_s(), sensors.process_cpu_s()
+            await asyncio.sleep(REST_S)
+            waited_s += max(0.0, now_s() - began_s - REST_S - (sensors.process_cpu_s() - used_s))
+        return waited_s / (SPINS * SPIN_S)
+
+    def load(self, totals: Totals) -> float:
+        return totals.cpu_s

@@ -1,0 +1,145 @@
+"""Whether the node's link is late, lossy or narrow, or drops out. Only what is late to every peer is its own doing."""
+
+import asyncio
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from msgspec import Struct
+
+from efface.base.environment import Environment
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import Address, Call
+from efface.base.notices import Notice
+from efface.base.sensors import Totals
+from efface.base.tasks import attempt, every, insist, now_s
+from efface.placement.slowness.resource import PROBE_S
+from efface.placement.slowness.stalls import LONG_S, Awake, Stalls
+
+LEAST_PEERS = 2  # with one, either end may be the slow one
+PROBE_PING_S, PING_S = 1.0, 5.0
+WORST_S = 0.75  # among lossy links, a longer round trip is only worse luck
+QUEUED_S = 0.02  # a narrow link delays a probe only a little, once the clients have left it
+OUTAGE_MEMORY_S = 4.0
+TEST_PINGS, TEST_S = 48, 0.2
+BALLAST_BYTES = 128 << 10  # there and back, a link of 10 Mbit/s needs 0.2 s for them
+BALLAST_TRIPS = 10  # that TCP may need for so many bytes, whatever the bandwidth
+
+
+class Pong(Struct, array_like=True):
+    awake: Awake
+    ballast: bytes
+
+
+class Ping(Call[Pong]):
+    is_test: bool = False
+    ballast: bytes = b""
+
+
+@dataclass
+class _Path:
+    """What the probes have shown of the way to one peer."""
+
+    probing: asyncio.Task[None] | None = None
+    asked_s: float = math.inf  # when the probe that is under way began
+    trip_s: float = 0.0
+    least_s: float = math.inf
+    outage_s: float = 0.0
+    outage_ended_s: float = -math.inf
+
+    @property
+    def recent_outage_s(self) -> float:
+        return self.outage_s if now_s() < self.outage_ended_s + OUTAGE_MEMORY_S else 0.0
+
+
+class Link:
+    notice = Notice("slow_network", "it is slow: its link to the other nodes is late, lossy or unsteady", True)
+    good_result, heavy_load, times_peers_load = 0.1, 8e6, 2.0
+
+    def __init__(self, env: Environment, stalls: Stalls, peers: Callable[[], list[str]]) -> None:
+        self._env, self._stalls, self._peers = env, stalls, peers
+        self._paths: dict[str, _Path] = {}
+        env.net.handle(Ping, self._pong)
+
+    async def run(self) -> None:
+        await every(PROBE_S, self._probe_all)
+
+    async def _probe_all(self) -> None:
+        before, self._paths = self._paths, {}
+        for peer in self._peers():
+            self._paths[peer] = path = before.pop(peer, None) or _Path()
+            if path.asked_s == math.inf:
+                path.asked_s, path.probing = now_s(), asyncio.create_task(self._probe(peer, path))
+        for path in before.values():
+            if path.probing:
+                path.probing.cancel()
+
+    async def _probe(self, peer: str, path: _Path) -> None:
+        pong = await insist(lambda: self._env.net.call(Address(peer, "coordinator"), Ping(), PROBE_PING_S), PROBE_S / 2)
+        path.trip_s, path.asked_s = now_s() - path.asked_s, math.inf
+        was_reached = path.least_s < math.inf
+        if was_reached and path.trip_s >= LONG_S and self._were_both_awake(pong, path.trip_s):
+            path.outage_s, path.outage_ended_s = path.trip_s, now_s()
+        path.least_s = min(path.least_s, path.trip_s)
+
+    def _pong(self, call: Ping) -> Pong:
+        if call.is_test:
+            self._stalls.be_alert()
+        return Pong(self._stalls.awake(), call.ballast)
+
+    def _were_both_awake(self, pong: Pong, trip_s: float) -> bool:
+        return pong.awake.covers(trip_s) and self._stalls.awake().covers(trip_s)
+
+    def trips_s(self) -> dict[str, float]:
+        return {peer: max(path.trip_s, now_s() - path.asked_s) for peer, path in self._paths.items()}
+
+    def is_doubtful(self) -> bool:
+        paths = self._paths.values()
+        is_late = any(path.trip_s > self.good_result or path.recent_outage_s for path in paths)
+        return is_late or all(path.trip_s > path.least_s + QUEUED_S for path in paths)
+
+    async def test(self) -> float:
+        """The seconds of the worst round trip to the best peer."""
+        return min(await self._worst_to_best_peer_s(), WORST_S)
+
+    async def _worst_to_best_peer_s(self) -> float:
+        if len(paths := dict(self._paths)) < LEAST_PEERS:
+            return min((path.trip_s for path in paths.values()), default=0.0)
+        outages_s = [path.recent_outage_s for path in paths.values()]
+        if any(outages_s) and (outage_s := min(map(max, outages_s, self.trips_s().values()))) >= LONG_S:
+            return outage_s
+        best = sorted(paths, key=self.trips_s().__getitem__)[:LEAST_PEERS]
+        tests = [asyncio.ensure_future(attempt(self._worst_trip_s(peer, paths[peer]))) for peer in best]
+        try:
+            results = []
+            for test in asyncio.as_completed(tests):
+                if (result := await test) is not None:
+                    if result <= self.good_result:
+                        return result
+                    results.append(result)
+        finally:
+            for unneeded in tests:
+                unneeded.cancel()
+        if len(results) < LEAST_PEERS:
+            raise Unavailable("too few peers answer")
+        return min(results)
+
+    async def _worst_trip_s(self, peer: str, path: _Path) -> float:
+        await self._trip_s(peer)  # from now on, the peer notices its short stalls
+        ends_s, worst_s = now_s() + TEST_S, 0.0
+        for _ in range(TEST_PINGS):
+            if (worst_s := max(worst_s, await self._trip_s(peer))) > self.good_result:
+                return worst_s
+            if now_s() > ends_s:
+                break
+        return max(worst_s, await self._trip_s(peer, bytes(BALLAST_BYTES)) - BALLAST_TRIPS * path.least_s)
+
+    async def _trip_s(self, peer: str, ballast: bytes = b"") -> float:
+        """It is zero if either end has stood still meanwhile."""
+        self._stalls.be_alert()
+        began_s = now_s()
+        pong = await self._env.net.call(Address(peer, "coordinator"), Ping(True, ballast), PING_S)
+        return trip_s if self._were_both_awake(pong, trip_s := now_s() - began_s) else 0.0
+
+    def load(self, totals: Totals) -> float:
+        return totals.sent_bytes

@@ -1,0 +1,164 @@
+"""The one place where a node is found slow. Every role, every router and `/readyz` act on this verdict.
+
+A node judges only itself, and only against peers that take the same test at the same time. So what slows them all
+blames nobody, and a slow node accuses no sound one. Without its load a slow node looks well, so only tests clear it.
+"""
+
+import asyncio
+import logging
+import statistics
+from collections.abc import Callable
+from typing import NoReturn
+
+from msgspec import Struct
+
+from efface.base.environment import Environment
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import Address, Call
+from efface.base.notices import Notice
+from efface.base.probation import Probation
+from efface.base.tasks import Signal, attempt, attempt_all, every, now_s, together
+from efface.placement.slowness.cores import Cores
+from efface.placement.slowness.disk import Disk
+from efface.placement.slowness.link import LEAST_PEERS, Link
+from efface.placement.slowness.resource import Resource
+from efface.placement.slowness.stalls import Stalls
+
+log = logging.getLogger(__name__)
+
+NOTICES = Disk.notice, Cores.notice, Link.notice
+LOOK_S = 0.25
+TIMES_THE_PEERS = 4
+LASTING_S = 0.8  # from the start of the first test that fails to the start of the last
+RETEST_S = 0.1
+LEAST_REST_S, LONGEST_REST_S = 0.25, 2.0  # after a doubt that has come to nothing
+WELL_S = 4.0  # for so long, and for its probation, a slow node must pass every test
+WELL_RETEST_S = 1.0
+PEERS_TEST_S = 5.0
+PEERS_BELIEVED_S = 10.0  # by a node that is slow already, so that it does not keep its peers busy
+
+
+class Result(Struct, array_like=True):
+    value: float
+    load: float  # what the node asked of the resource meanwhile, in a second
+
+
+class TakeTest(Call[Result]):
+    name: str  # of the resource's notice
+
+
+class Slowness:
+    def __init__(self, env: Environment, peers: Callable[[], list[str]], on_change: Callable[[], None]) -> None:
+        """`peers` gives a few nodes that are neither unfit nor slow."""
+        self._env, self._peers, self._on_change = env, peers, on_change
+        self._stalls = stalls = Stalls()
+        self._disk, self._cores, self._link = (
+            Disk(env.sensors, stalls),
+            Cores(env.sensors, stalls),
+            Link(env, stalls, peers),
+        )
+        resources: list[Resource] = [self._disk, self._cores, self._link]
+        self._resources = {resource.notice.name: resource for resource in resources}
+        self._doubts = {resource: Signal() for resource in resources}
+        self._tests: dict[Resource, asyncio.Task[Result | None]] = {}
+        self._usual: dict[Resource, tuple[float, Result]] = {}  # the peers' median, and when it was found
+        self._found: set[Notice] = set()
+        env.net.handle(TakeTest, lambda call: self._test(self._resources[call.name]))
+
+    @property
+    def notice(self) -> Notice | None:
+        return next(filter(self._found.__contains__, NOTICES), None)
+
+    def gauges(self) -> dict[str, float]:
+        trips = {f'efface_round_trip_seconds{{peer="{peer}"}}': s for peer, s in self._link.trips_s().items()}
+        return trips | {
+            "efface_disk_probe_seconds": self._disk.probe_s,
+            "efface_core_wait_ratio": self._cores.wait_ratio,
+        }
+
+    async def run(self) -> None:
+        self._stalls.start()
+        probing, judging = (resource.run() for resource in self._doubts), map(self._keep_judging, self._doubts)
+        await together(*probing, *judging, every(LOOK_S, self._raise_doubts))
+
+    async def _raise_doubts(self) -> None:
+        for resource, doubt in self._doubts.items():
+            if resource.is_doubtful() and len(self._peers()) >= LEAST_PEERS:
+                doubt.notify()
+
+    async def _keep_judging(self, resource: Resource) -> NoReturn:
+        probation, rest_s = Probation(), 0.0
+        while True:
+            rested_s = now_s()
+            await self._doubts[resource].wait()
+            rest_s = min(2 * rest_s, LONGEST_REST_S) if now_s() < rested_s + LONGEST_REST_S else 0.0
+            if await self._keeps_failing(resource):
+                self._declare(self._found | {resource.notice})
+                await self._until_well(resource, probation)
+                self._declare(self._found - {resource.notice})
+            else:
+                await asyncio.sleep(rest_s := max(rest_s, LEAST_REST_S))
+
+    async def _keeps_failing(self, resource: Resource) -> bool:
+        """The peers are spared the first test, which settles most doubts."""
+        first_s = last_s = now_s()
+        if not (own := await attempt(self._test(resource))) or own.value <= resource.good_result:
+            return False
+        while last_s < first_s + LASTING_S:
+            await asyncio.sleep(RETEST_S)
+            last_s = now_s()
+            own, usual = await attempt_all([self._test(resource), self._test_peers(resource)])
+            if not (own and usual and _stands_out(resource, own, usual)):
+                return False
+        return True
+
+    async def _until_well(self, resource: Resource, probation: Probation) -> None:
+        """With too few peers left, the cluster needs this node as it is."""
+        failed_s = now_s()
+        probation.lapse()
+        while probation.is_running and len(self._peers()) >= LEAST_PEERS:
+            await asyncio.sleep(WELL_RETEST_S)
+            began_s = now_s()
+            if not await attempt(self._passes_again(resource)):
+                failed_s = now_s()
+            probation.note(is_well=began_s >= failed_s + WELL_S)
+        probation.end()
+
+    async def _passes_again(self, resource: Resource) -> bool:
+        if (own := await self._test(resource)).value <= resource.good_result:
+            return True
+        found_s, usual = self._usual[resource]
+        if now_s() > found_s + PEERS_BELIEVED_S:
+            usual = await self._test_peers(resource)
+        return not _stands_out(resource, own, usual)
+
+    async def _test(self, resource: Resource) -> Result:
+        """All who ask during a test share it."""
+        if resource not in self._tests or self._tests[resource].done():
+            self._tests[resource] = asyncio.create_task(attempt(self._measure(resource)))
+        if (result := await asyncio.shield(self._tests[resource])) is None:
+            raise Unavailable("the test has shown nothing")
+        return result
+
+    async def _measure(self, resource: Resource) -> Result:
+        self._env.metrics[f'efface_slowness_tests_total{{reason="{resource.notice.name}"}}'] += 1
+        return Result(await resource.test(), resource.load(self._cores.rates))
+
+    async def _test_peers(self, resource: Resource) -> Result:
+        call = TakeTest(resource.notice.name)
+        asked = (self._env.net.call(Address(peer, "coordinator"), call, PEERS_TEST_S) for peer in self._peers())
+        if not (results := [result for result in await attempt_all(asked) if result]):
+            raise Unavailable("no peer has taken the test")
+        values, loads = [each.value for each in results], [each.load for each in results]
+        self._usual[resource] = now_s(), Result(statistics.median_high(values), statistics.median_low(loads))
+        return self._usual[resource][1]
+
+    def _declare(self, found: set[Notice]) -> None:
+        self._found = found
+        log.warning("%s", self.notice.text if self.notice else "it is no longer slow")
+        self._on_change()
+
+
+def _stands_out(resource: Resource, own: Result, usual: Result) -> bool:
+    is_overloaded = own.load >= max(resource.heavy_load, resource.times_peers_load * usual.load)
+    return not is_overloaded and own.value > max(resource.good_result, TIMES_THE_PEERS * usual.value)
