@@ -141,6 +141,17 @@ async def test_filters_hidden_rows_and_common_words_add_little_work(node, rng):
     assert work_of() < 1.5 * plain
 
 
+async def test_a_part_that_has_grown_huge_merges_the_runs_that_were_full(node, rng, monkeypatch):
+    monkeypatch.setattr(postings, "_FULL_EFFORT", 1 << 14)
+    monkeypatch.setattr(postings, "_HUGE_ROWS", 3500)
+    model = Model(node, rng)
+    await node.load([model.draw(number) for number in range(1000)], 50)
+    before = len(node.index._parts[0].postings.runs)
+    await node.load([model.draw(number) for number in range(1000, 1400)], 50)
+    assert len(node.index._parts[0].postings.runs) < before
+    model.check()
+
+
 async def test_a_brief_search_gives_up_on_a_filter_with_much_to_read(node, monkeypatch):
     await node.load([record(str(n), ("word", [1, 0]), meta={"n": n}) for n in range(2000)])
     monkeypatch.setattr(reader, "_BRIEF_POSTINGS", 20_000)

@@ -123,6 +123,20 @@ async def test_hidden_rows_and_filters_do_not_starve_the_result(node, rng):
     assert node.recall(vectors, queries, numbers % 10 == 0) >= 0.95
 
 
+@pytest.mark.parametrize("in_order", [True, False])
+async def test_a_filter_that_ignores_the_topics_costs_only_a_deeper_search(node, rng, in_order):
+    vectors, queries = clustered(rng, 40_000, 64, noise=0.5), clustered(rng, 100, 64, noise=0.5)
+    items = [record(str(n), ("", vector), meta={"status": n % 5}) for n, vector in enumerate(vectors)]
+    await node.load(items)
+    if not in_order:  # rows are used again, so a run's documents no longer have rows that follow each other
+        node.hide(*range(0, len(items), 7))
+        await node.index.purge()
+        await node.load(items[::7][::-1])
+    assert node.recall(vectors, queries, np.arange(len(vectors)) % 5 == 3, meta={"status": 3}) >= 0.95
+    assert node.reader.work.scanned / len(queries) < 8000
+    assert {int(id) % 5 for id in node.ids(queries[0], k=1000, meta={"status": 3})} == {3}
+
+
 async def test_rows_past_the_budget_come_from_disk(make_node, rng):
     node = make_node(memory_mb=1)
     vectors, queries = clustered(rng, 12_000, 128), clustered(rng, 50, 128)

@@ -19,6 +19,8 @@ from efface.engine.index.runs import OpenRun, Run, as_flags, described, hidden_i
 T = TypeVar("T")
 
 _FULL_EFFORT, _FULL_DOCUMENTS = 1 << 19, 16_000  # Never merged again, which bounds what erasing one row rewrites.
+# A search looks each word up in each run. In a part of so many rows, a purge has much else to read anyway.
+_HUGE_ROWS, _HUGE_EFFORT, _HUGE_DOCUMENTS = 400_000, 5 << 19, 32_000
 _MOST_OPEN_POSTINGS = lib.OPEN_POSTINGS  # Every search of words reads them all.
 _INLINE_EFFORT = 1 << 15  # smaller merges are cheaper than a hand-over to a thread
 _ON_LOOP_EFFORT = 4 * _INLINE_EFFORT
@@ -40,6 +42,7 @@ class Postings:
         self.sorts_later = False  # only during a start, when nothing reads or purges the runs
         self._unsorted: list[OpenRun] = []  # full, and left to a thread. No reader finds them
         self._tiers: dict[int, list[Run]] = {}  # the runs that wait for others of their size
+        self._is_huge = False
         self._homes = array("I")  # of each row: the place of its run in `_places` << 16 | its document
         self._places = array("Q")  # where each run lies, or 0
 
@@ -105,18 +108,26 @@ class Postings:
         """Four of a size, or as many as make a full one."""
         for _, waiting in sorted(self._tiers.items()):
             for end in range(2, len(waiting) + 1):
-                if end == lib.RUNS_A_MERGE or _is_full(waiting[:end]):
+                if end == lib.RUNS_A_MERGE or self._is_full(waiting[:end]):
                     return waiting[:end]
         return []
 
     @property
     def needs_merge(self) -> bool:
-        return bool(self._unsorted or self._mergeable())
+        return bool(self._unsorted or self._has_grown_huge or self._mergeable())
+
+    @property
+    def _has_grown_huge(self) -> bool:
+        return not self._is_huge and self._rows.taken >= _HUGE_ROWS
 
     async def merge(self, run: OnThread, publish: Callable[[], None]) -> None:
         if self._unsorted:
             await self.sort_waiting(run)
             publish()
+        if self._has_grown_huge:  # here, since no thread has any of the runs now
+            self._is_huge, self._tiers = True, {}
+            for each in self.runs:
+                self._offer(each)
         if some := self._mergeable():
             await self._rewrite(some, run, publish, _ON_LOOP_EFFORT)
             publish()
@@ -152,6 +163,14 @@ class Postings:
             is_hidden_since = as_flags(hidden_in(self._arena, old), old.documents) > as_flags(before, old.documents)
             self.switch(u32(rows := rows_of(self._arena, old)[is_hidden_since]), len(rows), True)
 
+    def _is_full(self, runs: list[Run]) -> bool:
+        effort, documents = (_HUGE_EFFORT, _HUGE_DOCUMENTS) if self._is_huge else (_FULL_EFFORT, _FULL_DOCUMENTS)
+        return _effort(runs) >= effort or sum([run.documents for run in runs]) >= documents
+
+    def _offer(self, run: Run) -> None:
+        if not self._is_full([run]):
+            self._tiers.setdefault(_tier(run), []).append(run)
+
     def _withdraw(self, run: Run) -> None:
         if run in (waiting := self._tiers.get(_tier(run), [])):
             waiting.remove(run)
@@ -164,8 +183,7 @@ class Postings:
                 first, first + new.documents, dtype=np.uint32
             )
             self.runs[new] = new.packed()
-            if not _is_full([new]):
-                self._tiers.setdefault(_tier(new), []).append(new)
+            self._offer(new)
         else:
             self._blocks.free(new.at)
         for old in olds:
@@ -184,10 +202,6 @@ class Postings:
 
 def _effort(runs: list[Run]) -> int:
     return sum([run.effort for run in runs])
-
-
-def _is_full(runs: list[Run]) -> bool:
-    return _effort(runs) >= _FULL_EFFORT or sum([run.documents for run in runs]) >= _FULL_DOCUMENTS
 
 
 def _tier(run: Run) -> int:

@@ -22,7 +22,7 @@ from efface.engine.index.arena import ANY_TENANT, GENERATION, LIVE, ROOT, SWAPS,
 from efface.engine.index.batch import ANY_KIND, RECORD
 from efface.engine.index.filters import ANY_BUDGET, kinds_of, packed_filter
 from efface.engine.index.hits import BEFORE_META, encode_reply, with_meta
-from efface.engine.index.kernel import SIGNS, Array, Pointer, ffi, lib, u8, u16
+from efface.engine.index.kernel import SIGNS, Array, Pointer, ffi, lib, u8, u16, u64
 from efface.engine.index.merging import merge, page_of
 from efface.engine.index.on_disk import Chunks, DiskRows, Row
 from efface.engine.index.payloads import ON_DISK
@@ -39,12 +39,12 @@ _TRIES_BETWEEN_SWAPS = 100  # The writer may be paused in one.
 _REPLY_BYTES = 1 << 20
 _USUAL_CANDIDATES = 100  # The rule is calibrated for this many. Asking for more buys more effort.
 _ROWS_A_HIT = 16
-_LEAST_THINNED_ROWS = 4096  # Thinned out, a query's neighbours lie farther from its centroids.
+_LEAST_ASTRAY_ROWS = 4096  # Where a query's own lists are thinned out, its neighbours may be in any other.
 _FEW_TERMS = 32
 _BRIEF_PAIRS, _ROWS_A_PAIR = 2_000_000, 64  # of a term and some rows, or of two terms, if there are more than a few
 _BRIEF_POSTINGS = 6_000_000  # about four milliseconds
 
-_REQUEST, _SOURCE = struct.Struct("10If2If2I"), struct.Struct("7Q2I")  # as in native/api.h
+_REQUEST, _SOURCE = struct.Struct("10If2If2If2I"), struct.Struct("7Q2I")  # as in native/api.h
 _ALL_WORDS, _COLLAPSE, _WITH_META = map(int, (lib.ALL_WORDS, lib.COLLAPSE, lib.WITH_META))
 _SKIPPED = bytes(_REQUEST.size)
 _PART_BYTES = ffi.sizeof("Part")
@@ -83,7 +83,10 @@ class IndexReader:
         self._arena = arena = Arena(arena_fd)
         self._pin = arena.pin_word(slot, thread)
         self._work, self._replies = ffi.new("Work *"), ffi.new("char[]", _REPLY_BYTES)
-        self._marks, self._postings_read = u8(np.empty(MOST_ROWS, np.uint8)), 0  # most of it is never touched
+        self._marks, self._postings_read = (
+            u64(np.empty(MOST_ROWS // 64 + 1, np.uint64)),
+            0,
+        )  # most of it is never touched
         self._written = ffi.buffer(self._replies)
         shared = {"arena": arena.base, "signs": SIGNS, "pin": arena.word_pointer + self._pin, "seed": arena.seed}
         self._reader = ffi.new("Reader *", {**shared, "work": self._work, "marks": self._marks})
@@ -436,9 +439,10 @@ def _head(
     # The rule goes farther by itself for a lower last winner, so a deep search needs only a low floor.
     share = 1.5 * effort if candidates > _USUAL_CANDIDATES else 0.6 * effort if effort > 1 else 0.25
     usual = share, rows, effort > 1 or bool(flags & _COLLAPSE)
-    thinned = 1.5 * max(effort, 1), max(_LEAST_THINNED_ROWS, _ROWS_A_HIT * depth), True
+    thinned = max(share, 0.6), 2 * rows, True
+    astray = 1.5 * max(effort, 1), max(_LEAST_ASTRAY_ROWS, _ROWS_A_HIT * depth), True
     sizes = source_bytes // _SOURCE.size, vector_bytes, text_bytes, statistics_bytes, filter_bytes
-    return _REQUEST.pack(*sizes, offset, k, depth, flags, kinds, *usual, *thinned)
+    return _REQUEST.pack(*sizes, offset, k, depth, flags, kinds, *usual, *thinned, *astray)
 
 
 def _found(found: Pointer, count: int) -> Array:

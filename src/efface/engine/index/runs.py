@@ -111,7 +111,7 @@ def as_flags(bits: bytes, documents: int) -> Array:
 
 
 def rows_of(arena: Arena, run: Run | OpenRun) -> Array:
-    return arena.array(run.at + 16 * blocks_of(run.most_documents), 2 * run.documents, np.uint32)[::2]
+    return arena.array(run.at + 16 * blocks_of(run.most_documents), run.documents, np.uint32)
 
 
 def rewrite(blocks: Blocks, olds: list[Run], gone: list[bytes], is_large_part: bool) -> Run:

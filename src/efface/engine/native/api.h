@@ -19,7 +19,6 @@ typedef struct { uint64_t key[2], place; uint32_t next; uint16_t words, chunk; }
 /* A posting is a document << 16 | a count << 8 | a length code; runs.h and index/values.py have the layout. While
    `terms` is OPEN, only `filled` documents are there yet, and each posting counts one word and has a hash. */
 typedef struct { Offset at, values_at; uint32_t values, holders, width, documents, filled, postings, terms, room; } Run;
-typedef struct { uint32_t row, tie; } Document;
 typedef struct { const struct Counts *column; const uint32_t *from; size_t count; } Postings;
 /* Its tags follow it. It is met by a value in the range, by lacking all the first `negated` tags, or by any other. */
 typedef struct { uint32_t tags, negated; char low[52], high[52]; } Condition;
@@ -38,7 +37,7 @@ typedef struct { Offset next, root; uint64_t swaps, generation, live, words, has
 typedef struct { float share; uint32_t rows, any_group; } Effort; /* at least share * usual_rows, and `rows` */
 typedef struct {
     uint32_t sources, vector_bytes, text_bytes, statistics_bytes, filter_bytes, skipped, k, depth, flags, kinds;
-    Effort usual, thinned;
+    Effort usual, thinned, astray;
 } Request;
 /* If it fixes a part as it was at one moment, `allowed` has a byte for each of `rows` rows, of which `count` share a
    bit with the request's `kinds`. BM25's statistics are then of the `live` rows that are `counted`, and `words`. */
@@ -60,7 +59,7 @@ typedef struct { uint64_t hash, holders; float bound; } Weight;
 typedef struct {
     float turned[MAX_DIM];
     int32_t scores[MAX_DOCS], sums[MAX_DOCS], ranks[MAX_LISTS], estimates[MAX_CANDIDATES];
-    uint32_t touched[MAX_DOCS], made[OPEN_POSTINGS], later[MAX_TERMS], few[MAX_FEW];
+    uint32_t touched[65552], made[OPEN_POSTINGS], later[MAX_TERMS], few[MAX_FEW];
     uint64_t candidates[MAX_CANDIDATES], ids[2000], passing[1024];
     Postings of[MAX_TERMS];
     Lanes route[2048], queue[QUEUE_BLOCKS];
@@ -74,9 +73,9 @@ typedef struct {
 } Work;
 
 /* Offsets that were read from the arena are trusted only while `*pin` is still `mine`. A search gives up once it has
-   done the work of `budget` postings. `marks` has room for a byte for each row of a part. */
+   done the work of `budget` postings. `marks` has room for a bit for each row of a part, and 64 more. */
 typedef struct { const char *arena; const float *signs; const uint64_t *pin; uint64_t mine, seed, scanned, rescored;
-                 int64_t budget; Work *work; uint8_t *marks; } Reader;
+                 int64_t budget; Work *work; uint64_t *marks; } Reader;
 
 /* For an inspection: a row may be named if it is live or excused. */
 typedef struct { const uint8_t *live, *excused; uint32_t rows; } Known;

@@ -2,13 +2,12 @@
 #include "kernel.h"
 
 #if defined(__AVX512VNNI__)
-#include <immintrin.h>
 #define WIDE 16
 #define SHIFT_LATER 1
 #define DOT4(sums, bytes, four) (Ints) _mm512_dpbusd_epi32((__m512i)(sums), (__m512i)(bytes), _mm512_set1_epi32(four))
 #define BITS_OF(flags) _mm512_movepi32_mask((__m512i)(flags))
+#define BETWEEN(some, low, above) _mm512_cmplt_epu32_mask((__m512i)(some - low), _mm512_set1_epi32(above - low))
 #elif defined(__AVX2__)
-#include <immintrin.h>
 #define WIDE 8
 #define SHIFT_LATER 0
 #define PAIRS(bytes, four) _mm256_maddubs_epi16((__m256i)(bytes), _mm256_set1_epi32(four))
@@ -21,6 +20,9 @@
 #define DOT4(sums, bytes, four)                                                                                        \
     sums + NTH(bytes, four, 0) + NTH(bytes, four, 1) + NTH(bytes, four, 2) + NTH(bytes, four, 3)
 #define BITS_OF(flags) (((flags)[0] & 1) | ((flags)[1] & 2) | ((flags)[2] & 4) | ((flags)[3] & 8))
+#endif
+#ifndef BETWEEN
+#define BETWEEN(some, low, above) BITS_OF((some >= low) & (some < above))
 #endif
 typedef int32_t Ints __attribute__((vector_size(4 * WIDE), aligned(4), may_alias));
 typedef float Floats __attribute__((vector_size(4 * WIDE)));
@@ -255,15 +257,20 @@ void score_rows(const char *arena, const Offset *rows, uint32_t count, uint32_t 
     }
 }
 
-/* `count` is a multiple of LANES. */
+/* `count` is a multiple of LANES. It may read 48 values past those, and write 16 places past those that it finds. */
 uint32_t places_between(const int32_t *values, size_t count, int32_t low, int32_t above, uint32_t *places) {
     uint32_t found = 0;
-    for (size_t start = 0; start < count; start += 64) {
+    for (size_t start = 0; start < count && low < above; start += 64) {
         uint64_t mask = 0;
-        for (size_t i = 0; i < MIN(64, count - start); i += WIDE) {
-            Ints some = *(const Ints *)(values + start + i);
-            mask |= (uint64_t)BITS_OF((some >= low) & (some < above)) << i;
+        FOR(i, 64 / WIDE) mask |= (uint64_t)BETWEEN(((const Ints *)(values + start))[i], low, above) << i * WIDE;
+        mask &= ~0ull >> (64 - MIN(64, count - start));
+#if WIDE == 16
+        Ints each = (Ints){0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15} + (int32_t)start;
+        FOR(i, mask ? 4 : 0) {
+            *(Ints *)(places + found) = (Ints)_mm512_maskz_compress_epi32(mask, (__m512i)each);
+            found += __builtin_popcount((uint16_t)mask), mask >>= 16, each += 16;
         }
+#endif
         for (; mask; mask &= mask - 1) places[found++] = start + __builtin_ctzll(mask);
     }
     return found;

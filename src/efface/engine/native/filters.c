@@ -65,7 +65,7 @@ size_t pass_filter(Reader *reader, const View *view, const Run *run) {
     uint64_t marks[MAX_DOCS / 64], *passing = work->passing, blocks = (run->filled + 63) / 64, count = run->filled;
     const uint64_t *hidden = hidden_of(reader->arena, run), *continuing = continuing_of(reader->arena, run);
     const char *at = view->filter;
-    FOR(b, blocks) passing[b] = ~0ull >> (64 - MIN(64, run->filled - 64 * b)) & ~continuing[b];
+    FOR(b, blocks) passing[b] = ~0ull >> (64 - MIN(64, run->filled - 64 * b));
     for (Condition asked; count && at < view->filter + view->filter_bytes; at += sizeof asked + 16 * asked.tags) {
         memcpy(&asked, at, sizeof asked), memset(marks, 0, 8 * blocks);
         if (*asked.high) mark_range(reader, run, &asked, marks);
@@ -78,37 +78,41 @@ size_t pass_filter(Reader *reader, const View *view, const Run *run) {
     unsigned __int128 sum = 0;
     FOR(b, blocks *= count > 0) {
         uint64_t others = LOAD(continuing[b]);
-        sum = (sum >> 64) + ((unsigned __int128)passing[b] << 1) + others;
-        passing[b] |= others & ~(uint64_t)sum, marks[b] = view->source.counted ? ~0ull : ~hidden[b];
+        sum = (sum >> 64) + ((unsigned __int128)(passing[b] &= ~others) << 1) + others;
+        passing[b] |= others & ~(uint64_t)sum, marks[b] = view->source.counted || !view->only_live ? ~0ull : ~hidden[b];
     }
     for (size_t t = 0; (count = keep_marked(passing, marks, blocks)) && view->all_words && t < work->terms; t++)
         mark_term(reader, run, work->weights[t].hash, memset(marks, 0, 8 * blocks));
     return count;
 }
 
-/* Gives the view a byte for each row that says whether it passes, unless at most `room` do: `few` then lists those. */
+/* Marks those of 64 documents' rows whose bits are set. Rows that were written together follow each other. */
+INLINE void mark_rows(uint64_t *marks, const uint32_t *own, uint64_t bits, size_t rows) {
+    uint32_t first = LOAD(*own), gaps = first + 64ull > rows;
+    for (uint32_t i = 0; i < 64; i++) gaps |= own[i] - first - i;
+    if (!gaps) marks[first / 64] |= bits << first % 64, marks[first / 64 + 1] |= bits >> 1 >> (63 - first % 64);
+    EACH_BIT(d, 0, gaps ? bits : 0) first = LOAD(own[d]), set_bit(marks, MIN(first, rows), 1);
+}
+
+/* Gives the view a bit for each row that says whether it passes, unless at most `room` do: `few` then lists those. */
 static void filter_rows(Reader *reader, View *view, uint32_t *few, size_t room) {
-    const uint8_t *allowed = view->source.allowed;
-    uint8_t *marks = reader->marks;
+    uint64_t *marks = reader->marks, *passing = reader->work->passing;
     size_t count = 0, listed = 0, rows = view->source.rows;
     for (size_t r = 0; r < view->source.run_count && reader->budget > 0; r++) {
         Run run = run_at(reader, view->source.runs + r * sizeof run);
-        const Document *documents = documents_of(reader->arena, &run);
-        size_t passed = pass_filter(reader, view, &run), found = 0;
-        uint32_t *numbers = reader->work->touched;
+        size_t passed = pass_filter(reader, view, &run);
         if (count <= room && count + passed > room) {
-            memset(marks, 0, rows);
-            FOR(i, listed) marks[few[i]] = allowed[few[i]];
+            memset(marks, 0, rows / 8 + 8);
+            FOR(i, listed) set_bit(marks, few[i], 1);
         }
-        count += passed, reader->budget -= 2 * passed;
-        FOR(b, passed ? (run.filled + 63) / 64 : 0) EACH_BIT(d, b, reader->work->passing[b]) numbers[found++] = d;
-        FOR(i, found) {
-            uint32_t row = LOAD(documents[numbers[i]].row);
-            if (count > room && row < rows) marks[row] = allowed[row];
-            else if (count <= room && is_allowed(view, row)) few[listed++] = row;
+        count += passed, reader->budget -= passed;
+        FOR(b, passed ? (run.filled + 63) / 64 : 0) {
+            const uint32_t *own = rows_of(reader->arena, &run) + 64 * b;
+            if (count > room && passing[b]) mark_rows(marks, own, passing[b], rows);
+            EACH_BIT(d, 0, count > room ? 0 : passing[b]) listed += is_allowed(view, few[listed] = LOAD(own[d]));
         }
     }
-    if (count > room) view->source.allowed = marks, view->source.count = count;
+    if (count > room) view->marks = (uint8_t *)marks, view->source.count = count;
     else view->few = few, view->source.count = listed;
 }
 
@@ -121,6 +125,6 @@ void filter_for_scan(Reader *reader, View *view, uint32_t least_rows) {
 
 /* For the writer: lists the live rows that meet a filter, and returns how many. There must be room for all. */
 uint32_t passing_rows(Reader *reader, const Source *source, const char *filter, uint32_t bytes, uint32_t *rows) {
-    View view = {.source = *source, .kinds = 0xFF, .filter = filter, .filter_bytes = bytes};
+    View view = {.source = *source, .kinds = 0xFF, .only_live = true, .filter = filter, .filter_bytes = bytes};
     return filter_rows(reader, &view, rows, UINT32_MAX), view.source.count;
 }

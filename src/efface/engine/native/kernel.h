@@ -31,8 +31,10 @@ typedef struct {
     Part part;
     Source source;
     const char *filter;
-    const uint32_t *few; /* if it lists the rows that pass, nothing is scanned */
+    const uint8_t *marks; /* if there is a filter, a bit for each row that passes it */
+    const uint32_t *few;  /* if it lists the rows that pass, nothing is scanned */
     uint64_t runs, number, filter_bytes, kinds, thinned, only_live, all_words;
+    float share; /* of its rows are allowed, at most */
 } View;
 
 INLINE uint32_t padded(uint32_t dim) { return (MAX(dim, 1) + 31) / 32 * 32; }
@@ -44,7 +46,8 @@ INLINE uint32_t tie_of(const Row *row) { return id_of(row); }
 INLINE int64_t rank_of(int32_t score, uint32_t tie) { return score * ((int64_t)1 << 32) + tie; }
 INLINE int64_t bar(const Best *best) { return best->count < best->room ? INT64_MIN : best->found[0].rank; }
 INLINE bool is_allowed(const View *view, uint32_t row) {
-    return row < view->source.rows && view->source.allowed[row] & view->kinds;
+    return row < view->source.rows && view->source.allowed[row] & view->kinds &&
+           (!view->marks || view->marks[row / 8] >> row % 8 & 1);
 }
 INLINE bool is_known(const Known *known, uint32_t row) {
     return row < known->rows && (known->live[row] || known->excused[row]);

@@ -21,7 +21,7 @@ void append_words(char *arena, Run *run, const char *text, const char *tags, con
         FOR(tag, chunk ? 0 : *tag_counts++) hashes[end++] = tag_hash(tags, seed), tags += 16;
         uint32_t *postings = postings_of(arena, run), posting = d << 16 | 1 << 8 | lengths_of(arena, run)[d];
         for (text++; start < end; start++) postings[start] = posting;
-        documents_of(arena, run)[d] = (Document){numbers[i], tie_of(row)}, homes[numbers[i]] = place << 16 | d;
+        rows_of(arena, run)[d] = numbers[i], ties_of(arena, run)[d] = tie_of(row), homes[numbers[i]] = place << 16 | d;
         set_bit(continuing_of(arena, run), d, chunk > 0), set_bit(hidden_of(arena, run), d, 1);
     }
     __atomic_store_n(&run->postings, end, __ATOMIC_RELEASE), __atomic_store_n(&run->filled, d, __ATOMIC_RELEASE);
@@ -70,7 +70,8 @@ void pack_run(char *arena, Run *packed, const Run *open, uint64_t *order) {
     uint32_t *from = postings_of(arena, open), *out = postings_of(arena, &run), count = open->postings;
     memcpy(hidden_of(arena, &run), hidden_of(arena, open), 8 * blocks_of(&run));
     memcpy(continuing_of(arena, &run), continuing_of(arena, open), 8 * blocks_of(&run));
-    memcpy(documents_of(arena, &run), documents_of(arena, open), run.documents * sizeof(Document));
+    memcpy(rows_of(arena, &run), rows_of(arena, open), 4 * run.documents);
+    memcpy(ties_of(arena, &run), ties_of(arena, open), 4 * run.documents);
     memcpy(lengths_of(arena, &run), lengths_of(arena, open), run.documents);
     FOR(i, count) {
         uint64_t moving = order[i], place = i;
@@ -162,7 +163,8 @@ void rewrite_runs(char *arena, Run *rewritten, const Run *olds, uint32_t count, 
             if ((numbers[i][d] = bit_at(gone + block, d) ? MAX_DOCS : next) == MAX_DOCS) continue;
             set_bit(continuing_of(arena, &run), next, bit_at(continuing_of(arena, olds + i), d));
             lengths_of(arena, &run)[next] = lengths_of(arena, olds + i)[d];
-            documents_of(arena, &run)[next++] = documents_of(arena, olds + i)[d];
+            ties_of(arena, &run)[next] = ties_of(arena, olds + i)[d];
+            rows_of(arena, &run)[next++] = rows_of(arena, olds + i)[d];
         }
     }
     for (uint32_t *all = postings_of(arena, &run);;) {
@@ -205,7 +207,7 @@ void switch_documents(char *arena, const Offset *runs, const uint32_t *homes, co
 /* Counts the documents of no known row, and the postings, bits, terms and values of no document. */
 uint32_t check_run(const char *arena, const Run *run, const Known *known, int with_postings) {
     uint32_t wrong = 0, last = 0, checked = 0, size = run->width + 4, *all = postings_of(arena, run);
-    FOR(i, run->filled) wrong += !is_known(known, documents_of(arena, run)[i].row);
+    FOR(i, run->filled) wrong += !is_known(known, rows_of(arena, run)[i]);
     if (!with_postings) return wrong;
     FOR(t, run->terms + 1) {
         uint32_t end = t < run->terms ? terms_of(arena, run)[t].end : 1, holders = 0;

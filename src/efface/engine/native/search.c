@@ -2,7 +2,7 @@
    the best, score those in full, fuse, and write the winners. One threshold serves all of a search's parts. */
 #include "kernel.h"
 
-enum { FUSION_OFFSET = 60, SCORE_BYTES = 32, SLOTS = 2048, MOST_ITEMS = 1600 };
+enum { FUSION_OFFSET = 60, SCORE_BYTES = 32, SLOTS = 2048, MOST_ITEMS = 1600, FEW_ROWS = 12 };
 enum { LINE_COST = 5, ROW_COST = 80, MASK_COST = 100 }; /* in postings: a line of memory, a row, and a thinned block */
 #define CROWD                                                                                                          \
     0.03f /* near-duplicates are split among lists at random, so lists this near the best are always scanned */
@@ -11,7 +11,7 @@ typedef struct {
     Reader *reader;
     const View *view;
     uint32_t k, depth, count, queued;
-    uint64_t seen;
+    uint64_t met, seen; /* rows in the lists that it has visited, and those of them that are allowed */
     int32_t floor;
     float rows, along, across, widest; /* with an axis: sums over the rows scanned, and the most across of those kept */
 } Scan;
@@ -269,13 +269,16 @@ static void scan_queue(Scan *scan) {
     const View *view = scan->view;
     const char *arena = scan->reader->arena;
     size_t blocks = 0, queued = held(scan->reader) && scan->reader->budget > 0 ? scan->queued : 0;
-    FOR(b, view->thinned ? queued : 0) __builtin_prefetch(arena + (work->queue[b] >> 16));
+    const uint8_t *marks = view->marks ?: view->source.allowed;
+    uint32_t shift = view->marks ? 3 : 0, kinds = view->marks ? 1 : view->kinds, last = MAX(view->source.rows, 1) - 1;
+    FOR(b, view->thinned ? queued : 0) tag_at(arena, work->queue, b * LANES); /* so that the waits overlap */
     FOR(b, queued) {
-        Lanes lanes = work->queue[b];
+        Lanes lanes = work->queue[b], out = 0;
         FOR(lane, view->thinned ? LANES : 0) {
             uint32_t row = tag_at(arena, &lanes, lane) >> 8;
-            lanes &= ~((Lanes)!is_allowed(view, row) << lane);
+            out |= !(marks[MIN(row, last) >> shift] >> row % (1 << shift) & kinds) << lane;
         }
+        scan->met += __builtin_popcount((uint16_t)lanes), lanes &= ~out;
         work->queue[blocks] = lanes, blocks += (uint16_t)lanes != 0, scan->seen += __builtin_popcount((uint16_t)lanes);
     }
     scan->queued = 0, scan->reader->scanned += blocks * LANES;
@@ -321,18 +324,20 @@ static void enqueue_list(Scan *scan, uint32_t list) {
 
 /* Each round takes more lists, down to the cosine at which the part's rule stops, given the k-th best so far.
    The best centroid counts for only so much more than that row: its own rows may be hidden, or not pass the filter.
-   No rehearsal was like such a search, so it also goes on while a round brings many new winners. */
-static void scan_part(Scan *scan, const View *view, Effort effort) {
+   No rehearsal was like such a search, so it also goes on while a round brings many new winners. If the nearest lists
+   have their share of the allowed rows, it is merely a deeper search, and else it needs the `astray` effort. */
+static void scan_part(Scan *scan, const View *view, Effort effort, Effort astray) {
     Work *work = scan->reader->work;
     const char *arena = scan->reader->arena;
     const Lists *lists = &view->part.lists;
     Rule rule = view->part.rule;
-    scan->view = view, scan->seen = scan->rows = scan->along = scan->across = 0;
+    scan->view = view, scan->met = scan->seen = scan->rows = scan->along = scan->across = 0;
     if (!view->part.axis) scan->widest = 1;
     if (lists->starts) fetch(arena + lists->starts, MIN(4 * lists->count, 64 * LINE));
     size_t ranked = rank_lists(work, arena, lists, effort.any_group ? 0 : rule.groups, view->part.dim, true);
     enqueue(scan, view->runs + view->part.runs * sizeof(Run), 0, view->part.loose), enqueue_list(scan, lists->count);
-    float best = highest(work->ranks, ranked), least_rows = MAX(effort.share * rule.usual_rows, effort.rows);
+    float best = highest(work->ranks, ranked), share = view->thinned ? view->share : 1;
+    float least_rows = MAX(effort.share * sqrtf(share) * rule.usual_rows, effort.rows);
     for (int32_t above = INT32_MAX, wanted = rule.first_lists, bar = LOWEST, winners = 0; ranked && above > LOWEST;
          wanted = MIN(wanted * 3, MAX_LISTS)) {
         bool is_gaining = bar == LOWEST || reaching(work->estimates, scan->count, bar) > winners + winners / 5;
@@ -340,6 +345,8 @@ static void scan_part(Scan *scan, const View *view, Effort effort) {
         winners = reaching(work->estimates, scan->count, bar);
         bool is_astray = is_gaining && best > last + (rule.most_lead + CROWD) * ONE;
         float enough = rule.by_kth * last + rule.by_best * MIN(best, last + rule.most_lead * ONE) + rule.constant * ONE;
+        if (view->thinned && scan->seen + FEW_ROWS < 0.6f * share * scan->met)
+            least_rows = MAX(astray.share * rule.usual_rows, astray.rows);
         int32_t low = is_astray || scan->seen < least_rows ? LOWEST : MAX(LOWEST, MIN(best - CROWD * ONE, enough));
         if (low >= above) break;
         size_t found =
@@ -367,7 +374,7 @@ void rehearse(Reader *reader, const Part *part, const uint8_t *allowed, const Of
         probe_of_row(reader->arena + queries[q], part->dim, part->bits, probe);
         if (part->axis) memcpy(&probe->along, reader->arena + queries[q] + LINE * block_lines(part->dim, part->bits), 4);
         probe->across = across_of(probe->along);
-        scan_part(&scan, &view, (Effort){1, 0, true});
+        scan_part(&scan, &view, (Effort){1, 0, true}, (Effort){0});
         FOR(i, MIN(scan.count, REHEARSED)) neighbours[q * REHEARSED + i] = reader->work->candidates[i] / sizeof(Row);
         tenth[q] = for_rule(&scan, kth(&scan, REHEARSED));
     }
@@ -405,7 +412,7 @@ static View view_of(const Reader *reader, const char *sources, size_t number, ui
     else {
         view.source.allowed = (const uint8_t *)reader->arena + view.part.live;
         view.source.runs = view.runs, view.source.run_count = view.part.runs;
-        view.source.live = entry->live, view.source.words = entry->words;
+        view.source.count = view.source.live = entry->live, view.source.words = entry->words;
     }
     return view;
 }
@@ -500,13 +507,14 @@ static char *search_one(Reader *reader, Request asked, const char *sources, char
         if (work->terms) find_matches(reader, &view);
         bool has_vectors = dim && view.part.dim == dim;
         if (has_vectors && (view.filter_bytes || view.all_words))
-            filter_for_scan(reader, &view, asked.thinned.rows), view.thinned |= view.source.count < entry.many;
+            filter_for_scan(reader, &view, asked.astray.rows), view.thinned = true;
         if (reader->budget <= 0) return out;
         if (!has_vectors) continue;
         if (!view.few) {
             make_probe(work->turned, dim, view.part.axis ? (float *)(reader->arena + view.part.axis) : 0, &work->probe);
             if (!view.part.axis) work->error = MAX(work->error, view.part.rule.scored);
-            scan_part(&scan, &view, view.thinned ? asked.thinned : asked.usual);
+            view.share = MIN(1, (float)view.source.count / MAX(1, entry.many / 0.75f));
+            scan_part(&scan, &view, view.thinned ? asked.thinned : asked.usual, asked.astray);
             continue;
         }
         settle(&scan, dim);

@@ -3,7 +3,7 @@
 
 #define K1 1.2f
 #define B 0.75f
-enum { LOOKUPS_ABREAST = 64, COLUMNS_A_PASS = 64, SCORED_ABREAST = 2048 };
+enum { LOOKUPS_ABREAST = 64, COLUMNS_A_PASS = 64, SCORED_ABREAST = 2048, HOPE_SHIFT = 20 };
 
 /* Adds to each of 64 bytes whose bit is set. None may overflow. */
 INLINE void add_where(uint8_t *bytes, uint64_t bits, uint8_t value) {
@@ -53,7 +53,7 @@ static void discount(Reader *reader, const Source *source, const Run *run) {
     uint64_t out[MAX_DOCS / 64], *hidden = source->counted ? memset(out, 0, sizeof out) : hidden_of(reader->arena, run);
     uint32_t blocks[MAX_DOCS / 64 + 1], count = 0;
     FOR(d, source->counted ? run->filled : 0) {
-        uint32_t row = LOAD(documents_of(reader->arena, run)[d].row);
+        uint32_t row = LOAD(rows_of(reader->arena, run)[d]);
         if (row >= source->rows || !source->counted[row]) set_bit(out, d, 1);
     }
     FOR(b, blocks_of(run)) blocks[count] = b, count += hidden[b] != 0;
@@ -194,11 +194,13 @@ static void offer_touched(Reader *reader, const View *view, const Run *run, Offs
             FOR(i, count)
                 documents[kept] = documents[i], scores[kept] = scores[i], kept += scores[i] >= least_match(work);
         }
+        FOR(i, kept) (void)LOAD(ties_of(reader->arena, run)[documents[i]]);
         FOR(i, kept) {
-            Document own = ((const volatile Document *)documents_of(reader->arena, run))[documents[i]];
-            if (rank_of(scores[i], own.tie) < bar(&work->matches) || !is_allowed(view, own.row)) continue;
-            Offset row = view->part.rows + own.row * sizeof(Row), id = id_of((const Row *)(reader->arena + row));
-            Found found = {rank_of(scores[i], own.tie), view->number << 48 | row, 0, at << 16 | documents[i], id};
+            int64_t rank = rank_of(scores[i], ties_of(reader->arena, run)[documents[i]]);
+            uint32_t number = rank < bar(&work->matches) ? UINT32_MAX : LOAD(rows_of(reader->arena, run)[documents[i]]);
+            if (!is_allowed(view, number)) continue;
+            Offset row = view->part.rows + number * sizeof(Row), id = id_of((const Row *)(reader->arena + row));
+            Found found = {rank, view->number << 48 | row, 0, at << 16 | documents[i], id};
             offer(reader, &work->matches, found);
         }
     }
@@ -212,7 +214,7 @@ static void match_run(Reader *reader, const View *view, Offset at) {
     bool is_filtered = view->filter_bytes || view->all_words;
     size_t passed = is_filtered ? pass_filter(reader, view, &run) : run.filled, size = (run.filled + 63) / 64 * 64;
     bool is_few = is_filtered && 64 * passed <= size;
-    uint32_t *touched = work->touched, count = 0, later = 0, reaching = 0, columns = 0;
+    uint32_t *touched = work->touched, count = 0, later = 0, columns = 0;
     int32_t *sums = work->sums, most = 0, rest = 0, least = least_match(work);
     work->made_count = 0, touch_terms(reader->arena, &run, passed > 0, work);
     FOR(t, passed ? work->terms : 0) {
@@ -235,18 +237,24 @@ static void match_run(Reader *reader, const View *view, Offset at) {
         FOR(b, size / 64) EACH_BIT(d, b, work->passing[b]) touched[count] = d, count += sums[d] + rest >= least;
         offer_touched(reader, view, &run, at, later, count);
     } else { /* then only columns are left */
-        FOR(d, size) reaching += sums[d] >= least - rest;
-        if (later && 64 * reaching * passed > size * size)
+        const int32_t *uppers = sums;
+        size_t reaching = least > rest ? places_between(sums, size, least - rest, INT32_MAX, touched) : size;
+        if (later && 64 * reaching * passed >= size * size) {
             estimate(work, lengths_of(reader->arena, &run), size / 64, work->later, columns = later), rest = 0;
-        const int32_t *uppers = columns ? work->scores : sums;
-        size_t wanted = work->matches.room * size / passed; /* The best first, so that few others need be looked at. */
-        for (int32_t above = reaching ? INT32_MAX : least - rest, low; above > least - rest; above = low, wanted *= 4) {
-            low = reaching < 2 * wanted ? least - rest : floor_for(uppers, size, wanted, 3 * wanted, least - rest);
-            FOR(i, places_between(uppers, size, low, above, touched)) {
-                uint32_t d = touched[count] = touched[i];
-                count += is_filtered ? bit_at(work->passing, d) : d < run.filled;
-            }
-            offer_touched(reader, view, &run, at, later, count), count = 0, least = least_match(work);
+            reaching = places_between(uppers = work->scores, size, least, INT32_MAX, touched);
+        }
+        int32_t *hopes = work->scores; /* of each: the leading bits of the most that it can score, and its document */
+        FOR(i, reaching) {
+            uint32_t d = touched[i];
+            hopes[count] = ((uppers[d] + rest) >> HOPE_SHIFT & 0x7FF) << 16 | d;
+            count += is_filtered ? bit_at(work->passing, d) : d < run.filled;
+        }
+        for (; count % LANES; count++) hopes[count] = NOTHING;
+        for (int32_t above = INT32_MAX, low, wanted = work->matches.room; above > (low = least >> HOPE_SHIFT << 16); wanted *= 4) {
+            low = floor_for(hopes, count, wanted, 3 * wanted, low); /* the best first, so that few others count */
+            size_t some = places_between(hopes, count, low, above, touched);
+            FOR(i, some) touched[i] = (uint16_t)hopes[touched[i]];
+            offer_touched(reader, view, &run, at, later, some), above = low, least = least_match(work);
         }
     }
     memset(sums, 0, 4 * run.documents), reader->budget -= size * (columns + 8) / 64;
