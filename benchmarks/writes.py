@@ -1,6 +1,6 @@
 """What a write costs three replicas, from its HTTP body to their disks: in bulk, and in small calls.
 
-    python benchmarks/writes.py [--profile helpdesk] [--dim 384] [--chunks 200000] [--seconds 10] [--set stores=8]
+    python benchmarks/writes.py [--profile helpdesk] [--dim 384] [--words 16] [--chunks 200000] [--set stores=8]
 
 The requests are made beforehand, so that the client takes little of the machine. The bulk figure lasts until the
 indexes are built. What an idle cluster costs is taken off the small calls, and given beside them.
@@ -12,6 +12,7 @@ import os
 import tempfile
 import time
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -43,11 +44,6 @@ def cpu_s(cluster: LocalCluster) -> Counter[str]:
             name = process.name().removeprefix("efface-").rstrip("0123456789")
             spent[name if name in KINDS else "other"] += sum(process.cpu_times()[:2])
     return spent
-
-
-def show(name: str, spent: Counter[str], divisor: float, unit: str) -> None:
-    parts = ", ".join(f"{kind} {spent[kind] / divisor:.3g}" for kind in KINDS)
-    print(f"{name}: {spent.total() / divisor:.3g} {unit} ({parts})", flush=True)
 
 
 def call_of(workload: Workload, records: Records) -> Call:
@@ -126,6 +122,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--profile", choices=PROFILES, default="reference")
     parser.add_argument("--dim", type=int)
+    parser.add_argument("--words", type=int, help="in a chunk")
     parser.add_argument("--chunks", type=int, default=200_000)
     parser.add_argument("--tenants", type=int, default=50)
     parser.add_argument("--seconds", type=float, default=10)
@@ -135,6 +132,7 @@ def main() -> None:
     given = parser.parse_args()
     profile = PROFILES[given.profile]
     workload = profile.workload(given.chunks, given.tenants, given.dim or profile.workload().dim)
+    workload = workload if given.words is None else replace(workload, words=given.words)
     chunks = given.seconds * (given.write_rate or profile.chunk_writes_per_s)
     settings = {"snapshot_interval_s": 0} | split_settings(given.set)
     with tempfile.TemporaryDirectory() as folder, LocalCluster(Path(folder), **settings) as cluster:
