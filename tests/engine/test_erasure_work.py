@@ -42,7 +42,7 @@ async def test_a_lone_erasure_takes_one_call_to_overwrite_and_one_to_verify(rig)
     rig.slice.admit([record(number, f"p{number % 20}") for number in range(1, 41)])
     size = rig.slice.segment_store.nbytes
     for person in "p1", "p7":
-        assert await work_of_erasing(rig, person) == {"run": 2, "sync": 2, "write": 3, "read": 3}
+        assert await work_of_erasing(rig, person) == {"run": 2, "sync": 2, "write": 2, "read": 4}
     assert rig.slice.segment_store.nbytes == size
 
 

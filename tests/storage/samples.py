@@ -65,7 +65,11 @@ def frames_of(items: list[Item]) -> list[IndexFrame | None]:
 
 
 def steps_of(store: SegmentStore, disk: Disk) -> list[Stored | Framed]:
-    return [step for segment in store.begin_load() for step in store.load_segment(segment, segment.read_front(disk))]
+    return [
+        step
+        for segment in store.loader.begin()
+        for step in store.loader.load_segment(segment, segment.read_front(disk))
+    ]
 
 
 def reopen_quickly(disk: Disk, cipher: Cipher = PLAIN) -> tuple[SegmentStore, dict[bytes, Item]]:

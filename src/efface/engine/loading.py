@@ -66,14 +66,14 @@ async def read_content(slice_: Slice) -> None:
 
 class _Loading:
     def __init__(self, slice_: Slice) -> None:
-        self._slice, self._store, self._index = slice_, slice_.segment_store, slice_.index
+        self._slice, self._loader, self._index = slice_, slice_.segment_store.loader, slice_.index
         self._disk, self._metrics = slice_.context.env.disk, slice_.context.env.metrics
         self._unsourced: dict[bytes, Sequence[int]] = {}  # files are read newest first, so sources tend to come later
         self._read: list[Stored] = []  # and not yet entered
         self._cost_us = 0
 
     async def run(self, is_doubted: bool) -> None:
-        index, segments = self._index, self._store.begin_load()
+        index, segments = self._index, self._loader.begin()
         surveyed = [
             each for each in segments if each.index_room and each.slots >= LEAST_SURVEYED_SLOTS and not is_doubted
         ]
@@ -104,11 +104,11 @@ class _Loading:
 
     def _steps(self, segment: Segment, front: bytes, is_last: bool) -> Iterator[None]:
         """Each step's items meet the door and enter in one turn of the loop."""
-        for found in self._store.load_segment(segment, front):
+        for found in self._loader.load_segment(segment, front):
             if isinstance(found, Framed):
                 left = self._enter_framed(found)
                 yield
-            for stored in self._store.load_content(left) if isinstance(found, Framed) else [found]:
+            for stored in self._loader.load_content(left) if isinstance(found, Framed) else [found]:
                 self._read.append(stored)
                 self._cost_us += cost_us(stored[0])
                 if self._cost_us >= 4 * STEP_US:
@@ -124,12 +124,12 @@ class _Loading:
         slice_.enter_framed(framed.only(passing))
         self._metrics['efface_start_items_total{from="index_frame"}'] += int(np.count_nonzero(passing))
         left = [framed.frames[at] for at in np.flatnonzero(~passing).tolist()]
-        self._store.note_unframed([frame.key for frame in left if frame.parser != slice_.parser], is_stale=True)
+        self._loader.note_unframed([frame.key for frame in left if frame.parser != slice_.parser], is_stale=True)
         return [frame.key for frame in left]
 
     def _enter_read(self) -> None:
         stored, self._read, self._cost_us = self._read, [], 0
-        self._store.note_unframed([item.head.key for item, _ in stored if wants_index_frame(item)], is_stale=False)
+        self._loader.note_unframed([item.head.key for item, _ in stored if wants_index_frame(item)], is_stale=False)
         self._unsourced |= self._slice.enter_loaded(stored)
         self._metrics['efface_start_items_total{from="content"}'] += len(stored)
 
@@ -142,7 +142,7 @@ class _Loading:
         listed, items, rows, dim = {segment: (set[int](), 0) for segment in segments}, 0, 0, 0
         async with aclosing(_fronts(self._disk, segments)) as fronts:
             for segment in segments:
-                survey = self._store.survey(segment, await anext(fronts))
+                survey = self._loader.survey(segment, await anext(fronts))
                 if survey is None or not len(framed := survey.is_framed.nonzero()[0]):
                     continue
                 items += len(framed)

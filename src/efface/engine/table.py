@@ -221,6 +221,11 @@ class Table:
         at = self._keys.find(key) * _WIDTH
         return _PLACE.unpack_from(self._rows, at + _PLACE_AT) if self._rows[at + _FLAGS_AT] & PLACED else None
 
+    def place_of(self, key: bytes) -> Place:
+        if place := self.place(key):
+            return place
+        raise KeyError("no item has this key")
+
     def set_place(self, key: bytes, place: Place) -> Place | None:
         """Returns the place that the key had, as does `pop_place`."""
         rows, at = self._rows, self._keys.add(key) * _WIDTH

@@ -5,6 +5,7 @@ dropped one, or a live slot over a zeroed frame. A file is synced once in each r
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field, replace
 from functools import partial
 
 from efface.base.disk import Disk
@@ -16,6 +17,33 @@ BySegment = dict[int, list[Place]]
 PLACES_A_CALL = 1024
 _PLACES_A_SYNC = 32  # that cost as much CPU to overwrite
 _PLACES_BESIDE_WRITES = 128  # between two syncs of the file that takes appends, since their sync must flush these too
+
+
+@dataclass
+class DeadPlaces:
+    """What awaits the next `shred`."""
+
+    replaced: list[Place] = field(default_factory=list)
+    dropped: dict[bytes, Place] = field(default_factory=dict)  # for each key, the newest frame that was dropped
+    stubbed: list[Place] = field(default_factory=list)  # the further slots and frames of records that are stubs now
+
+    def __bool__(self) -> bool:
+        return bool(self.replaced or self.dropped or self.stubbed)
+
+    def drop(self, key: bytes, place: Place) -> None:
+        if key in self.dropped:
+            self.replaced.append(self.dropped[key])
+        self.dropped[key] = place
+
+    def take(self) -> "DeadPlaces":
+        taken = replace(self)
+        self.replaced, self.dropped, self.stubbed = [], {}, []
+        return taken
+
+    def put_back(self, taken: "DeadPlaces") -> None:
+        self.stubbed += taken.stubbed
+        self.replaced += taken.replaced + [place for key, place in taken.dropped.items() if key in self.dropped]
+        self.dropped = taken.dropped | self.dropped
 
 
 async def by_segment(places: Iterable[Place]) -> BySegment:

@@ -1,0 +1,236 @@
+"""The segment files of one slice, apart from what they hold: finding, appending to, syncing and deleting them."""
+
+import asyncio
+import errno
+import threading
+from collections.abc import Callable
+from functools import partial
+
+from efface.base.disk import Disk, write_zeros
+from efface.base.items import Item
+from efface.base.pace import without_rests
+from efface.engine.storage import layout
+from efface.engine.storage.appending import Append, Plan
+from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.frames import Locators, unpack_frame
+from efface.engine.storage.layout import SLOT_BYTES, slot_offset
+from efface.engine.storage.manifest import Listing
+from efface.engine.storage.segment import Place, Segment
+
+
+class SegmentFiles:
+    def __init__(self, disk: Disk, folder: str, cipher: Cipher, listing: Listing | None) -> None:
+        self.disk, self.folder, self.cipher, self._listing = disk, folder, cipher, listing
+        self.segments: dict[int, Segment] = {}
+        self.active: Segment | None = None  # the one that takes appends
+        self.serial = self._first_serial()  # of the newest segment
+        self.failed = False  # a sync failed: nothing more is written, and only a new load can tell what is stored
+        self.unchecked: list[Segment] = []  # with content that a load or a copy has not given to the index
+        self._is_closed = False
+        self._strays: list[str] = []  # names that are not this slice's segments
+        self._emptied: list[str] = []  # paths of segments that hold only zeros
+        self._listed: set[int] = set()  # segments that are gone, or hold only zeros, and have yet to be struck out
+        self._unsynced: dict[int, Segment] = {}
+        self._changes = self._synced_changes = 0
+        self._names_changed_at = 0  # `_changes` when a file was last made or removed
+        self._syncing = asyncio.Lock()
+        self._syncing_names = threading.Lock()  # as a segment's `syncing`
+
+    @property
+    def lacks_listed(self) -> bool:
+        return bool(self._listed)
+
+    @property
+    def has_leftovers(self) -> bool:
+        return bool(self._strays or self._emptied or self._listed)
+
+    def find(self) -> list[Segment]:
+        """The segments in the folder, newest first. A load must `adopt` each in turn."""
+        ids, self._strays, serial = layout.sort_names(self.disk.listdir(self.folder))
+        listed = self._listing.slots() if self._listing else {}
+        self._listed = listed.keys() - ids
+        self.serial = max([serial, *map(layout.serial_of, self._listed)]) or self.serial
+        segments = [Segment(self.folder, number) for number in reversed(ids)]
+        for segment in segments:
+            index_room, segment.search_rule = layout.index_fields_in(self.disk.read(segment.path, 0, SLOT_BYTES))
+            segment.content_start += index_room
+            segment.slots = listed.get(segment.id, 0)  # at least
+        return segments
+
+    def adopt(self, segment: Segment) -> bool:
+        """Returns whether it is the newest. What a killed process wrote can be read, and yet not be on the disk."""
+        self.segments[segment.id] = self._unsynced[segment.id] = segment
+        self._changes = self._names_changed_at = 1
+        return len(self.segments) == 1 and not self._listed
+
+    def read_item(self, place: Place) -> tuple[Item, Locators]:
+        """Raises Corrupt."""
+        segment, slot, slots, offset, length = place
+        path, read = self.segments[segment].path, self.disk.read
+        table = read(path, slot_offset(slot), slots * SLOT_BYTES)
+        return unpack_frame(table, read(path, offset, length) if length else b"", self.cipher, segment)
+
+    def retire(self, place: Place) -> Place:
+        segment, _, _, _, length = place
+        self.segments[segment].live_bytes -= length or 1
+        return place
+
+    def refuse_if_failed(self) -> None:
+        if self.failed:
+            raise OSError(errno.EIO, "an earlier write to this segment store could not be made durable", self.folder)
+
+    def plan(self, items: int) -> Plan:
+        """For a batch after which the slice will have so many items."""
+        self.refuse_if_failed()
+        if self._is_closed:
+            raise OSError(errno.EIO, "this segment store is being destroyed", self.folder)
+        return Plan(self.folder, self.cipher, self.active, self.serial, items)
+
+    def append(self, appends: list[Append]) -> None:
+        self._write(appends)
+        for append in appends:
+            self.active = segment = append.segment
+            self.segments[segment.id] = self._unsynced[segment.id] = segment
+            segment.live_bytes += append.end - segment.end
+            segment.slots, segment.end, segment.index_end = append.slots, append.end, append.index_end
+            self.serial = layout.serial_of(segment.id)
+
+    async def sync(self) -> None:
+        """Makes all earlier appends durable. Concurrent callers share the work."""
+        wanted = self._changes
+        if self._synced_changes < wanted:
+            await without_rests(self._sync_through(wanted))
+        self.refuse_if_failed()
+
+    async def _sync_through(self, changes: int) -> None:
+        async with self._syncing:
+            if self._synced_changes < changes:
+                await self._sync_now()
+
+    async def remove(self, emptied: list[Segment]) -> None:
+        """Deletes these segments, which hold only zeros, and the files that `has_leftovers` counts."""
+        async with self._syncing:  # no sync that names them is then under way, and no later one will
+            for segment in emptied:
+                self._emptied.append(self.segments.pop(segment.id).path)
+                self._unsynced.pop(segment.id, None)
+                self._listed.add(segment.id)
+        if self._listing:
+            await self._listing.strike(self._listed)
+        await self.disk.run(partial(self._delete, self._emptied, self._strays))
+        self._emptied, self._strays, self._listed = [], [], set()
+
+    async def destroy(self) -> None:
+        self._is_closed = True  # until the files are gone, an append would be destroyed with them
+        async with self._syncing:
+            self.segments, self._unsynced, self.active = {}, {}, None
+            self._strays, self._emptied, self._listed = [], [], set()
+            self._synced_changes, self.serial = self._changes, self._first_serial()
+            if self._listing:
+                await self._listing.strike(self._listing.slots())
+            await self.disk.run(self._destroy_files)
+            self.failed = self._is_closed = False
+
+    def _first_serial(self) -> int:
+        """Random, so that the names of a destroyed store, and with them its locators, do not come back."""
+        return 1 + (int.from_bytes(self.cipher.entropy(4)) >> 33 - layout.SERIAL_BITS)
+
+    def _write(self, appends: list[Append]) -> None:
+        disk = self.disk
+        self._changes += 1
+        for count, append in enumerate(appends, 1):
+            segment, table = append.segment, b"".join(append.table)
+            try:
+                # Slots before frames: `inspect` may be looking, and takes bytes without a slot for leftovers.
+                if segment is self.active:
+                    disk.write(segment.path, slot_offset(segment.slots), table)
+                else:
+                    self._names_changed_at = self._changes
+                    disk.create(segment.path)
+                    # The whole table, so that shredding never needs free space.
+                    header = segment.header(self.cipher, 0)
+                    disk.write(segment.path, 0, (header + table).ljust(segment.start, b"\0"))
+                disk.write(segment.path, segment.end, b"".join(append.frames))
+                if append.index_frames:
+                    disk.write(segment.path, segment.index_end, b"".join(append.index_frames))
+            except OSError:
+                self._take_back(appends[:count])
+                raise
+
+    def _take_back(self, appends: list[Append]) -> None:
+        self.failed = True  # unless all of this works
+        self._names_changed_at = self._changes
+        for append in appends:
+            segment = append.segment
+            if segment is self.active:
+                self.disk.truncate(segment.path, segment.end)
+                self.disk.write(
+                    segment.path, slot_offset(segment.slots), bytes((append.slots - segment.slots) * SLOT_BYTES)
+                )
+                # Not further than was written, since that would need the space that is lacking.
+                written = self.disk.read(segment.path, segment.index_end, append.index_end - segment.index_end)
+                write_zeros(self.disk, segment.path, segment.index_end, segment.index_end + len(written.rstrip(b"\0")))
+                self._unsynced[segment.id] = segment
+            else:
+                self.disk.remove(segment.path)
+        self.active = None  # were its bytes used again, a power loss could mix the two attempts
+        self.failed = False
+
+    def _durably(self, sync: Callable[[str], None], path: str) -> None:
+        self.refuse_if_failed()
+        try:
+            sync(path)
+        except OSError:
+            self.failed = True
+            raise
+
+    def sync_file(self, segment: Segment) -> None:
+        with segment.syncing:
+            self._durably(self.disk.sync, segment.path)
+
+    def _sync_names(self) -> None:
+        with self._syncing_names:
+            self._durably(self.disk.sync_folder, self.folder)
+
+    async def _sync_now(self) -> None:
+        changes, segments, self._unsynced = self._changes, self._unsynced, {}
+        slots = {segment.id: segment.slots for segment in segments.values()}
+        try:
+            await self.disk.run(partial(self._flush, segments, slots, self._names_changed_at > self._synced_changes))
+            if self._listing:
+                await self._listing.note(slots)
+        except BaseException:
+            self._unsynced |= segments
+            raise
+        self._synced_changes = changes
+
+    def _flush(self, segments: dict[int, Segment], slots: dict[int, int], names_changed: bool) -> None:
+        for segment in segments.values():
+            self.sync_file(segment)
+        if names_changed:
+            self._sync_names()
+        # The count is not synced itself. If it is lost it is too low, which is safe.
+        for number, count in slots.items():
+            if count:
+                segment = segments[number]
+                self.disk.write(segment.path, 0, segment.header(self.cipher, count))
+        if self._listing:
+            self._listing.raise_listed(slots)
+
+    def _delete(self, emptied: list[str], strays: list[str]) -> None:
+        for name in strays:
+            path = f"{self.folder}/{name}"
+            (self.disk.remove_tree if self.disk.is_folder(path) else self.disk.shred_file)(path)
+        for path in emptied:
+            self.disk.remove(path)
+        self._sync_names()
+
+    def _destroy_files(self) -> None:
+        disk = self.disk
+        segments, _, serial = layout.sort_names(disk.listdir(self.folder))
+        if segments:
+            disk.create(f"{self.folder}/{layout.end_name(serial + 1)}")
+            disk.sync_folder(self.folder)
+        for name in disk.listdir(self.folder):  # the end mark sorts after every segment
+            if not disk.is_folder(path := f"{self.folder}/{name}"):
+                disk.shred_file(path)
+        disk.remove_tree(self.folder)
