@@ -230,3 +230,20 @@ def test_a_bad_call_raises_and_changes_nothing(error, call):
     with pytest.raises(error):
         call(table)
     assert (len(table), table.places, table.row_bytes) == (0, 0, Table().row_bytes)
+
+
+@pytest.mark.parametrize("people", [1, 3, 200])
+def test_it_stops_growing_while_records_with_new_numbers_and_people_replace_old_ones(people):
+    rng, table, sizes = random.Random(0), Table(), []
+    for first in range(1, 1200, 200):
+        numbers = range(64 * first, 64 * (first + 200), 64)
+        heads = [Head(rng.randbytes(16), Kind.RECORD, n, 1, n, rng.randbytes(16 * people)) for n in numbers]
+        table.enter_all(Heads.of(heads[:100]))
+        for head in heads[50:]:
+            table.enter(head)
+        assert all(table.covered(head.subjects[-16:], True) == [head.key] for head in heads)
+        assert table.living_keys(np.array(numbers, "u8")) == [head.key for head in heads]
+        for head in heads:
+            table.remove(head.key)
+        sizes.append(table.link_bytes + table.row_bytes)
+    assert sizes[-1] <= 1.02 * sizes[1]

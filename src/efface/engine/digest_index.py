@@ -15,7 +15,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from efface.engine.heads import KEY, Keys, Rows, words_of
+from efface.engine.heads import KEY, Keys, Rows, distinct, keys_in, words_of
 
 _FEW = 48  # a round of array operations costs as much as this many single look-ups
 _FIRST_CHAINS = 91  # Linking the entries anew takes a tenth of a millisecond however few they are.
@@ -89,6 +89,18 @@ class DigestIndex:
         self.entries[entry * self._width : (entry + 1) * self._width] = bytes(self._width)
         self._free.append(entry)
 
+    def remove_all(self, entries: Rows) -> None:
+        """They are distinct."""
+        if len(entries) <= _FEW:
+            for digest in self.digests(entries).tolist():
+                self.remove(digest)
+            return
+        linked = self._unlink(distinct(self._chains(self.digests(entries))))
+        staying = linked[~np.isin(linked, entries, assume_unique=True)]
+        self._link(staying, self._chains(self.digests(staying)))
+        np.frombuffer(self.entries, (np.void, self._width))[entries] = bytes(self._width)
+        self._free.frombytes(entries.astype(np.uint32).tobytes())
+
     def digests(self, entries: Rows) -> Keys:
         return self._digests()[entries]
 
@@ -119,11 +131,27 @@ class DigestIndex:
             fresh = digests[missing]
             folded = np.sort(np.bitwise_xor(*words_of(fresh).T))
             if (folded[1:] == folded[:-1]).any():  # a digest may come twice
-                self._make(np.frombuffer(b"".join(dict.fromkeys(fresh.tolist())), KEY))
-                found[missing] = self.find_all(fresh)
+                made = dict.fromkeys(listed := fresh.tolist())
+                made.update(zip(made, self.make(keys_in(b"".join(made))).tolist(), strict=True))
+                found[missing] = list(map(made.__getitem__, listed))
             else:
-                found[missing] = self._make(fresh)
+                found[missing] = self.make(fresh)
         return found
+
+    def make(self, digests: Keys) -> Rows:
+        """An entry for each. They are distinct, and none has one."""
+        added = max(0, len(digests) - len(self._free))
+        self.reserve(self.end + added)
+        kept = len(self._free) - len(digests) + added
+        entries = np.arange(self.end, self.end + added)
+        if self._free:
+            entries = np.concatenate([self._free[kept:], entries])
+            del self._free[kept:]
+        self.entries += bytes(added * self._width)
+        lengthen(self._next, self.end + added)
+        self._digests()[entries] = digests
+        self._link(entries, self._chains(digests))
+        return entries
 
     def reserve(self, entries: int) -> None:
         """Makes chains enough for that many. A start that knows their number does it once."""
@@ -140,16 +168,20 @@ class DigestIndex:
     def _split(self) -> None:
         first = len(self._firsts) - self._half
         end = min(first + _SPLIT_CHAINS, self._half)
-        links = [column(self._firsts)[first:end].copy()]
-        column(self._firsts)[first:end] = 0
-        while len(links[-1]):
-            links[-1] = links[-1][links[-1] > 0]
-            links.append(column(self._next).take(links[-1]))
+        entries = self._unlink(np.arange(first, end))
         lengthen(self._firsts, self._half + end)
-        entries = np.concatenate(links).astype(np.intp)
         self._link(entries, self._chains(self.digests(entries)))
         if end == self._half:
             self._half *= 2
+
+    def _unlink(self, chains: Rows) -> Rows:
+        """Empties these distinct chains, and returns their entries."""
+        links = [column(self._firsts).take(chains)]
+        column(self._firsts)[chains] = 0
+        while len(links[-1]):
+            links[-1] = links[-1][links[-1] > 0]
+            links.append(column(self._next).take(links[-1]))
+        return np.concatenate(links).astype(np.intp)
 
     def _chain(self, digest: bytes) -> int:
         low, high = _words(digest)
@@ -163,18 +195,6 @@ class DigestIndex:
         chains: NDArray[np.int64] = (np.bitwise_xor(*words_of(digests).T) % np.uint64(2 * self._half)).view(np.int64)
         chains -= self._half * (chains >= len(self._firsts))
         return chains
-
-    def _make(self, digests: Keys) -> Rows:
-        added = max(0, len(digests) - len(self._free))
-        self.reserve(self.end + added)
-        kept = len(self._free) - len(digests) + added
-        entries = np.append(np.array(self._free[kept:], np.intp), np.arange(self.end, self.end + added))
-        del self._free[kept:]
-        self.entries += bytes(added * self._width)
-        lengthen(self._next, self.end + added)
-        self._digests()[entries] = digests
-        self._link(entries, self._chains(digests))
-        return entries
 
     def _link(self, entries: Rows, chains: NDArray[np.int64]) -> None:
         """Each goes to the front of its chain, so it points at the one before it there, or at the chain's old front."""

@@ -17,21 +17,25 @@ from efface.engine.lineage.encoding import Numbers
 DEAD = 1 << 31  # beside the row, so that the door judges a lineage without visiting its rows
 _PAGE_BITS = 6
 _IN_PAGE = (1 << _PAGE_BITS) - 1
+_FEW_PAGES = 8  # that are quicker to add one by one
 
 
 class Numbering:
     """The first page is never filled, and stands for all numbers that have none."""
 
-    __slots__ = ("_highs", "_sorted_highs", "_sorted_pages", "rows")
+    __slots__ = ("_free", "_highs", "_last", "_sorted_highs", "_sorted_pages", "_uses", "rows")
 
     def __init__(self) -> None:
         self.rows = array("I", [0]) * (1 << _PAGE_BITS)  # by slot
         self._highs = array("Q", [0])  # by page: the bits that its numbers share
         self._sorted_highs, self._sorted_pages = array("Q", [(1 << 64) - 1]), array("I", [0])  # with an end mark
+        self._uses = array("H", [0])  # by page: how many rows store one of its slots
+        self._free, self._last = array("I"), 0  # pages
 
     @property
     def nbytes(self) -> int:
-        return sum(map(getsizeof, (self, self.rows, self._highs, self._sorted_highs, self._sorted_pages)))
+        pages = self._highs, self._uses, self._free, self._sorted_highs, self._sorted_pages
+        return sum(map(getsizeof, (self, self.rows, *pages)))
 
     def number_in(self, slot: int) -> int:
         return self._highs[slot >> _PAGE_BITS] << _PAGE_BITS | slot & _IN_PAGE
@@ -49,27 +53,58 @@ class Numbering:
         return column(self.rows).take(self._slots(numbers))
 
     def add(self, number: int) -> int:
-        """Its slot."""
-        if (high := number >> _PAGE_BITS) == self._highs[-1] and high:  # numbers mostly come one after another
-            return len(self._highs) - 1 << _PAGE_BITS | number & _IN_PAGE
+        """Its slot, which the caller must `release` one day."""
+        if (high := number >> _PAGE_BITS) != self._highs[self._last] or not self._last:  # they mostly come in order
+            self._last = self._page_of(high)
+        self._uses[self._last] += 1
+        return self._last << _PAGE_BITS | number & _IN_PAGE
+
+    def _page_of(self, high: int) -> int:
         at = bisect_left(self._sorted_highs, high)
         if self._sorted_highs[at] != high:
+            [page] = self._take_pages(1)
+            self._highs[page] = high
             self._sorted_highs.insert(at, high)
-            self._sorted_pages.insert(at, len(self._highs))
-            self._highs.append(high)
-            lengthen(self.rows, len(self._highs) << _PAGE_BITS)
-        return self._sorted_pages[at] << _PAGE_BITS | number & _IN_PAGE
+            self._sorted_pages.insert(at, page)
+        return self._sorted_pages[at]
+
+    def _take_pages(self, count: int) -> "array[int]":
+        if (lacking := count - len(self._free)) > 0:
+            self._free.extend(range(len(self._highs), pages := len(self._highs) + lacking))
+            lengthen(self._highs, pages)
+            lengthen(self._uses, pages)
+            lengthen(self.rows, pages << _PAGE_BITS)
+        taken = self._free[-count:]
+        del self._free[-count:]
+        return taken
 
     def add_all(self, numbers: Numbers) -> Rows:
         slots = self._slots(numbers)
-        if not len(highs := distinct(numbers[slots <= _IN_PAGE] >> _PAGE_BITS)):
-            return slots
-        places, pages = column(self._sorted_highs).searchsorted(highs), len(self._highs) + np.arange(len(highs))
+        if len(highs := distinct(numbers[slots <= _IN_PAGE] >> _PAGE_BITS)):
+            self._add_pages(highs)
+            slots = self._slots(numbers)
+        np.add.at(column(self._uses), slots >> _PAGE_BITS, np.uint16(1))
+        return slots
+
+    def _add_pages(self, highs: Numbers) -> None:
+        if len(highs) <= _FEW_PAGES:
+            for high in highs.tolist():
+                self._page_of(high)
+            return
+        places, pages = column(self._sorted_highs).searchsorted(highs), column(self._take_pages(len(highs)))
+        column(self._highs)[pages] = highs
         self._sorted_highs = array("Q", np.insert(column(self._sorted_highs), places, highs).tobytes())
         self._sorted_pages = array("I", np.insert(column(self._sorted_pages), places, pages).tobytes())
-        self._highs.frombytes(highs.tobytes())
-        lengthen(self.rows, len(self._highs) << _PAGE_BITS)
-        return self._slots(numbers)
+
+    def release(self, slot: int) -> None:
+        """Its row must be gone from `rows`. An unused page serves later numbers."""
+        if page := slot >> _PAGE_BITS:
+            self._uses[page] -= 1
+            if not self._uses[page]:
+                at = bisect_left(self._sorted_highs, self._highs[page])
+                del self._sorted_highs[at], self._sorted_pages[at]
+                self._free.append(page)
+                self._last = 0
 
     def _slots(self, numbers: Numbers) -> Rows:
         highs, known = numbers >> _PAGE_BITS, column(self._sorted_highs)

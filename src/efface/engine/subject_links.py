@@ -9,29 +9,31 @@ from sys import getsizeof
 
 import numpy as np
 
-from efface.base.digests import DIGEST_BYTES
+from efface.base.digests import DIGEST_BYTES, unpack
 from efface.engine.digest_index import DigestIndex, column, lengthen
 from efface.engine.heads import Keys, Rows, distinct, keys_in, spans
 
 _SEVERAL = 1 << 31
 _FEW_SUBJECTS = 8  # a scan for each of these is cheaper than one for all
 _LEAST_HOLES = 1024
+_MANY_USES = 255  # a subject that has had so many rows is never forgotten
 
 
 class SubjectLinks:
     """A row with several subjects points at a list in `_ids` and `_rows`, which begins with a zero and its length."""
 
-    __slots__ = ("_holes", "_ids", "_own", "_rows", "_subjects", "count")
+    __slots__ = ("_holes", "_ids", "_own", "_rows", "_subjects", "_uses", "count")
 
     def __init__(self) -> None:
         self._subjects = DigestIndex(DIGEST_BYTES)
+        self._uses = array("B", [0])  # by id: how many rows have the subject
         self._own = array("I", [0])  # by row: 0, the id of its one subject, or _SEVERAL and where its list is
         self._ids, self._rows = array("I"), array("I")
         self.count = self._holes = 0
 
     @property
     def nbytes(self) -> int:
-        return self._subjects.nbytes + sum(map(getsizeof, (self, self._own, self._ids, self._rows)))
+        return self._subjects.nbytes + sum(map(getsizeof, (self, self._uses, self._own, self._ids, self._rows)))
 
     def make_room(self, rows: int) -> None:
         lengthen(self._own, rows)
@@ -62,25 +64,47 @@ class SubjectLinks:
         return counts, self._subjects.digests(ids)
 
     def set(self, row: int, subjects: bytes) -> None:
-        if (own := self._own[row]) >= _SEVERAL:
-            if self.of(row) == subjects:
-                return
-            self.clear(np.array([row]))
-        elif own:
+        if (own := self._own[row]) and self.of(row) == subjects:
+            return
+        if (count := len(subjects) // DIGEST_BYTES) > _FEW_SUBJECTS or own >= _SEVERAL:
+            self.set_all(np.array([row]), np.array([count]), keys_in(subjects))
+            return
+        if own:
             self.count -= 1
-        count = len(subjects) // DIGEST_BYTES
-        self.count += count
+            self._uses[own] -= self._uses[own] < _MANY_USES
+            if not self._uses[own]:
+                self._subjects.remove(self.of(row))
         if count <= 1:
-            self._own[row] = self._subjects.add(subjects) if subjects else 0
+            self._own[row] = self._use(subjects) if subjects else 0
         else:
             self._own[row] = _SEVERAL | len(self._ids)
-            self._ids.extend([0, *self._subjects.add_all(keys_in(subjects)).tolist()])
+            self._ids.extend([0, *map(self._use, unpack(subjects))])
             self._rows.extend([count] + [row] * count)
 
+    def _use(self, subject: bytes) -> int:
+        if (own := self._subjects.add(subject)) == len(self._uses):
+            self._uses.append(0)
+        self._uses[own] += self._uses[own] < _MANY_USES
+        self.count += 1
+        return own
+
+    def _count_uses(self, ids: Rows, sign: int) -> None:
+        """Forgets the subjects that no row has any more."""
+        if not len(ids):
+            return
+        self.count += sign * len(ids)
+        lengthen(self._uses, self._subjects.end)
+        rising = np.sort(ids)
+        before = column(self._uses).take(each := distinct(rising))
+        times = rising.searchsorted(each, "right") - rising.searchsorted(each)
+        column(self._uses)[each] = uses = np.minimum(before + sign * times * (before < _MANY_USES), _MANY_USES)
+        if sign < 0:
+            self._subjects.remove_all(each[uses == 0])
+
     def set_all(self, rows: Rows, counts: Rows, subjects: Keys) -> None:
-        self.clear(rows)
-        self.count += len(subjects)
         ids, each = self._subjects.add_all(subjects), counts.repeat(counts)
+        self._count_uses(ids, 1)
+        self.clear(rows)
         column(self._own)[rows[counts == 1]] = ids[each == 1]
         if (several := counts > 1).any():
             self._add_lists(rows[several], counts[several].astype(np.intp), ids[each > 1])
@@ -128,13 +152,15 @@ class SubjectLinks:
         column(self._own)[rows], column(self._rows)[lists] = lists | _SEVERAL, counts
 
     def clear(self, rows: Rows) -> None:
-        own = column(self._own).take(rows)
+        if not len(own := (own := column(self._own).take(rows)).compress(own)):
+            return
         column(self._own)[rows] = 0
-        self.count -= int(np.count_nonzero(own))
+        self._count_uses(own[own < _SEVERAL], -1)
         if len(lists := own[own >= _SEVERAL] - _SEVERAL):
             places = spans(lists + 1, column(self._rows).take(lists))
+            self._count_uses(column(self._ids).take(places), -1)
             column(self._ids)[places] = 0
-            self.count, self._holes = self.count + len(lists) - len(places), self._holes + len(lists) + len(places)
+            self._holes += len(lists) + len(places)
             if self._holes > max(_LEAST_HOLES, len(self._ids) // 2):
                 self._close_holes()
 

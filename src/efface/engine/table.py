@@ -188,8 +188,10 @@ class Table:
         self._count(key, seqno, number, chunks, kind, flags, -1)
         if flags & HAS_JOB:
             self._jobs.pop(row, None)
-        if kind != _ARTIFACT and self._numbering.rows[number] & DEAD - 1 == row:  # another key may have taken it
-            self._numbering.rows[number] = 0
+        if kind != _ARTIFACT:
+            if self._numbering.rows[number] & DEAD - 1 == row:  # another key may have taken it
+                self._numbering.rows[number] = 0
+            self._numbering.release(number)
 
     def _count(self, key: bytes, seqno: int, number: int, chunks: int, kind: int, flags: int, sign: int) -> None:
         self._heads += sign
@@ -358,6 +360,8 @@ class Table:
         for row in rows[old["flags"] & HAS_JOB != 0].tolist() if self._jobs else ():
             self._jobs.pop(row, None)
         column(self._numbering.rows)[self._own_slots(old, rows)] = 0
+        for slot in _slots_of(old).tolist():
+            self._numbering.release(slot)
 
     def _own_slots(self, found: NDArray[np.void], rows: Rows) -> Rows:
         """Without those of numbers that another key has taken since."""
