@@ -56,3 +56,19 @@ difference is clearly the fence's.
 | New text | 283 | 352 |
 
 A snapshot reuses rows by seqno, so it saves a repeated record again.
+
+## A hot record under load
+
+In the help-desk workload, the writes of hot tickets once had a p99 of 150 s. The hottest ticket gets 19 writes a second, and the fence passes one
+call for a record in each round trip. So once load pushed a write past 52 ms, that ticket's writes piled up without end. Each of them was also sent
+again for every one that won, which added to the load.
+
+| Option | Verdict |
+| --- | --- |
+| Queue one record's writes in the client | Not built. It ends the repeats, but still passes only one write in a round trip |
+| Let the primary pass a write if only its own client's writes have come between | Not built. The primary cannot tell that try from one that the client has given up |
+| **Send the waiting writes of a record in one call** | Chosen. A call may name an id many times, so no node changes |
+
+One client wrote one record 600 times in three seconds, to three nodes on two crowded cores. Before, 177 writes had ended 25 s later, with a median of 14.5 s.
+Now all end, with a median of 41 ms and a p99 of 183 ms. That is one run each. Writes of different clients, and batches, still contend as before.
+A shared try whose reply is lost can leave several callers with `Unavailable`, where it used to leave one.

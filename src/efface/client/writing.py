@@ -14,6 +14,7 @@ import msgspec
 
 from efface.api import limits
 from efface.base.errors import Refused, Unavailable
+from efface.client.contests import Contests, Try
 from efface.client.encoding import batches
 from efface.client.halving import after_some, change_in_parts
 from efface.client.session import Session
@@ -38,6 +39,7 @@ class Writer:
         self._session = session
         self._seen: dict[str, str] = {}  # by tenant
         self._forgotten_at = time.monotonic()
+        self._contests = Contests(functools.partial(session.pause, 1))
 
     async def write(
         self,
@@ -80,24 +82,35 @@ class Writer:
         waiting = list(range(len(batch)))
         doubted: set[int] = set()  # those that a try with this `seen` may have stored
         deadline, rounds = time.monotonic() + session.retry_s, 0
+        scope, may_share = path.encode() + more, field == b"records" and len(batch) == 1
 
-        async def doubt_all() -> None:
-            doubted.update(waiting)
+        async def send(items: list[bytes], this: Try) -> Any:
+            async def doubt() -> None:
+                this.is_doubted = True
+
+            reply = await session.call(
+                b"POST", path, _results_of(result), _body(field, items, this.seen, more), tenant=tenant, lane="write",
+                is_fenced=tenant is not None, outlasts_crowds=True, after_doubt=doubt,
+            )  # fmt: skip
+            if tenant is not None:
+                tokens[tenant] = reply.seen
+            return reply
 
         while True:
-            rounds += 1
-            body = _body(field, [batch[index] for index in waiting], seen, more)
+            rounds, last, reply = rounds + 1, Try(seen), None
+            if may_share and not doubted and (rounds > 1 or self._contests.is_open(scope, batch[0])):
+                newest_seen = functools.partial(tokens.get, tenant or "", seen)
+                last, reply = await self._contests.enter(scope, batch[0], newest_seen, send)
+                if reply is None and last.is_doubted:
+                    seen, doubted = last.seen, set(waiting)
+                    continue
             try:
-                reply = await session.call(
-                    b"POST", path, _results_of(result), body, tenant=tenant, lane="write",
-                    is_fenced=tenant is not None, outlasts_crowds=True, after_doubt=doubt_all,
-                )  # fmt: skip
+                reply, seen = reply or await send([batch[index] for index in waiting], last), last.seen
             except Refused as refusal:
                 raise (
                     after_some(refusal) if rounds > 1 and (doubted or len(waiting) < len(batch)) else refusal
                 ) from None
-            if tenant is not None:
-                tokens[tenant] = reply.seen
+            doubted.update(waiting if last.is_doubted else ())
             settled.update(zip(waiting, reply.results, strict=True))
             if not (left := [index for index in waiting if settled[index].status == "unavailable"]):
                 return list(settled.values())

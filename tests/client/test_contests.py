@@ -1,0 +1,78 @@
+"""Concurrent writes of one record by one client share their tries, against a node with the real fence's rule."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from efface.api.schemas import WriteResult
+from efface.base.errors import Refused
+from efface.client.writing import Writer
+
+
+async def turns(count: int) -> None:
+    for _ in range(count):
+        await asyncio.sleep(0)
+
+
+class FencingSession:
+    retry_s = 60.0
+
+    def __init__(self) -> None:
+        self.stored, self.requests = list[int](), list[tuple[str, list[int]]]()
+        self.writer = Writer(self)
+
+    async def pause(self, rounds: int) -> None:
+        await turns(rounds)
+
+    async def call(self, _method, _path, kind, body, **_):
+        request = msgspec.json.decode(body)
+        self.requests.append((request["seen"], numbers := [record["n"] for record in request["records"]]))
+        await turns(20)
+        if min(numbers) < 0:
+            raise Refused(400, "invalid_request", "a bad record")
+        results = [{"id": "hot", "status": "unavailable"}] * len(numbers)
+        if not self.stored or request["seen"] == f"after {len(self.stored)}":
+            self.stored += numbers
+            results = [{"id": "hot", "status": "stored", "version": number} for number in numbers]
+        return msgspec.convert({"results": results, "seen": f"after {len(self.stored)}"}, kind)
+
+    async def start(self, numbers) -> list[asyncio.Task]:
+        """Ten in a round trip."""
+        writes = []
+        for number in numbers:
+            write = self.writer.write("/records", b"records", [{"id": "hot", "n": number}], WriteResult, "desk")
+            writes.append(asyncio.create_task(write))
+            await turns(2)
+        return writes
+
+
+async def test_writes_that_come_faster_than_round_trips_do_not_pile_up():
+    session = FencingSession()
+    results = await asyncio.gather(*await session.start(range(300)))
+    assert [result.version for [result] in results] == sorted(session.stored) == list(range(300))
+    assert len(session.requests) <= 60
+
+
+async def test_a_bad_record_fails_only_its_own_call():
+    session = FencingSession()
+    writes = await session.start([*range(50), -1, *range(50, 60)])
+    with pytest.raises(Refused):
+        await writes.pop(50)
+    await asyncio.gather(*writes)
+    assert sorted(session.stored) == list(range(60))
+
+
+async def test_a_write_that_was_given_up_gets_no_newer_seen_and_those_in_doubt_keep_theirs():
+    session = FencingSession()
+    writes = await session.start(range(57))
+    writes[56].cancel()
+    await asyncio.wait(writes[56:])
+    sent, (seen, under_way) = len(session.requests), session.requests[-1]
+    assert len(under_way) > 2 and 56 not in under_way
+    for number in under_way[:-1]:
+        writes[number].cancel()
+    await asyncio.gather(*writes, return_exceptions=True)
+    later = session.requests[sent:]
+    assert not {56, *under_way[:-1]}.intersection(number for _, numbers in later for number in numbers)
+    assert next(request for request in later if under_way[-1] in request[1]) == (seen, under_way[-1:])
