@@ -131,7 +131,7 @@ class DigestIndex:
             fresh = digests[missing]
             folded = np.sort(np.bitwise_xor(*words_of(fresh).T))
             if (folded[1:] == folded[:-1]).any():  # a digest may come twice
-                made = dict.fromkeys(listed := fresh.tolist())
+                made = dict.fromkeys(listed := fresh.tolist(), 0)
                 made.update(zip(made, self.make(keys_in(b"".join(made))).tolist(), strict=True))
                 found[missing] = list(map(made.__getitem__, listed))
             else:

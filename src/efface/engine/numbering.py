@@ -86,7 +86,7 @@ class Numbering:
         np.add.at(column(self._uses), slots >> _PAGE_BITS, np.uint16(1))
         return slots
 
-    def _add_pages(self, highs: Numbers) -> None:
+    def _add_pages(self, highs: Rows) -> None:
         if len(highs) <= _FEW_PAGES:
             for high in highs.tolist():
                 self._page_of(high)

@@ -42,7 +42,7 @@ class Loader:
         """With its `front`, the records of an orderly segment come from their index frames."""
         survey, size = self.survey(segment, front), self._disk.size(segment.path) if front else 0
         if survey is None or size >= layout.MAX_FILE_BYTES or not survey.is_orderly(self._disk, size):
-            yield from self._recover(segment)
+            yield from self.recover(segment)
             return
         segment.slots, segment.end, segment.index_end = len(survey.slots), size, survey.index_end
         if self._files.adopt(segment):
@@ -86,7 +86,8 @@ class Loader:
         segment.live_bytes += int(places["length"][newest].clip(1).sum())
         return items[newest], rows[newest]
 
-    def _recover(self, segment: Segment) -> Iterator[Stored]:
+    def recover(self, segment: Segment) -> Iterator[Stored]:
+        """In place of `load_segment`: every item from its content."""
         recovery = Recovery(self._disk, self._cipher, segment, segment.slots)
         is_newest = self._files.adopt(segment)
         for key, place, content in recovery.frames():
@@ -107,12 +108,6 @@ class Loader:
             self.lost[key] = max(seqno, self.lost.get(key, 0))
         if recovery.appendable and is_newest:
             self._files.active = segment
-
-    def _adopt(self, segment: Segment) -> bool:
-        """Returns whether it is the newest. What a killed process wrote can be read, and yet not be on the disk."""
-        self._files.segments[segment.id] = self._unsynced[segment.id] = segment
-        self._changes = self._names_changed_at = 1
-        return len(self._files.segments) == 1 and not self._listed
 
     def _note_if_empty(self, segment: Segment) -> None:
         if not segment.live_bytes:

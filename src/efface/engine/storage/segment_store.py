@@ -111,7 +111,7 @@ class SegmentStore:
     def load(self) -> Iterator[Stored]:
         """The last-written item of each key, read from its content. Raises Unreadable on another key or format."""
         for segment in self.loader.begin():
-            yield from self.loader.load_segment(segment, b"")
+            yield from self.loader.recover(segment)
 
     @property
     def segments(self) -> list[Segment]:
