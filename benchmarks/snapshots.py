@@ -27,6 +27,7 @@ from efface.snapshots.erase import purge, verify
 from efface.snapshots.erase.reach import Erased
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import Site, for_each
+from efface.snapshots.take import saving
 
 RECORDS_A_PERSON = 12
 RECORDS_A_SUMMARY = 200
@@ -89,7 +90,7 @@ async def main(root, records=1_000_000, tenants=1000, erasures=8000):
         async def items(keys):
             yield [live[tenant][key] for key in keys]
 
-        await slices.save(section, number, tenant, SimpleNamespace(states=states, items=items, owns=lambda _: True))
+        await saving.save(section, number, tenant, SimpleNamespace(states=states, items=items, owns=lambda _: True))
 
     for number, what in ((1, "full snapshot"), (2, "unchanged snapshot")):
         with timed(what):

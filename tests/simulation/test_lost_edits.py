@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from efface.api import schemas as s
-from efface.snapshots import slices
+from efface.snapshots.take import saving
 from tests.set_up import need
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import PATIENCE_S, reach, simulated, within
@@ -126,21 +126,20 @@ async def test_a_build_that_has_read_a_lost_reply_is_not_stored_over_its_edit(sh
 
 async def snapshot_around(shop, change):
     """The change comes after the slice is listed, and before its items are read."""
-    read, is_listed, is_changed = slices._with_ancestors, asyncio.Event(), asyncio.Event()
+    read, is_listed, is_changed = saving._Step.write_records, asyncio.Event(), asyncio.Event()
 
-    async def read_later(live, listed, keys):
-        if len(keys) >= len(NAMES):
+    async def read_later(step):
+        if len(step._progress.missing) >= len(NAMES):
             is_listed.set()
             await is_changed.wait()
-        async for item in read(live, listed, keys):
-            yield item
+        return await read(step)
 
-    with mock.patch.object(slices, "_with_ancestors", read_later):
-        saving = shop.world.spawn(shop.snapshot())
+    with mock.patch.object(saving._Step, "write_records", read_later):
+        taking = shop.world.spawn(shop.snapshot())
         await reach("the slice to be listed", is_listed.is_set)
         await change()
         is_changed.set()
-        return await saving
+        return await taking
 
 
 @simulated()

@@ -10,8 +10,8 @@ from efface.api import schemas as s
 from efface.base.tasks import insist
 from efface.cluster.control import commands as c
 from efface.erasure import driver
-from efface.snapshots import slices
 from efface.snapshots.erase import custody
+from efface.snapshots.take import saving
 from tests.simulation import test_lost_shards as lost
 from tests.simulation import test_moves as moves
 from tests.simulation.archive import places_of, words_in_snapshots
@@ -237,11 +237,11 @@ async def test_the_counts_of_the_archives_receipt_go_in_parts(clients):
 
 @scenario(nodes=1)
 async def test_a_slice_may_take_over_an_hour_to_be_saved(clients):
-    async def slowly(*given, save=slices.save):
+    async def slowly(*given, save=saving.save):
         await asyncio.sleep(3700)
-        await save(*given)
+        return await save(*given)
 
     await write(clients)
-    with mock.patch.object(slices, "save", slowly):
+    with mock.patch.object(saving, "save", slowly):
         snapshot = await clients.read("create_snapshot")
         await clients.world.until(lambda: not clients.world.etcd.state.snapshots.is_ready(snapshot.id), 3800)

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from efface.base.items import Head, Item, Kind
 from efface.bundle.stores.objects import ArchiveError
 from efface.engine.catalog import WATERMARK_KEY
-from efface.snapshots import slices
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import content_folder, last_part, write
 from efface.snapshots.format.keytree import KeyTree
+from efface.snapshots.take import saving
 from tests.snapshots.test_keytree import earlier_tree
 from tests.snapshots.world import OPERATOR, SECRET, SLICE, World, subject
 
@@ -121,7 +121,7 @@ async def test_a_watermark_that_rises_during_a_snapshot_comes_with_the_jobs_befo
 
 @both_modes
 async def test_every_key_and_subject_is_found_in_many_files_of_any_age(plain, monkeypatch):
-    monkeypatch.setattr(slices, "FILE_BYTES", 2000)
+    monkeypatch.setattr(saving, "FILE_BYTES", 2000)
     world = await World(plain).open()
     for n in range(1000):
         world.record(f"r{n}", f"u{n % 500}")
@@ -233,7 +233,7 @@ async def test_files_and_keys_stay_few_over_many_snapshots_and_erasures():
         await world.take(number)
         await world.retain(number)
     files = (await world.key_file()).files
-    assert len(files) <= slices.SMALL_FILES_MAX + 1
+    assert len(files) <= saving.SMALL_FILES_MAX + 1
     assert sum(len(file.tree.nodes) for file in files) < 130
     assert (await world.texts(79)).keys() == {name for name, item in world.live.items() if item.body}
 

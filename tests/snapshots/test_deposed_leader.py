@@ -3,7 +3,7 @@
 import pytest
 
 from efface.bundle.stores.objects import TakenOver
-from efface.snapshots import slices
+from efface.snapshots.take import saving
 from tests.snapshots.world import TENANT, Live, World
 
 
@@ -12,7 +12,7 @@ async def test_it_verifies_nothing_while_its_successor_saves_the_person():
     later = await World(content=earlier.site.content, bundle=earlier.site.bundle).open(create=False)
     later.record("ticket", "ada")
     async with later.task() as section:
-        await slices.save(section, 1, TENANT, Live(later))
+        await saving.save(section, 1, TENANT, Live(later))
         with pytest.raises(TakenOver):  # the head does not list her yet, so it would find nothing, and sign
             await earlier.leftovers("ada")
     assert await later.leftovers("ada")

@@ -21,6 +21,7 @@ from efface.snapshots.erase.reach import Erased
 from efface.snapshots.scrub import scrub
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import Site
+from efface.snapshots.take import saving
 from tests.fakes.objects import MemoryStore
 
 DIGESTS = Digests(b"k" * 32)
@@ -114,7 +115,7 @@ class World:
 
     async def take(self, number):
         async with self.task() as section:
-            await slices.save(section, number, TENANT, Live(self))
+            await saving.save(section, number, TENANT, Live(self))
 
     async def erase(self, *subjects, whole=0) -> Counter[bytes]:
         async with self.task() as section:

@@ -57,6 +57,7 @@ class Changed(Answer):
 class Saved(Changed):
     tenants: list[bytes]
     obstacle: str  # why some tenant could not be saved
+    paused: list[bytes]  # the tenants that are partly saved. Only the same worker can go on with them
 
 
 class SaveSlices(SnapshotTask[Saved]):

@@ -73,7 +73,7 @@ class Dispatcher:
         return await self._run(me, call())
 
     async def _run(self, worker: str, call: calls.SnapshotTask[A]) -> A:
-        """A large slice is one step, however long it takes. So a task is given up only when its worker has.
+        """A step in a large slice may take long. So a task is given up only when its worker has.
 
         Or when another node than the leader cannot write any more, since the leader can do its part.
         """

@@ -103,7 +103,8 @@ class Leadership:
                 position, taking, wanted = self._state.position, self._follow_taking(), self._retention()
                 self._tending = {shard: task for shard, task in self._tending.items() if not task.done()}
                 idle = [shard for shard in range(len(self._state.shards)) if shard not in self._tending]
-                debts = self._custodian.debts(idle)
+                # A step of a snapshot is long, so none begins before its shard's erasures have been looked for.
+                debts = self._custodian.debts(idle, is_urgent=bool(taking and any(map(taking.has_step, idle))))
                 for shard in idle:
                     has_step = taking.has_step(shard) if taking else self._is_scrub_due(shard)
                     is_owed = shard in debts or self._custodian.has_relapsed(shard)

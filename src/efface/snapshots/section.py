@@ -55,6 +55,7 @@ class Section:
         self.site, self.shard, self.turn, self.slices = site, ticket.shard, ticket.turn, dict(manifest)
         self._ticket, self._before = ticket, manifest
         self.losses: list[Loss] = []
+        self.items_saved = 0
         self.renews_manifest = False  # even if nothing in it has changed
         self._written_keys: list[str] = []
         self._dropped_keys: list[str] = []

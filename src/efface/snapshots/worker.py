@@ -36,11 +36,13 @@ from efface.snapshots.erase.reach import Erased, Reach
 from efface.snapshots.scrub import scrub
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import Sites, for_each
+from efface.snapshots.take import saving
 
 T = TypeVar("T")
 E = TypeVar("E", bound=calls.SnapshotTask[Any])
 
 STEP_S = 2.0
+LONGEST_STEP_S = 30.0
 READ_S = 20.0
 LOAD_S = 60.0
 AWAIT_S = 5.0
@@ -62,6 +64,8 @@ class SnapshotWorker:
         self._ledger = ledger
         self._follower, self._env, self._state, self._site = follower, follower.env, follower.state, sites.at
         self._running: dict[Turn, int | None] = {}  # with the shard that it may write to
+        # By snapshot, shard and tenant: the slices that are partly saved, from which replica, and since when.
+        self._paused: dict[tuple[str, int, bytes], tuple[saving.Progress, str, float]] = {}
         self._ended, self._reach, self._election = Signal(), Reach(follower), election
         self._take(calls.SaveSlices, self._save)
         self._take(calls.PurgeSlices, self._purge)
@@ -95,6 +99,8 @@ class SnapshotWorker:
                 raise Refused(503, "archive_trouble", str(failure)) from failure
             finally:
                 self._running.pop(ticket.turn, None)
+                for name in [name for name in self._paused if name[0] != self._state.snapshots.taking]:
+                    del self._paused[name]
                 self._ended.notify()
 
         self._env.net.handle(kind, handle)
@@ -141,17 +147,28 @@ class SnapshotWorker:
         # An outdated snapshot's files may hold erased rows again, and those of one that is not kept may be shed.
         base = 0 if snapshots.has_outdated else max((kept for kept in snapshots.kept if kept < number), default=0)
         deadline_s, saved, obstacles = now_s() + STEP_S, list[bytes](), list[str]()
+        paused = list[bytes]()
         signed = max(self._ledger.signed_through(CUSTODIAN, section.shard), self._ledger.proven_through)
 
         def due() -> Iterator[bytes]:
             return (tenant for tenant in call.tenants if now_s() < deadline_s)
 
         async def save(tenant: bytes) -> None:
+            name = call.snapshot, section.shard, tenant
+            progress, replica, since_s = self._paused.pop(name, (None, "", now_s()))
+            # A step is as long as the purges before it, so that steady erasures take only half of the time.
+            ends_s = deadline_s + min(now_s() - since_s, LONGEST_STEP_S)
             try:
                 if not self._state.tenants[tenant].gone:
                     await self._settle_links(section.shard, tenant)
                     live = _LiveSlice(self._follower, brief, tenant, self._reach.logged, signed)
-                    await slices.save(section, number, tenant, live, base)
+                    progress = progress if replica == brief.replica else None
+                    if left := await saving.save(
+                        section, number, tenant, live, base, progress, lambda: now_s() < ends_s
+                    ):
+                        self._paused[name] = left, brief.replica, now_s()
+                        paused.append(tenant)
+                        return
                 saved.append(tenant)
             except ArchiveError:
                 raise
@@ -159,7 +176,8 @@ class SnapshotWorker:
                 obstacles.append(str(failure))
 
         await section.for_each(due(), save)
-        return calls.Saved(section.losses, await section.finish(), saved, next(iter(obstacles), ""))
+        self._env.metrics["efface_snapshot_items_saved_total"] += section.items_saved
+        return calls.Saved(section.losses, await section.finish(), saved, next(iter(obstacles), ""), paused)
 
     async def _settle_links(self, shard: int, tenant: bytes) -> None:
         """A record that is saved already may have a subject that the first shard has yet to learn of."""
@@ -285,7 +303,6 @@ class _LiveSlice:
                 self._follower, self._brief, calls.Export, self._tenant, keys[at : at + EXPORT_KEYS]
             )
             at += used
-            self._follower.env.metrics["efface_snapshot_items_saved_total"] += len(items)
             yield [self._nameless(item) if item.head.purged and item.head.subjects else item for item in items]
 
     def _nameless(self, stub: Item) -> Item:

@@ -53,10 +53,10 @@ class ArchiveCustodian:
         self._unrepeated = dict.fromkeys(range(len(self._state.shards)), ledger.book.size)  # erasures, by shard
         self._upgrading: set[int] = set()  # the shards that it has begun to purge again since the upgrade's pass
 
-    def debts(self, shards: Iterable[int]) -> dict[int, Debt]:
+    def debts(self, shards: Iterable[int], is_urgent: bool) -> dict[int, Debt]:
         """For those of the shards that have a replica which has signed further than the archive."""
         ledger, spans = self._ledger, dict[int, tuple[int, int]]()
-        if not ledger.tally.open or now_s() < self._reckoned_s + RECKON_S:
+        if not ledger.tally.open or (not is_urgent and now_s() < self._reckoned_s + RECKON_S):
             return {}
         for shard in shards:
             through = max((ledger.signed_through(n, shard) for n in self._state.shards[shard].trusted), default=0)

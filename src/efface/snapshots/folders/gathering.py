@@ -16,7 +16,6 @@ from efface.cluster.control.local_log import LocalLog, Tombstones
 from efface.cluster.control.state import TERMS_LOST_AT_MOST, ClusterState
 from efface.engine.catalog import TERM_SHIFT
 from efface.engine.door import Door
-from efface.snapshots import slices
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import HEAD, Catalog
 from efface.snapshots.folders.examining import Examination
@@ -27,6 +26,7 @@ from efface.snapshots.restore.checking import Findings
 from efface.snapshots.restore.remains import Remains
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import CONTENT, Site
+from efface.snapshots.take import saving
 
 
 class Gathering:
@@ -103,7 +103,7 @@ class Gathering:
                 await merged.screen()
                 own += merged.counts()
                 if into:
-                    await slices.save(into[shard], state.snapshots.taken + 1, key, merged, base=0)
+                    await saving.save(into[shard], state.snapshots.taken + 1, key, merged, base=0)
             counts += own + Counter(tenants=int(bool(own)))
             await asyncio.sleep(0)
         losses = {loss.name: loss for section in earlier for loss in section.losses}

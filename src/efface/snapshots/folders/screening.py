@@ -1,4 +1,4 @@
-"""Passes a merged slice through the door, and hands it to `slices.save` as a replica would."""
+"""Passes a merged slice through the door, and hands it to `saving.save` as a replica would."""
 
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator

@@ -6,6 +6,7 @@ erased later is found by a later purge, because a shard's step is committed befo
 
 import logging
 from collections import Counter
+from collections.abc import Sequence
 from itertools import islice
 
 from efface.base.errors import Unavailable
@@ -43,6 +44,7 @@ class Taking:
                     self._due.setdefault(shard, {})[tenant] = None
         self._saved: dict[int, set[bytes]] = {}  # by shard
         self._saving: set[str] = set()  # a node saves one shard at a time
+        self._paused_on: dict[int, str] = {}  # by shard, the node that has partly saved a slice
         self._failed_s: dict[tuple[int, str], float] = {}  # by shard and node
         self._troubled_s: dict[int, float] = {}
         self._progress_s, self._obstacle, self._trouble = now_s(), "", ""
@@ -65,14 +67,19 @@ class Taking:
         return shard in self._saved and (not tenant or tenant in self._saved[shard])
 
     def has_step(self, shard: int) -> bool:
-        return shard in self._due and not self._saving.issuperset(self._state.shards[shard].trusted)
+        return shard in self._due and not self._saving.issuperset(self._savers(shard))
+
+    def _savers(self, shard: int) -> Sequence[str]:
+        trusted, node = self._state.shards[shard].trusted, self._paused_on.get(shard)
+        return [node] if node and node in trusted else trusted
 
     async def step(self, shard: int) -> None:
-        free = [node for node in self._state.shards[shard].trusted if node not in self._saving]
+        free = [node for node in self._savers(shard) if node not in self._saving]
         if not free or shard not in self._due:
             return
         node = min(free, key=lambda node: self._failed_s.get((shard, node), float("-inf")))
         self._saving.add(node)
+        self._paused_on.pop(shard, None)
         try:
             await self._save(shard, node)
             self._troubled_s.pop(shard, None)
@@ -94,6 +101,8 @@ class Taking:
             await self._dispatcher.archive.beat(self._state.snapshots.marker)
         saved = await self._dispatcher.send(shard, node, calls.SaveSlices, self.snapshot, tenants)
         await self._dispatcher.archive.apply(shard, saved.change)
+        if saved.paused:
+            self._progress_s, self._paused_on[shard] = now_s(), node
         for tenant in saved.tenants:
             self._progress_s, first = now_s(), known[tenant].shards[0]
             del due[tenant]
