@@ -56,7 +56,7 @@ def kinds(roots: Iterable[int]) -> dict[int, str]:
     for root in map(psutil.Process, roots):
         for process in root.children(recursive=True):
             name = process.name().removeprefix("efface-").rstrip("0123456789")
-            found[process.pid] = name if name in (*LOOPS, "coordinator", "etcd manager", "etcd") else "generator"
+            found[process.pid] = name if name in (*LOOPS, "coordina", "manager", "etcd") else "generator"
     return found
 
 

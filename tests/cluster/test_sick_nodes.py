@@ -38,7 +38,7 @@ def leader_of_etcd(cluster):
 
 
 @pytest.mark.parametrize(
-    ("process", "named"), [("efface-log", "log"), ("efface-etcd manager", "etcd manager"), ("etcd", "etcd")]
+    ("process", "named"), [("efface-log", "log"), ("efface-manager", "etcd manager"), ("etcd", "etcd")]
 )
 def test_a_node_with_a_stuck_process_is_named_and_loses_its_roles(tmp_path, process, named):
     with LocalCluster(tmp_path, shards=3, snapshot_interval_s=0) as cluster:

@@ -127,7 +127,7 @@ async def test_an_interrupt_stops_the_serving_processes_first(node):
     assert node.process.wait(60) == 0
     await all_end(tree)
     stopped = (node.config.data / "stopped").read_text().split()
-    assert stopped[:2] == ["serve", "serve"] and sorted(stopped[2:]) == ["log", "coordinator", "store", "store"]
+    assert stopped[:2] == ["serve", "serve"] and sorted(stopped[2:]) == ["coordinator", "log", "store", "store"]
 
 
 async def test_no_process_outlives_a_killed_supervisor(node):

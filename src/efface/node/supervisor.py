@@ -264,5 +264,5 @@ class _Supervisor:
 
 def _label(address: Address) -> str:
     if address.role == "supervisor":
-        return "etcd manager"
+        return "manager"  # of etcd. A process name has room for eight letters after `efface-`
     return f"{address.role}{address.slot}" if address.role in ("store", "serve") else address.role
