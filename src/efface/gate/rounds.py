@@ -134,7 +134,8 @@ class Rounds:
 
     def _hedge(self, this: _Round) -> None:
         """One that has failed is asked by one round at a time, and stays behind those that are only slow."""
-        self._peers.sort(key=lambda node: (node in self._failed, node in this.asked))
+        slow = self._env.notices.slow
+        self._peers.sort(key=lambda node: (node in self._failed, node in slow, node in this.asked))
         nodes = [node for node in this.unasked if not self._failed.get(node)]
         this.unasked = [node for node in this.unasked if node not in nodes]
         self._ask(this, nodes)

@@ -84,7 +84,7 @@ async def _run_role(context: Context, env: Environment) -> None:
     match context.me.role:
         case "log":
             seed.plant_log(context.config.folder, local_log.LocalLog(env.open_database(local_log.DATABASE)))
-            store = EtcdStore(context.config)
+            store = EtcdStore(context.config, lambda: env.notices.slow)
 
             def follow_control(state: ClusterState) -> None:
                 if state.control and state.era == env.era:  # an earlier era's voters may still run its store

@@ -13,6 +13,7 @@ from msgspec import Struct
 from efface.api.limits import GATHERED_BYTES, MIB
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.net.rpc import ANY, Address, Call
+from efface.base.tasks import now_s
 from efface.engine.query import Gathered, Query
 from efface.server.front import Front
 from efface.shard.routing import HEDGE_S
@@ -80,17 +81,19 @@ class Scatter:
         holding: Holding,
         sender: Sender,
         done: Callable[[list[Share] | Refused | Unavailable], object],
+        is_light: bool = False,
     ) -> None:
         """Calls `done` once, when every shard has been answered for or has no replica left to ask.
 
         `done` gets the shares, `own` first, or the failure: no room for them, or a bug or an overload that left
-        a shard out.
+        a shard out. A light search goes to further replicas as soon as it is later than most, within a budget.
         """
         self._front, self._tenant, self._query, self._sender, self._done = front, tenant, query, sender, done
         self._whole_count = 0 if own.shards else len(shards)
         self._holding, self._held_bytes = holding, 0
         self._untried = {shard: front.readers.candidates(shard) for shard in shards}  # of the shards still missing
-        self._open: dict[asyncio.Future[Share], tuple[str, list[int]]] = {}
+        self._open: dict[asyncio.Future[Share], tuple[str, list[int], float]] = {}
+        self._is_light = self._may_hedge_early = is_light
         self._shares: list[Share] = []
         self._timer: asyncio.TimerHandle | None = None
         self._refusal: Internal | Overloaded | None = None
@@ -114,10 +117,13 @@ class Scatter:
             call = Gather(position, self._tenant, group, self._query, len(group) == self._whole_count)
             reply = self._sender.send(node, call)
             reply.add_done_callback(self._answered)
-            self._open[reply] = node, group
+            self._open[reply] = node, group, now_s()
         if not self._untried or not self._open:
             self._doubt_links()
             self._finish(self._refusal if self._refusal and self._untried else self._shares)
+        elif groups and self._may_hedge_early:
+            self._may_hedge_early, wait_s = False, self._front.readers.early_hedge_s(Gather, groups)
+            self._timer = asyncio.get_running_loop().call_later(wait_s, self._hedge_early, HEDGE_S - wait_s)
         elif groups and not self._timer:
             self._timer = asyncio.get_running_loop().call_later(HEDGE_S, self._hedge)
 
@@ -128,9 +134,17 @@ class Scatter:
             for node in state.shards[shard].trusted:
                 self._front.env.detours.doubt(Address(node, "serve", ANY), state.members)
 
+    def _hedge_early(self, left_s: float) -> None:
+        self._timer = asyncio.get_running_loop().call_later(left_s, self._hedge)
+        for node, _, _ in self._open.values():
+            self._front.readers.latencies[Gather].note(node, HEDGE_S)
+        self._is_light = False  # they have been timed
+        if self._front.readers.early_hedges.spend():
+            self._ask(list(self._untried))
+
     def _hedge(self) -> None:
         self._timer = None
-        for node, _ in self._open.values():
+        for node, _, _ in self._open.values():
             self._front.readers.shun(node)
         self._ask(list(self._untried))
 
@@ -138,7 +152,9 @@ class Scatter:
         share = None if reply.cancelled() or reply.exception() else reply.result()
         if reply not in self._open:
             return
-        node, group = self._open.pop(reply)
+        node, group, began_s = self._open.pop(reply)
+        if share and self._is_light:
+            self._front.readers.latencies[Gather].note(node, now_s() - began_s)
         if share is None:
             failure = None if reply.cancelled() else reply.exception()
             if isinstance(failure, Refused) and failure.code == TOO_MUCH_TEXT:  # the node is sound

@@ -1,6 +1,7 @@
 """Finding a replica to ask. Every call carries the caller's position, so the callee is at least as fresh."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from typing import Any, TypeVar
@@ -9,22 +10,25 @@ import numpy as np
 
 from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
+from efface.base.latency import Budget, Latencies
 from efface.base.net.rpc import ANY, Address, Call
 from efface.base.read_index import ReadIndex
 from efface.base.tasks import now_s
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Tenant
 from efface.gate.witness import Witness
-from efface.shard.calls import Flush, SettleLinks
+from efface.shard.calls import Flush, GetArtifact, GetRecord, SettleLinks, TopPhrases
 
 T = TypeVar("T")
 
 PRIMARY_S = 12.0
 NEW_PRIMARY_S = 5.0
 LATE_S = 1.0
-HEDGE_S = 0.15
+HEDGE_S = 0.15  # then another replica is asked in any case, and the silent one is shunned
+SAVED_HEDGES = 64  # of the earlier ones, beyond a tenth of the calls
 SHUN_S = 3.0
 PROBE_S = 1.0
+LIGHT: tuple[object, ...] = GetRecord, GetArtifact, TopPhrases
 MOVED = "moved"
 MOVED_S = 8.0
 
@@ -135,12 +139,28 @@ class Readers:
         self._env, self._state = follower.env, follower.state
         self._shunned: dict[str, float] = {}
         self._turn = follower.env.me.slot
+        self.latencies = defaultdict[object, Latencies[str]](lambda: Latencies(now_s))  # by the kind of call
+        self.early_hedges = Budget(SAVED_HEDGES)
 
     def candidates(self, shard: int) -> list[str]:
         trusted, me, now = self._state.shards[shard].trusted, self._env.node, now_s()
         self._turn += 1
-        turn = self._turn % max(len(trusted), 1)
-        return sorted(trusted[turn:] + trusted[:turn], key=lambda node: (self.is_shunned(node, now), node != me))
+        turn, slow = self._turn % max(len(trusted), 1), self._env.notices.slow
+        in_turn = trusted[turn:] + trusted[:turn]
+        return sorted(in_turn, key=lambda node: (self.is_shunned(node, now), node in slow, node != me))
+
+    def others_are_quicker(self, shards: Iterable[int]) -> bool:
+        """Whether this node is slow, and each of the shards has a replica on a node that is not."""
+        slow, now = self._env.notices.slow, now_s()
+        return self._env.node in slow and all(
+            any(node not in slow and not self.is_shunned(node, now) for node in self._state.shards[shard].trusted)
+            for shard in shards
+        )
+
+    def early_hedge_s(self, kind: object, nodes: Iterable[str]) -> float:
+        """How long a call to these nodes may take before it is late for its kind. Each call asks once."""
+        self.early_hedges.earn()
+        return min(max(map(self.latencies[kind].hedge_s, nodes)), HEDGE_S)
 
     def is_shunned(self, node: str, now: float) -> bool:
         """A shun ends only when the node answers a probe, so that no read pays for finding it still silent."""
@@ -159,7 +179,8 @@ class Readers:
     def shun(self, node: str) -> None:
         self._shunned[node] = now_s() + SHUN_S
 
-    async def ask(self, shard: int, send: Callable[[str], Awaitable[T]]) -> T:
+    async def ask(self, shard: int, send: Callable[[str], Awaitable[T]], light_kind: object = None) -> T:
+        """A call of a light kind goes to a second replica as soon as it is late for that kind, within a budget."""
         asked: dict[asyncio.Future[T], str] = {}
         untried = self.candidates(shard)
         failure = Unavailable(f"no replica of shard {shard} may answer now")
@@ -167,7 +188,9 @@ class Readers:
             while untried or asked:
                 if untried:
                     node = untried.pop(0)
-                    asked[asyncio.ensure_future(send(node))] = node
+                    asked[sent := asyncio.ensure_future(send(node))] = node
+                    if light_kind and untried and len(asked) == 1 and await self._is_late(light_kind, node, sent):
+                        continue
                 await asyncio.wait(asked, timeout=HEDGE_S if untried else None, return_when=asyncio.FIRST_COMPLETED)
                 for reply in [reply for reply in asked if reply.done()]:
                     node = asked.pop(reply)
@@ -184,12 +207,23 @@ class Readers:
                 if not reply.cancel() and not reply.cancelled():
                     reply.exception()
 
+    async def _is_late(self, kind: object, node: str, reply: asyncio.Future[Any]) -> bool:
+        """Waits for as long as is usual. Returns whether a second replica should be asked now."""
+        began_s = now_s()
+        await asyncio.wait([reply], timeout=self.early_hedge_s(kind, [node]))
+        self.latencies[kind].note(node, now_s() - began_s if reply.done() else HEDGE_S)
+        return not reply.done() and self.early_hedges.spend()
+
     async def read(
         self, at: ReadIndex, shard: int, kind: Callable[..., Call[T]], *fields: Any, timeout_s: float = 3.0
     ) -> T:
         env, call = self._env, kind(shard, max(at.position, self._state.position), *fields)
         try:
-            return await self.ask(shard, lambda node: env.detours.call(env.store_of(node, shard), call, timeout_s))
+            return await self.ask(
+                shard,
+                lambda node: env.detours.call(env.store_of(node, shard), call, timeout_s),
+                kind if kind in LIGHT else None,
+            )
         except Unavailable:
             for node in self._state.shards[shard].trusted:
                 env.detours.doubt(env.store_of(node, shard), self._state.members)

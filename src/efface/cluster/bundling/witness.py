@@ -20,7 +20,7 @@ from efface.cluster.control.log import Log
 from efface.cluster.control.model import majority
 
 TURN_S = 0.8  # an appender that takes longer is passed by
-PASSED_BY_S = 60.0
+PASSED_BY_S, JUST_FAILED_S = 60.0, 1.0
 PATIENCE_S = 3.5
 RETRY_S = 0.05
 
@@ -83,7 +83,7 @@ class OutsideWitness:
         """Asks the log appender, which has each entry first, so that swaps seldom race. Returns why no node wrote."""
         env, problem = self._env, ""
         call = calls.AppendToBundle(position, self._log.feed.link(position), is_noted := self._needs_note(is_noted))
-        for node in sorted(self._log.appenders.in_order(), key=lambda node: now_s() < self._passed_by.get(node, 0)):
+        for node in sorted(self._log.appenders.in_order(), key=self._handicap):
             try:
                 held = await env.net.call(Address(node, "log"), call, TURN_S)
             except Unavailable as failure:
@@ -98,6 +98,11 @@ class OutsideWitness:
                 self._passed_by.pop(node, None)
                 break
         return problem
+
+    def _handicap(self, node: str) -> tuple[bool, bool, bool]:
+        """A slow appender ranks behind one that once failed, which may only have been racing it."""
+        left_s = self._passed_by.get(node, 0) - now_s()
+        return left_s > PASSED_BY_S - JUST_FAILED_S, node in self._env.notices.slow, left_s > 0
 
     async def _publish(self, position: int) -> None:
         """The bundle or a majority of all nodes: a control store that is rebuilt from those then has the entry."""

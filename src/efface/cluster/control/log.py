@@ -283,9 +283,11 @@ class Log:
         """Returns the commands' position. With `here`, this node appends them itself."""
         proposal, size = next(self._proposal_ids), self._check(commands, deadline_s)
         deadline_s = min(deadline_s, now_s() + PROPOSAL_S)
-        if not here and (position := await self._forward(proposal, commands, deadline_s)):
-            return position
-        if position := await self._queue(proposal, commands, size, deadline_s):
+        position: int | None = 0
+        while position == 0:
+            position = None if here else await self._forward(proposal, commands, deadline_s)
+            position = position or await self._queue(proposal, commands, size, deadline_s, may_move=not here)
+        if position:
             return position
         self._env.notices.problem("no_log", "it cannot write to the control log, so it takes no erasure")
         raise Unavailable("the control log cannot be written now")
@@ -300,8 +302,11 @@ class Log:
             raise Unavailable("the proposal came too late")
         return checked_size(commands)
 
-    async def _queue(self, proposal: int, commands: list[c.Command], size: int, deadline_s: float) -> int | None:
-        position = self._proposals.add(proposal, commands, size, deadline_s)
+    async def _queue(
+        self, proposal: int, commands: list[c.Command], size: int, deadline_s: float, may_move: bool = False
+    ) -> int | None:
+        """Returns None at the deadline, and 0 for a proposal that may move and should be forwarded after all."""
+        position = self._proposals.add(proposal, commands, size, deadline_s, may_move)
         came_s, wait_s = now_s(), self._spacing.wait_s
         self._spacing.add(commands, size)
         if not TIMER_S <= wait_s < self._spacing.wait_s + TIMER_S:  # or the appender's timer comes soon enough
@@ -309,7 +314,7 @@ class Log:
         try:
             async with asyncio.timeout_at(deadline_s):
                 await position
-            if erases(commands) and self.booted:
+            if position.result() and erases(commands) and self.booted:
                 await self._settling.wait(position.result(), came_s)
             return position.result()
         except TimeoutError:
@@ -347,6 +352,9 @@ class Log:
                     await self._append(batch)
                 except Unavailable:
                     await asyncio.sleep(0.05)
+                for proposal in self._proposals.still_due(batch) if self.appenders.should_give_way else ():
+                    if proposal.may_move:
+                        proposal.position.set_result(0)
             self._appending_since_s = math.inf
 
     async def _forward(self, proposal: int, commands: list[c.Command], deadline_s: float) -> int | None:

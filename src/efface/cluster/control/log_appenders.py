@@ -16,7 +16,7 @@ from efface.cluster.control import calls
 from efface.cluster.control.state import ClusterState
 
 FORWARD_S = 0.4
-COPY_S = 2 * FORWARD_S  # the life of a forwarded copy, less the time that the log appender's last answer took to come
+SLOW_FORWARD_S = 2.0
 LOOK_S = 0.5
 LOOKS_PER_S = 250  # from all nodes together
 
@@ -30,8 +30,23 @@ class LogAppenders:
     def _before_me(self) -> tuple[list[str], bool]:
         """The control nodes that rank before this node, and whether it is one itself."""
         appenders, me = list(self._state.usable_voters or self._env.config.control), self._env.node
-        appenders.sort(key=self._env.notices.unfit.__contains__)
+        unfit, slow = self._env.notices.unfit, self._env.notices.slow
+        appenders.sort(key=lambda node: (node in unfit, node in slow))
         return (appenders[: appenders.index(me)], True) if me in appenders else (appenders, False)
+
+    @property
+    def _is_slow(self) -> bool:
+        return self._env.node in self._env.notices.slow
+
+    @property
+    def _patience_s(self) -> float:
+        """A slow node must not blame the appender for its own lateness. It would race it for the tip, and lose."""
+        return SLOW_FORWARD_S if self._is_slow else FORWARD_S
+
+    @property
+    def should_give_way(self) -> bool:
+        """Whether this node should forward what it had begun to append by itself."""
+        return self._is_slow and not self._shunned.issuperset(self._before_me()[0])
 
     def in_order(self) -> list[str]:
         """The control nodes, the log appender in use first."""
@@ -48,8 +63,9 @@ class LogAppenders:
             if appender not in self._shunned and appender not in self._ahead_s:
                 await self._look(appender)
             if appender not in self._shunned:
-                copy = replace(call, deadline_s=min(call.deadline_s, now_s() + COPY_S) + self._ahead_s[appender])
-                if appended := await attempt(self._env.net.call(Address(appender, "log"), copy, FORWARD_S)):
+                ends_s = min(call.deadline_s, now_s() + 2 * self._patience_s)
+                copy = replace(call, deadline_s=ends_s + self._ahead_s[appender])
+                if appended := await attempt(self._env.net.call(Address(appender, "log"), copy, self._patience_s)):
                     return appended
                 self._shunned.add(appender)
                 # Several may have gone together, and finding that out in turn would cost a time-out for each.
@@ -69,7 +85,7 @@ class LogAppenders:
             await attempt_all(map(self._look, appenders[: in_use + 1]))
 
     async def _look(self, appender: str) -> None:
-        clock_s = await attempt(self._env.net.call(Address(appender, "log"), calls.CanAppend(), FORWARD_S))
+        clock_s = await attempt(self._env.net.call(Address(appender, "log"), calls.CanAppend(), self._patience_s))
         if clock_s is None:
             self._shunned.add(appender)
         else:

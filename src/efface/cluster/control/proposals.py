@@ -30,7 +30,8 @@ class Proposal(NamedTuple):
     commands: list[c.Command]
     size: int
     deadline_s: float
-    position: asyncio.Future[int]
+    position: asyncio.Future[int]  # it is 0 if the proposal should go to the log appender after all
+    may_move: bool = False
 
 
 def checked_size(commands: list[c.Command]) -> int:
@@ -50,10 +51,14 @@ class Proposals:
     def __bool__(self) -> bool:
         return bool(self._queue)
 
-    def add(self, id: int, commands: list[c.Command], size: int, deadline_s: float) -> asyncio.Future[int]:
+    def add(
+        self, id: int, commands: list[c.Command], size: int, deadline_s: float, may_move: bool = False
+    ) -> asyncio.Future[int]:
         if len(self._queue) >= QUEUED:
             raise Overloaded("too many changes wait for the control log")
-        self._queue.append(Proposal(id, commands, size, deadline_s, asyncio.get_running_loop().create_future()))
+        self._queue.append(
+            Proposal(id, commands, size, deadline_s, asyncio.get_running_loop().create_future(), may_move)
+        )
         return self._queue[-1].position
 
     def note(self, entry: c.Entry) -> None:

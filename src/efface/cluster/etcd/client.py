@@ -6,6 +6,7 @@ Entries never change, so any member's copy is right, and reads need no leader.
 
 import asyncio
 import ssl
+from collections.abc import Callable, Container
 from typing import Any, NamedTuple, TypeVar
 
 from msgspec import Struct, field
@@ -53,8 +54,10 @@ class _Page(NamedTuple):
 class EtcdStore(ControlStore):
     """Make it inside the event loop. One task at a time may `wait`."""
 
-    def __init__(self, config: NodeConfig) -> None:
-        self._config = config
+    def __init__(self, config: NodeConfig, slow: Callable[[], Container[str]] = tuple) -> None:
+        """The members on the nodes that `slow` names are asked last."""
+        self._config, self._slow = config, slow
+        self._nodes: dict[str, str] = {}  # by URL
         # A restored cluster has the id of the lost one, whose log the operator's etcd may still hold, but a new token.
         founding = f"-{config.admin_token_hash[:4].hex()}" if config.settings.etcd_endpoints else ""
         notes = read_notes(config)
@@ -82,6 +85,7 @@ class EtcdStore(ControlStore):
         nearest_first = sorted(control, key=lambda member: (member.name != me.name, member.zone != me.zone))
         known = dict.fromkeys(self._members + self._former)
         self._members = [client_url(member) for member in nearest_first]
+        self._nodes |= {client_url(member): member.name for member in control}
         self._former = [url for url in known if url not in self._members]
 
     async def append(self, after: Tip, entry: bytes, link: bytes, *, is_first: bool = False) -> Tip:
@@ -122,6 +126,8 @@ class EtcdStore(ControlStore):
 
     async def wait(self, after: int, timeout_s: float) -> list[tuple[int, bytes]]:
         deadline = self._loop.time() + timeout_s
+        if self._watch is not None and self._is_slow(self._watch.url) and not self._is_slow(self._urls()[0]):
+            self._stop_watching()
         while True:
             if self._watch is not None:
                 entries = await self._watch.wait(after, min(deadline, self._poll_at) - self._loop.time())
@@ -217,7 +223,10 @@ class EtcdStore(ControlStore):
         urls = self._members + self._former
         if self._loop.time() < self._detour_until:
             urls.sort(key=lambda url: url != self._detour)
-        return urls
+        return sorted(urls, key=self._is_slow)
+
+    def _is_slow(self, url: str) -> bool:
+        return self._nodes.get(url, "") in self._slow()
 
     def _prefer(self, url: str) -> None:
         if url != self._urls()[0]:

@@ -1,4 +1,4 @@
-"""Watches a node's running etcd member: whether it is stuck, and whether an unfit node leads."""
+"""Watches a node's running etcd member: whether it is stuck, and whether an unfit or slow node leads."""
 
 import contextlib
 import logging
@@ -30,7 +30,7 @@ class Vigil:
 
     async def run(self) -> None:
         try:
-            await every(LOOK_S, self._look)
+            await every(LOOK_S, self._look, self._notices.changed)
         finally:
             await self._gateway.close()
 
@@ -48,12 +48,13 @@ class Vigil:
             log.error("etcd has been stuck for too long, and is killed")
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
-        if status and status.leader and self._notices.unfit:
+        if status and status.leader and (self._notices.unfit or self._notices.slow):
             await self._relieve_leader(status)
 
     async def _relieve_leader(self, status: Status) -> None:
         """Every member tries: the leader's own etcd manager may be stuck, and the others may be unable to dial it."""
-        members, unfit = (await self._registrar.glance([self._url])).members, self._notices.unfit
+        members = sorted((await self._registrar.glance([self._url])).members, key=lambda member: member.name)
+        unfit = self._notices.unfit + self._notices.slow
         leader = next((member for member in members if member.id == status.leader), None)
         heirs = [one for one in members if one.name not in unfit and one.client_urls and not one.is_learner]
         if leader and leader.name in unfit and leader.client_urls and heirs:
