@@ -9,9 +9,10 @@ from efface.api import schemas as s
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every
 from efface.cluster.control.calls import Propose
+from tests.set_up import need
 from tests.simulation.plain import record
 from tests.simulation.scenarios import is_a
-from tests.simulation.scripted import simulated
+from tests.simulation.scripted import simulated, within
 from tests.simulation.slowness import SICKNESSES, slow_link
 from tests.simulation.test_writes_at_the_limits import time_s
 
@@ -52,7 +53,7 @@ async def test_what_a_node_was_appending_when_it_was_found_slow_goes_to_the_next
         others.cancel()
 
 
-@pytest.mark.parametrize("call", ["get_record"])
+@pytest.mark.parametrize("call", ["search", "get_record"])
 @simulated(nodes=5)
 async def test_a_light_read_that_is_late_at_one_replica_soon_goes_to_another(shop, call):
     await shop.store(record("r", "common"))
@@ -73,3 +74,33 @@ async def test_a_light_read_that_is_late_at_one_replica_soon_goes_to_another(sho
     shop.world.wires.taps.append(tap)
     assert max([await read() for _ in range(20)]) < 0.05 and len(sent) == 20
     assert max([await read() for _ in range(20)]) < 0.05 and late in sent[20:]
+
+
+async def store_past_memory(shop):
+    await shop.store(*(record(f"r{n}", f"common word{n} " + "filler " * 300) for n in range(3000)))
+
+
+@simulated(index_memory_mb=1)
+async def test_searches_go_round_a_slow_disk(shop):
+    async def is_quick():
+        request = s.Search(text=f"common only{next(numbers)}")  # which no cache has
+        return await time_s(shop.through(slow).ask("search", request)) < 0.5
+
+    await store_past_memory(shop)
+    slow, numbers = shop.shards[0].members[-1], itertools.count()
+    need(await is_quick(), "a quick search")
+    shop.world.machines[slow].throttle.read_s = 0.2
+    need(not await is_quick(), "a search that reads the disk")
+    assert await within(15, is_quick)
+
+
+@simulated(index_memory_mb=1)
+async def test_no_search_is_passed_on_or_fails_when_all_disks_are_slow(shop):
+    await store_past_memory(shop)
+    passed_on = []
+    shop.world.wires.taps.append(lambda _, __, call: passed_on.append(call) if is_a(call, "Gather") else None)
+    for machine in shop.world.machines.values():
+        machine.throttle.read_s = 0.12
+    for number in range(20):
+        assert (await shop.once("search", s.Search(text=f"common only{number}"))).hits
+    assert not passed_on

@@ -268,6 +268,9 @@ class Searcher:
         try:
             return self._begin_briefly(search)
         except TooLong:
+            if self._front.readers.others_are_quicker(search.shards):  # it may be this node's disk that it waits for
+                self._scatter(search, Share([]))
+                return None
             own = self._long.run(search.key, partial(self._search_long, search), LONG_PATIENCE_S)
             own.add_done_callback(partial(_settle, search, self._after_long))
             return None
@@ -349,7 +352,17 @@ class Searcher:
     def _scatter(self, search: _Search, own: Share) -> None:
         elsewhere = [shard for shard in search.shards if shard not in own.shards]
         done = partial(_settle, search, self._merge)
-        Scatter(self._front, search.key, elsewhere, search.wide_query, own, self._holding, self._forwarder, done)
+        Scatter(
+            self._front,
+            search.key,
+            elsewhere,
+            search.wide_query,
+            own,
+            self._holding,
+            self._forwarder,
+            done,
+            is_plain(search.query),
+        )
 
     def _merge(self, search: _Search, shares: list[Share] | Refused | Unavailable) -> bytes | None:
         if not isinstance(shares, list):
