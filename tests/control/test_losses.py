@@ -2,28 +2,38 @@
 
 import pytest
 
-from efface.cluster.control.commands import Restarted
-from efface.cluster.control.losses import SAME_HISTORY, Losses
-from efface.cluster.control.model import Shard
+from efface.cluster.control import commands as c
+from efface.cluster.control.holders import SAME_HISTORY, Doubt
+from tests.placement.model import apply, founded
 
 NODES = ("n1", "n2", "n3")
-SHARDS = [Shard(0, 0, "n1", NODES, (), (), NODES, NODES)]
 LAST, LEAPT = 1000, 1000 + 2 * SAME_HISTORY  # the lost disk's last stamp, and that of its replacement
 
 
+def running():
+    state = founded(5, 1)
+    state.shards[0] = state.shards[0].founded_on(NODES)
+    apply(state, *(c.Restarted(node, 1, False) for node in state.nodes))
+    return state
+
+
 def start(node="n1", **disk):
-    return lambda losses: losses.note_disk(Restarted(node, 2, True, **disk), SHARDS)
+    return lambda state: apply(state, c.Restarted(node, state.nodes[node].boot + 1, True, **disk))
+
+
+def logged(command):
+    return lambda state: apply(state, command)
+
+
+def filled(*nodes):
+    return lambda state: apply(state, c.Configure(0, state.shards[0].epoch, nodes[0], nodes, (), ()))
 
 
 EMPTY = start(is_blank=True, lacks=(0,), lost_stamp=LAST)
 OLD = start(is_blank=True, stamp=LAST - 1, lost_stamp=LAST)
 NO_FOLDER = start(is_blank=True, lacks=(0,), stamp=LAST)
 LOST_DISK = start(is_blank=True, stamp=LAST, lost_stamp=LEAPT)
-
-
-def damage(losses):
-    losses.note_files(0, "n1", True)
-
+damage = logged(c.Suspect(0, "n1", lacks_items=True))
 
 # The events; whether n1 then lacks something; and whether the disk or folder that it lost would still be taken back.
 HISTORIES = {
@@ -36,7 +46,7 @@ HISTORIES = {
     "the lost disk returns after an old one": ([OLD, LOST_DISK], False, False),
     "an older copy of the lost disk returns": ([EMPTY, OLD], True, True),
     "the lost disk returns after writes that it missed": (
-        [EMPTY, lambda losses: losses.outdate(0, ["n1"]), LOST_DISK],
+        [EMPTY, logged(c.Outdated(0, ("n1",))), LOST_DISK],
         True,
         False,
     ),
@@ -45,30 +55,31 @@ HISTORIES = {
     "damaged files": ([damage], True, False),
     "damaged files, and a restart": ([damage, start(stamp=LAST)], True, False),
     "damaged files, and a load that finds them whole": (
-        [damage, lambda each: each.note_files(0, "n1", False)],
+        [damage, logged(c.Suspect(0, "n1", lacks_items=False))],
         False,
         False,
     ),
-    "the replica is filled": ([EMPTY, damage, lambda losses: losses.filled(0, NODES)], False, False),
-    "only the other replicas are filled": ([EMPTY, lambda losses: losses.filled(0, ["n2", "n3"])], True, True),
-    "the shard is loaded from a snapshot": ([EMPTY, damage, lambda losses: losses.reload([0], 7)], False, False),
+    "the replica is filled": ([EMPTY, damage, filled(*NODES)], False, False),
+    "only the other replicas are filled": ([EMPTY, filled("n2", "n3")], True, True),
+    "the shard is loaded from a snapshot": ([EMPTY, damage, lambda state: state.reload([0])], False, False),
 }
 
 
 @pytest.mark.parametrize("case", HISTORIES)
 def test_a_holder_lacks_something_until_its_own_files_are_back_or_it_is_filled(case):
     events, lacks, may_return = HISTORIES[case]
-    losses = Losses()
+    state = running()
     for event in events:
-        event(losses)
-    assert (losses.lacking(0), losses.may_return(0)) == ({"n1"} if lacks else set(), ("n1",) if may_return else ())
+        event(state)
+    (shard,) = state.shards
+    assert shard.doubted(Doubt.LACKING) == ("n1",) * lacks
+    assert [node for node, holder in shard.replicas.items() if holder.may_return] == ["n1"] * may_return
 
 
 def test_a_doubted_disk_is_merged_with_each_other_holder():
-    losses = Losses()
-    losses.doubt("n1", SHARDS, 7)
-    assert (losses.latest_at, losses.unmerged) == (7, {0: ("n2", "n3")})
-    losses.merged(0, "n2")
-    assert losses.unmerged == {0: ("n3",)}
-    losses.merged(0, "n3")
-    assert not losses.unmerged
+    start(unvouched=True)(state := running())
+    assert (state.losses.latest_at, state.shards[0].unmerged) == (state.position, ("n2", "n3"))
+    apply(state, c.Merged(0, state.shards[0].term, "n2"))
+    assert state.shards[0].unmerged == ("n3",)
+    apply(state, c.Merged(0, state.shards[0].term, "n3"))
+    assert not state.shards[0].unmerged

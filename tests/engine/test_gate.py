@@ -18,8 +18,8 @@ def gate_with(serving=True, applied=10, position=10, in_sync=("n1", "n2"), suspe
     """For shard 1, which the second of two store processes holds. Shard 0 is always open."""
     board, nodes = SharedCounters(bytearray(BOARD_BYTES), 1), ("n1", "n2")
     shards = [
-        Shard(0, 0, "n2", nodes, (), (), nodes, nodes),
-        Shard(0, 0, "n2", in_sync, joining, suspect, nodes, nodes),
+        Shard.founded_on(nodes),
+        Shard.founded_on(nodes).configured(0, "n2", in_sync, joining, suspect),
     ]
     for shard, is_serving, through in (0, True, 10), (1, serving, applied):
         board.set_serving(shard, is_serving)

@@ -5,8 +5,7 @@ from efface.shard.replication.steering import heirs, steer
 
 
 def shard(in_sync, joining="", suspect="", wanted="abc"):
-    members = tuple(in_sync + joining)
-    return Shard(7, 1, "a", tuple(in_sync), tuple(joining), tuple(suspect), members, tuple(wanted))
+    return Shard.founded_on(tuple(wanted)).configured(1, "a", tuple(in_sync), tuple(joining), tuple(suspect))
 
 
 @pytest.mark.parametrize(

@@ -49,6 +49,14 @@ async def settle(clients: Clients, recipes: list[str], recovery_s: float = PATIE
     raise Violation(f"progress: {obstacle}")
 
 
+def owes_merges(world: World) -> bool:
+    return any(shard.unmerged for shard in world.etcd.state.shards)
+
+
+def has_lost_disks(world: World) -> bool:
+    return any(holder.lost_stamp for shard in world.etcd.state.shards for holder in shard.replicas.values())
+
+
 def unwhole(world: World) -> str | None:
     state = world.etcd.state
     present = [name for name, machine in world.machines.items() if not machine.gone]

@@ -12,6 +12,7 @@ from tests.set_up import need
 from tests.simulation.plain import record, summary
 from tests.simulation.scenarios import is_a
 from tests.simulation.scripted import reach, simulated
+from tests.simulation.settling import owes_merges
 
 NAMES = sorted(f"r{number}" for number in range(60))
 
@@ -240,7 +241,7 @@ async def test_an_artifact_outlasts_the_loss_of_a_source_that_a_lagging_replica_
     shop.world.wires.taps.append(lambda _, to, call: 1.0 * (to.node == behind and is_a(call, "Fetch")))
     restart_all(shop, zeroed, others)
     shop.world.machines[behind].start()
-    await reach("the damage to be found", lambda: shop.world.etcd.state.losses.unmerged, 0.001)
+    await reach("the damage to be found", lambda: owes_merges(shop.world), 0.001)
     await shop.settle()
     need(await shop.found("words") == NAMES, "the records to be back")
     assert await shop.found("about") == ["all"]

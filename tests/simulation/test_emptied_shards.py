@@ -15,7 +15,7 @@ from tests.set_up import need
 from tests.simulation.plain import record
 from tests.simulation.scenarios import NEVER_S, delay, is_a
 from tests.simulation.scripted import reach, simulated, within
-from tests.simulation.settling import unwhole
+from tests.simulation.settling import has_lost_disks, unwhole
 from tests.simulation.test_lost_shards import (
     a_tenant_on_each_shard,
     bare,
@@ -100,7 +100,7 @@ def test_only_the_disks_that_were_lost_end_the_loss_whichever_came_between(wrong
                     machine.standing = Standing(stamp=(leaps + 1) * LEAP + 100)
                     machine.start()
         assert await found(world, tenant) == ["ann's", "bob's", "late"]
-        await world.until(lambda: unwhole(world) or world.etcd.state.losses.stamps, 120)
+        await world.until(lambda: unwhole(world) or has_lost_disks(world), 120)
 
     run()
 

@@ -152,7 +152,7 @@ async def test_a_copy_that_is_owed_a_merge_is_whole_only_beside_the_node_that_ow
         machine.standing = Standing(unvouched=True)
         machine.start()
     await shop.erase("nobody")
-    await reach("the debt", lambda: shop.world.etcd.state.losses.unmerged == {0: ("n3",)})
+    await reach("the debt", lambda: shop.world.etcd.state.shards[0].unmerged == ("n3",))
     await shop.erase("nobody else")
     backup = Backup(shop.world)
     assert "writes that only n3 may have" in await refusal_of(shop, but(backup, "n3"), without=["n3"])

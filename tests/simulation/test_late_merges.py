@@ -14,6 +14,7 @@ from tests.simulation.bundling import Backup
 from tests.simulation.plain import record, summary
 from tests.simulation.scenarios import is_a
 from tests.simulation.scripted import reach, simulated
+from tests.simulation.settling import owes_merges
 
 GAINS_BOB = s.Record("r", ["ann", "bob"], [s.Chunk("ticket")])
 UNCOMMITTED = {
@@ -37,10 +38,10 @@ async def go_on_with(shop, machines):
 
 
 async def take_back(shop, machine, erasure):
-    need(machine.name in shop.world.etcd.state.losses.unmerged[0], "a merge to be owed")
+    need(machine.name in shop.world.etcd.state.shards[0].unmerged, "a merge to be owed")
     machine.start()
     await shop.certificate(erasure)
-    await reach("the merge", lambda: not shop.world.etcd.state.losses.unmerged)
+    await reach("the merge", lambda: not owes_merges(shop.world))
     await shop.settle()
 
 

@@ -18,7 +18,7 @@ from tests.simulation.engine_faults import put_back, shards_of
 from tests.simulation.faults import Faults
 from tests.simulation.sabotage import KEPT, SECRET, erase, record, run, state_of
 from tests.simulation.scenarios import delay, is_a
-from tests.simulation.settling import unwhole
+from tests.simulation.settling import owes_merges, unwhole
 from tests.simulation.world import Shape, World
 
 
@@ -148,7 +148,7 @@ def test_peers_of_a_copy_that_went_on_alone_are_merged_whoever_leads_when_they_r
                 async with faults.down(alone):
                     await asyncio.sleep(10 if then == "hands over" else 0)
             await insist(lambda: world.ask("write_records", "t", s.WriteRecords([record("later", "c3x")])))
-        await world.until(lambda: unwhole(world) or world.etcd.state.losses.unmerged, 200)
+        await world.until(lambda: unwhole(world) or owes_merges(world), 200)
         for machine in alone, *peers:
             found = await insist(partial(world.ask, "search", "t", s.Search(text=KEPT), node=machine.name))
             assert [hit.text for hit in found.hits] == [KEPT]

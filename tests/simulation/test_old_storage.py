@@ -10,6 +10,7 @@ from efface.cluster.etcd.calls import Standing
 from tests.simulation.bundling import Backup, bundle_away, bundle_store, bundled, running_on
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import TENANT, scenario, summarise, write
+from tests.simulation.settling import owes_merges
 
 
 async def nothing_happens(clients, backup: Backup, seconds: int = 20) -> None:
@@ -70,8 +71,8 @@ async def test_a_bare_majority_goes_on_and_the_last_node_joins_it(clients):
         await asyncio.wait_for(insist(lambda: clients.erase(record)), 2)
         await asyncio.wait_for(write(clients), 6)
         await asyncio.sleep(2)
-        assert world.etcd.state.losses.unmerged == {0: ("n3",)}
-    await world.until(lambda: world.etcd.state.losses.unmerged, 30)
+        assert world.etcd.state.shards[0].unmerged == ("n3",)
+    await world.until(lambda: owes_merges(world), 30)
 
 
 @scenario()
@@ -89,7 +90,7 @@ async def test_a_replica_that_was_away_is_merged_and_not_overwritten(clients):
         first = next(iter(history.records[changed].subjects))
         await insist(lambda: world.ask("write_records", TENANT, s.WriteRecords([clients.draft(changed, [first])])))
         assert "n3" not in world.etcd.state.shards[0].members
-    await world.until(lambda: world.etcd.state.losses.unmerged, 30)
+    await world.until(lambda: owes_merges(world), 30)
     for node in world.machines:
         assert await insist(lambda node=node: clients.get_record(only_there, node))
         assert await clients.get_artifact(summary, node)

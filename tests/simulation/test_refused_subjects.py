@@ -14,6 +14,7 @@ from tests.simulation.bundling import bundle_store
 from tests.simulation.faults import Faults
 from tests.simulation.restoring import destroy, restore_and_wait, take_snapshot
 from tests.simulation.scenarios import NEVER_S, delay, is_a, scenario
+from tests.simulation.settling import owes_merges
 from tests.simulation.test_old_storage import start_bare
 
 TENANT = "own"  # which the clients' history does not judge
@@ -131,8 +132,8 @@ async def test_a_try_that_only_a_lost_primary_has_does_not_land_after_its_repeat
         await world.until(lambda: world.etcd.state.shards[0].primary == old, 30)
         assert await send(clients, "ann", "bob", "cat") == "has_erased_subject"
         await start_bare(clients, None, away=old)
-        await world.until(lambda: not world.etcd.state.losses.unmerged, 30)
-    await world.until(lambda: world.etcd.state.losses.unmerged, 30)
+        await world.until(lambda: not owes_merges(world), 30)
+    await world.until(lambda: owes_merges(world), 30)
     assert (await clients.read("get_record", TENANT, id="r")).subjects == ["ann"]
 
 

@@ -149,8 +149,7 @@ class Census:
         if isinstance(command, c.Erase) and command.by != c.BY_PROBE:
             tenant = self._state.tenants[command.tenant]
             for replica in filter(None, map(self._store.replicas.get, tenant.shards)):
-                is_in_sync = replica.open and replica.is_vouched and self._me in replica.shard.trusted
-                if not is_in_sync or replica.unregained or tenant.handing_over:
+                if not replica.phase.may_witness or tenant.handing_over:
                     self._witness_after[replica.number] = entry.position
                 elif slice_ := replica.find(command.tenant, departed=True):
                     self._witness(slice_, command, entry.position)

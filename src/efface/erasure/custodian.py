@@ -163,7 +163,7 @@ class NodeCustodian:
             shard = state.shards[number]
             is_awaited = me in shard.wanted and now_s() < self._shut_out_s.get(number, now_s()) + patience_s
             unneeded = me not in shard.members and not is_awaited and len(shard.trusted) >= state.min_disks
-            merged = me not in state.losses.unmerged.get(number, ())
+            merged = me not in shard.unmerged
             if me in shard.holders and unneeded and merged and not state.nodes[me].stray_key:
                 await self._follower.published(state.position)
                 clean = await self._discharge(calls.DropReplica, Debt(number, state.position, whole=True))

@@ -78,7 +78,7 @@ class ReplicaCustodian:
         """
         replica = self._store.replicas[shard]
         replica.require_open()
-        if self._env.node not in replica.shard.trusted or replica.unregained:
+        if not replica.phase.may_sign:
             raise Unavailable(f"shard {shard} is catching up")
         if term not in (None, replica.shard.term):
             raise Unavailable(f"shard {shard} changed while it was verified")
@@ -142,12 +142,7 @@ class ReplicaCustodian:
         while True:
             await asyncio.sleep(self._env.settings.audit_pause_s)
             for replica, slice_ in self._store.slices():
-                if (
-                    replica.open
-                    and not slice_.closed
-                    and not slice_.catalog.hidden
-                    and self._env.node in replica.shard.trusted
-                ):
+                if replica.phase.may_sign and not slice_.closed and not slice_.catalog.hidden:
                     await attempt(self._env.pace.run(self._audit(replica, slice_)))
                     self._env.metrics["efface_audited_slices_total"] += 1
             self._env.metrics["efface_audit_passes_total"] += 1

@@ -262,7 +262,7 @@ class Ledger:
                 self._bereave({command.shard})
             case c.Revoke() | c.RevokeReplicas() if losses.latest_at and (node := state.nodes.get(command.node)):
                 if entry.position in (node.revoked_at, node.shed_at):  # with the writes that a disk in doubt may lack
-                    unmerged = {shard for shard, nodes in losses.unmerged.items() if command.node in nodes}
+                    unmerged = {number for number, shard in enumerate(state.shards) if command.node in shard.unmerged}
                     for tenant in self._bereave(unmerged.difference(node.kept)):
                         for batch in tally.open.get(tenant, ()):
                             tally.bystanders |= dict.fromkeys(unpack(batch.digests))

@@ -76,7 +76,7 @@ class Fetch(FromPrimary[list[Item]]):
     keys: list[bytes]
 
 
-class Level(FromPrimary[None]):
+class CaughtUp(FromPrimary[None]):
     """The member has been compared, and holds all that the primary does."""
 
 

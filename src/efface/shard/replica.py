@@ -15,6 +15,7 @@ from efface.base.read_index import ReadIndex
 from efface.base.tasks import Signal, attempt, insist, now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.holders import Doubt
 from efface.cluster.control.model import Shard, without
 from efface.engine.catalog import BUCKETS
 from efface.engine.loading import load
@@ -25,6 +26,7 @@ from efface.engine.unconfirmed import New, Put
 from efface.engine.view import PeerView, View
 from efface.gate.gate import Gate, Verdict
 from efface.shard import calls
+from efface.shard.phases import Files, Phase, phase_of
 from efface.shard.replication.comparison import differing_cells, states_in
 
 log = logging.getLogger(__name__)
@@ -38,11 +40,7 @@ class Replica:
     - Content comes in only by `apply` or a parcel, and leaves only by a view. A `View` needs an open gate.
     - Any failure in a change, a read or a sync of a slice closes it. It opens again only after that slice has been
       loaded afresh from its files, and after the log has been told that it may have lost items.
-    - It answers readers only while it is open, trusted by the log and vouched for (replication/startup_comparison.py).
-    - Its files do not say which records were committed. So after a load it answers only once it is level: every
-      trusted replica has what it has.
-    - It signs only while it is open and trusted.
-    - It does neither while a slice is `unregained`.
+    - Whether it answers, takes clients' writes or signs follows from its `phase` alone (phases.py).
     """
 
     def __init__(self, follower: StateFollower, context: EngineContext, number: int) -> None:
@@ -52,7 +50,7 @@ class Replica:
         self.manifest = context.manifest(number)
         self._slices: dict[bytes, Slice] = {}
         self._departed: dict[bytes, Slice] = {}  # of erased tenants, until their files are destroyed
-        self.open = False  # loaded, and not known to be damaged
+        self._files = Files.LOADING
         self.damaged: list[Slice] = []  # until it is whole again or given up, their files must go on showing that
         self.unread: list[Slice] = []  # loaded from index frames, so that their content has yet to be checked
         self.copied: dict[Slice, None] = {}  # the same of those that got parcels, once it is trusted
@@ -60,7 +58,7 @@ class Replica:
         self.uncompared = without(self.shard.trusted, self.env.node)  # peers that may know its disk to be old
         self.unregained: dict[Slice, int] = {}  # those that may lack subjects logged before a position (regaining.py)
         self._compared = 0
-        self._is_level = True  # or it has loaded items since
+        self._is_caught_up = True  # false once it has loaded items, since files do not say which were committed
         self.changed = Signal()  # its members, or whether it is open or vouched for
         self.heard = 0  # calls from its primary
         self._broken: dict[bytes, bool] = {}  # by tenant: whether something that was synced may be lost
@@ -77,7 +75,21 @@ class Replica:
         return self.state.shards[self.number]
 
     @property
-    def is_vouched(self) -> bool:
+    def open(self) -> bool:
+        return self._files is Files.OPEN
+
+    @property
+    def phase(self) -> Phase:
+        return phase_of(
+            self._files,
+            self.shard.holder(self.env.node).role,
+            has_subjects=not self.unregained,
+            is_compared=self.is_compared,
+            is_caught_up=self._is_caught_up,
+        )
+
+    @property
+    def is_compared(self) -> bool:
         return not self.uncompared
 
     @property
@@ -93,11 +105,9 @@ class Replica:
 
     def publish(self) -> None:
         """Tells the node's other processes whether this replica may answer."""
-        is_trusted = self.env.node in self.shard.trusted
-        if not is_trusted:  # then the log has it compared
+        if self.env.node not in self.shard.trusted:  # then the log has it compared
             self.uncompared = ()
-        is_current = self.is_vouched and self._is_level and not self.unregained
-        self.env.board.set_serving(self.number, self.open and is_trusted and is_current)
+        self.env.board.set_serving(self.number, self.phase.may_read)
         self.changed.notify()
 
     def doubt_subjects(self, slices: Sequence[Slice]) -> None:
@@ -106,12 +116,12 @@ class Replica:
             self.unregained |= dict.fromkeys(doubted, trusted_at)
             self.publish()
 
-    def vouch(self) -> None:
+    def note_compared(self) -> None:
         self.uncompared = ()
         self.publish()
 
-    def note_level(self) -> None:
-        self._is_level = True
+    def note_caught_up(self) -> None:
+        self._is_caught_up = True
         self.publish()
 
     def note_merged(self, node: str) -> None:
@@ -119,7 +129,7 @@ class Replica:
         if node in self.uncompared:
             self.uncompared, self._compared = without(self.uncompared, node), self._compared + 1
             if not self.uncompared or self._compared + 1 >= self.state.min_disks:
-                self.vouch()
+                self.note_compared()
 
     def require_open(self) -> None:
         if not self.open:
@@ -210,9 +220,13 @@ class Replica:
         if damaged or self.is_listed_incomplete:  # the files may be back
             await self.report_damage()
         self.unread += [slice_ for slice_ in loaded if slice_.has_unread_content]
-        self._is_level &= not loaded
+        self._is_caught_up &= not loaded
         self.doubt_subjects(loaded)
-        self.open, self.has_loaded = not self._broken, True
+        self.has_loaded = True
+        self._set_files(Files.OPEN)
+
+    def _set_files(self, files: Files) -> None:
+        self._files = Files.FAILED if self._broken else files
         self.publish()
 
     @property
@@ -221,7 +235,7 @@ class Replica:
 
     @property
     def is_listed_incomplete(self) -> bool:
-        return self.env.node in self.state.losses.incomplete.get(self.number, ())
+        return Doubt.INCOMPLETE in self.shard.holder(self.env.node).doubts
 
     async def report_damage(self) -> None:
         await self._declare_suspect(synced=True, lacks_items=self.lacks_items)
@@ -271,7 +285,7 @@ class Replica:
     def _is_spare(self) -> bool:
         """Whether the shard has every acknowledged write twice without this replica, which will be copied afresh."""
         me, shard = self.env.node, self.shard
-        is_owed = me in shard.trusted or me in self.state.losses.unmerged.get(self.number, ())
+        is_owed = me in shard.trusted or me in shard.unmerged
         return len(shard.trusted) >= 2 and not is_owed
 
     def _disk_failed(self, tenant: bytes) -> Unavailable:
@@ -286,14 +300,12 @@ class Replica:
     def condemn(self, tenant: bytes, lost: bool = True) -> None:
         """Closes the replica until this slice has been loaded afresh."""
         self._broken[tenant] = lost or self._broken.get(tenant, False)
-        self.open = False
-        self.publish()
+        self._set_files(Files.FAILED)
 
     async def destroy(self) -> None:
         """Deletes every copy. The replica is then open and empty."""
         self.require_open()
-        self.open = False
-        self.publish()
+        self._set_files(Files.LOADING)
         try:
             for tenant in list(self._slices):
                 self.depart(tenant)
@@ -306,8 +318,7 @@ class Replica:
         finally:
             # What is left must go before the shard comes back, or its deletion would take the new files with it.
             self._broken = dict.fromkeys(self._departed, False) | self._broken
-            self.open = not self._broken
-            self.publish()
+            self._set_files(Files.OPEN)
 
     async def destroy_departed(self, tenant: bytes) -> None:
         if slice_ := self._departed.get(tenant):
@@ -412,12 +423,12 @@ class Replica:
         await self.show((call.term, call.ticket))
         self._check_link(call)
 
-    async def level(self, call: calls.Level) -> None:
+    async def caught_up(self, call: calls.CaughtUp) -> None:
         await self.follow(call)
         await self.show((call.term, 0))
         self._check_link(call)
-        self.vouch()
-        self.note_level()
+        self.note_compared()
+        self.note_caught_up()
 
     async def fetch(self, call: calls.Fetch) -> list[Item]:
         await self.follow(call)

@@ -84,7 +84,7 @@ class Store:
         net.handle(calls.States, lambda call: self.replicas[call.shard].states(call))
         net.handle(calls.Fetch, lambda call: self.replicas[call.shard].fetch(call))
         net.handle(calls.Confirm, lambda call: self.replicas[call.shard].confirm(call))
-        net.handle(calls.Level, lambda call: self.replicas[call.shard].level(call))
+        net.handle(calls.CaughtUp, lambda call: self.replicas[call.shard].caught_up(call))
         net.handle(
             startup_comparison.WillCompare, lambda call: startup_comparison.will_compare(self.replicas[call.shard])
         )
@@ -113,7 +113,7 @@ class Store:
         self.as_reader(calls.ListNear, previews.list_near, lambda call: [[] for _ in call.questions])
         self.as_reader(calls.ListReached, previews.list_reached, lambda _: [])
         replicas = self.replicas.values()
-        work = (self._live, startup_comparison.vouch_if_alone, regain_subjects)
+        work = (self._live, startup_comparison.skip_if_alone, regain_subjects)
         chores = self._hiding.run(), self._renewing.run(), self._intake.run()
         await together(*chores, *(do(replica) for do in work for replica in replicas))
 

@@ -190,6 +190,8 @@ class Configure(Base):
     in_sync: tuple[str, ...]
     joining: tuple[str, ...]
     suspect: tuple[str, ...]
+    learners: tuple[str, ...] = ()  # those of `joining` for which no write waits
+    nbytes: int = 0  # the size of a copy, if the proposer knows it
 
 
 class Suspect(Base):

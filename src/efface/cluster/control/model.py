@@ -1,13 +1,16 @@
 """The nouns of the cluster state."""
 
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Container, Iterable, Mapping
+from functools import cached_property
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from efface.base.config.settings import Member
 from efface.base.spellings import SubjectMatch
+from efface.cluster.control.holders import IN_SYNC, MEMBERS, NO_HOLDER, Doubt, Event, Holder, Role
 
 SLOTS = 1 << 16
 
@@ -67,30 +70,81 @@ def owner_of(secret: str) -> str:
     return "/".join(secret.split("/")[:2])
 
 
-class Shard(Struct, frozen=True):
-    """A write is acknowledged once every member has synced it."""
+class Shard(Struct, frozen=True, dict=True):
+    """Where a shard's replicas are. Their records change only by the table in holders.py."""
 
     epoch: int  # rises with every change of members
     term: int  # rises when the primary changes or a member may have lost something; comparable across shards
     primary: str
-    in_sync: tuple[str, ...]  # members that have every acknowledged write, unless suspect
-    joining: tuple[str, ...]  # members that take new writes while they copy the old ones
-    suspect: tuple[str, ...]  # of `in_sync`: may have lost items, so they neither answer nor vouch for the rest
-    holders: tuple[str, ...]  # custodians: the members, and former members that may still hold a copy
     wanted: tuple[str, ...]
+    members: tuple[str, ...]  # the nodes that get every change, in the order in which they take over
+    replicas: dict[str, Holder]  # by node, in the order in which they became custodians, which certificates keep
+    nbytes: int = 0  # the size of a copy, as of the last change of members that its primary made
 
-    @property
-    def members(self) -> tuple[str, ...]:
-        return self.in_sync + self.joining
+    @classmethod
+    def founded_on(cls, nodes: tuple[str, ...]) -> "Shard":
+        return cls(0, 0, nodes[0], nodes, nodes, {}).after(Event.TRUST, nodes)
 
-    @property
+    @cached_property
     def trusted(self) -> tuple[str, ...]:
-        return tuple(node for node in self.in_sync if node not in self.suspect) if self.suspect else self.in_sync
+        return self._members_as({Role.TRUSTED})
+
+    @cached_property
+    def suspect(self) -> tuple[str, ...]:
+        return self._members_as({Role.SUSPECT})
+
+    @cached_property
+    def in_sync(self) -> tuple[str, ...]:
+        return self._members_as(IN_SYNC)
+
+    @cached_property
+    def joining(self) -> tuple[str, ...]:
+        return self._members_as(MEMBERS - IN_SYNC)
+
+    @cached_property
+    def holders(self) -> tuple[str, ...]:
+        """The custodians: the members, and former members that may still hold a copy."""
+        return tuple(node for node, holder in self.replicas.items() if holder.role is not Role.NONE)
+
+    @cached_property
+    def unmerged(self) -> tuple[str, ...]:
+        return self.doubted(Doubt.UNMERGED)
+
+    def _members_as(self, roles: Container[Role]) -> tuple[str, ...]:
+        return tuple(node for node in self.members if self.replicas[node].role in roles)
+
+    def doubted(self, any_of: Doubt) -> tuple[str, ...]:
+        return tuple(node for node, holder in self.replicas.items() if holder.doubts & any_of)
+
+    def holder(self, node: str) -> Holder:
+        return self.replicas.get(node, NO_HOLDER)
+
+    def after(self, event: Event, nodes: Iterable[str]) -> "Shard":
+        return self.with_holders({node: self.holder(node).after(event) for node in nodes})
+
+    def with_holders(self, changed: Mapping[str, Holder]) -> "Shard":
+        if all(holder == self.holder(node) for node, holder in changed.items()):
+            return self
+        placed = {node: holder for node, holder in self.replicas.items() if node in self.holders or node not in changed}
+        replicas = {node: holder for node, holder in {**placed, **changed}.items() if holder != NO_HOLDER}
+        return replace(self, replicas=replicas)
+
+    def configured(
+        self, term: int, primary: str, in_sync: tuple[str, ...], joining: tuple[str, ...], suspect: tuple[str, ...]
+    ) -> "Shard":
+        """In the next epoch. This is the one way in which the members change."""
+        events = dict.fromkeys(self.members, Event.DROP)
+        events |= {node: Event.POOL if node in suspect else Event.TRUST for node in in_sync}
+        events |= dict.fromkeys(joining, Event.JOIN)
+        shard = self.with_holders({node: self.holder(node).after(event) for node, event in events.items()})
+        return replace(shard, epoch=self.epoch + 1, term=term, primary=primary, members=in_sync + joining)
+
+    def dropping(self, node: str, term: int, primary: str) -> "Shard":
+        return self.configured(term, primary, without(self.in_sync, node), without(self.joining, node), self.suspect)
 
     def begun_again(self, term: int, nodes: tuple[str, ...], wanted: tuple[str, ...]) -> "Shard":
         """With these members, none of them trusted, so that the first merges them all."""
-        holders = tuple(dict.fromkeys(self.holders + nodes))
-        return Shard(self.epoch + 1, term, nodes[0], nodes, joining=(), suspect=nodes, holders=holders, wanted=wanted)
+        return replace(self.configured(term, nodes[0], nodes, joining=(), suspect=nodes), wanted=wanted)
 
 
 def merged_from(shard: Shard, min_disks: int) -> tuple[str, ...]:

@@ -10,6 +10,7 @@ from collections.abc import Container
 from typing import TYPE_CHECKING
 
 from efface.cluster.control import commands as c
+from efface.cluster.control.holders import Doubt
 from efface.cluster.control.model import merged_from, without
 from efface.cluster.control.regrouping import have_all_writes
 from efface.cluster.control.snapshots import Refill
@@ -21,7 +22,7 @@ if TYPE_CHECKING:
 def is_emptied(state: "ClusterState", number: int) -> bool:
     """Whether all its replicas have come back empty, old or damaged. A merge would pass for a repair."""
     shard = state.shards[number]
-    if shard.trusted or not (lacking := state.losses.lacking(number)).issuperset(shard.in_sync):
+    if shard.trusted or not (lacking := set(shard.doubted(Doubt.LACKING))).issuperset(shard.in_sync):
         return False
     merged = merged_from(shard, state.min_disks)
     others = [name for name in merged if name not in lacking]
@@ -50,7 +51,7 @@ def give_up(state: "ClusterState", command: c.GiveUp) -> None:
         return
     state.shards[command.shard] = shard.begun_again(state.next_term(), nodes, command.nodes)
     snapshots.refills[command.shard] = Refill(state.position, command.snapshot, nodes)
-    state.losses.reload([command.shard], state.position)
+    state.reload([command.shard])
 
 
 def advance(state: "ClusterState", command: c.Emptied | c.Refilled) -> None:

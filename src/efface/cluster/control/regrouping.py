@@ -9,6 +9,7 @@ from collections.abc import Container, Iterable
 from typing import TYPE_CHECKING
 
 from efface.cluster.control import commands as c
+from efface.cluster.control.holders import Event
 from efface.cluster.control.model import Shard, without
 
 if TYPE_CHECKING:
@@ -45,4 +46,4 @@ def regroup(state: "ClusterState", command: c.Regroup) -> None:
     number, shard, nodes = command.shard, state.shards[command.shard], command.nodes
     if shard.epoch == command.epoch and all(map(state.usable, nodes)) and have_all_writes(state, number, nodes):
         state.shards[number] = shard.begun_again(state.next_term(), nodes, shard.wanted)
-        state.losses.owe_merge(number, shard, (node for node in shard.holders if node not in nodes))
+        state.note(number, Event.OWE_MERGE, (node for node in shard.holders if node not in nodes))

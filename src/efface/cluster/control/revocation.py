@@ -3,10 +3,9 @@
 from collections.abc import Container
 from typing import TYPE_CHECKING
 
-from msgspec.structs import replace
-
 from efface.cluster.control import commands as c
 from efface.cluster.control import regrouping
+from efface.cluster.control.holders import Event
 from efface.cluster.control.model import Node, majority, owner_of, without
 
 if TYPE_CHECKING:
@@ -57,15 +56,8 @@ def _take_out(state: "ClusterState", node: Node) -> None:
     regrouping.strike(state, name, (number for number in range(len(state.shards)) if number not in node.kept))
     for number, shard in enumerate(state.shards):
         if name in shard.members and number not in node.kept:
-            state.shards[number] = replace(
-                shard,
-                term=term,
-                primary=without(shard.trusted, name)[0] if shard.primary == name else shard.primary,
-                in_sync=without(shard.in_sync, name),
-                joining=without(shard.joining, name),
-                suspect=without(shard.suspect, name),
-                epoch=shard.epoch + 1,
-            )
+            primary = without(shard.trusted, name)[0] if shard.primary == name else shard.primary
+            state.shards[number] = shard.dropping(name, term, primary)
     spared = set(map(node.secret_of, node.kept))
     dealt = [secret for secret in state.dealings if state.living(secret)] + list(state.open_dealings)
     for secret in dict.fromkeys([*dealt, node.secret]):
@@ -83,7 +75,7 @@ def release_destroyed(state: "ClusterState") -> None:
                 if name in shard.holders and (
                     node.revoked_at or (number not in node.kept and name not in shard.members)
                 ):
-                    state.shards[number] = replace(shard, holders=without(shard.holders, name))
+                    state.note(number, Event.RELEASE, [name])
             node.shed_at = 0
             if node.revoked_at:  # a rotation has done its work, whether or not the node comes back
                 node.worn_incarnation = 0

@@ -4,7 +4,7 @@
 old view can do no harm.
 """
 
-from collections.abc import Container
+from collections.abc import Container, Iterable, Sequence
 
 import msgspec
 from msgspec import Struct
@@ -12,10 +12,11 @@ from msgspec.structs import replace
 
 from efface.base.era import Era
 from efface.cluster.control import commands as c
-from efface.cluster.control import joining, ranges, refills, regrouping, revocation, upgrade
+from efface.cluster.control import joining, old_checkpoints, ranges, refills, regrouping, revocation, upgrade
 from efface.cluster.control.absences import Absences
 from efface.cluster.control.admissions import CHANGES, Admissions
 from efface.cluster.control.bundle import BundleState
+from efface.cluster.control.holders import Event
 from efface.cluster.control.keyring import Keyring
 from efface.cluster.control.leases import Leases
 from efface.cluster.control.links import Links
@@ -58,10 +59,19 @@ class ClusterState(Keyring, Struct):
 
     @classmethod
     def decode(cls, raw: bytes) -> "ClusterState":
-        return msgspec.msgpack.decode(raw, type=cls)
+        return msgspec.msgpack.decode(old_checkpoints.upgraded(raw), type=cls)
 
     def can_revoke(self, name: str, absent: Container[str] = ()) -> bool:
         return revocation.can_revoke(self, name, absent)
+
+    def note(self, shard: int, event: Event, nodes: Iterable[str]) -> None:
+        self.shards[shard] = self.shards[shard].after(event, nodes)
+
+    def reload(self, shards: Sequence[int]) -> None:
+        """These shards begin again from a snapshot."""
+        self.losses.reload(shards, self.position)
+        for number in shards:
+            self.note(number, Event.RELOAD, self.shards[number].replicas)
 
     def apply(self, command: c.Command) -> None:
         """Applies one command of the entry at `self.position`."""
@@ -85,7 +95,8 @@ class ClusterState(Keyring, Struct):
                 self._unsettle(command.node, [command.shard], suspect=command.synced or spared)
                 regrouping.strike(self, command.node, [command.shard])
                 if command.lacks_items is not None:
-                    self.losses.note_files(command.shard, command.node, command.lacks_items)
+                    found = Event.FIND_DAMAGE if command.lacks_items else Event.FIND_WHOLE
+                    self.note(command.shard, found, [command.node])
             case c.Want() if all(map(self.usable, command.nodes)):
                 self.shards[command.shard] = replace(self.shards[command.shard], wanted=command.nodes)
             case c.Release() | c.CloseArchive() if self.admissions.is_forged(command):
@@ -93,7 +104,7 @@ class ClusterState(Keyring, Struct):
             case c.Release():
                 shard, node = self.shards[command.shard], command.receipt.custodian
                 if shard.epoch == command.epoch and node not in shard.members and not self.nodes[node].stray_key:
-                    self.shards[command.shard] = replace(shard, holders=without(shard.holders, node))
+                    self.note(command.shard, Event.RELEASE, [node])
                     regrouping.strike(self, node, [command.shard])
             case c.Restarted() if command.node in self.nodes:
                 self._restarted(command)
@@ -182,18 +193,17 @@ class ClusterState(Keyring, Struct):
                     self.leases.claim(self.bundle.generation, self.position, is_drill)
                 self.bundle.apply(command, self.position)
                 if isinstance(command, c.ClaimBundle) and self.snapshots.restored_at == self.position:
-                    self.losses.reload(range(len(self.shards)), self.position)
+                    self.reload(range(len(self.shards)))
             case c.LogSubjects() | c.LogReached() if command.is_rescued:
                 self.losses.rescue(self.position)
             case c.Uncompared():
-                self.losses.owe_merge(command.shard, self.shards[command.shard], command.peers)
+                self.note(command.shard, Event.OWE_MERGE, command.peers)
             case c.Outdated():
-                trusted = self.shards[command.shard].trusted
-                self.losses.outdate(command.shard, (node for node in command.nodes if node not in trusted))
+                self.note(command.shard, Event.OUTDATE_LOST_DISK, command.nodes)
             case c.Salvage():
                 self.losses.latest_at = self.position
             case c.Merged() if command.term == self.shards[command.shard].term:
-                self.losses.merged(command.shard, command.node)
+                self.note(command.shard, Event.MERGE, [command.node])
             case c.Restored():
                 self._restored(command)
             case c.StartRebuild() if command.id not in self.snapshots.rebuilds:
@@ -225,10 +235,7 @@ class ClusterState(Keyring, Struct):
         self.nodes = {member.name: Node(member) for member in command.members}
         self.control = tuple(command.control)
         self.tokens[command.admin_token_hash] = Token(FOUNDING_TOKEN, "admin", None)
-        self.shards = [
-            Shard(0, 0, nodes[0], in_sync=nodes, joining=(), suspect=(), holders=nodes, wanted=nodes)
-            for nodes in first_placement(command.members, command.shards)
-        ]
+        self.shards = list(map(Shard.founded_on, first_placement(command.members, command.shards)))
 
     def _restored(self, command: c.Restored) -> None:
         """Versions, stamps and lineage numbers all start from the term, so skipping terms keeps lost ones unused."""
@@ -243,12 +250,10 @@ class ClusterState(Keyring, Struct):
             self.tokens = {}
         self.tokens[command.admin_token_hash] = Token(FOUNDING_TOKEN, "admin", None)
         self.last_term += TERMS_LOST_AT_MOST
-        self.shards = [
-            Shard(
-                old.epoch + 1, self.last_term, nodes[0], nodes, joining=(), suspect=nodes, holders=nodes, wanted=nodes
-            )
-            for old, nodes in zip(self.shards, first_placement(command.members, len(self.shards)), strict=True)
-        ]
+        for number, nodes in enumerate(first_placement(command.members, len(self.shards))):
+            lost = self.shards[number]
+            lost = replace(lost.after(Event.DROP, lost.members).after(Event.RELEASE, lost.holders), members=())
+            self.shards[number] = lost.begun_again(self.last_term, nodes, nodes)
         self.snapshots.restore(command, self.position)
         self.snapshots.inherits_plain |= not self.settings.values.get("encrypt")
         self.settings.restore(self.position)
@@ -384,18 +389,11 @@ class ClusterState(Keyring, Struct):
     def _configure(self, command: c.Configure) -> None:
         shard, members = self.shards[command.shard], command.in_sync + command.joining
         if shard.epoch == command.epoch and all(map(self.usable, members)):
-            self.shards[command.shard] = replace(
-                shard,
-                epoch=shard.epoch + 1,
-                term=shard.term if command.primary == shard.primary else self.next_term(),
-                primary=command.primary,
-                in_sync=command.in_sync,
-                joining=command.joining,
-                suspect=command.suspect,
-                holders=tuple(dict.fromkeys(shard.holders + members)),
-            )
+            term = shard.term if command.primary == shard.primary else self.next_term()
+            changed = shard.configured(term, command.primary, command.in_sync, command.joining, command.suspect)
+            self.shards[command.shard] = replace(changed, nbytes=command.nbytes or shard.nbytes)
             regrouping.note_members(self, command.shard, shard)
-            self.losses.filled(command.shard, self.shards[command.shard].trusted)
+            self.note(command.shard, Event.FILL, changed.trusted)
 
     def _unsettle(self, node: str, numbers: list[int], suspect: bool) -> None:
         """Starts a new term in these shards of the node, so that their members are compared again."""
@@ -404,13 +402,13 @@ class ClusterState(Keyring, Struct):
             shard = self.shards[number]
             if node in shard.members:
                 doubted = (node,) if suspect and node in shard.trusted else ()
-                shard = replace(shard, epoch=shard.epoch + 1, term=term, suspect=shard.suspect + doubted)
+                shard = replace(shard.after(Event.DISTRUST, doubted), epoch=shard.epoch + 1, term=term)
                 if shard.trusted and shard.primary in shard.suspect:
                     shard = replace(shard, primary=shard.trusted[0])
                 self.shards[number] = shard
                 behind = [name for name in shard.wanted if name not in shard.in_sync]
                 if doubted and not shard.trusted and behind and self.version >= regrouping.SINCE:
-                    self.losses.owe_merge(number, shard, behind)  # it may have what all the members have lost
+                    self.note(number, Event.OWE_MERGE, behind)  # it may have what all the members have lost
 
     def _restarted(self, command: c.Restarted) -> None:
         node = self.nodes[command.node]
@@ -419,7 +417,7 @@ class ClusterState(Keyring, Struct):
                 self._trust(command)
             if command.unvouched:
                 self.last_term += TERMS_UNSEEN_AT_MOST
-                self.losses.doubt(command.node, self.shards, self.position)
+                self._doubt_disk(command.node)
             self._unsettle(command.node, list(range(len(self.shards))), command.old_disk)
             self._note_disk(command)
             # The only keeper's disk holds the whole of every key, so there is nothing that could be destroyed.
@@ -431,8 +429,18 @@ class ClusterState(Keyring, Struct):
         self.awaited = without(self.awaited, command.node)
         self.absences.present(command.node, self.position)
 
+    def _doubt_disk(self, node: str) -> None:
+        """The node's disk may be old. So the other holders are merged when they are back, and never overwritten."""
+        self.losses.latest_at = self.position
+        for number, shard in enumerate(self.shards):
+            if node in shard.holders:
+                self.note(number, Event.OWE_MERGE, without(shard.holders, node))
+
     def _note_disk(self, command: c.Restarted) -> None:
-        self.losses.note_disk(command, self.shards)
+        lacks, disk = set(command.lacks), (command.stamp, command.lost_stamp, command.is_blank)
+        for number, shard in enumerate(self.shards):
+            if holder := shard.replicas.get(command.node):
+                self.shards[number] = shard.with_holders({command.node: holder.after_start(*disk, number not in lacks)})
         regrouping.strike(self, command.node, range(len(self.shards)) if command.old_disk else ())
         for number in range(len(self.shards)) if command.is_blank else ():
             if refills.is_emptied(self, number):  # a merge that has waited for this node must not end
@@ -445,8 +453,10 @@ class ClusterState(Keyring, Struct):
             others = sorted(without(shard.trusted, name), key=lambda node: node not in shard.wanted)
             if name in shard.members and len(others) >= min(2, self.min_disks):
                 primary = others[0] if shard.primary == name else shard.primary
-                rest = (without(nodes, name) for nodes in (shard.in_sync, shard.joining, shard.suspect))
-                self._configure(c.Configure(number, shard.epoch, primary, *rest))
+                in_sync, joiners, suspect = (
+                    without(some, name) for some in (shard.in_sync, shard.joining, shard.suspect)
+                )
+                self._configure(c.Configure(number, shard.epoch, primary, in_sync, joiners, suspect))
 
     def _remove_token(self, command: c.RemoveToken) -> None:
         named = (token_hash for token_hash, token in self.tokens.items() if token.id == command.id)

@@ -177,9 +177,9 @@ class Follower:
         self.is_copied = True
         return differed
 
-    async def level(self) -> None:
+    async def tell_caught_up(self) -> None:
         """Lets the member show all that it holds."""
-        await self._call(calls.Level)
+        await self._call(calls.CaughtUp)
         self.reconciled = True
 
     async def _send_records(self) -> tuple[int, set[bytes]]:

@@ -163,8 +163,8 @@ class Primary:
         self._progress.notify()
         # Of two nodes no spare can copy this one. But it is never dropped either, so the other merges it if it leads.
         await self._until_trusted_have_all(but_silent=self.state.size == 2)
-        self.replica.note_level()
-        while not self._is_level:
+        self.replica.note_caught_up()
+        while not self._is_caught_up:
             await self._progress.wait(1.0)
         await insist(partial(self._show, 0))
         await insist(self._kill_orphans)
@@ -240,13 +240,13 @@ class Primary:
         while not self._whole:
             await self._progress.wait(1.0)
         if link.node in (*self._unmerged(), *self.replica.uncompared) and not link.merged:
-            while link.node not in self.replica.uncompared and not self.replica.is_vouched:
+            while link.node not in self.replica.uncompared and not self.replica.is_compared:
                 await self._progress.wait(1.0)
             for artifacts in False, True:  # an artifact is judged by its sources
                 await insist(partial(link.merge, partial(self._adopt_late, artifacts)))
         if link.merged:
             self.replica.note_merged(link.node)
-        while not self.replica.is_vouched:  # or an old copy might overwrite the member
+        while not self.replica.is_compared:  # or an old copy might overwrite the member
             await self._progress.wait(1.0)
         if self._confirmable:  # it may have held a record back since before it was dropped
             await insist(partial(link.confirm, self._confirmable))
@@ -255,7 +255,7 @@ class Primary:
             self._progress.notify()
             # One that is not trusted yet becomes so in the command that drops the silent ones.
             await self._until_trusted_have_all(but_silent=link.node not in self.replica.shard.trusted)
-            await insist(link.level)
+            await insist(link.tell_caught_up)
             self._progress.notify()
             await asyncio.sleep(RECOMPARE_S)
 
@@ -264,20 +264,20 @@ class Primary:
         slice_ = self.slice(tenant)
         if not (newer := list(filter(slice_.is_better, items))):
             return
-        if self._whole and self.replica.is_vouched:
+        if self._whole and self.replica.is_compared:
             self.put(slice_, newer)
         else:  # not passed on: it would overwrite a still newer item on a member that has yet to be merged
             self.replica.apply(tenant, newer)
             self._send(slice_, calls.Change(tenant, [], []), 0)
 
     def _unmerged(self) -> list[str]:
-        """After a start with a bare majority, or of a replica that went on alone (cluster/control/losses.py)."""
-        nodes = self.state.losses.unmerged.get(self.replica.number, ())
+        """After a start with a bare majority, or of a replica that went on alone (cluster/control/holders.py)."""
+        nodes = self.replica.shard.unmerged
         return [node for node in nodes if node in self.replica.shard.holders and self.state.usable(node)]
 
     def _adopt_late(self, artifacts: bool, tenant: bytes, items: list[Item]) -> None:
         items = late_merge.fitting(slice_ := self.slice(tenant), items, artifacts)
-        self._adopt(tenant, late_merge.harmless(slice_, items) if self.replica.is_vouched else items)
+        self._adopt(tenant, late_merge.harmless(slice_, items) if self.replica.is_compared else items)
 
     async def _report_merged(self) -> None:
         reconciled = [node for node, (link, _) in self._links.items() if link.reconciled] + [
@@ -310,7 +310,7 @@ class Primary:
             if heir := self._relief():
                 change = steer(self.replica.number, shard, heir, self.state.min_disks, [me], [], [])
             if change and self.current and shard.epoch == self._epoch:
-                await self.follower.propose(change)
+                await self.follower.propose(replace(change, nbytes=self.replica.nbytes))
 
         await together(every(TICK_S, step), every(1.0, self._report_merged))
 
@@ -342,17 +342,16 @@ class Primary:
 
     @property
     def is_writable(self) -> bool:
-        return self._is_level and self._is_tidy and self.replica.number not in self.state.snapshots.refills
+        return self._is_caught_up and self._is_tidy and self.replica.number not in self.state.snapshots.refills
 
     @property
-    def _is_level(self) -> bool:
+    def _is_caught_up(self) -> bool:
         shard = self.replica.shard
         return (
             self._whole
-            and self.replica.is_vouched
+            and self.replica.phase.may_write
             and shard.epoch == self._epoch
             and len(shard.members) >= self.state.min_disks
-            and self.env.node in shard.trusted
             and all(self._links[node][0].reconciled for node in self._others(shard.trusted))
         )
 
@@ -363,7 +362,9 @@ class Primary:
             problem = f"shard {number} is being refilled"
             await self.follower.changed.until(lambda: number not in refills, WRITABLE_S, problem)
         problem = f"shard {number} has too few replicas in sync"
-        await self._progress.until(lambda: not self.current or (self._is_level and self._is_tidy), WRITABLE_S, problem)
+        await self._progress.until(
+            lambda: not self.current or (self._is_caught_up and self._is_tidy), WRITABLE_S, problem
+        )
         self.check()
         if self._uncommitted_bytes > UNCOMMITTED_BYTES:
             raise Overloaded(f"too many writes wait for the replicas of shard {self.replica.number}")
@@ -512,8 +513,8 @@ class Primary:
 
     async def _outdate_lost_disks(self) -> None:
         """A write has counted on the disks that took their place, so none may come back and pass for whole."""
-        trusted = self.replica.shard.trusted
-        if nodes := tuple(node for node in self.state.losses.may_return(self.replica.number) if node not in trusted):
+        shard = self.replica.shard
+        if nodes := tuple(n for n, holder in shard.replicas.items() if n not in shard.trusted and holder.may_return):
             await self.follower.published(await self.follower.propose(c.Outdated(self.replica.number, nodes)))
             self.check()
 

@@ -23,16 +23,16 @@ def will_compare(replica: Replica) -> bool:
     return replica.env.node in replica.shard.members if replica.open else not replica.has_loaded
 
 
-async def vouch_if_alone(replica: Replica) -> None:
+async def skip_if_alone(replica: Replica) -> None:
     """The last living replica of a shard must answer. It first logs that its peers are to be merged on their return."""
     env, alone_since_s = replica.env, now_s()
-    while not replica.is_vouched:
+    while not replica.is_compared:
         call, shard = WillCompare(replica.number, replica.state.position), replica.shard
         peers = [n for n in replica.uncompared if n in shard.trusted + shard.wanted and n not in env.notices.unfit]
         if any(await attempt_all(env.net.call(env.store_of(peer, replica.number), call, ASK_S) for peer in peers)):
             alone_since_s = now_s()
-        elif not replica.is_vouched and (not peers or now_s() >= alone_since_s + ALONE_S):
+        elif not replica.is_compared and (not peers or now_s() >= alone_since_s + ALONE_S):
             debt = c.Uncompared(replica.number, replica.uncompared)
             if await attempt(replica.follower.propose(debt)):
-                replica.vouch()
+                replica.note_compared()
         await asyncio.sleep(PAUSE_S)

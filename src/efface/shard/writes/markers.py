@@ -53,7 +53,7 @@ async def forget_markers(primary: Primary) -> None:
 def _has_no_absent_copy(primary: Primary) -> bool:
     """Such a copy might be merged later, with a record or a remote record that nothing would then outrank."""
     shard = primary.replica.shard
-    return set(shard.holders) == set(shard.trusted) and primary.replica.number not in primary.state.losses.unmerged
+    return set(shard.holders) == set(shard.trusted) and not shard.unmerged
 
 
 class _Forgetting:

@@ -43,8 +43,8 @@ def find_copies(folders: Sequence[Folder], keys: Keys, state: ClusterState, log:
     sound -= {(copy.shard, copy.folder.node) for copy in copies if copy.damage}
     for copy in copies:
         own = copy.folder.state
-        unmerged = own.losses.unmerged.get(copy.shard, ())
-        owed = [node for node in unmerged if node in own.shards[copy.shard].holders and own.usable(node)]
+        shard = own.shards[copy.shard] if copy.shard < len(own.shards) else None
+        owed = [node for node in shard.unmerged if node in shard.holders and own.usable(node)] if shard else []
         if absent := [node for node in owed if node != copy.folder.node and (copy.shard, node) not in sound]:
             copy.doubt = f"it had yet to get the writes that only {', '.join(absent)} may have"
         copy.doubt = _doubt(copy, state) or copy.doubt

@@ -1,0 +1,139 @@
+"""What the control log knows of one node's replica of one shard, and the one table by which that changes.
+
+    NONE -> JOINING -> TRUSTED <-> SUSPECT          the members
+              ^  |        |          |
+              |  v        v          v
+              +----- FORMER <--------+ -> NONE      a custodian until its copy is destroyed
+
+The replica's own view, from which it decides whether it may answer or sign, is in shard/phases.py.
+"""
+
+from enum import Enum, IntFlag, StrEnum, auto
+from typing import NamedTuple
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+SAME_HISTORY = 1 << 31  # a disk's stamp never rises by as much, and a replacement's leaps by more (etcd/stamps.py)
+NO_DISK = -SAME_HISTORY  # a stamp that no disk matches
+
+
+class Role(StrEnum):
+    NONE = auto()  # it has no copy
+    FORMER = auto()  # it gets no changes, and may still have a copy
+    JOINING = auto()  # it syncs each new write before that is acknowledged, and may lack older ones
+    SUSPECT = auto()  # it had every acknowledged write and may have lost some, so it neither answers nor signs
+    TRUSTED = auto()  # it has every acknowledged write
+
+
+IN_SYNC = frozenset({Role.TRUSTED, Role.SUSPECT})
+MEMBERS = IN_SYNC | {Role.JOINING}
+CUSTODIANS = MEMBERS | {Role.FORMER}
+_ANY = frozenset(Role)
+
+
+class Doubt(IntFlag):
+    """How the replica may differ from what it has been sent. A doubt outlasts the role in which it arose."""
+
+    NONE = 0
+    EMPTIED = 1  # the node came back with nothing of the shard
+    OUTDATED = 2  # it came back on an old disk
+    INCOMPLETE = 4  # its files lack items. No start ends this doubt, but a load that finds them whole does
+    UNMERGED = 8  # it may have acknowledged writes that the members lack
+    LACKING = EMPTIED | OUTDATED | INCOMPLETE
+
+
+class Event(Enum):
+    JOIN = auto()
+    TRUST = auto()
+    DISTRUST = auto()
+    POOL = auto()  # it is among those that are merged to make the shard whole
+    DROP = auto()
+    RELEASE = auto()
+    START_EMPTY = auto()
+    START_OLD = auto()
+    START_ON_LOST_DISK = auto()
+    OUTDATE_LOST_DISK = auto()  # a write has counted on the disk that took its place
+    FIND_DAMAGE = auto()
+    FIND_WHOLE = auto()
+    FILL = auto()  # its primary says that it is whole
+    OWE_MERGE = auto()
+    MERGE = auto()
+    RELOAD = auto()  # the shard begins again from a snapshot
+
+
+class Transition(NamedTuple):
+    roles: frozenset[Role]  # in any other role the event changes nothing
+    to: Role | None = None
+    raises: Doubt = Doubt.NONE
+    ends: Doubt = Doubt.NONE
+    lost_stamp: int | None = None
+    standby_stamp: int | None = None
+
+
+TRANSITIONS = {
+    Event.JOIN: Transition(_ANY, Role.JOINING),
+    Event.TRUST: Transition(_ANY, Role.TRUSTED),
+    Event.DISTRUST: Transition(frozenset({Role.TRUSTED}), Role.SUSPECT),
+    Event.POOL: Transition(_ANY, Role.SUSPECT),
+    Event.DROP: Transition(MEMBERS, Role.FORMER),
+    Event.RELEASE: Transition(frozenset({Role.FORMER}), Role.NONE),
+    Event.START_EMPTY: Transition(CUSTODIANS, raises=Doubt.EMPTIED, standby_stamp=0),
+    Event.START_OLD: Transition(CUSTODIANS, raises=Doubt.OUTDATED, standby_stamp=0),
+    Event.START_ON_LOST_DISK: Transition(_ANY, ends=Doubt.EMPTIED | Doubt.OUTDATED),
+    Event.OUTDATE_LOST_DISK: Transition(
+        _ANY - {Role.TRUSTED}, raises=Doubt.OUTDATED, lost_stamp=NO_DISK, standby_stamp=0
+    ),
+    Event.FIND_DAMAGE: Transition(_ANY, raises=Doubt.INCOMPLETE),
+    Event.FIND_WHOLE: Transition(_ANY, ends=Doubt.INCOMPLETE),
+    Event.FILL: Transition(frozenset({Role.TRUSTED}), ends=Doubt.LACKING, lost_stamp=0, standby_stamp=0),
+    Event.OWE_MERGE: Transition(CUSTODIANS, raises=Doubt.UNMERGED),
+    Event.MERGE: Transition(_ANY, ends=Doubt.UNMERGED),
+    Event.RELOAD: Transition(_ANY, ends=Doubt.LACKING | Doubt.UNMERGED, lost_stamp=0, standby_stamp=0),
+}
+
+
+class Holder(Struct, frozen=True, omit_defaults=True):
+    role: Role = Role.NONE
+    doubts: Doubt = Doubt.NONE
+    lost_stamp: int = 0  # the last stamp of the disk that the node has lost, until the replica is whole again
+    standby_stamp: int = 0  # the last stamp of the disk that stood in for the lost one, while the lost one is back
+
+    def after(self, event: Event) -> "Holder":
+        step = TRANSITIONS[event]
+        if self.role not in step.roles:
+            return self
+        return Holder(
+            step.to or self.role,
+            self.doubts & ~step.ends | step.raises,
+            self.lost_stamp if step.lost_stamp is None else step.lost_stamp,
+            self.standby_stamp if step.standby_stamp is None else step.standby_stamp,
+        )
+
+    def after_start(self, stamp: int, lost_stamp: int, is_blank: bool, has_files: bool) -> "Holder":
+        """The arguments are those of `Restarted`. `has_files` is false if the node has nothing of the shard."""
+        lost_stamp = lost_stamp if self.role in CUSTODIANS else 0
+        holder = self._having_lost(lost_stamp) if lost_stamp else self
+        if has_files and holder._is_lost_disk(stamp):
+            return replace(holder, standby_stamp=holder.standby_stamp or lost_stamp).after(Event.START_ON_LOST_DISK)
+        return holder.after(Event.START_OLD if has_files else Event.START_EMPTY) if is_blank else holder
+
+    @property
+    def may_return(self) -> bool:
+        """Whether the disk or the folder that the node has lost would still be taken back as whole."""
+        return bool(self.doubts & (Doubt.EMPTIED | Doubt.OUTDATED)) and self.lost_stamp != NO_DISK
+
+    def _having_lost(self, stamp: int) -> "Holder":
+        """The stamp of a disk that is put back leaps too. The disk is known by its new one once that has been heard."""
+        if self.standby_stamp and stamp >= self.standby_stamp + SAME_HISTORY:
+            return replace(self, lost_stamp=stamp, standby_stamp=0)
+        return replace(self, lost_stamp=self.lost_stamp or stamp)
+
+    def _is_lost_disk(self, stamp: int) -> bool:
+        """Where only the folder of replicas went, the folder's manifest judges the files."""
+        if self.lost_stamp:
+            return self.lost_stamp <= stamp < self.lost_stamp + SAME_HISTORY
+        return Doubt.EMPTIED in self.doubts
+
+
+NO_HOLDER = Holder()
