@@ -126,7 +126,7 @@ async def test_what_was_erased_or_replaced_stays_out(rig, is_purged):
 async def test_numbers_of_an_earlier_training_are_not_mixed_in(rig):
     store, index = rig.slice.segment_store, rig.slice.index
     (stale,) = index.trainings
-    await index._in_turn(lambda: index._parts[0].train(2, index._run_holding_blocks))
+    await index._upkeep.in_turn(lambda: index._parts[0].train(2, index._upkeep.run_holding_blocks))
     assert stale not in index.trainings
     numbers_of = await index.list_numbers()
     for segment in store.segments[::2]:

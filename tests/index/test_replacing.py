@@ -68,7 +68,7 @@ def test_a_writer_that_is_paused_in_a_replacement_makes_a_search_partial(node, i
 @pytest.mark.parametrize("fields", [{"text": "common"}, {"vector": [1.0] * 64}], ids=["words", "vector"])
 async def test_no_purge_takes_a_row_that_a_search_counts_on(node, items, monkeypatch, fields, turns):
     """The search begins some turns of the loop after the purge does, and its rows are replaced at once."""
-    monkeypatch.setattr("efface.engine.index.writer._PATIENCE_POLLS", 1 << 30)
+    monkeypatch.setattr("efface.engine.index.upkeep._PATIENCE_POLLS", 1 << 30)
     node.add(items[:10])
     purging = asyncio.gather(node.index.purge(), node.index.purge())
     for _ in range(turns):

@@ -24,7 +24,7 @@ ROUNDS, ADDED_A_ROUND, ERASED_A_ROUND = 60, 400, 300
 
 
 async def test_readers_that_are_stopped_and_killed_never_see_wrong_or_hold_up_a_purge(make_node, rng, monkeypatch):
-    monkeypatch.setattr("efface.engine.index.writer._PATIENCE_POLLS", 1)  # so that running readers are revoked too
+    monkeypatch.setattr("efface.engine.index.upkeep._PATIENCE_POLLS", 1)  # so that running readers are revoked too
     node = make_node(run=asyncio.to_thread, readers=2)
     board_fd = memory.create_shared("board")
     os.ftruncate(board_fd, 4096)
@@ -85,9 +85,9 @@ async def test_readers_that_are_stopped_and_killed_never_see_wrong_or_hold_up_a_
 async def test_a_slice_closed_while_it_trains_is_wiped_afterwards(make_node, rng):
     node = make_node(run=asyncio.to_thread)
     node.add(numbered(clustered(rng, 20_000, 64)))
-    while not node.index._has_thread:
+    while not node.index._upkeep._has_thread:
         upkeep = asyncio.create_task(node.index.maintain())
-        while not upkeep.done() and not node.index._has_thread:
+        while not upkeep.done() and not node.index._upkeep._has_thread:
             await asyncio.sleep(0)
     upkeep.cancel()
     node.index.close()

@@ -16,6 +16,7 @@ from efface.base.tasks import attempt, insist
 from efface.engine import purge
 from efface.engine.index.part import Part
 from efface.engine.index.reader import IndexReader
+from efface.engine.index.upkeep import Upkeep
 from efface.engine.index.writer import SliceIndex
 from efface.engine.phrases import Phrases
 from efface.engine.slice import Slice
@@ -84,14 +85,14 @@ PERSON = SERVING | {
     "releasing rows": ("vector", [(Part, "release", no_steps)]),
     "wiping retired blocks": (
         "vector",
-        [(SliceIndex, "_reclaim_all", no_work), (SliceIndex, "_reclaim_some", nothing)],
+        [(Upkeep, "_reclaim_all", no_work), (Upkeep, "reclaim_some", nothing)],
     ),
     "removing phrases": ("suggest", [(Phrases, "remove", nothing)]),
 }
 ALL_OF_A_SLICE = SERVING | {
     "destroying slices": ("row", [(Replica, "destroy_departed", no_work), (SegmentStore, "destroy", no_work)]),
     "destroying files": ("row", [(SegmentStore, "destroy", no_work)]),
-    "wiping the index": ("vector", [(SliceIndex, "_wipe", no_steps)]),
+    "wiping the index": ("vector", [(Upkeep, "_wipe", no_steps)]),
 }
 TENANT = ALL_OF_A_SLICE | {"the replica's whole purge": ("row", [(ReplicaCustodian, "purge", no_work)])}
 FORMER_REPLICA = ALL_OF_A_SLICE | {"the whole deletion": ("row", [(Replica, "destroy", no_work)])}

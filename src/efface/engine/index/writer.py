@@ -4,42 +4,36 @@ A row is searchable when `add` returns, and no search that starts after `hide` r
 from a row that was hidden before it is left in the arena. No reader can hold the writer up for long, dead or alive.
 """
 
-import asyncio
-from collections.abc import Callable, Container, Coroutine, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from functools import partial
-from itertools import chain, count, filterfalse, repeat
-from typing import Any, TypeVar
+from itertools import count, filterfalse
 
 import numpy as np
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Item
-from efface.base.pace import at_callers_pace
 from efface.engine.heads import Keys
 from efface.engine.index.arena import NAME, NAME_FORMAT, NEXT, Arena, scope_of
 from efface.engine.index.axis import ReadVectors
 from efface.engine.index.batch import Batch, Entry, Fine
 from efface.engine.index.filters import tagged_rows
 from efface.engine.index.framing import MoreTags, frames_of
-from efface.engine.index.heap import STEP_BYTES, Blocks, Heap
-from efface.engine.index.inspection import Findings, Inspection
+from efface.engine.index.heap import Blocks, Heap
+from efface.engine.index.inspection import Findings
 from efface.engine.index.kernel import Array, ffi, lib
 from efface.engine.index.lanes import Code
 from efface.engine.index.parser import Parser
-from efface.engine.index.part import NO_LIST, STEP_ROWS, Part
+from efface.engine.index.part import NO_LIST, Part
 from efface.engine.index.postings import OnThread
 from efface.engine.index.restoring import Restoring, packed_rule, worth_restoring
-from efface.engine.index.rows import MOST_ROWS, NO_ROW, Sweep
+from efface.engine.index.rowless import Rowless
+from efface.engine.index.rows import MOST_ROWS, NO_ROW
 from efface.engine.index.runs import Scratch
+from efface.engine.index.upkeep import Upkeep
 from efface.engine.storage.index_frames import NO_TRAINING, IndexFrame, ListNumbers
 from efface.engine.storage.survey import Framed
 
-T = TypeVar("T")
-
 _PART_ROWS = MOST_ROWS
-_PATIENCE_POLLS, _POLL_S = 200, 0.001  # for a reader, which then has to start its search again
-_LEAST_HIDDEN_ROWS, _MOST_HIDDEN_SHARE = 256, 0.3  # Past both, replaced rows are purged with no erasure asking for it.
-_EVICT_PAST_BYTES = 1 << 20  # over the budget
 
 
 class IndexHeap:
@@ -100,26 +94,6 @@ class IndexHeap:
             index.unpublish()
 
 
-class _Rowless:
-    """The tags of items with no chunks, such as artifacts that wait to be built. The kernel knows only rows."""
-
-    def __init__(self) -> None:
-        self.tags: dict[bytes, set[bytes]] = {}
-        self.keys: dict[bytes, dict[bytes, None]] = {}
-
-    def add(self, key: bytes, tags: list[bytes]) -> None:
-        for tag in tags:
-            self.tags.setdefault(key, set()).add(tag)
-            self.keys.setdefault(tag, {})[key] = None
-
-    def remove(self, keys: Iterable[bytes]) -> None:
-        for key in filter(self.tags.__contains__, keys):
-            for tag in self.tags.pop(key):
-                del self.keys[tag][key]
-                if not self.keys[tag]:
-                    del self.keys[tag]
-
-
 class SliceIndex:
     def __init__(
         self,
@@ -135,12 +109,11 @@ class SliceIndex:
         self._blocks = Blocks(writer.heap, scope_of(tenant))
         self._parts: list[Part] = []
         self._read = read
-        self._more_tags, self._rowless, self.language = more_tags, _Rowless(), language
-        self._dim = self._expected_rows = 0
+        self._more_tags, self._rowless, self.language = more_tags, Rowless(), language
+        self._dim = 0
         self._published = True
         self._closed = False
-        self._has_thread = self._inspecting = False
-        self._latest: asyncio.Task[Any] | None = None
+        self._upkeep = Upkeep(self._blocks, self._parts, writer.scratch, writer.run, writer.generations)
         self._add_part()
 
     def _add_part(self) -> Part:
@@ -154,11 +127,6 @@ class SliceIndex:
         if len(self._parts) > 1:
             arena.count_change()
         return part
-
-    def _announce(self) -> None:
-        generation = next(self._writer.generations)
-        for part in self._parts:
-            part.announce(generation)
 
     def frames_of(self, items: Sequence[Item]) -> list[IndexFrame]:
         """Of items that have chunks."""
@@ -190,7 +158,7 @@ class SliceIndex:
             for item in rowless:
                 if item.body:
                     self._rowless.add(item.head.key, self._more_tags(item.head, item.body))
-        self._reclaim_some()
+        self._upkeep.reclaim_some()
 
     def add_frames(self, framed: Framed) -> None:
         """Their text and fine vectors stay on disk."""
@@ -203,7 +171,7 @@ class SliceIndex:
                     framed = framed.only(~listed)
         if self._published and framed.frames:
             self._add(self._part_for(batch := self._batch_of(framed)), batch, is_unread=True)
-        self._reclaim_some()
+        self._upkeep.reclaim_some()
 
     def _batch_of(self, framed: Framed) -> Batch:
         return Batch.of_stored(framed.heads, framed.frames, framed.whereabouts.origins, self._dim)
@@ -226,7 +194,9 @@ class SliceIndex:
     async def begin_restoring(self, census: Mapping[int, Array], rows_an_item: float, dim: int) -> None:
         """Before a start adds anything. `census` has, for each training, how many rows on disk name each list."""
         for number, training in sorted(worth_restoring(census).items()):
-            await self._in_turn(partial(self._begin_restoring, number, training, census[training], rows_an_item, dim))
+            await self._upkeep.in_turn(
+                partial(self._begin_restoring, number, training, census[training], rows_an_item, dim)
+            )
 
     async def _begin_restoring(self, number: int, training: int, sizes: Array, rows_an_item: float, dim: int) -> None:
         if self._published:
@@ -234,25 +204,25 @@ class SliceIndex:
                 self._add_part()
             (part := self._parts[number]).code, self._dim = Code.of(dim), dim
             # On a thread, since the first touch of a gigabyte takes seconds.
-            part.restoring = await self._run_holding_blocks(
+            part.restoring = await self._upkeep.run_holding_blocks(
                 partial(Restoring, self._blocks, part.code, training, sizes)
             )
             rows = part.restoring.expected_rows
-            await self._run_holding_blocks(partial(part.rows.reserve, rows, int(rows / rows_an_item)))
+            await self._upkeep.run_holding_blocks(partial(part.rows.reserve, rows, int(rows / rows_an_item)))
 
     async def finish_restoring(self, search_rules: list[bytes]) -> None:
         """Those are what `search_rules` once gave, newest first."""
 
         async def restore(part: Part) -> None:
             if self._published:
-                await part.restore(self._run_holding_blocks, search_rules)
+                await part.restore(self._upkeep.run_holding_blocks, search_rules)
 
         for part in [part for part in self._parts if part.restoring]:
-            await self._in_turn(partial(restore, part))
+            await self._upkeep.in_turn(partial(restore, part))
 
     def expect(self, rows: int) -> None:
         """A copy says how many it will bring in all, so that the lists are trained for that many at once."""
-        self._expected_rows = rows
+        self._upkeep.expected_rows = rows
 
     @property
     def trainings(self) -> set[int]:
@@ -271,7 +241,7 @@ class SliceIndex:
         async def find() -> None:
             for part in list(self._parts):
                 if part.training in self.trainings:
-                    homes[part] = await part.homes(self._run_holding_blocks)
+                    homes[part] = await part.homes(self._upkeep.run_holding_blocks)
 
         def numbers_of(keys: Keys, chunks: Array) -> ListNumbers:
             numbers = ListNumbers(np.zeros(count := int(chunks.sum()), np.uint32), np.zeros(count, np.uint16))
@@ -282,7 +252,7 @@ class SliceIndex:
                 numbers.trainings[known], numbers.lists[known] = part.training, of_rows[rows[known]]
             return numbers
 
-        await self._in_turn(find)
+        await self._upkeep.in_turn(find)
         return numbers_of
 
     def _part_for(self, batch: Batch) -> Part:
@@ -302,7 +272,7 @@ class SliceIndex:
         for other, old in replaced:
             other.hide(old)
         part.show(firsts, batch)
-        self._announce()
+        self._upkeep.announce()
         if replaced:
             part.count_swap()
 
@@ -315,7 +285,7 @@ class SliceIndex:
             for part in self._parts if packed else ():
                 if firsts := part.rows.find(packed):
                     part.hide(firsts)
-                    self._announce()
+                    self._upkeep.announce()
 
     def retire_vectors(self) -> None:
         """No search that starts afterwards scores a vector that is here now. Later ones may have another size."""
@@ -325,7 +295,7 @@ class SliceIndex:
                     part.is_retired = True
                     part.publish()
             self._dim = 0
-            self._announce()
+            self._upkeep.announce()
 
     def tagged(self, tag: bytes) -> list[bytes]:
         """The keys of the items that carry the tag and are not hidden."""
@@ -339,15 +309,15 @@ class SliceIndex:
         return [*keys, *self._rowless.keys.get(tag, ())]
 
     async def purge(self) -> None:
-        await self._in_turn(self._purge)
+        await self._upkeep.in_turn(self._upkeep.purge)
 
     @property
     def due(self) -> bool:
-        return self._next_chore() is not None
+        return self._upkeep.next_chore() is not None
 
     async def maintain(self, growth: float = 1) -> bool:
         """Does one step of upkeep, if any is due. A slice known to grow `growth` times is trained less often."""
-        return self.due and await self._in_turn(partial(self._maintain, growth))
+        return self.due and await self._upkeep.in_turn(partial(self._upkeep.maintain, growth))
 
     def mark(self) -> list[int]:
         """For a verifier, before the purge."""
@@ -386,37 +356,14 @@ class SliceIndex:
         def not_live(keys: bytes) -> Iterable[bytes]:
             return filterfalse(test, doubtful(keys))
 
-        async def walk() -> None:
-            if not self._published:
-                return
-            # Any add retires blocks, which a search may hold up. Those have their chance, and then none may be left.
-            self._blocks.readers()
-            began = self._blocks.retirements
-            if self._blocks.retired_until(began):
-                await self._reclaim_all()
-                findings.orphans += self._blocks.retired_until(began)
-            self._inspecting = True
-            try:
-                for part, marked in zip(list(self._parts), chain(mark, repeat(0)), strict=False):
-                    overdue = max(0, len(part.rows.hidden) - (part.rows.hides - marked))
-                    part.is_frozen = True
-                    for _ in Inspection(self._arena, self._writer.scratch, part, overdue, audit, findings).steps(
-                        not_live
-                    ):
-                        await asyncio.sleep(0)
-            finally:
-                self._inspecting = False
-                for part in self._parts:
-                    part.is_frozen = part.is_settled = False
-
-        await self._in_turn(walk)
+        await self._upkeep.in_turn(partial(self._upkeep.inspect, findings, not_live, audit, mark))
         findings.keys += filterfalse(has_id or test, doubtful(b"".join(self._rowless.tags)))
         findings.keys = list(dict.fromkeys(findings.keys))
         return findings
 
     def unpublish(self) -> None:
         if self._published:
-            self._published, self._rowless = False, _Rowless()
+            self._published, self._upkeep.is_stopped, self._rowless = False, True, Rowless()
             arena, entries = self._arena, {8 * part.entry for part in self._parts}
             link = arena.bucket(self._writer.slot, *self._name)
             while entry := arena.words[link]:
@@ -433,156 +380,12 @@ class SliceIndex:
             return
         self._closed = True
         self.unpublish()
-        idle = (self._latest is None or self._latest.done()) and not self._has_thread
-        if idle and sum(part.rows.taken for part in self._parts) <= STEP_ROWS:
-            for _ in self._wipe():
-                pass
-        else:
-            self._start(self._wipe_in_steps)
+        self._upkeep.begin_wiping()
 
     async def wait_closed(self) -> None:
         """After `close`: returns once the slice's memory has been wiped."""
-        if self._latest:
-            await asyncio.wait([self._latest])
+        await self._upkeep.wait()
 
     async def wipe(self) -> None:
         """After `close`: finishes a wipe that is under way or was broken off."""
-        await self._in_turn(self._wipe_in_steps)
-
-    # Long operations run one at a time, as tasks that outlive a cancelled caller: a thread cannot be stopped, and
-    # what it reads must stay in place until it is done.
-
-    def _start(self, operation: Callable[[], Coroutine[Any, Any, T]]) -> "asyncio.Task[T]":
-        async def after(previous: asyncio.Task[Any] | None) -> T:
-            if previous and not previous.done():
-                await asyncio.wait([previous])
-            return await operation()
-
-        self._latest = task = asyncio.create_task(at_callers_pace(after(self._latest)))
-        return task
-
-    async def _in_turn(self, operation: Callable[[], Coroutine[Any, Any, T]]) -> T:
-        return await asyncio.shield(self._start(operation))
-
-    async def _run_holding_blocks(self, work: Callable[[], T]) -> T:
-        self._set_thread(True)
-        try:
-            result = await self._writer.run(work)
-        except Exception:  # Not on cancellation, when the thread may still be running.
-            self._set_thread(False)
-            raise
-        self._set_thread(False)
-        return result
-
-    def _set_thread(self, has_thread: bool) -> None:
-        held, self._blocks.held = self._blocks.held, [] if has_thread else None
-        self._has_thread = has_thread
-        for offset in held or ():
-            self._blocks.retire(offset)
-
-    def _next_chore(self, growth: float = 1) -> Callable[[], Coroutine[Any, Any, None]] | None:
-        if not self._published:
-            return None
-        run = self._run_holding_blocks
-        for part in self._parts:
-            is_cluttered = len(part.rows.hidden) > max(_LEAST_HIDDEN_ROWS, _MOST_HIDDEN_SHARE * part.rows.taken)
-            if is_cluttered and not any(each.restoring for each in self._parts):
-                return self._purge
-            if part.is_settled:
-                continue
-            if part.needs_training and not part.restoring:
-                coming = self._expected_rows / max(1, sum(each.rows.high_water for each in self._parts))
-                return partial(part.train, max(growth, coming), run)
-            if part.needs_axis:
-                return partial(part.seek_axis, run)
-            if part.needs_sorting:
-                return partial(part.sort_some, run)
-            if part.postings.needs_merge:
-                return partial(part.merge, run)
-            if part.needs_calibration:
-                return partial(part.recalibrate, run)
-            if part.payloads.is_wasteful:
-                return partial(self._move_payloads, part)
-            part.is_settled = True
-        if self._blocks.retired_bytes > STEP_BYTES:
-            return self._reclaim_all
-        if self._arena.spare_bytes < -_EVICT_PAST_BYTES and any(part.payloads.pages for part in self._parts):
-            return self._evict
-        return None
-
-    async def _maintain(self, growth: float) -> bool:
-        chore = self._next_chore(growth)
-        if chore:
-            await chore()
-            await self._pause()
-        return chore is not None
-
-    async def _evict(self) -> None:
-        """The compact index has grown into the budget, so text and fine vectors make way."""
-        part = next(part for part in self._parts if part.payloads.pages)
-        part.payloads.evict_oldest(part.code.dim)
-        part.publish()
-        await self._reclaim_all()
-
-    async def _move_payloads(self, part: Part) -> None:
-        part.payloads.tidy_oldest(part.code.dim)
-
-    async def _purge(self) -> None:
-        if not self._published:
-            return
-        sweeps = [(part, Sweep(part.rows)) for part in self._parts if part.rows.hidden]
-        try:
-            await self._reclaim_all()  # a search that began while those rows were live may still return them
-            for part, sweep in sweeps:
-                part.is_frozen = True
-                for _ in part.sweep_lists(sweep):
-                    await self._pause()
-                if not all(sweep.stays[anchor.row] for anchor in part.anchors):
-                    await part.renew_axis(self._run_holding_blocks)
-                await part.sweep_runs(self._run_holding_blocks, self._pause)
-            await self._reclaim_all()
-        finally:
-            for part in self._parts:  # Only now may a lane be used again: a reader's older table still counted it.
-                part.is_frozen = part.is_settled = False
-        for part, sweep in sweeps:
-            numbers = part.rows.hidden[: sweep.count]
-            del part.rows.hidden[: sweep.count]
-            for _ in part.release(numbers):
-                await asyncio.sleep(0)
-        self._announce()
-        # A table of rows that grew meanwhile has left a copy behind.
-        if self._blocks.retired_bytes:
-            await self._reclaim_all()
-
-    async def _pause(self) -> None:
-        self._reclaim_some()
-        await asyncio.sleep(0)
-
-    def _reclaim_some(self) -> None:
-        if self._blocks.retired_bytes and not self._inspecting:
-            self._blocks.reclaim()
-
-    async def _reclaim_all(self) -> None:
-        """Waits out every search now under way, and wipes everything retired so far."""
-        pins = self._blocks.readers()
-        for _ in range(_PATIENCE_POLLS):
-            if not self._arena.any_held(pins):
-                break
-            await asyncio.sleep(_POLL_S)
-        for pin in pins:
-            self._arena.unpin(*pin)
-        while self._blocks.reclaim():
-            await asyncio.sleep(0)
-
-    def _wipe(self) -> Iterator[None]:
-        self._parts = []
-        self._blocks.retire_all()
-        for pin in self._blocks.readers():
-            self._arena.unpin(*pin)
-        while self._blocks.reclaim():
-            yield
-
-    async def _wipe_in_steps(self) -> None:
-        if not self._has_thread and self.held_blocks:
-            for _ in self._wipe():
-                await asyncio.sleep(0)
+        await self._upkeep.in_turn(self._upkeep.wipe_in_steps)
