@@ -493,6 +493,11 @@ class Primary:
         """Whether any of these items is."""
         return any(item.head.key in keys for change, _, _ in self._uncommitted for item in change.items)
 
+    def has_committed(self, tenant: bytes, seqno: int) -> bool:
+        """Whether no power cut or failover can undo the stored item with this seqno. Ask only once it is writable."""
+        waiting = (change for change, _, _ in self._uncommitted if change.tenant == tenant)
+        return all(item.head.seqno != seqno for change in waiting for item in change.items)
+
     async def committed(self) -> None:
         """Returns once all that has been put is on every member's disk, and shown there."""
         ticket, new = self._ticket, self._new[-1][0] if self._new else self._confirmable
