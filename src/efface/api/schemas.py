@@ -21,7 +21,7 @@ from efface.base.spellings import SubjectMatch
 
 Role = Literal["read", "write", "erase", "worker", "audit", "metrics", "admin"]
 State = Literal["blocked", "purging", "verifying", "complete"]
-TargetKind = Literal["subject", "record", "everything"]
+TargetKind = Literal["subject", "record", "everything", "redaction"]
 
 Id = Annotated[str, Meta(min_length=1, max_length=limits.ID_BYTES, description="1 to 512 bytes of UTF-8.")]
 Label = Annotated[str, Meta(min_length=1, max_length=limits.LABEL_BYTES)]
@@ -178,7 +178,9 @@ class Record(Request):
     `revision`: the source's own order. A write with a lower one than is stored gets `stale`, and adds only subjects.
 
     `deleted`: remove the record. `patch`: keep the fields that are left out, and merge `meta` by key, where null
-    removes one. Only these two need no `subjects`."""
+    removes one. Only these two need no `subjects`.
+
+    `redact`: erase all earlier versions, their subjects included. It needs a `revision` above any that is stored."""
 
     id: Id
     subjects: Annotated[list[Id], Meta(max_length=limits.SUBJECTS_IN_ALL)] = []
@@ -191,8 +193,13 @@ class Record(Request):
     revision: Version | None = None
     deleted: bool = False
     patch: bool = False
+    redact: bool = False
 
     def __post_init__(self) -> None:
+        if self.redact and self.revision is None:
+            raise ValueError("`redact` needs a `revision`, by which late writes of the old text are refused")
+        if self.redact and (self.patch or self.merge):
+            raise ValueError(f"`redact` takes no `{'patch' if self.patch else 'merge'}`")
         if self.deleted:
             _check_none_of(chunks=self.chunks, suggest=self.suggest, meta=self.meta, patch=self.patch)
         elif not (self.subjects or self.patch):
@@ -231,7 +238,8 @@ WriteStatus = Literal[
 
 
 class WriteResult(Reply):
-    """`erasure`: the id of the record's own erasure, after a write with `merge`.
+    """`erasure`: the id of the record's own erasure after a write with `merge`, or of its earlier versions' after one
+    with `redact`.
 
     `doubt` may come with `unavailable`. `unanswered`: this try may have been stored, so send it again with the same
     `seen`. `replaced`: an earlier try with this `seen`, if there was one, may have been stored and since been replaced.
@@ -282,13 +290,16 @@ class StoredRecord(Reply):
 
 
 class Parent(Request):
-    """A record, or an artifact with the version that was read."""
+    """A record, or an artifact with the version that was read. Once a record is redacted, give its `revision` too."""
 
     record: Id | None = None
     artifact: Id | None = None
     version: Version | None = None
+    revision: Version | None = None
 
     def __post_init__(self) -> None:
+        if self.revision is not None and self.record is None:
+            raise ValueError("only a parent record takes a `revision`")
         if (self.record is None) == (self.artifact is None):
             raise ValueError("give exactly one of `record`, `artifact`")
         if (self.artifact is None) != (self.version is None):

@@ -6,8 +6,9 @@ from typing import Literal
 
 DIGEST_BYTES = 16
 MARK_BYTES = 6
+PREFIX_BYTES = 8  # that all item keys of one record share. They choose its shard, and are a scan's cursor
 
-Named = Literal["subject", "record", "artifact", "everything"]
+Named = Literal["subject", "record", "artifact", "everything", "redaction"]
 
 
 class Digests:
@@ -36,6 +37,10 @@ class Digests:
 def meta_digest(artifact: bytes, meta: bytes) -> bytes:
     """Tells one artifact's `meta` from any other. It could confirm a guess, so it must not outlive that `meta`."""
     return hashlib.blake2b(meta, key=artifact, digest_size=DIGEST_BYTES).digest()
+
+
+def redaction_name(record: str, revision: int) -> str:
+    return f"{revision} {record}"
 
 
 def unpack(packed: bytes) -> Iterator[bytes]:

@@ -21,7 +21,7 @@ class Kind(IntEnum):
 
 
 class Head(Struct, array_like=True, frozen=True, gc=False):
-    key: bytes  # the digest of the id
+    key: bytes  # the digest of the id, until a redaction gives the record another
     kind: Kind
     seqno: int = 0  # rises with every change by a primary, and is never used again for this tenant and shard
     version: int = 0  # what clients see; 0 for an artifact that has never been built
@@ -79,6 +79,7 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     deleted_ms: int = 0  # of a marker: when it was written
     # Of a marker that nothing descends from: the log's position, and the last snapshot's number, when that was found.
     stamp: tuple[int, int] = (0, 0)
+    redactor: str = ""  # of the version that a redaction stored: the id of its token (shard/writes/redacting.py)
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False):

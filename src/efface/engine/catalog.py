@@ -18,6 +18,7 @@ from efface.engine.heads import Heads, Rows, keys_in
 from efface.engine.lineage.ancestry import Ancestry
 from efface.engine.lineage.encoding import Numbers
 from efface.engine.table import Table
+from efface.engine.unconfirmed import Held
 from efface.engine.waiting import Waiting
 from efface.engine.withheld import Withheld
 
@@ -92,6 +93,7 @@ class Catalog:
         self.set_aside: dict[bytes, str] = {}  # the recipes of jobs that are no longer offered
         self.unreported: dict[bytes, int] = {}  # records whose descendants have yet to follow a change, with `retried`
         self.pending: dict[bytes, None] = {}  # living records that hold the first half of a write
+        self.staged: dict[bytes, Held] = {}  # redacted versions that nothing sees until the log names their keys
         self.markers: dict[bytes, Marker] = {}  # deleted records and remote records that no erasure has reached
         self.last_numbers: dict[int, int] = {}  # by term
         self.last_number = 0
@@ -121,7 +123,7 @@ class Catalog:
         """The head, if the item has content that may be shown."""
         head = self.heads.get(key)
         is_unready = head and head.kind is Kind.ARTIFACT and (not head.chunks or key in self.withheld)
-        return None if head is None or self.is_dead(head) or head.deleted or is_unready else head
+        return None if head is None or self.is_dead(head) or head.deleted or is_unready or key in self.staged else head
 
     def alive(self, key: bytes) -> Head | None:
         """The head, unless an erasure has reached it. A marker is alive, since its lineage and subjects still count."""
@@ -219,6 +221,7 @@ class Catalog:
             or self.set_aside
             or self.unreported
             or self.pending
+            or self.staged
             or self.markers
         ):
             self._forget_work(key)
@@ -269,6 +272,7 @@ class Catalog:
         self.set_aside.pop(key, None)
         self.unreported.pop(key, None)
         self.pending.pop(key, None)
+        self.staged.pop(key, None)
         self.markers.pop(key, None)
 
     def _enter_artifact(self, item: Item) -> bytes:
@@ -337,7 +341,7 @@ class Catalog:
         self.hidden |= dict.fromkeys(keys)
         for key in self.waiting.among(keys):
             self._forget_work(key)
-        for work in self.set_aside, self.unreported, self.pending, self.markers:
+        for work in self.set_aside, self.unreported, self.pending, self.staged, self.markers:
             for key in filter(work.__contains__, keys if work else ()):
                 self._forget_work(key)
         self.waiting.by_key |= {key: self.recipes[key] for key in filter(self.recipes.__contains__, keys)}

@@ -11,13 +11,14 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from efface.base.digests import united, unpack
-from efface.base.items import Body, Head, Item, Kind, artifact_detail
+from efface.base.items import Body, Head, Item, Kind, artifact_detail, without_meta
 from efface.cluster.control.local_log import Tombstones
+from efface.cluster.control.redactions import Redaction
 from efface.cluster.control.state import ClusterState
-from efface.engine.catalog import DeadNumbers
+from efface.engine.catalog import Catalog, DeadNumbers
 from efface.engine.coverage import causes, covers, digests_of
 from efface.engine.heads import Heads, Mask, among
-from efface.engine.lineage.encoding import decode
+from efface.engine.lineage.encoding import Numbers, decode
 
 
 class Surroundings(Protocol):
@@ -28,16 +29,19 @@ class Surroundings(Protocol):
     dead_numbers: DeadNumbers
 
     def has_future(self, artifact: bytes) -> bool:
-        """Whether the artifact is alive or will be rebuilt."""
+        """Whether the item is alive, will be rebuilt or has yet to come."""
 
     def holds_erased_address(self, id_: str, meta: bytes = b"") -> bool:
         """Whether an artifact's id spells out an erased e-mail address, or its `meta` an erased person."""
+
+    def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
+        """As `Door.redacted`."""
 
 
 class Door:
     """Nothing that a tombstone covers gets past it with content.
 
-    - It knows every tombstone that its process has applied, however old, and the records that they struck.
+    - It knows every tombstone that its process has applied, however old, and the keys that they struck or retired.
     - A covered record comes out as a stub with the same seqno, so replicas agree wherever the tombstone met them.
     - An artifact with a dead source comes out with no content. So a slice enters a batch's records before it shows the
       door that batch's artifacts.
@@ -72,10 +76,35 @@ class Door:
         if self._state.tenants[tenant].gone:
             return digests
         erased = self.logged.among(list(digests), self._state.position)
+        if self._state.tenants[tenant].redacted_at:
+            erased |= self.logged.redactions.retired(keys, self._state.position)
         links = self._state.links.get(tenant)
         if through := self._state.position if self.has_old_files else self._state.losses.latest_at:
             erased |= self.logged.reached(keys, through)
         return erased.union(filter(links.struck.__contains__, digests)) if links and links.struck else erased
+
+    def redactions(self, tenant: bytes, keys: Iterable[bytes]) -> dict[bytes, Redaction]:
+        """For those of the keys that are no longer their record's, its last redaction, which has the current one."""
+        is_possible = self._state.tenants[tenant].redacted_at
+        return self.logged.redactions.latest(keys, self._state.position) if is_possible else {}
+
+    def current_keys(self, tenant: bytes, digests: list[bytes]) -> list[bytes]:
+        """The digest of a redacted id gives way to its record's item key. Any other stays."""
+        last = self.redactions(tenant, digests)
+        return [last[digest].key if digest in last else digest for digest in digests] if last else digests
+
+    def redacted(self, tenant: bytes, catalog: Catalog, numbers: Numbers) -> dict[int, Redaction]:
+        """As `redactions`, by the numbers that the keys have in a slice."""
+        if not self._state.tenants[tenant].redacted_at:
+            return {}
+        rows = catalog.heads.rows_numbered(numbers)
+        is_dead = (rows != 0) & catalog.heads.dead_at(rows)
+        dead = dict(zip(catalog.heads.keys_at(rows[is_dead]), numbers[is_dead].tolist(), strict=True))
+        return {dead[key]: last for key, last in self.redactions(tenant, dead).items()}
+
+    def is_named(self, key: bytes) -> bool:
+        """Whether a redaction has given this key to its record."""
+        return bool(self.logged.redactions.named([key], self._state.position))
 
     def lost_with_a_subject(self, inside: Surroundings, heads: Sequence[Head], absent: Sequence[bytes]) -> set[bytes]:
         """Those of the records that had a subject before a loss who is erased now.
@@ -159,8 +188,10 @@ def artifact_stub(inside: Surroundings, item: Item) -> Item:
     """A job that holds no content if it can be rebuilt, and else a head with no body."""
     head, body = item.head, item.body
     if body and can_rebuild(inside, item, inside.has_future):
-        waiting = replace(head, job=artifact_detail(body.detail).recipe, purged=True)
-        return Item(waiting, Body(body.id, body.label, [], body.detail))
+        detail, outline = artifact_detail(body.detail), Body(body.id, body.label, [], body.detail)
+        if detail.meta and inside.redacted(decode(head.sources)):  # nobody can tell whether it quotes what is gone
+            outline = without_meta(outline)
+        return Item(replace(head, job=detail.recipe, purged=True), outline)
     return Item(replace(head, sources=b"", job="", purged=True), None)
 
 
@@ -174,4 +205,6 @@ def can_rebuild(inside: Surroundings, artifact: Item, has_future: Callable[[byte
     ):
         return False
     records = decode(head.sources if detail.records is None else detail.records)
-    return not inside.dead_numbers.issuperset(records) or any(has_future(key) for key, _ in detail.artifacts)
+    if not inside.dead_numbers.issuperset(records) or any(has_future(key) for key, _ in detail.artifacts):
+        return True
+    return any(not last.is_deletion and inside.has_future(last.key) for last in inside.redacted(records).values())

@@ -17,6 +17,7 @@ from efface.base.failures import failure_of
 from efface.base.items import Body, Head, Item, Kind, RecordDetail, record_detail
 from efface.base.tasks import paced
 from efface.cluster.control.model import Move, Tenant
+from efface.cluster.control.redactions import Redaction
 from efface.cluster.control.state import ClusterState
 from efface.cluster.keys.replica_keys import manifest_of
 from efface.engine.catalog import Catalog
@@ -25,7 +26,7 @@ from efface.engine.door import Door, artifact_stub, record_stub
 from efface.engine.heads import Heads, Mask
 from efface.engine.index.framing import parser_of
 from efface.engine.index.writer import IndexHeap
-from efface.engine.lineage.encoding import decode
+from efface.engine.lineage.encoding import Numbers, decode
 from efface.engine.opened import Opened, OpenedBudget
 from efface.engine.parsing import Frames
 from efface.engine.phrases import Phrases
@@ -126,6 +127,7 @@ class Slice:
     - While it `is_hiding`, some of what a tombstone covers is still alive, and the gate must not open.
     - An artifact is shown only while every one of its sources is here and alive.
     - A record that is admitted as `new` is shown only after `confirm`.
+    - A redacted version is *staged*, and neither read nor searched, until the log has its redaction.
     - No vector of an earlier model comes out or is searched. While it `is_renewing`, not all their jobs are queued.
     - A dead item keeps its key, seqno and number, so it is never taken for one that is missing.
     """
@@ -206,7 +208,8 @@ class Slice:
 
     def passing(self, heads: Heads, frames: Sequence[IndexFrame]) -> Mask:
         """Which records may enter by their index frames: those are current, and the door would change nothing."""
-        return self.are_current(frames) & ~self.context.door.stops(self, heads)
+        may_be_staged: Mask = np.array([bool(f.detail and record_detail(f.detail).redactor) for f in frames], bool)
+        return self.are_current(frames) & ~self.context.door.stops(self, heads) & ~may_be_staged
 
     def are_current(self, frames: Sequence[IndexFrame]) -> Mask:
         model, parser = self._known.model_at, self.parser
@@ -316,6 +319,14 @@ class Slice:
             self.index.add(self._renewed(stored for stored, _ in due), frames)
             self.context.on_change(self)
 
+    def show_staged(self, keys: Iterable[bytes]) -> None:
+        """In the step in which the log has named them."""
+        if held := [self.catalog.staged[key] for key in keys if key in self.catalog.staged]:
+            self.require_open()
+            frames = [frame if frame and self.are_current([frame])[0] else None for _, frame in held]
+            with self.closing_on_failure():
+                self._enter(self._renewed(stored for stored, _ in held), {}, frames=frames)
+
     def require_open(self) -> None:
         if self.closed or self._failed:
             raise Unavailable("the tenant has just been erased, or its replica is reloading")
@@ -383,6 +394,11 @@ class Slice:
                     searchable[key] = entry
                 if head.kind is Kind.RECORD:
                     detail = record_detail(body.detail)
+                    if detail.redactor and not self.context.door.is_named(key):
+                        catalog.staged[key] = entry, frame
+                        searchable.pop(key, None)
+                        self.unconfirmed.discard([key])  # it is committed before it is logged
+                        continue
                     if head.job:
                         to_embed.setdefault(detail.write_size, []).append(head.number)
                     self._note_detail(key, detail)
@@ -638,6 +654,9 @@ class Slice:
         addresses = self.traces.contacts(id_, meta)
         return bool(addresses and self.context.door.logged.among(addresses, self.context.state.position))
 
+    def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
+        return self.context.door.redacted(self.tenant, self.catalog, numbers)
+
     def hosted(self) -> Move | None:
         """The range whose records are here only for a move: their owner answers for them."""
         tenant = self.context.state.tenants[self.tenant]
@@ -694,5 +713,6 @@ class Slice:
             self.closed = True
             self.unconfirmed, self._unhidden = Unconfirmed(), []
             self.untagged.clear()
+            self.catalog.staged.clear()
             self.opened.clear()
             self.index.close()

@@ -83,7 +83,7 @@ async def _scan(before: Mark, tombstones: bytes, bytes_per_s: float | None) -> d
         "row": len(files.erased) + files.leftovers + await _ever_erased(before, files.named),
         "corruption": files.corrupt,
         "vector": await _index_orphans(slice_, doubtful, audit, before.hides) + _stale_addresses(slice_),
-        "cache": await _stale_inputs(slice_),
+        "cache": await _stale_inputs(slice_) + sum(not slice_.catalog.alive(key) for key in slice_.catalog.staged),
         "missing": await _unindexed(slice_, files.living),
         "suggest": await _stale_phrases(slice_, files, doubtful, audit),
     }
@@ -113,7 +113,8 @@ async def _ever_erased(before: Mark, named: list[bytes]) -> int:
     struck = {record for subject in by for record in unpack(links.struck_by[subject])} if links else set()
     async for [some] in paced(_in_steps(named), 1):
         digests = list(unpack(some))
-        count += len(context.door.logged.among(digests, before.position) | struck.intersection(digests))
+        retired = context.door.logged.redactions.retired(digests, before.position)
+        count += len(context.door.logged.among(digests, before.position) | struck.intersection(digests) | retired)
     return count
 
 

@@ -70,9 +70,12 @@ class View(PeerView):
     def get(self, key: bytes) -> Item | None:
         return self._slice.stored(key) if self.catalog.readable(key) else None
 
+    def current_keys(self, digests: list[bytes]) -> list[bytes]:
+        return self.context.door.current_keys(self.tenant, digests)
+
     def is_confirmed(self, key: bytes) -> bool:
         """Until then it may go into a job, which ends with the term, and not to a client."""
-        return key not in self._slice.unconfirmed
+        return key not in self._slice.unconfirmed and key not in self.catalog.staged
 
     def unacknowledged(self) -> list[bytes]:
         """New records that a copy can do without, as if they had come after it.

@@ -20,7 +20,7 @@ from itertools import accumulate, groupby, pairwise, repeat
 from operator import itemgetter
 from typing import NamedTuple, NoReturn
 
-from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.digests import DIGEST_BYTES, PREFIX_BYTES, unpack
 from efface.base.errors import Unavailable
 from efface.base.items import Kind
 from efface.base.tasks import Signal, paced, paced_by
@@ -163,7 +163,9 @@ class Census:
 
     def _witness(self, slice_: Slice, command: c.Erase, position: int) -> None:
         tenant = self._state.tenants[command.tenant]
-        debt = debt_of(self._state, slice_.shard, position, {command.tenant: command.digests})
+        debt = debt_of(
+            self._state, slice_.context.door.logged, slice_.shard, position, {command.tenant: command.digests}
+        )
         asked = Asked(position, len(command.kinds), ranges.edges_of(slice_.shard, tenant.starts, tenant.owners))
         targets, reach, slice_.last_reach = list(unpack(command.digests)), slice_.last_reach, None
         reach = reach if reach and reach.tombstones == debt.tombstones(command.tenant) and not slice_.closed else None
@@ -171,7 +173,8 @@ class Census:
             [reach] if reach and len(targets) == 1 else _searches(slice_, debt, targets)
         )
         for target, kind, source in zip(targets, command.kinds, sources, strict=True):
-            if kind == _RECORD and (head := slice_.catalog.heads.get(target)) and head.purged:
+            current = debt.taken_by(target)[-DIGEST_BYTES:]
+            if kind == _RECORD and (head := slice_.catalog.heads.get(current)) and head.purged:
                 self._counted[slice_.shard].setdefault(target, _Count(position, []))
                 continue
             due = _Due(slice_, target, position, _count(slice_, target, debt, asked, source, stubs=True))
@@ -208,14 +211,17 @@ def _erasures(debt: Debt) -> Iterator[tuple[bytes, bytes, Asked]]:
 
 
 def _covered(slice_: Slice, debt: Debt, targets: list[bytes]) -> dict[bytes, list[bytes]]:
-    """For each, the keys of records and remote records, dead ones too. One search of the catalog serves them all."""
+    """For each, the keys of records and remote records, dead ones too. One search of the catalog serves them all.
+
+    A record that has had several keys counts by its last.
+    """
     taken, heads = list(map(debt.taken_by, targets)), slice_.catalog.heads
     places, rows = heads.covering(b"".join(taken))
     order = places.argsort(kind="stable")
     keys, starts = heads.keys_at(rows[order]), accumulate((len(each) // DIGEST_BYTES for each in taken), initial=0)
     theirs = (keys[first:end] for first, end in pairwise(places[order].searchsorted(list(starts)).tolist()))
     return {
-        target: list(dict.fromkeys(some)) if target in debt.struck else some
+        target: list({key[:PREFIX_BYTES]: key for key in some}.values()) if target in debt.struck else some
         for target, some in zip(targets, theirs, strict=True)
     }
 

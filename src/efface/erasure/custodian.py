@@ -13,6 +13,7 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.local_log import Tombstones
 from efface.erasure import calls
 from efface.erasure.driver import sign
 from efface.erasure.ledger import Ledger
@@ -40,6 +41,7 @@ class NodeCustodian:
             ledger,
             signer,
         )
+        self._logged = Tombstones.of(self._env)
         self._busy: set[int] = set()
         self._shut_out_s: dict[int, float] = {}  # by shard: since when it has kept an erasure waiting from outside
         self._first_s: float | None = None  # when the oldest erasure that no pass has taken came
@@ -106,7 +108,9 @@ class NodeCustodian:
             position = batch.position
             share += len(batch.kinds)
             owed.setdefault(shard, []).append(batch)
-        return [*positions, position], [ledger.debt(shard, position, batches) for shard, batches in owed.items()]
+        return [*positions, position], [
+            ledger.debt(self._logged, shard, position, batches) for shard, batches in owed.items()
+        ]
 
     async def _pass(self, positions: list[int], debts: list[Debt]) -> None:
         async with asyncio.TaskGroup() as group:

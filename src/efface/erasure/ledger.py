@@ -25,6 +25,7 @@ from efface.base.digests import unpack
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges
 from efface.cluster.control.debts import debt_of
+from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.model import owner_of
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.cluster.control.state import ClusterState
@@ -123,7 +124,7 @@ class Ledger:
         receipt = self.tally.receipts.get(custodian, {}).get(shard)
         return receipt.position if receipt else 0
 
-    def debt(self, shard: int, position: int, batches: Iterable[Batch]) -> Debt:
+    def debt(self, logged: Tombstones, shard: int, position: int, batches: Iterable[Batch]) -> Debt:
         """`batches` are all of the shard's open ones through the position that the custodian has not signed for."""
         parts: dict[bytes, list[bytes]] = {}
         asked: dict[bytes, list[Asked]] = {}
@@ -132,7 +133,7 @@ class Ledger:
             asked.setdefault(batch.tenant, []).append(
                 Asked(batch.position, len(batch.kinds), self._owned(shard, batch))
             )
-        debt = debt_of(self.state, shard, position, {tenant: b"".join(some) for tenant, some in parts.items()})
+        debt = debt_of(self.state, logged, shard, position, {tenant: b"".join(some) for tenant, some in parts.items()})
         return replace(debt, asked=asked)
 
     def _owned(self, shard: int, batch: Batch) -> ranges.Edges:

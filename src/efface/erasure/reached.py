@@ -14,8 +14,10 @@ from efface.base.tasks import paced
 from efface.cluster.control import commands as c
 from efface.engine.heads import keys_in
 from efface.shard import calls
+from efface.shard.jobs.reparenting import reparent_all
 from efface.shard.replication.primary import Primary
 from efface.shard.store import Store
+from efface.shard.writes.redacting import abandon_unlinked
 
 TARGETS_A_STEP = 64
 RECORDS_AN_ENTRY = 2048  # an erasure may share the entry, and wait for it
@@ -34,6 +36,10 @@ class ReachedRecords:
         async with self._turns[call.shard]:
             if call.through > (done := self._through.get(call.shard, 0)):
                 await primary.writable()
+                for tenant, targets in call.erasures.items():
+                    if slice_ := primary.replica.find(tenant):
+                        abandon_unlinked(primary, slice_)
+                        await reparent_all(primary, slice_, targets)
                 await primary.committed()  # a write that is then lost must not leave an id erased
                 commands, size = list[c.Command](), 0
                 for tenant, targets in call.erasures.items():

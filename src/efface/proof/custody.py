@@ -21,7 +21,7 @@ class Debt(Struct, frozen=True, array_like=True):
     shard: int
     position: int
     erasures: dict[bytes, bytes] = {}  # by tenant: concatenated digests
-    struck: dict[bytes, bytes] = {}  # by erasure: the records that it took while they were gaining its subject
+    struck: dict[bytes, bytes] = {}  # by erasure: the item keys that it took by a link, or that it has retired
     whole: bool = False  # the holder gives the shard up, so nothing of it may be left
     asked: dict[bytes, list[Asked]] = {}  # by tenant, in the order of its erasures. Only for counting
 

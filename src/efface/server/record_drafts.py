@@ -8,7 +8,7 @@ import msgspec
 
 from efface.api import schemas as s
 from efface.api.limits import BATCH_SUBJECTS, WRITTEN_BYTES
-from efface.base.digests import Digests
+from efface.base.digests import Digests, redaction_name
 from efface.base.errors import Refused
 from efface.base.items import EMBED, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.base.parts import encoded_size
@@ -55,16 +55,20 @@ class RecordDrafts:
         self.terms: list[calls.Terms] = []
         self.sizes: list[int] = []
 
-    async def add(self, records: Sequence[s.Record]) -> None:
+    async def add(self, records: Sequence[s.Record], token_id: str) -> None:
         async for some in paced_by(records, STEP_WEIGHT, _weight):
             for record in some:
                 self.items.append(draft := self._draft(record, await self._subjects(record.subjects)))
                 mark, patch = self._mark(record), _patch(record)
-                self.terms.append(calls.Terms(record.if_version, record.merge, mark, record.if_related, patch))
+                redact = calls.Redact(token_id, self._redaction_id(record)) if record.redact else None
+                self.terms.append(calls.Terms(record.if_version, record.merge, mark, record.if_related, patch, redact))
                 self.sizes.append(encoded_size(draft))
         if sum(self.sizes) > WRITTEN_BYTES:
             problem = f"the records take more than {WRITTEN_BYTES} bytes with their numbers written out"
             raise Refused(413, "too_large", f"{problem}; send smaller batches")
+
+    def _redaction_id(self, record: s.Record) -> bytes:
+        return self._names.digest(self._tenant, "redaction", redaction_name(record.id, record.revision or 0))
 
     async def _subjects(self, given: list[str]) -> dict[str, bytes]:
         """The digest of each, by the spelling that is stored."""

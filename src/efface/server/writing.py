@@ -133,7 +133,7 @@ class Writing(Erasing):
         given = [chunk.vector for record in records for chunk in record.chunks if chunk.vector is not None]
         key, chunker = await self._prepare(tenant, given, request)
         made = RecordDrafts(self.names, key, chunker, self._marker(request.seen))
-        await made.add(records)
+        await made.add(records, grant.id)
         drafts = made.items
         if request.check:
             return _checked(given, request.seen)
@@ -142,6 +142,7 @@ class Writing(Erasing):
             await self.follower.bundled(known.erased_at)
             return s.WriteResults([s.WriteResult(record.id, "erased") for record in records], request.seen or "")
         frames = await frames_of_batch(self.digests, key, drafts, known.language)
+        redactions: set[bytes] = set()
         outcomes = await self._send(
             key,
             seen,
@@ -153,9 +154,13 @@ class Writing(Erasing):
             made.terms,
             frames,
             sizes=list(map(add, made.sizes, map(size_of_frame, frames))),
+            on_reply=lambda reply: redactions.update(reply.redactions),
         )
         _require_model(known, (chunk for draft in drafts for chunk in body_of(draft).chunks))
         results = list(map(_result, (record.id for record in records), outcomes))
+        for result, terms in zip(results, made.terms, strict=True) if redactions else ():
+            if terms.redact and terms.redact.erasure in redactions and result.status not in ("unavailable", "erased"):
+                result.erasure = terms.redact.erasure.hex()
         if merged := [result for result, outcome in zip(results, outcomes, strict=True) if outcome[0] == "merged"]:
             await attempt_for_client(self._erase_merged(grant, tenant, merged))
         return s.WriteResults(results, encode_seen(key, seen))
@@ -181,6 +186,7 @@ class Writing(Erasing):
         keys: list[bytes],
         *columns: Sequence[Any],
         sizes: Sequence[int] = (),
+        on_reply: Callable[[calls.Written], None] = lambda _: None,
     ) -> list[Outcome]:
         """Gives each item to its shard's primary, and brings `seen` up to date. A column has a value for each item.
 
@@ -220,6 +226,7 @@ class Writing(Erasing):
             reply = await ask_primary(self.follower, shard, kind, *fields, on_retry=lambda: retried.append(None))
             seen[shard] = self._seen.setdefault(key, {})[shard] = reply.seen
             earlier.own = reply.own
+            on_reply(reply)
             answers = list(zip(places, reply.outcomes, strict=False))
             earlier.fenced += [keys[at] for at, answer in answers if answer == calls.FENCED]
             earlier.unanswered += [keys[at] for at, answer in answers if answer == UNANSWERED]
@@ -316,7 +323,17 @@ class Writing(Erasing):
             mark,
             artifact.deleted,
             msgspec.json.encode(artifact.meta, order="sorted") if artifact.meta else b"",
+            _revisions(keys, parents),
         )
+
+
+def _revisions(keys: list[bytes], parents: list[s.Parent]) -> dict[bytes, int]:
+    """A record that is cited twice counts by its lowest revision, and by none if one citation lacks it."""
+    lowest: dict[bytes, int] = {}
+    for key, parent in zip(keys, parents, strict=True) if any(each.revision is not None for each in parents) else ():
+        revision = -1 if parent.revision is None else parent.revision
+        lowest[key] = min(revision, lowest.get(key, revision))
+    return lowest
 
 
 def _require_model(tenant: Tenant, sent: Iterable[Chunk]) -> None:

@@ -115,6 +115,7 @@ class Written(Struct, array_like=True):
     seen: int
     replaced: list[bytes] = []  # the fenced keys that an earlier try of their write may have changed
     own: list[int] = []  # the seqnos that this call and its earlier parts have given
+    redactions: list[bytes] = []  # the ids of those of the call's redactions that may be acknowledged
 
 
 class ToPrimary(ToShard[Reply], Generic[Reply]):
@@ -129,6 +130,11 @@ class Patch(Struct, array_like=True, frozen=True, gc=False):
     keeps_suggest: bool
 
 
+class Redact(Struct, array_like=True, frozen=True, gc=False):
+    by: str  # the id of the token
+    erasure: bytes
+
+
 class Terms(Struct, array_like=True, frozen=True, gc=False):
     """What a client has said about a record, besides its content."""
 
@@ -137,6 +143,7 @@ class Terms(Struct, array_like=True, frozen=True, gc=False):
     mark: bytes = b""  # the same for each try of a client's write
     if_related: bool = False
     patch: Patch | None = None
+    redact: Redact | None = None
 
 
 class Earlier(Struct, array_like=True):
@@ -175,6 +182,7 @@ class ArtifactDraft(Struct, array_like=True, gc=False):
     mark: bytes = b""  # the same for each try of a client's write
     deleted: bool = False  # it then has no parents and no content
     meta: bytes = b""
+    revisions: dict[bytes, int] = {}  # that were read, of those parent records for which a client has said so
 
 
 class WriteArtifacts(ToPrimary[Written]):
@@ -189,6 +197,7 @@ class Described(Struct, array_like=True):
     changed: list[Item]  # as sources
     erased: list[bytes]
     unknown: list[bytes]
+    position: int = 0  # of the log, by which the `erased` were
 
 
 class Describe(ToPrimary[Described]):

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from efface.base.tasks import paced, paced_by
+from efface.cluster.control.redactions import Redaction
 from efface.engine.catalog import Catalog, DeadNumbers
 from efface.engine.lineage.encoding import Numbers, decode
 from efface.engine.rebuilds import any_stays, will_rebuild
@@ -47,6 +48,13 @@ class _Afterwards:
 
     def has_future(self, artifact: bytes) -> bool:
         return artifact not in self.gone and self._view.catalog.has_future(artifact)
+
+    def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
+        """Without the records that the targets take."""
+        catalog = self._view.catalog
+        found = self._view.context.door.redacted(self.tenant, catalog, numbers)
+        heads = {number: catalog.heads.get(last.key) for number, last in found.items()}
+        return {n: found[n] for n, head in heads.items() if not (head and self.dead_numbers.issuperset([head.number]))}
 
     def holds_erased_address(self, id_: str, meta: bytes = b"") -> bool:
         return not self._targets.isdisjoint(self._traces.contacts(id_, meta)) or self._view.holds_erased_address(

@@ -3,6 +3,8 @@
 import heapq
 from collections.abc import AsyncIterator, Iterable
 
+from msgspec.structs import replace
+
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Head, Kind
 from efface.base.near import near_forms
@@ -35,7 +37,7 @@ async def _reach(view: View, target: bytes) -> AsyncIterator[tuple[list[Head], l
     catalog, tenant = view.catalog, view.context.state.tenants[view.tenant]
     covered = filter(None, map(catalog.heads.get, catalog.heads.covered(target, False)))
     async for some in paced_by(covered, HEADS_A_STEP, lambda head: 1 + len(head.subjects) // (4 * DIGEST_BYTES)):
-        if not (heads := [head for head in some if not catalog.is_dead(head)]):
+        if not (heads := [head for head in some if not catalog.is_dead(head) and head.key not in catalog.staged]):
             continue
         records = (head for head in heads if head.kind is Kind.RECORD)
         yield [head for head in records if tenant.shard_of(head.key) == view.shard], []
@@ -55,9 +57,10 @@ def _is_shared(record: Head, targets: set[bytes]) -> bool:
 
 
 async def list_reached(view: View, call: calls.ListReached) -> list[calls.ReachedItem]:
-    keys, rows, last, targets = list[bytes](), list[calls.ReachedItem](), call.after, {call.target}
+    [target] = view.current_keys([call.target])
+    keys, rows, last, targets = list[bytes](), list[calls.ReachedItem](), call.after, {target}
     lost, shared = await lost_with(view, targets)
-    async for records, artifacts in _reach(view, call.target):
+    async for records, artifacts in _reach(view, target):
         shared.update(head.key for head in records if _is_shared(head, targets))
         for key in filter(call.after.__lt__, [head.key for head in records if not head.deleted] + artifacts):
             heapq.heappush(keys, key)
@@ -79,7 +82,7 @@ async def matched(view: View, call: calls.Matched) -> list[bool | None]:
 
     heads, found = view.catalog.heads, list[bool | None]()
     async for targets in paced(call.targets, HEADS_A_STEP):
-        found += map(matches, targets)
+        found += map(matches, view.current_keys(targets))
     return found
 
 
@@ -97,6 +100,8 @@ def nothing_previewed(call: calls.Preview) -> calls.Previewed:
 
 
 async def preview(view: View, call: calls.Preview) -> calls.Previewed:
+    current = view.current_keys([question.target for question in call.questions])
+    call = replace(call, questions=[replace(one, target=key) for one, key in zip(call.questions, current, strict=True)])
     answer, targets = nothing_previewed(call), {question.target for question in call.questions}
     tally = _Tally(targets, await lost_with(view, targets))
     async for some in paced(list(zip(call.questions, answer.each, strict=True)), TARGETS_A_STEP):

@@ -18,7 +18,7 @@ def _record(view: View, key: bytes) -> Item | None:
 
 
 def get_record(view: View, call: calls.GetRecord) -> Item | None:
-    return _record(view, call.key)
+    return _record(view, *view.current_keys([call.key]))
 
 
 def stored_record(item: Item) -> s.StoredRecord:

@@ -121,5 +121,7 @@ def _as_json(item: Item, vectors: Vectors) -> bytes:
 
 
 def count_records(view: View, _: CountRecords) -> tuple[int, int]:
-    guests = list(filter(None, map(view.catalog.readable, view.guests())))
-    return view.catalog.records - len(guests), view.catalog.chunks - sum(head.chunks for head in guests)
+    catalog = view.catalog
+    others = list(filter(None, map(catalog.readable, view.guests())))
+    others += [head for key in catalog.staged if not (head := catalog.heads[key]).deleted]
+    return catalog.records - len(others), catalog.chunks - sum(head.chunks for head in others)

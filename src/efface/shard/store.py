@@ -129,9 +129,12 @@ class Store:
                 if tenant.gone:
                     replica.depart(command.tenant)
                 elif slice_ := replica.find(command.tenant):
-                    debt = debt_of(self.state, replica.number, self.state.position, {command.tenant: command.digests})
+                    logged, erasures = replica.context.door.logged, {command.tenant: command.digests}
+                    debt = debt_of(self.state, logged, replica.number, self.state.position, erasures)
                     with suppress(Unavailable):  # the replica has closed, and its reload passes the door
                         slice_.erase(unpack(debt.tombstones(command.tenant)))
+                        if isinstance(command, c.Redact):
+                            slice_.show_staged(new.key for new in command.new_keys)
                     self._hiding.follow(slice_)
         elif isinstance(command, c.Restarted | c.LogSubjects) and self.state.losses.trusted_at == self.state.position:
             for replica in self.replicas.values():

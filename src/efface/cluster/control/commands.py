@@ -21,7 +21,8 @@ from efface.proof.receipt import Receipt
 FORMAT = SPOKEN.newest  # an entry's format is the cluster's version when it was written
 BY_PROBE = "probe"  # in place of a token: the erasure of a canary, which has no status and no certificate
 
-TARGET_KINDS: tuple[Literal["subject", "record", "everything"], ...] = ("subject", "record", "everything")
+TargetKind = Literal["subject", "record", "everything", "redaction"]
+TARGET_KINDS: tuple[TargetKind, ...] = ("subject", "record", "everything", "redaction")
 
 
 class Base(Struct, tag=True, array_like=True):
@@ -134,6 +135,20 @@ class Erase(Base):
     # By the place of each target that is an address or a number, the digest that its mentions are tagged with, or no
     # bytes if that is its own. None in entries of earlier releases.
     sought: dict[int, bytes] | None = None
+
+
+class NewKey(Struct, array_like=True, frozen=True):
+    record: bytes  # the digest of its id
+    revision: int
+    key: bytes  # of the item that holds its redacted version
+    is_deletion: bool
+
+
+class Redact(Erase):
+    """Erases the earlier versions of records, each of which goes on under a new item key (redactions.py)."""
+
+    since: ClassVar[int] = 4
+    new_keys: list[NewKey] = []  # one for each digest
 
 
 class LinkSubjects(Base):
@@ -804,6 +819,7 @@ Command = (
     | HandedOver
     | AvoidShards
     | Erase
+    | Redact
     | LinkSubjects
     | UnlinkSubjects
     | Progress

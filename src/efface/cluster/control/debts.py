@@ -1,14 +1,18 @@
-"""The one place where the records that an erasure struck (links.py) are added to it."""
+"""The one place where the keys that an erasure struck (links.py) or retired (redactions.py) are added to it."""
 
-from efface.base.digests import unpack
+from efface.base.digests import united, unpack
+from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.state import ClusterState
 from efface.proof.custody import Debt
 
 
-def debt_of(state: ClusterState, shard: int, position: int, erasures: dict[bytes, bytes]) -> Debt:
+def debt_of(state: ClusterState, logged: Tombstones, shard: int, position: int, erasures: dict[bytes, bytes]) -> Debt:
     """`erasures` are by tenant."""
     struck: dict[bytes, bytes] = {}
     for tenant, digests in erasures.items():
         if tenant in state.links and (struck_by := state.links[tenant].struck_by):
             struck |= {erasure: struck_by[erasure] for erasure in unpack(digests) if erasure in struck_by}
+        if state.tenants[tenant].redacted_at:
+            for erasure, keys in logged.redactions.taken_by(list(unpack(digests)), state.position).items():
+                struck[erasure] = united(struck.get(erasure, b""), keys)
     return Debt(shard, position, erasures, struck)

@@ -3,6 +3,7 @@
 A record gains a subject on its own shard, and what was derived from it lies on the tenant's first shard. The log holds
 a *link* from before the record changes until the first shard knows the outcome. An erasure of the subject in between
 *strikes* the record: from then on every shard treats the record itself as erased, whatever became of the write.
+A redaction links its new item key in the same way, in any tenant, to the record's id and the subjects that it drops.
 
 A subject that is erased already must not be linked, or a repeat of its erasure would strike. So a link that was planned
 before the tenant's latest erasure only *watches* its subjects. The writer plans again, and links those that are left.
@@ -67,11 +68,12 @@ class Links(Struct):
 
     def striking_again(self, tenant: bytes) -> list[c.LinkSubjects]:
         """To be followed by the erasures."""
-        return [_again(tenant, r, subject) for subject, records in self.struck_by.items() for r in unpack(records)]
+        struck = ((record, subject) for subject, records in self.struck_by.items() for record in unpack(records))
+        return [unconditional(tenant, {record: subject}) for record, subject in struck]
 
     def pending_again(self, tenant: bytes) -> list[c.LinkSubjects]:
-        return [_again(tenant, record, link.subjects) for record, link in self.pending.items()]
+        return [unconditional(tenant, {record: link.subjects}) for record, link in self.pending.items()]
 
 
-def _again(tenant: bytes, record: bytes, subjects: bytes) -> c.LinkSubjects:
-    return c.LinkSubjects(tenant, NO_SHARD, ANY_POSITION, {record: subjects})
+def unconditional(tenant: bytes, links: dict[bytes, bytes]) -> c.LinkSubjects:
+    return c.LinkSubjects(tenant, NO_SHARD, ANY_POSITION, links)

@@ -13,6 +13,7 @@ import numpy as np
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.environment import Environment
 from efface.cluster.control import commands as c
+from efface.cluster.control import redactions
 from efface.cluster.control.shared import sieve_of
 from efface.cluster.control.sieve import Sieve
 from efface.cluster.control.state import ClusterState
@@ -53,7 +54,7 @@ def _rows(subjects: dict[bytes, bytes], position: int) -> list[tuple[bytes, byte
 class LocalLog:
     def __init__(self, db: apsw.Connection, sieve: Sieve = _NO_SIEVE) -> None:
         self._db, self._sieve = db, sieve
-        db.execute(_SCHEMA)
+        db.execute(_SCHEMA + redactions.SCHEMA)
 
     def tip(self) -> Tip:
         last = self._db.execute("SELECT position, raw FROM entries ORDER BY position DESC LIMIT 1").fetchone()
@@ -75,6 +76,8 @@ class LocalLog:
                             digests = apsw.carray(tuple(sorted(unpack(command.digests))))
                             added = self._db.execute(_ADD_TOMBSTONES, (entry.position, digests))
                             erased.append(([digest for (digest,) in added], entry.position))
+                            if isinstance(command, c.Redact):
+                                redactions.index(self._db, command, entry.position)
                         case c.LogReached(records=records):
                             starts = range(0, len(records), UNINDEXED_ROW_BYTES)
                             rows = [(entry.position, records[at : at + UNINDEXED_ROW_BYTES]) for at in starts]
@@ -161,6 +164,7 @@ class Tombstones:
 
     def __init__(self, db: apsw.Connection, sieve: Sieve = _NO_SIEVE) -> None:
         self._db, self._sieve = db, sieve
+        self.redactions = redactions.Redactions(db)
 
     @classmethod
     def of(cls, env: Environment) -> "Tombstones":

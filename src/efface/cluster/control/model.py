@@ -186,6 +186,7 @@ class Tenant(Struct, array_like=True, gc=False):
     rebuilt_at: int = 0  # the same, of the last change that had its artifacts built again
     has_embedder: bool = False  # a worker has leased one of its `embed` jobs since `model_at`
     language: str = ""  # by which its words are stemmed; fixed with its first shards
+    redacted_at: int = 0  # the position of its latest redaction
 
     def shard_of(self, record: bytes) -> int:
         return self.owners[bisect_right(self.starts, slot_of(record)) - 1]

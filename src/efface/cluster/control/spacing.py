@@ -2,6 +2,7 @@
 
 Erasures wait only while they overlap, so a lone one never does, nor a client that sends one after another. They then
 wait for as long as the limit on `blocked` allows, given how long entries have lately taken (journal/log-entries.md).
+A redaction has spent that time on its link and its commit already.
 """
 
 import math
@@ -47,7 +48,7 @@ class Spacing:
             self._unanswered, self._quiet_s = self._unanswered + 1, now + QUIET_S
         is_burst = now - self._overlaps_s[0] < BURST_S
         gap_s = max(BUDGET_S - self._mean_s - 2 * self._deviation_s, LEAST_GAP_S)
-        if size < FULL_BYTES and erases(commands):
+        if size < FULL_BYTES and erases(commands) and not isinstance(commands[0], c.Redact):
             due_s = now + gap_s * is_burst
         elif size < FULL_BYTES and commands and all(isinstance(command, _REPORTS) for command in commands):
             due_s = now + (gap_s if is_burst else REPORT_S)

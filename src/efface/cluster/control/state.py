@@ -273,6 +273,8 @@ class ClusterState(Keyring, Struct):
     def _erase(self, command: c.Erase) -> None:
         tenant = self._tenant(command)
         tenant.erased_at = self.position
+        if isinstance(command, c.Redact):
+            tenant.redacted_at = self.position
         if _EVERYTHING in command.kinds:
             tenant.gone, tenant.move, tenant.handing_over = True, None, ()
             self.spreading.pop(command.tenant, None)

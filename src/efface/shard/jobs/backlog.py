@@ -37,7 +37,7 @@ async def list_backlog(primary: Primary, call: calls.ListBacklog) -> calls.Backl
 
 async def retry_jobs(primary: Primary, call: calls.RetryJobs) -> int:
     await primary.writable()
-    wanted = None if call.keys is None else set(call.keys)
+    wanted = None if call.keys is None else set(primary.replica.context.door.current_keys(call.tenant, call.keys))
     for slice_ in slices_of(primary, call.tenant):
         catalog = slice_.catalog
         embedding = (key for key, job in catalog.waiting.by_key.items() if job == EMBED and key in catalog.recipes)

@@ -12,7 +12,7 @@ from efface.engine.opened import Input
 from efface.engine.slice import Slice
 from efface.engine.view import View
 from efface.shard.calls import ArtifactDraft
-from efface.shard.jobs import changes, deleting, recipes, states
+from efface.shard.jobs import changes, deleting, recipes, reparenting, states
 from efface.shard.jobs.calls import Ticket
 from efface.shard.jobs.failures import Course, Standing
 from efface.shard.jobs.inputs import Inputs
@@ -120,7 +120,8 @@ class Leasing:
         for _ in looks:
             if (job := self._jobs.queue.take(queues, tenant, lambda key: tenants[key].model == ask.model)) is None:
                 return
-            slice_ = self._primary.replica.find(job[0])
+            if slice_ := self._primary.replica.find(job[0]):
+                reparenting.reparent(self._primary, slice_, job[1])
             if slice_ is None or (recipe := slice_.catalog.waiting.get(job[1])) is None:
                 self._jobs.remove(job)
                 continue

@@ -11,7 +11,7 @@ from efface.engine.slice import STEP_BYTES, Slice
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import by_shard, moved
-from efface.shard.writes.pending import require_finished
+from efface.shard.writes.pending import final
 from efface.shard.writes.updates import remote_body
 
 REMOTE_RECORD_BYTES = 512  # what reading one record counts as, at least
@@ -29,9 +29,7 @@ async def describe(primary: Primary, call: calls.Describe) -> calls.Described:
     await primary.writable()
     await asyncio.sleep(0)  # a crowd of these calls takes one turn each, or the heartbeats would wait for them all
     if call.settling:
-        await require_finished(primary, call.tenant, call.keys)  # first without the lock, which other writes wait for
-        async with primary.slice(call.tenant).writing:  # a linked write has changed its record by now, or never will
-            await require_finished(primary, call.tenant, call.keys)
+        async with final(primary, call.tenant, call.keys):
             count = primary.replica.peer_view(call.tenant).batch_length(call.keys)  # each may have to be stored again
             described = differences(primary, call.tenant, call.keys[:count], [0] * count)
             _overtake(primary, primary.slice(call.tenant), [source.head.key for source in described.changed])
@@ -49,7 +47,7 @@ def differences(primary: Primary, tenant: bytes, keys: list[bytes], versions: li
     view = primary.view(tenant)
     ours, numbers = slice_.catalog.living(keys)
     places = np.flatnonzero((ours != np.array(versions, np.uint64)) | (numbers == 0)).tolist()
-    described, size = calls.Described(len(keys), [], [], []), 0
+    described, size = calls.Described(len(keys), [], [], [], primary.state.position), 0
     for at in places:
         if size >= STEP_BYTES:  # a record may have most of a megabyte of subjects
             described.used = at

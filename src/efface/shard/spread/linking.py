@@ -11,7 +11,9 @@ from efface.base.tasks import attempt_all, every
 from efface.cluster.control import commands as c
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
+from efface.shard.routing import by_shard
 from efface.shard.spread.remote_parents import RemoteParents
+from efface.shard.writes.pending import final
 
 LEFT_S = 1.0
 
@@ -24,6 +26,9 @@ async def settle_links(primary: Primary, call: calls.SettleLinks) -> int:
 async def _settle(primary: Primary, tenant: bytes, records: list[bytes]) -> None:
     await primary.writable()
     seen = primary.state.position
+    if own := by_shard(primary.state.tenants[tenant], records).get(primary.replica.number):  # keys of redactions
+        async with final(primary, tenant, own):
+            pass
     remote = await RemoteParents(primary, tenant).describe(records, settling=True)
     await primary.committed()
     if settled := [record for record in records if remote.absent.get(record) != "unavailable"]:

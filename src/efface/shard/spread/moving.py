@@ -32,6 +32,7 @@ from efface.shard.spread import taking
 from efface.shard.spread.describing import as_remote_record
 from efface.shard.spread.strays import misplaced
 from efface.shard.store import Store
+from efface.shard.writes.pending import require_finished
 
 RANGE_CHUNKS = 16_000  # about how much is frozen at once
 RETRY_S = 0.5
@@ -120,6 +121,7 @@ def _narrowed(move: Move, tenant: Tenant, slice_: Slice) -> Move:
 
 
 async def _copy(primary: Primary, slice_: Slice, move: Move) -> None:
+    await require_finished(primary, slice_.tenant, slice_.catalog.staged)
     await primary.committed()  # a write from before the freeze may yet be lost, and must then not have been copied
     keys, watermark = slice_.catalog.records_in(move), slice_.catalog.heads.get(WATERMARK_KEY)
     summarised_through, at = watermark.version if watermark else 0, 0

@@ -74,6 +74,8 @@ class RemoteParents:
         heads = [catalog.heads.get(keys[at]) for at in np.flatnonzero(numbers == 0).tolist()]
         dead = {head.key: head.seqno for head in heads if head}
         answer = await describer(shard, keys, versions.tolist())
+        if answer.erased:  # perhaps only redacted, which this shard must know before it gives a parent up
+            await primary.follower.reach(answer.position)
         self.absent |= dict.fromkeys(answer.unknown, "unknown_parent")
         self.absent |= dict.fromkeys(answer.erased, "erased")
         known = dict(zip(keys, versions.tolist(), strict=True)) if answer.changed else {}

@@ -51,6 +51,7 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
     if primary.is_full or not all(draft.deleted for draft in call.drafts):  # deletions make room
         primary.require_room()
     tenant = primary.state.tenants[call.tenant]
+    rekeyed_at, (call, outdated) = tenant.redacted_at, await _with_current_parents(primary, call)
     remote = await RemoteParents(primary, call.tenant).describe(
         chain.from_iterable(draft.records for draft in call.drafts)
     )
@@ -58,7 +59,7 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
     outcomes: list[calls.Outcome] = []
     unpaused, fenced, unanswered = 0, set(call.earlier.fenced), set(call.earlier.unanswered)
     budget = WriteBudget(primary, call.tenant)
-    for draft in call.drafts:
+    for at, draft in enumerate(call.drafts):
         inheritance = Inheritance(draft.artifacts)
         await inheritance.gather(primary.replica.find(call.tenant))
         if tenant.gone:
@@ -67,12 +68,16 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
         is_late = fence.refuses(slice_.catalog.heads.get(draft.key)) and not (
             fence.admits_repeat(draft.key) and _undoes_nothing(primary, slice_, draft, inheritance, remote)
         )
+        if tenant.redacted_at > rekeyed_at and slice_.context.door.redactions(call.tenant, draft.records):
+            is_late = True  # its next try names the parent by its new key
         # An artifact must be judged after its parents in this call, so it goes again if one of them does.
         if any(key in unanswered for key, _ in draft.artifacts):
             outcomes.append(("unavailable", None))
         elif is_late or any(key in fenced for key, _ in draft.artifacts):
             fenced.add(draft.key)
             outcomes.append(fence.refusal(draft.key, _writes_for_fence(slice_, draft), draft.mark))
+        elif at in outdated:
+            outcomes.append((_refusal(slice_, draft, remote) or "stale_parent", None))
         elif draft.deleted:
             outcomes.append(await _delete(primary, slice_, draft.key, fence))
         else:
@@ -90,6 +95,23 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
             unpaused = 0
             await asyncio.sleep(0)
     return outcomes
+
+
+async def _with_current_parents(primary: Primary, call: calls.WriteArtifacts) -> tuple[calls.WriteArtifacts, set[int]]:
+    """And the places of the drafts whose content or `meta` may have been made from a version that was redacted."""
+    if not primary.state.tenants[call.tenant].redacted_at:
+        return call, set()
+    door, drafts, outdated = primary.replica.context.door, list(call.drafts), set[int]()
+    async for some in paced_by(enumerate(call.drafts), STEP_PARENTS, lambda each: len(each[1].records)):
+        for at, draft in some:
+            if not (redactions := door.redactions(call.tenant, draft.records)):
+                continue
+            records, order = (door.current_keys(call.tenant, keys) for keys in (draft.records, draft.order))
+            drafts[at] = replace(draft, records=list(dict.fromkeys(records)), order=order)
+            is_behind = any(draft.revisions.get(key, -1) < last.revision for key, last in redactions.items())
+            if is_behind and (draft.content or draft.meta):
+                outdated.add(at)
+    return replace(call, drafts=drafts), outdated
 
 
 async def _check_size(primary: Primary, call: calls.WriteArtifacts) -> None:

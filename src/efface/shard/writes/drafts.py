@@ -23,6 +23,10 @@ class Draft(NamedTuple):
     terms: calls.Terms
 
 
+def under(key: bytes, item: Item) -> Item:
+    return item if key == item.head.key else Item(replace(item.head, key=key), item.body)
+
+
 def is_stale(old: Item, sent: Item) -> bool:
     stored, given = body_of(old).revision, body_of(sent).revision
     return stored is not None and given is not None and given < stored

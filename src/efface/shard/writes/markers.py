@@ -92,7 +92,7 @@ class _Forgetting:
         return [head for head in heads if head.key in released and is_wanted(catalog.markers.get(head.key, Marker()))]
 
     def _unchanged(self, heads: list[Head]) -> list[Head]:
-        """Those that are still this shard's markers, with no subject in the log. It holds for this step."""
+        """Those that are still this shard's markers, and that the log does not name. It holds for this step."""
         state, slice_, catalog = self._state, self._slice, self._catalog
         logged, is_settled = slice_.context.door.logged, not (slice_.closed or slice_.is_hiding)
         if not heads or not is_settled or slice_.tenant in state.spreading or state.upgrade.is_running:
@@ -104,7 +104,7 @@ class _Forgetting:
             if head.kind is Kind.RECORD
             and head.key in catalog.markers
             and catalog.heads[head.key].seqno == head.seqno
-            and not (head.key in staying or head.key in catalog.pending)
+            and not (head.key in staying or head.key in catalog.pending or slice_.context.door.is_named(head.key))
         ]
 
     async def _stamp(self, heads: list[Head]) -> None:

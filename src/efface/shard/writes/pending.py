@@ -8,10 +8,12 @@ failed would give the record to a stranger after a restore.
 
 Nothing refuses the write once its first half is stored, and no reader sees the draft. Any primary that finds one
 finishes it: before it is writable, and before it writes the record, takes it over or settles its link.
+A staged redaction (redacting.py) is a first half too, and is finished at the same moments.
 """
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager
 from typing import NamedTuple
 
 import msgspec
@@ -21,8 +23,10 @@ from efface.base.duties import keep_up
 from efface.base.errors import Unavailable
 from efface.base.items import Item, encode_detail, record_detail
 from efface.base.tasks import attempt, attempt_all, every, paced_by
+from efface.engine.catalog import Catalog
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
 from efface.shard.replication.primary import Primary
+from efface.shard.writes import redacting
 from efface.shard.writes.subjects import log_subjects
 from efface.shard.writes.updates import Reviser, body_of, with_detail, with_write_size
 
@@ -48,21 +52,33 @@ def first_half(old: Item, planned: Item, draft: Item) -> Item:
 
 async def finish(primary: Primary, tenant: bytes, records: list[bytes]) -> Finished:
     """Stores the second half of those of the records that have a first. One caller at a time does so for a record."""
-    while other := next(filter(None, map(primary.finishing.get, records)), None):
-        await other.wait()
+    await _await_others(primary, records)
     catalog = primary.slice(tenant).catalog
-    if not (subjects := {key: catalog.heads[key].subjects for key in records if key in catalog.pending}):
+    if not (due := _unfinished(catalog, records)):
         return Finished([], [])
-    primary.finishing |= dict.fromkeys(subjects, done := asyncio.Event())
+    subjects = {key: catalog.heads[key].subjects for key in due if key in catalog.pending}
+    primary.finishing |= dict.fromkeys(due, done := asyncio.Event())
     try:
         await primary.committed()
+        await attempt(redacting.log_redactions(primary, tenant, due))
         is_logged = await attempt(log_subjects(primary, tenant, subjects)) is not None
         items = await _store_drafts(primary, primary.slice(tenant), subjects) if is_logged else []
-        return Finished(items, list(filter(catalog.pending.__contains__, subjects)))
+        return Finished(items, _unfinished(catalog, due))
     finally:
-        for key in subjects:
+        for key in due:
             del primary.finishing[key]
         done.set()
+
+
+async def _await_others(primary: Primary, records: list[bytes]) -> None:
+    while other := next(filter(None, map(primary.finishing.get, records)), None):
+        await other.wait()
+
+
+def _unfinished(catalog: Catalog, records: Iterable[bytes] | None = None) -> list[bytes]:
+    if records is None:
+        return [*catalog.pending, *catalog.staged]
+    return [key for key in dict.fromkeys(records) if key in catalog.pending or key in catalog.staged]
 
 
 async def _store_drafts(primary: Primary, slice_: Slice, logged: dict[bytes, bytes]) -> list[Item]:
@@ -97,23 +113,34 @@ def _second_half(reviser: Reviser, record: Item, seqno: int) -> Item:
 async def require_finished(primary: Primary, tenant: bytes, records: Iterable[bytes]) -> None:
     """Returns with none of the records holding a first half."""
     records = list(records)
-    while due := list(filter(primary.slice(tenant).catalog.pending.__contains__, records)):
+    while due := _unfinished(primary.slice(tenant).catalog, records):
         if (await finish(primary, tenant, due)).stuck:
             raise Unavailable("the control log does not take the subjects of a write")
+
+
+@asynccontextmanager
+async def final(primary: Primary, tenant: bytes, records: list[bytes]) -> AsyncIterator[None]:
+    """Within it, each write that has been linked so far has changed its record, or never will."""
+    await _await_others(primary, records)
+    await require_finished(primary, tenant, records)  # first without the lock, which other writes wait for
+    async with primary.slice(tenant).writing:
+        await require_finished(primary, tenant, records)
+        yield
 
 
 async def finish_all(primary: Primary) -> None:
     """At the start of a term."""
     for slice_ in primary.replica.slices():
-        if slice_.catalog.pending and not slice_.closed:
-            await require_finished(primary, slice_.tenant, slice_.catalog.pending)
+        if (due := _unfinished(slice_.catalog)) and not slice_.closed:
+            await require_finished(primary, slice_.tenant, due)
 
 
 async def finish_leftovers(primary: Primary) -> None:
     """Those of calls that have failed, and those that a late merge has brought."""
 
     async def step() -> None:
-        if primary.is_writable and (slices := [each for each in primary.replica.slices() if each.catalog.pending]):
-            await attempt_all(finish(primary, each.tenant, list(each.catalog.pending)) for each in slices)
+        left = {each.tenant: due for each in primary.replica.slices() if (due := _unfinished(each.catalog))}
+        if left and primary.is_writable:
+            await attempt_all(finish(primary, tenant, due) for tenant, due in left.items())
 
     await keep_up(primary.env, finishing=lambda: every(LEFT_S, step))

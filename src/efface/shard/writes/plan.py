@@ -1,19 +1,20 @@
 """What some drafts of records would do to a slice as it is now. Making a plan changes nothing and waits for nothing."""
 
-from collections.abc import Container
+from collections.abc import Container, Mapping
 from functools import reduce
 
 from msgspec.structs import replace
 
 from efface.api.limits import SUBJECTS_IN_ALL
-from efface.base.digests import DIGEST_BYTES, united, unpack
+from efface.base.digests import DIGEST_BYTES, PREFIX_BYTES, united, unpack
 from efface.base.items import Head, Item, record_detail
 from efface.cluster.control.links import Links
+from efface.engine.catalog import SUMMARISED, WATERMARK_KEY
 from efface.engine.coverage import covers
 from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
-from efface.shard.writes.drafts import Draft, completed, is_stale, only_subjects, outgrows_meta
+from efface.shard.writes.drafts import Draft, completed, is_stale, only_subjects, outgrows_meta, under
 from efface.shard.writes.fence import Fence
 from efface.shard.writes.pending import first_half
 from efface.shard.writes.updates import (
@@ -23,6 +24,7 @@ from efface.shard.writes.updates import (
     narrowed,
     repeats,
     unnarrowed,
+    with_detail,
     with_write_size,
     with_writes,
     writes_of,
@@ -43,10 +45,21 @@ class Plan:
         fence: Fence,
         outlived: Container[bytes],
         stuck: Container[bytes],
+        new_keys: Mapping[bytes, bytes],
     ) -> None:
-        """`outlived` are lost records that the first shard still has a source for. `stuck` ones cannot be written."""
+        """`outlived` are lost records that the first shard still has a source for. `stuck` ones cannot be written.
+
+        The drafts come under the digests of their ids, and `new_keys` has an unused item key for each redaction. That
+        must be its record's only draft. Everything else here goes by the records' current item keys.
+        """
         self._primary, self._tenant, self._fence = primary, primary.state.tenants[tenant], fence
-        self._outlived, self._stuck, self._keys = outlived, stuck, [each.item.head.key for each in drafts]
+        self._outlived, self._stuck, self._new_keys = outlived, stuck, new_keys
+        self._keys = [each.item.head.key for each in drafts]
+        redactions = primary.replica.context.door.redactions(tenant, self._keys)
+        self.redacted = {last.key: last for last in redactions.values()}
+        if redactions:
+            self._keys = [redactions[key].key if key in redactions else key for key in self._keys]
+            drafts = [Draft(under(key, item), terms) for key, (item, terms) in zip(self._keys, drafts, strict=True)]
         self.slice: Slice = primary.slice(tenant)
         self._reviser = Reviser(self.slice)
         self._seqno, self._number = primary.last_seqno(self.slice), primary.last_number(self.slice)
@@ -60,8 +73,16 @@ class Plan:
         self._accepted: dict[bytes, list[Item]] = {}  # the same of those that change a stored record
         self._narrowed: dict[bytes, tuple[Item, Item]] = {}  # stored records, whole and with the subjects in play
         self._relisted: dict[bytes, None] = {}
+        self._staged = {key[:PREFIX_BYTES]: key for key in catalog.staged}  # by earlier redactions
+        self._summarised = 0  # how many of this plan's redactions are of records that the nightly job has taken
+        self._dropped: dict[bytes, bytes] = {}  # by new key: the digest of its id, and the subjects that it drops
 
         self.unfinished = [key for key in self._given if key in catalog.pending and key not in stuck]
+        if self._staged:
+            staged = filter(None, (self._staged.get(key[:PREFIX_BYTES]) for key in self._given))
+            self.unfinished += [key for key in staged if key not in stuck]
+        self.rekeyed: dict[bytes, bytes] = {}  # the new key of each record that it redacts
+        self.kept_subjects: dict[bytes, list[bytes]] = {}  # by new key: those that the old version has too
         self.changed: dict[bytes, Item] = {}  # each record as it will be in the end
         self.gained: dict[bytes, bytes] = {}  # the new subjects of records that were there before
         self.outcomes = [] if self.unfinished else list(map(self._decide, drafts))
@@ -69,6 +90,11 @@ class Plan:
             if whole is not narrow and key in self.changed:
                 self.changed[key] = unnarrowed(whole, self.changed[key])
         self.widened = [key for key in self.gained if key in catalog.heads]  # these are stored in two halves
+
+    @property
+    def keys(self) -> list[bytes]:
+        """For each draft, the item key that its record has in the end."""
+        return [self.rekeyed.get(key, key) for key in self._keys] if self.rekeyed else self._keys
 
     def items(self) -> list[Item]:
         """What is to be stored now."""
@@ -108,10 +134,18 @@ class Plan:
         """The new subjects that the log must link to their records first. An older link may be on its way out."""
         if not self.gained or self._tenant.shards[0] == self.slice.shard:
             return {}
+        return self._unlinked(self.gained, since)
+
+    @property
+    def unlinked_keys(self) -> dict[bytes, bytes]:
+        """The new keys of redactions, each with what the log must link to it first."""
+        return self._unlinked(self._dropped, 0) if self._dropped else {}
+
+    def _unlinked(self, due: dict[bytes, bytes], since: int) -> dict[bytes, bytes]:
         pending = self._primary.state.links.get(self.slice.tenant, Links()).pending
         return {
             key: subjects
-            for key, subjects in self.gained.items()
+            for key, subjects in due.items()
             if not (link := pending.get(key)) or link.at <= since or united(link.subjects, subjects) != link.subjects
         }
 
@@ -123,12 +157,15 @@ class Plan:
         known, is_covered = self.slice.catalog.heads.get(head.key), self._erased and covers(self._erased, head)
         if head.key in self._erased or (known and self.slice.is_erased(known)):
             return "merged" if terms.merge and is_covered else "erased", None
-        if head.key in self._stuck:
+        if self._stuck and (head.key in self._stuck or self._staged.get(head.key[:PREFIX_BYTES]) in self._stuck):
             return "unavailable", None
         old = self.changed.get(head.key) or (self._stored(head.key) if known else None)
         draft, is_living = completed(old, sent) if old else sent.item, old and not old.head.deleted
         if old and self._fence.refuses(known) and not self._undoes_nothing(old, draft, terms.mark):
-            return self._fence.refusal(head.key, writes_of(old), terms.mark)
+            return self._fence.refusal(self._id_digest(head.key), writes_of(old), terms.mark)
+        revision, last = body_of(sent.item).revision, self.redacted.get(head.key)
+        if last and (revision is None or revision < last.revision):
+            return "stale", old.head.version if old else None
         if is_covered:
             return "merged" if terms.merge else "has_erased_subject" if is_living else "erased", None
         if terms.patch and not is_living:
@@ -138,16 +175,47 @@ class Plan:
         shown = old.head.version if old and is_living else 0  # a marker passes as absent, and by its own version
         if terms.if_version not in (None, shown, old.head.version if old else 0):
             return "conflict", shown or None
-        if old and is_stale(old, draft):
+        redact = None if last and revision == last.revision else terms.redact  # its repeat is an ordinary write
+        if old and (is_stale(old, draft) or (redact and revision == body_of(old).revision)):
             return self._take_subjects(old, sent)
+        if redact:
+            return self._stage(known, with_detail(draft, redactor=redact.by), terms)
         if old and terms.patch and outgrows_meta(old, sent.item, draft):
             return "too_large", None
         return self._accept(old, draft, sent)
 
+    def _id_digest(self, key: bytes) -> bytes:
+        return self.redacted[key].record if key in self.redacted else key
+
+    def _stage(self, old: Head | None, draft: Item, terms: calls.Terms) -> calls.Outcome:
+        """A redacted version is a new record, which takes nothing from the old one but its place among the versions."""
+        key, record = draft.head.key, self._id_digest(draft.head.key)
+        self.rekeyed[key] = new_key = self._new_keys[record]
+        had, kept = united(old.subjects if old else b"", self._forgotten.get(key, b"")), {*unpack(draft.head.subjects)}
+        self._dropped[new_key] = record + b"".join(subject for subject in unpack(had) if subject not in kept)
+        self.kept_subjects[new_key] = list(filter(kept.__contains__, unpack(had)))
+        version = self._primary.next_version(self.slice.tenant, old.version if old else self._reviser.forgotten_version)
+        self._seqno += 1
+        item = self._reviser.created(draft, version, is_outlived=False)
+        item = with_write_size(with_writes(item, self._fence.with_write((), self._seqno, terms.mark)), len(self._keys))
+        head = replace(item.head, key=new_key, seqno=self._seqno, version=version, number=self._number_in_place_of(old))
+        self.changed[new_key], self._relisted[new_key] = Item(head, item.body), None
+        return "stored", version
+
+    def _number_in_place_of(self, old: Head | None) -> int:
+        """The record's nightly summary is rebuilt from the new version, so the next night must not take that again."""
+        catalog = self.slice.catalog
+        watermark = head.version if (head := catalog.heads.get(WATERMARK_KEY)) else 0
+        if old and not old.deleted and not watermark < old.number < SUMMARISED:
+            self._summarised += 1
+            return catalog.last_summarised(self._primary.term) + self._summarised
+        self._number += 1
+        return self._number
+
     def _undoes_nothing(self, old: Item, draft: Item, mark: bytes) -> bool:
         """Whether it is a repeat. A stale write is one if it is the last to have changed the record."""
         is_own = is_stale(old, draft) and any(mark == its for _, _, its in writes_of(old)[-1:])
-        return self._fence.admits_repeat(draft.head.key) and (is_own or repeats(old, draft))
+        return self._fence.admits_repeat(self._id_digest(draft.head.key)) and (is_own or repeats(old, draft))
 
     def _has_subjects(self, old: Item) -> bool:
         """The marker of an unknown id may have none."""

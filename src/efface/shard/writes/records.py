@@ -1,14 +1,14 @@
 """Writing records, at the primary of their shard. A call goes in steps, and each step passes these phases:
 
-    plan -> finish earlier writes -> commit the old version -> link -> store -> finish its own writes
+    plan -> finish earlier writes -> link new keys -> commit the old version -> link -> store -> finish its own writes
 
 The plan (plan.py) decides every refusal. It is made anew after each wait, and nothing is stored before `next_phase`
 says so. Most writes go straight from the plan to the store. One that adds a subject is stored in two halves
-(pending.py). Only the reply waits for the recovery bundle (subjects.py).
+(pending.py), and so is a redaction (redacting.py). Only the reply waits for the recovery bundle (subjects.py).
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from contextlib import asynccontextmanager, nullcontext
 from enum import Enum, auto
 
@@ -16,8 +16,9 @@ from msgspec.structs import replace
 
 from efface.base.errors import Overloaded
 from efface.base.items import Head, Item, Kind
+from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
-from efface.cluster.control.links import Links
+from efface.cluster.control.links import Links, unconditional
 from efface.engine.cost import HEAVY_US, parsing_us
 from efface.engine.parsing import Frames, refitted
 from efface.engine.slice import size_of
@@ -26,9 +27,9 @@ from efface.shard.replication.primary import Primary
 from efface.shard.replication.turns import Turn
 from efface.shard.routing import settle_links
 from efface.shard.spread.deletions import untold_deletions
-from efface.shard.writes import pending
+from efface.shard.writes import pending, redacting
 from efface.shard.writes.budget import WriteBudget
-from efface.shard.writes.drafts import Draft
+from efface.shard.writes.drafts import Draft, under
 from efface.shard.writes.fence import Fence
 from efface.shard.writes.plan import Plan, is_taken
 from efface.shard.writes.subjects import Bundling, outlived
@@ -39,6 +40,7 @@ PENDING_LINKS = 10_000  # of a tenant; every process holds them
 
 class Phase(Enum):
     FINISH_EARLIER = auto()  # a record holds the first half of another write
+    LINK_KEYS = auto()  # an erasure of the old version must take a redaction's new key too
     COMMIT_OLD = auto()  # subjects go only onto a committed version (replication/late_merge.py)
     LINK = auto()  # the tenant's first shard has the lineage, and must learn of new subjects (control/links.py)
     STORE = auto()
@@ -48,6 +50,8 @@ def next_phase(plan: Plan, locked_at: int) -> Phase:
     """`locked_at` is the log's position when the slice's `writing` lock was taken."""
     if plan.unfinished:
         return Phase.FINISH_EARLIER
+    if plan.unlinked_keys:
+        return Phase.LINK_KEYS
     if plan.widens_uncommitted:
         return Phase.COMMIT_OLD
     return Phase.LINK if plan.unlinked(locked_at) else Phase.STORE
@@ -90,6 +94,8 @@ class _Write:
         self._call, self._tenant = call, call.tenant
         self._keys = [draft.head.key for draft in call.drafts]
         self._fence = Fence(primary, call.tenant, call.seen, call.earlier, self._keys, call.seen_by_shard)
+        self._item_keys: list[bytes] = []  # of the drafts that are decided. A redacted record's is not its id's digest
+        self._redactions = {at: terms.redact for at, terms in enumerate(call.terms) if terms.redact}
         self._bundling = Bundling(primary, call.tenant)
         self._outcomes: list[calls.Outcome | None] = []
         self._linked: dict[int, calls.Outcome | None] = {}  # by place: as planned when its record was linked
@@ -104,42 +110,60 @@ class _Write:
         """As many of the drafts as the call takes on. The caller sends the rest again."""
         primary, call = self._primary, self._call
         budget = WriteBudget(primary, self._tenant)
-        for step in budget.steps(call.drafts, call.frames, parsing):
+        keys = primary.replica.context.door.current_keys(self._tenant, self._keys)
+        items = call.drafts if keys is self._keys else list(map(under, keys, call.drafts))
+        for step in self._with_redactions_apart(budget.steps(items, call.frames, parsing)):
             if step.start:
                 await asyncio.sleep(0)
             if self._state.tenants[self._tenant].gone:
                 self._outcomes, self._linked = [("erased", None)] * len(call.drafts), {}
                 return
-            lost = await self._turn.wait_for(outlived(primary, self._tenant, self._keys[step]))
+            lost = await self._turn.wait_for(outlived(primary, self._tenant, keys[step]))
             drafts = list(map(Draft, call.drafts[step], call.terms[step]))
-            async with self._parsing(drafts):
-                plan = await self._store_step(drafts, lost)
+            async with self._parsing(drafts, keys[step]):
+                with redacting.new_keys(primary, drafts) as new_keys:
+                    plan = await self._store_step(drafts, lost, new_keys)
                 await self._finish_own(plan)
             self._outcomes += plan.outcomes
+            self._item_keys += plan.keys
             self._deletions += plan.deletions
             self._bundling.note(plan.relisted, plan.shared)
+            for key, last in plan.redacted.items():
+                self._bundling.require(key, last.position)
             if step.stop < len(call.drafts):
                 budget.spend(sum([parsing_us(item, self._fitted.get(key)) for key, item in plan.changed.items()]))
             if budget.is_over or self._stuck:
                 return
 
+    def _with_redactions_apart(self, steps: Iterable[slice]) -> Iterator[slice]:
+        """Cuts the steps so that none has a redaction and another draft of the same record."""
+        redacted = {self._keys[at] for at in self._redactions}
+        for step in steps:
+            first, seen = step.start, set[bytes]()
+            for at, key in enumerate(self._keys[step] if redacted else (), first):
+                if key in seen and key in redacted:
+                    yield slice(first, at)
+                    first, seen = at, set()
+                seen.add(key)
+            yield slice(first, step.stop)
+
     @asynccontextmanager
-    async def _parsing(self, drafts: list[Draft]) -> AsyncIterator[None]:
+    async def _parsing(self, drafts: list[Draft], keys: list[bytes]) -> AsyncIterator[None]:
         slice_ = self._primary.slice(self._tenant)
         lasts = {item.head.key: item for item, _ in drafts if item.head.key not in self._framed}
-        kept = (item.head.key for item, terms in drafts if terms.patch and terms.patch.keeps_chunks)
+        kept = (key for key, (_, terms) in zip(keys, drafts, strict=True) if terms.patch and terms.patch.keeps_chunks)
         async with slice_.parsing(dict.fromkeys(kept)), slice_.context.parsing(self._tenant, lasts.values()):
             yield
 
-    async def _store_step(self, drafts: list[Draft], lost: set[bytes]) -> Plan:
+    async def _store_step(self, drafts: list[Draft], lost: set[bytes], new_keys: dict[bytes, bytes]) -> Plan:
         primary = self._primary
         while True:
             async with primary.slice(self._tenant).writing:
                 locked_at = self._state.position
                 while True:
-                    plan = Plan(primary, self._tenant, drafts, self._fence, lost, self._stuck)
+                    plan = Plan(primary, self._tenant, drafts, self._fence, lost, self._stuck, new_keys)
                     match next_phase(plan, locked_at):
-                        case Phase.FINISH_EARLIER:
+                        case Phase.FINISH_EARLIER | Phase.LINK_KEYS:
                             break  # outside the lock, so that the tenant's other writes do not wait for the log
                         case Phase.COMMIT_OLD:
                             await primary.committed()
@@ -148,7 +172,7 @@ class _Write:
                         case Phase.STORE:
                             self._put(plan)
                             return plan
-            await self._finish(plan.unfinished)
+            await (self._finish(plan.unfinished) if plan.unfinished else self._link_keys(plan.unlinked_keys))
 
     def _put(self, plan: Plan) -> None:
         items, framed = plan.items(), self._framed
@@ -157,11 +181,19 @@ class _Write:
         self._primary.put(plan.slice, items, frames=dict(self._fitted))
         self._fence.passed(items)
 
+    def _require_few_links(self) -> None:
+        if len(self._state.links.get(self._tenant, Links()).pending) >= PENDING_LINKS:
+            raise Overloaded("too many of this tenant's records are gaining subjects or being redacted")
+
+    async def _link_keys(self, links: dict[bytes, bytes]) -> None:
+        """Whatever has been erased since the plan, which is made again: nothing is lost if an unused key is struck."""
+        self._require_few_links()
+        await self._turn.wait_for(self._primary.follower.propose(unconditional(self._tenant, links)))
+
     async def _link(self, plan: Plan, drafts: list[Draft], links: dict[bytes, bytes]) -> None:
         state, first = self._state, len(self._outcomes)
-        if self._tenant in state.links and len(state.links[self._tenant].pending) >= PENDING_LINKS:
-            raise Overloaded("too many of this tenant's records are gaining subjects")
-        self._linked |= {first + at: plan.outcomes[at] for at, each in enumerate(drafts) if each.item.head.key in links}
+        self._require_few_links()
+        self._linked |= {first + at: plan.outcomes[at] for at, key in enumerate(plan.keys) if key in links}
         await self._primary.follower.propose(c.LinkSubjects(self._tenant, plan.slice.shard, state.position, links))
 
     async def _finish(self, records: list[bytes]) -> list[Item]:
@@ -169,7 +201,21 @@ class _Write:
         self._stuck.update(finished.stuck)
         return finished.items
 
+    async def _finish_redactions(self, plan: Plan) -> None:
+        """One whose staged item an erasure has taken may have been logged all the same, by a proposal that failed."""
+        await self._finish(list(plan.rekeyed.values()))
+        door, links = plan.slice.context.door, self._state.links.get(self._tenant, Links())
+        for at, key in enumerate(plan.keys):
+            if (kept := plan.kept_subjects.get(key)) is None:
+                continue
+            if key in links.struck or door.logged.among(kept, self._state.position):
+                plan.outcomes[at] = "erased", None
+            elif not door.is_named(key):
+                self._stuck.add(key)
+
     async def _finish_own(self, plan: Plan) -> None:
+        if plan.rekeyed:
+            await self._finish_redactions(plan)
         if plan.widened:
             self._fence.passed(items := await self._finish(plan.widened))
             whole = self._stuck.union(item.head.key for item in items)
@@ -179,20 +225,29 @@ class _Write:
 
     async def reply(self) -> calls.Written:
         """Once all that the outcomes say is on every replica, in the first shard's lineage and in the bundle."""
-        primary, outcomes = self._primary, self._outcomes
+        primary, outcomes, keys = self._primary, self._outcomes, self._item_keys
         await primary.committed()
         if self._tenant in self._state.links:
-            await settle_links(primary.follower, self._tenant, (key for key in self._keys if key not in self._stuck))
+            await settle_links(primary.follower, self._tenant, (key for key in keys if key not in self._stuck))
         if refused := {at: planned for at, planned in self._linked.items() if planned and planned != outcomes[at]}:
             for at, planned in refused.items():
-                outcomes[at] = self._purge_if_struck(self._call.drafts[at].head, planned) or outcomes[at]
+                draft = under(keys[at], self._call.drafts[at])
+                outcomes[at] = self._purge_if_struck(draft.head, planned) or outcomes[at]
             await primary.committed()
         untold = await untold_deletions(primary, self._tenant, self._deletions)
         if doubted := self._stuck.union(untold, await self._bundling.lacking(but=self._stuck)):
             for at, outcome in enumerate(outcomes):
-                if is_taken(outcome) and self._keys[at] in doubted:
+                if is_taken(outcome) and keys[at] in doubted:
                     outcomes[at] = "unavailable", None
-        return self._fence.reply(outcomes)
+        redactions = await self._acknowledge_redactions() if self._redactions else []
+        return replace(self._fence.reply(outcomes), redactions=redactions)
+
+    async def _acknowledge_redactions(self) -> list[bytes]:
+        decided = {at: redact for at, redact in self._redactions.items() if at < len(self._outcomes)}
+        found = await attempt(redacting.acknowledged(self._primary, [redact.erasure for redact in decided.values()]))
+        for at in filter(self._outcomes.__getitem__, decided) if found is None else ():
+            self._outcomes[at] = "unavailable", None
+        return found or []
 
     def _purge_if_struck(self, draft: Head, planned: calls.Outcome) -> calls.Outcome | None:
         """A write whose link has taken the record came before that erasure, and must not be called refused."""

@@ -76,7 +76,7 @@ class ArchiveCustodian:
                     if counts[shard] < ERASURES_A_RECEIPT or batch.position == taken[-1].position:
                         counts[shard] += len(batch.kinds)
                         taken.append(batch)
-        return {shard: ledger.debt(shard, taken[-1].position, taken) for shard, taken in owed.items()}
+        return {shard: ledger.debt(self._logged, shard, taken[-1].position, taken) for shard, taken in owed.items()}
 
     async def settle(self, debt: Debt) -> None:
         """The caller holds the shard's turn. A restore must know of every erasure that has taken a row."""
@@ -115,7 +115,8 @@ class ArchiveCustodian:
         if erased:
             # After an old head the other slices are purged, and a new snapshot is about to replace all the rest.
             with contextlib.suppress(*[AwaitsRepair] if self._state.snapshots.has_outdated else ()):
-                await self._purge(debt_of(self._state, shard, 0, {t: b"".join(some) for t, some in erased.items()}))
+                packed = {tenant: b"".join(some) for tenant, some in erased.items()}
+                await self._purge(debt_of(self._state, self._logged, shard, 0, packed))
         self._unrepeated[shard] = after
         if not after and shard in self._upgrading and self._follows_upgrade(shard):
             await self._follower.propose(self._archive.committed(), c.SnapshotsUpgraded(shard))

@@ -6,12 +6,13 @@ from collections.abc import AsyncIterator
 from msgspec.structs import replace
 
 from efface.base.digests import Digests
-from efface.base.items import Item, Kind
+from efface.base.items import Item, Kind, record_detail
 from efface.base.tasks import paced
+from efface.cluster.control.redactions import Redaction
 from efface.cluster.control.state import ClusterState
 from efface.engine.catalog import Catalog
-from efface.engine.door import Door, artifact_stub
-from efface.engine.lineage.encoding import decode
+from efface.engine.door import Door, artifact_stub, record_stub
+from efface.engine.lineage.encoding import Numbers, decode
 from efface.engine.traces import Traces
 from efface.shard.refilling import as_owned
 from efface.snapshots.folders.merging import Choices
@@ -28,11 +29,15 @@ class MergedSlice:
     ) -> None:
         self.tenant, self.shard, self._door, self._chosen = tenant, shard, door, chosen
         self._known, self._position = state.tenants[tenant], state.position
+        self._linked = state.links[tenant].pending if tenant in state.links else {}
         self._catalog, self._traces = Catalog(), Traces(digests, tenant)
         self.dead_numbers, self.has_future = self._catalog.dead_numbers, self._catalog.has_future
 
     def holds_erased_address(self, id_: str, meta: bytes = b"") -> bool:
         return bool(self._door.logged.among(self._traces.contacts(id_, meta), self._position))
+
+    def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
+        return self._door.redacted(self.tenant, self._catalog, numbers)
 
     async def screen(self) -> None:
         """Records come first, and parents before their children, since the door judges an artifact by them."""
@@ -78,7 +83,13 @@ class MergedSlice:
         for source, some in by_source.items():
             async for item in source.fetch(some):
                 saved = Item(self._chosen[item.head.key].head, item.body)
+                saved = record_stub(saved.head, set()) if self._is_abandoned(saved) else saved
                 yield as_owned(self._known, self.shard, [saved])
+
+    def _is_abandoned(self, item: Item) -> bool:
+        """Whether it is the staged version of a redaction that the log will never have, so no erasure could find it."""
+        is_staged = item.body and item.head.kind is Kind.RECORD and record_detail(item.body.detail).redactor
+        return bool(is_staged) and item.head.key not in self._linked and not self._door.is_named(item.head.key)
 
     def owns(self, record: bytes) -> bool:
         return self._known.shard_of(record) == self.shard

@@ -1,0 +1,83 @@
+"""Gives the artifacts that wait for a rebuild the new version of each record that was redacted.
+
+A redacted version has a new number. It takes the old one's place among an artifact's declared parents, and joins its
+sources, so that a later erasure of the record reaches the artifact even if no worker has come by then. That is done
+before a build is handed out, and before any replica signs for the redaction. It waits for no other shard.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+from msgspec.structs import replace
+
+from efface.base.digests import unpack
+from efface.base.items import ArtifactDetail, Body, Head, Item, Kind, artifact_detail, encode_detail
+from efface.base.tasks import paced
+from efface.engine.door import artifact_stub
+from efface.engine.lineage.encoding import Numbers, decode, encode, union
+from efface.engine.slice import Slice
+from efface.shard.jobs import changes
+from efface.shard.replication.primary import Primary
+from efface.shard.writes.updates import body_of
+
+ARTIFACTS_A_STEP = 8
+
+
+async def reparent_all(primary: Primary, slice_: Slice, erasures: bytes) -> None:
+    """The artifacts that any redactions among these erasures have reached."""
+    catalog, state = slice_.catalog, primary.state
+    if catalog.recipes and state.tenants[slice_.tenant].redacted_at:
+        retired = slice_.context.door.logged.redactions.taken_by(list(unpack(erasures)), state.position)
+        heads = filter(None, map(catalog.heads.get, unpack(b"".join(retired.values()))))
+        reached = catalog.ancestry.reached([head.number for head in heads])
+        async for artifacts in paced(catalog.parents_first(sorted(reached)), ARTIFACTS_A_STEP):
+            for artifact in artifacts:
+                reparent(primary, slice_, artifact)
+
+
+def reparent(primary: Primary, slice_: Slice, artifact: bytes) -> None:
+    catalog = slice_.catalog
+    if (
+        not primary.state.tenants[slice_.tenant].redacted_at
+        or artifact not in catalog.recipes
+        or catalog.alive(artifact)
+    ):
+        return
+    item = slice_.stored(artifact)
+    if not (redacted := slice_.redacted(decode(item.head.sources))):
+        return
+    keys = {number: last.key for number, last in redacted.items() if not last.is_deletion}
+    _add_remote_records(primary, slice_, dict.fromkeys(keys.values()))
+    numbers = {old: head.number for old, key in keys.items() if (head := catalog.heads.get(key)) and head.number}
+    body = body_of(item)
+    detail = artifact_detail(body.detail)
+    detail = _renumbered(detail, decode(item.head.sources if detail.records is None else detail.records), numbers)
+    sources = union([item.head.sources, encode(sorted(set(numbers.values())))])
+    stub = artifact_stub(slice_, Item(replace(item.head, sources=sources), replace(body, detail=encode_detail(detail))))
+    if stub != item:
+        changes.store(primary, slice_, [stub])
+
+
+def _renumbered(detail: ArtifactDetail, declared: Numbers, numbers: dict[int, int]) -> ArtifactDetail:
+    """The parents stay in the order in which they were declared."""
+    renumbered = np.array([numbers.get(number, number) for number in declared.tolist()], np.uint64)
+    if np.array_equal(renumbered, declared):
+        return replace(detail, records=encode(declared))
+    records, places = np.unique(renumbered, return_inverse=True)
+    places = np.append(places, np.arange(len(records), len(records) + len(detail.artifacts)))
+    order = dict.fromkeys((places[np.frombuffer(detail.order, "<u2")] if detail.order else places).tolist())
+    return replace(detail, records=encode(records), order=np.array(list(order), "<u2").tobytes())
+
+
+def _add_remote_records(primary: Primary, slice_: Slice, keys: Iterable[bytes]) -> None:
+    """The log has their subjects. No record has this version, so a build replaces each with its shard's description."""
+    state, heads = primary.state, slice_.catalog.heads
+    lacking = {
+        key: b"" for key in keys if key not in heads and state.tenants[slice_.tenant].shard_of(key) != slice_.shard
+    }
+    for key, subject, _ in slice_.context.door.logged.subjects(list(lacking), state.position):
+        lacking[key] += subject
+    if lacking:
+        remote = (Head(key, Kind.REMOTE_RECORD, version=1, subjects=subjects) for key, subjects in lacking.items())
+        numbered = enumerate(remote, primary.last_number(slice_) + 1)
+        changes.store(primary, slice_, [Item(replace(head, number=n), Body("", "", [], b"")) for n, head in numbered])

@@ -1,0 +1,94 @@
+"""A redaction gives a record a new item key, and an erasure takes the old one (models/redactions.py).
+
+    link the new key -> commit the new item, staged -> one entry: the redaction, the subjects and the unlink
+
+The link is to the record's id and the subjects that it drops, so that their erasure meanwhile takes both items. Each
+replica hides the old item and shows the new one in the step in which it applies the entry. Any primary that finds a
+staged item logs it (pending.py), unless its link has gone: the item was then never committed, and may have missed an
+erasure.
+"""
+
+import asyncio
+import os
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+
+from msgspec.structs import replace
+
+from efface.base.digests import DIGEST_BYTES, PREFIX_BYTES, redaction_name
+from efface.base.items import Item, record_detail
+from efface.base.parts import in_parts
+from efface.cluster.control import commands as c
+from efface.engine.door import record_stub
+from efface.engine.slice import Slice
+from efface.gate.witness import Announcer
+from efface.shard.replication.primary import Primary
+from efface.shard.writes.drafts import Draft
+from efface.shard.writes.subjects import COMMAND_BYTES
+from efface.shard.writes.updates import body_of
+
+_KIND = bytes([c.TARGET_KINDS.index("redaction")])
+_A_REDACTION_BYTES = 128
+
+
+@contextmanager
+def new_keys(primary: Primary, drafts: Iterable[Draft]) -> Iterator[dict[bytes, bytes]]:
+    """One for each redaction, by the digest of its id. Each try has its own, since an abandoned key stays dead.
+
+    Until the block ends they count as being finished, so that no link of theirs is settled before its item is stored.
+    """
+    records = (item.head.key for item, terms in drafts if terms.redact)
+    keys = {record: record[:PREFIX_BYTES] + os.urandom(DIGEST_BYTES - PREFIX_BYTES) for record in records}
+    primary.finishing |= dict.fromkeys(keys.values(), done := asyncio.Event())
+    try:
+        yield keys
+    finally:
+        for key in keys.values():
+            del primary.finishing[key]
+        done.set()
+
+
+async def log_redactions(primary: Primary, tenant: bytes, keys: Iterable[bytes]) -> None:
+    """Of those of the committed items that are staged."""
+    slice_ = primary.slice(tenant)
+    staged = slice_.catalog.staged
+    sizes = {key: len(slice_.catalog.heads[key].subjects) + _A_REDACTION_BYTES for key in keys if key in staged}
+    for some in in_parts(sizes, COMMAND_BYTES, sizes.__getitem__):
+        abandon_unlinked(primary, slice_)
+        if items := [staged[key][0][0] for key in some if key in staged]:
+            await primary.follower.propose(*_commands(primary, tenant, items))
+
+
+def abandon_unlinked(primary: Primary, slice_: Slice) -> None:
+    links = primary.state.links.get(slice_.tenant)
+    if heads := [slice_.catalog.heads[key] for key in slice_.catalog.staged if not (links and key in links.pending)]:
+        numbered = enumerate(heads, primary.last_seqno(slice_) + 1)
+        primary.put(slice_, [record_stub(replace(head, seqno=seqno), set()) for seqno, head in numbered])
+
+
+def _commands(primary: Primary, tenant: bytes, items: list[Item]) -> list[c.Command]:
+    known, by_token = primary.state.tenants[tenant], dict[str, c.Redact]()
+    digest = primary.env.digests.of
+    for item in items:
+        body = body_of(item)
+        revision, by = body.revision or 0, record_detail(body.detail).redactor
+        empty = c.Redact(tenant, known.sealed_name, b"", b"", None, by, known.subject_match, {})
+        command = by_token.setdefault(by, empty)
+        command.digests += digest(tenant, "redaction", redaction_name(body.id, revision))
+        command.kinds += _KIND
+        command.new_keys.append(c.NewKey(digest(tenant, "record", body.id), revision, item.head.key, item.head.deleted))
+    subjects = {item.head.key: item.head.subjects for item in items}
+    unlink = c.UnlinkSubjects(tenant, primary.state.position, list(subjects))
+    return [*by_token.values(), c.LogSubjects(tenant, subjects), unlink]
+
+
+async def acknowledged(primary: Primary, erasures: list[bytes]) -> list[bytes]:
+    """Those of these redactions that are in the log, once they are blocked just as any other erasure must be."""
+    logged = primary.replica.context.door.logged
+    if found := sorted(logged.among(erasures, primary.state.position)):
+        position = logged.newest(found)
+        await asyncio.gather(
+            Announcer(primary.env, primary.state).announce(position), primary.follower.bundled(position)
+        )
+        await primary.follower.unrivalled(position)
+    return found
