@@ -33,6 +33,11 @@ _WORD = (1 << 64) - 1
 _NUMBERS_A_STEP = 4096
 
 
+def unlogged_key(flipped_at: int) -> bytes:
+    """Its version is the highest of the markers that were forgotten before any loss, while the ranges were those."""
+    return flipped_at.to_bytes(14) + b"\0\5"
+
+
 def bucket_of(key: bytes) -> int:
     return key[2]  # the first two bytes choose the shard
 

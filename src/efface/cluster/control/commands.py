@@ -590,6 +590,18 @@ class LogReached(Base):
     after: int = 0  # the erasures that reached them all come after this position
 
 
+class LogForgotten(Base):
+    """Deletions whose markers or remote records are about to be dropped, in a cluster that has had a loss.
+
+    Only a restore from data folders reads it. That could not otherwise tell these records from those that were lost.
+    """
+
+    since: ClassVar[int] = 4
+    tenant: bytes
+    versions: dict[bytes, int]  # of the markers, by key
+    only_remote: bool = False  # the markers stay for now
+
+
 class Uncompared(Base):
     """A replica goes on after its start without these peers, which may have writes that its disk has lost."""
 
@@ -867,6 +879,7 @@ Command = (
     | LogSubjects
     | RetractSubjects
     | LogReached
+    | LogForgotten
     | Uncompared
     | Outdated
     | Salvage

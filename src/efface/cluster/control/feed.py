@@ -97,7 +97,7 @@ class Feed:
                 self._tell_coordinator()
             case c.Receipted() | c.Bundled() | c.ArchiveCommitted() | c.Note():
                 yield self._coordinator
-            case c.Counted() | c.LogReached(is_rescued=False) | c.LogSubjects(is_rescued=False):
+            case c.Counted() | c.LogForgotten() | c.LogReached(is_rescued=False) | c.LogSubjects(is_rescued=False):
                 pass
             case _:
                 yield from env.processes

@@ -21,10 +21,27 @@ class Losses(Struct):
     trusted_starts: list[TrustedStart] = []
     reloaded_at: dict[int, int] = {}  # by shard: the position at which it last began again from a snapshot
     write_sets: dict[int, list[tuple[str, ...]]] = {}  # by shard: each write is on all of one set (regrouping.py)
+    # A checkpoint of an earlier release lacks these three. That only has more logged (`LogForgotten`).
+    restored_term: int = 0  # the first after the last restore
+    restored_through: int = 0  # the position of the last loss that was only a part of that restore
+    reloading: dict[int, None] = {}  # the shards that have had no trusted replica since they began again
 
     def went_back_at(self, shard: int) -> int:
         """The last position at which all of the shard's replicas may have gone back to older records, or 0."""
         return max(self.reloaded_at.get(shard, 0), self.trusted_at)
+
+    @property
+    def any_since_restore(self) -> bool:
+        """Whether a data folder that a restore would accept may hold acknowledged writes which the cluster lacks."""
+        return max(self.latest_at, self.trusted_at) > self.restored_through
+
+    def is_before_restore(self, term: int) -> bool:
+        return term < self.restored_term
+
+    def salvage(self, shard: int, position: int) -> None:
+        if shard in self.reloading and not self.any_since_restore:
+            self.restored_through = position
+        self.latest_at = position
 
     def trust(self, position: int, proven_through: int) -> None:
         self.trusted_starts.append(TrustedStart(max(self.latest_at, self.trusted_at), position, proven_through))
@@ -38,5 +55,5 @@ class Losses(Struct):
     def reload(self, shards: Iterable[int], position: int) -> None:
         self.latest_at = position
         for shard in shards:
-            self.reloaded_at[shard] = position
+            self.reloaded_at[shard], self.reloading[shard] = position, None
             self.write_sets.pop(shard, None)

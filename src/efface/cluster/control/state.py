@@ -194,6 +194,7 @@ class ClusterState(Keyring, Struct):
                 self.bundle.apply(command, self.position)
                 if isinstance(command, c.ClaimBundle) and self.snapshots.restored_at == self.position:
                     self.reload(range(len(self.shards)))
+                    self.losses.restored_through = self.position
             case c.LogSubjects() | c.LogReached() if command.is_rescued:
                 self.losses.rescue(self.position)
             case c.Uncompared():
@@ -201,7 +202,7 @@ class ClusterState(Keyring, Struct):
             case c.Outdated():
                 self.note(command.shard, Event.OUTDATE_LOST_DISK, command.nodes)
             case c.Salvage():
-                self.losses.latest_at = self.position
+                self.losses.salvage(command.shard, self.position)
             case c.Merged() if command.term == self.shards[command.shard].term:
                 self.note(command.shard, Event.MERGE, [command.node])
             case c.Restored():
@@ -249,7 +250,7 @@ class ClusterState(Keyring, Struct):
         if command.drill:
             self.tokens = {}
         self.tokens[command.admin_token_hash] = Token(FOUNDING_TOKEN, "admin", None)
-        self.last_term += TERMS_LOST_AT_MOST
+        self.last_term = self.losses.restored_term = self.last_term + TERMS_LOST_AT_MOST
         for number, nodes in enumerate(first_placement(command.members, len(self.shards))):
             lost = self.shards[number]
             lost = replace(lost.after(Event.DROP, lost.members).after(Event.RELEASE, lost.holders), members=())
@@ -396,6 +397,8 @@ class ClusterState(Keyring, Struct):
             self.shards[command.shard] = replace(changed, nbytes=command.nbytes or shard.nbytes)
             regrouping.note_members(self, command.shard, shard)
             self.note(command.shard, Event.FILL, changed.trusted)
+            if changed.trusted:
+                self.losses.reloading.pop(command.shard, None)
 
     def _unsettle(self, node: str, numbers: list[int], suspect: bool) -> None:
         """Starts a new term in these shards of the node, so that their members are compared again."""
