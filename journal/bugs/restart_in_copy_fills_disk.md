@@ -21,4 +21,4 @@ it asks the primary. After a start it takes no new copy until it knows all such 
 
 **Cost.** One more call between nodes. New copies wait a second or so after a start.
 
-**Left.** If the first shard's primary is silent for all those 15 s, [another copy can still take the room](open/copy_loses_room_while_primary_is_silent.md).
+The size is now [in the control log](copy_loses_room_while_primary_is_silent.md).

@@ -86,10 +86,6 @@ class Probe(ToShard[None]):
     nbytes: int = 0  # that it would have to copy
 
 
-class Measure(ToShard[int]):
-    """How many bytes would a copy of this replica take?"""
-
-
 class Weights(Struct, array_like=True):
     shards: dict[int, int]
     large: list[tuple[int, bytes, int]]  # the shard, the tenant and its chunks there

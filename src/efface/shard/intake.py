@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from efface.base.errors import Unavailable
 from efface.base.room import Room, room_on
-from efface.base.tasks import attempt_all, every, now_s
+from efface.base.tasks import every, now_s
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Shard
 from efface.cluster.etcd import log_files
@@ -13,20 +13,19 @@ from efface.shard.replica import Replica
 
 LOOK_S = 1.0
 OFFER_S = 3.0  # in which a primary takes up an offer, or asks again
-RECALL_S = 15.0  # after a start, in which new copies wait for the sizes of those that had begun
 NO_ROOM = "no_room"
 
 
 class Intake:
     """The room for each copy is set aside on the board, since all store processes share the disk.
 
-    It stays so until the copy has ended or is needed no more. A start clears the board, so the primaries are asked.
+    It stays so until the copy has ended or is needed no more. A start clears the board, so the log has the size too.
     """
 
     def __init__(self, follower: StateFollower, replicas: Mapping[int, Replica]) -> None:
         self._follower, self._env, self._replicas = follower, follower.env, replicas
         self._offers: dict[int, tuple[int, float]] = {}  # by shard: its size, and when the offer ends
-        self._refused_until_s, self._recall_until_s = 0.0, now_s() + RECALL_S
+        self._refused_until_s = 0.0
 
     async def run(self) -> None:
         await every(LOOK_S, self._look)
@@ -38,18 +37,12 @@ class Intake:
         await self._follower.reach(call.position)
         (replica := self._replicas[call.shard]).require_open()
         me, room, shard = self._env.node, self.room(), replica.shard
-        if call.nbytes and me not in shard.holders and self._is_recalling():
-            raise Unavailable(f"{me} has yet to set room aside for the copies that it had begun")
         # A holder may use its reserve to catch up, since erasures wait for it.
         if room.is_exhausted or not (me in shard.holders or self._offer(call.shard, call.nbytes, room)):
             if self._is_needed_in(shard) and room.spare_bytes > 0:
                 self._refused_until_s = now_s() + OFFER_S
                 self._env.notices.warning(NO_ROOM, "its disk has no room for a replica that it should hold")
             raise Unavailable(f"the disk of {me} has no room for shard {call.shard}")
-
-    def measure(self, call: calls.Measure) -> int:
-        (replica := self._replicas[call.shard]).require_open()
-        return replica.nbytes
 
     def _is_needed_in(self, shard: Shard) -> bool:
         return self._env.node in (*shard.members, *shard.wanted) or len(shard.members) < self._follower.state.min_disks
@@ -59,10 +52,11 @@ class Intake:
         me = self._env.node
         return me in shard.holders and bool(shard.trusted) and me not in shard.trusted and self._is_needed_in(shard)
 
-    def _is_recalling(self) -> bool:
-        return now_s() < self._recall_until_s and any(
-            self._is_copying(shard) and not self._env.board.is_incoming(number)
-            for number, shard in enumerate(self._follower.state.shards)
+    def _unlisted_bytes(self) -> int:
+        """Of the copies that began before this start, and that their own process has yet to put on the board."""
+        shards, board = enumerate(self._follower.state.shards), self._env.board
+        return sum(
+            shard.nbytes for number, shard in shards if self._is_copying(shard) and not board.is_incoming(number)
         )
 
     def _offer(self, shard: int, nbytes: int, room: Room) -> bool:
@@ -70,21 +64,16 @@ class Intake:
             return room.spare_bytes > 0
         board = self._env.board
         board.set_incoming_bytes(shard, nbytes)  # first, so that of two processes at least one sees the other
-        if room.spare_bytes > board.incoming_bytes() + log_files.lacking_bytes(self._env.disk):
+        if room.spare_bytes > board.incoming_bytes() + self._unlisted_bytes() + log_files.lacking_bytes(self._env.disk):
             self._offers[shard] = nbytes, now_s() + OFFER_S
             return True
         board.set_incoming_bytes(shard, self._offers[shard][0] if shard in self._offers else 0)
         return False
 
-    async def _recall(self, replica: Replica) -> None:
-        primary = self._env.store_of(replica.shard.primary, replica.number)
-        nbytes = await self._env.net.call(primary, calls.Measure(replica.number, replica.state.position), LOOK_S)
-        self._offers.setdefault(replica.number, (nbytes, 0.0))
-
     async def _look(self) -> None:
-        unsized = (replica for number, replica in self._replicas.items() if number not in self._offers)
-        if copies := [replica for replica in unsized if self._is_copying(replica.shard)]:
-            await attempt_all(map(self._recall, copies))
+        for number, replica in self._replicas.items():
+            if self._is_copying(replica.shard):
+                self._offers.setdefault(number, (replica.shard.nbytes, 0.0))
         for number, (nbytes, ends_s) in list(self._offers.items()):
             replica = self._replicas[number]
             if self._is_copying(replica.shard):  # never 0, which says that its size is unknown

@@ -90,7 +90,6 @@ class Store:
         )
         net.handle(peer_repair.Lend, lambda call: peer_repair.lend(self.replicas[call.shard], call))
         net.handle(calls.Probe, self._intake.probe)
-        net.handle(calls.Measure, self._intake.measure)
         net.handle(succession.IsFollowed, lambda c: c.shard in self.primaries and self.primaries[c.shard].is_followed)
         net.handle(calls.Weigh, self._weigh)
         self.as_primary(calls.WriteRecords, once_bundled(records.write_records))
