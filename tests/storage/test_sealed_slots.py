@@ -56,8 +56,7 @@ async def test_no_digest_shows_and_verification_still_finds_each():
 def test_two_records_of_one_person_share_no_sealed_digest():
     one = record(1).head
     other = type(one)(record(2).head.key, one.kind, subjects=one.subjects)
-    digests = layout.first_digests([one, other], cipher())
-    slots = [layout.pack_slots(head, next(digests), layout.HAS_BODY, 0, 0, cipher()) for head in (one, other)]
+    slots = [layout.pack_slots(head, layout.HAS_BODY, 0, 0, cipher()) for head in (one, other)]
     assert len({slot[at : at + 16] for slot in slots for at in (0, 16)}) == 4
 
 

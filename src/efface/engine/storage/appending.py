@@ -1,14 +1,13 @@
 """Decides where a batch's items go: in the segment that takes appends, and in new ones when that is full."""
 
 from collections.abc import Sequence
-from itertools import zip_longest
 
 from efface.base.digests import DIGEST_BYTES
-from efface.base.items import Head, Item
+from efface.base.items import Item
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.frames import Locators, moved_to, origin_of, pack_frames
-from efface.engine.storage.index_frames import IndexFrame, pack_index_frame
+from efface.engine.storage.frames import Locators, origin_of, pack_frame
+from efface.engine.storage.index_frames import IndexFrame, most_bytes, pack_index_frame
 from efface.engine.storage.segment import Place, Segment
 
 SEGMENT_BYTES = 32 << 20
@@ -64,34 +63,29 @@ class Plan:
     def add(
         self, items: Sequence[Item], index_frames: Sequence[IndexFrame | None]
     ) -> tuple[list[Place], list[Locators]]:
-        cipher, nonces, heads = self._cipher, self._cipher.nonces(), [item.head for item in items]
-        _check_digests(heads)
-        (frames, all_locators), digests = pack_frames(items, cipher, nonces), layout.first_digests(heads, cipher)
-        places, placed = list[Place](), list[Locators]()
-        for item, frame, locators, index_frame in zip_longest(items, frames, all_locators, index_frames):
-            head, length = item.head, len(frame)
-            packed = pack_index_frame(index_frame, locators, cipher, next(nonces)) if index_frame else b""
-            slots = layout.slots_needed(len(head.subjects) // DIGEST_BYTES) + bool(packed)
-            append = self.room_for(slots, len(packed))
+        cipher, nonces, places, all_locators = self._cipher, self._cipher.nonces(), [], []
+        for item, index_frame in zip(items, index_frames or [None] * len(items), strict=True):
+            head = item.head
+            subjects, odd_bytes = divmod(len(head.subjects), DIGEST_BYTES)
+            if len(head.key) != DIGEST_BYTES or odd_bytes or subjects > layout.MAX_SUBJECTS:
+                raise ValueError(f"an item needs a key and at most {layout.MAX_SUBJECTS} subjects, each of 16 bytes")
+            slots = layout.slots_needed(subjects) + (index_frame is not None)
+            append = self.room_for(slots, most_bytes(index_frame, head.chunks) if index_frame else 0)
             segment, offset = append.segment.id, append.end
+            frame, locators = pack_frame(item, cipher, nonces, segment, offset)
+            length = len(frame)
             if offset + length >= layout.MAX_FILE_BYTES:
                 raise ValueError(f"an item of {length} bytes is too large to store")
-            flags = (layout.HAS_BODY if item.body else 0) | (layout.INDEXED if packed else 0)
-            append.table.append(layout.pack_slots(head, next(digests), flags, offset, length, cipher))
+            flags = (layout.HAS_BODY if item.body else 0) | (layout.INDEXED if index_frame else 0)
+            append.table.append(layout.pack_slots(head, flags, offset, length, cipher))
             append.frames.append(frame)
-            if packed:
+            if index_frame:
+                packed = pack_index_frame(index_frame, locators, origin_of(segment, offset), cipher, next(nonces))
                 append.table.append(layout.pack_index_slot(head.chunks, append.index_end, len(packed)))
                 append.index_frames.append(packed)
                 append.index_end += len(packed)
             places.append((segment, append.slots, slots, offset, length))
-            placed.append(moved_to(origin_of(segment, offset), locators))
+            all_locators.append(locators)
             append.slots += slots
             append.end = offset + length
-        return places, placed
-
-
-def _check_digests(heads: list[Head]) -> None:
-    for key_bytes, subject_bytes in {(len(head.key), len(head.subjects)) for head in heads}:
-        subjects, odd_bytes = divmod(subject_bytes, DIGEST_BYTES)
-        if key_bytes != DIGEST_BYTES or odd_bytes or subjects > layout.MAX_SUBJECTS:
-            raise ValueError(f"an item needs a key and at most {layout.MAX_SUBJECTS} subjects, each of 16 bytes")
+        return places, all_locators

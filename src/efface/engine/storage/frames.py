@@ -6,8 +6,6 @@ between chunks, so that a search hit costs the same in a record of any size.
 
 import struct
 from collections.abc import Callable, Iterator, Sequence
-from itertools import chain, islice, pairwise, repeat
-from operator import add
 from typing import Any, TypeVar
 
 import msgspec
@@ -109,52 +107,43 @@ def origin_of(segment: _Whole, offset: _Whole) -> _Whole:
     return origin
 
 
-def pack_frames(items: Sequence[Item], cipher: Cipher, nonces: Iterator[bytes]) -> tuple[list[bytes], list[Locators]]:
-    """With the locators that each would have at the start of segment 0. All blocks take each step together."""
-    blocks, ends = list[Block](), [0]
-    for item in items:
-        _add_blocks(blocks, item.head, item.body)
-        ends.append(len(blocks))
-    used = list(islice(nonces, len(blocks)))
-    sealed = list(map(cipher.seal, used, map(_encode, blocks), repeat(None)))
-    lengths = [PREFIX_BYTES + len(each) for each in sealed]
-    prefixes = map(BLOCK_PREFIX.pack, lengths, used)
-    if len(blocks) == len(items):
-        return list(map(add, prefixes, sealed)), [range(len(block.chunks)) for block in blocks]
-    parts, frames, all_locators = list(chain.from_iterable(zip(prefixes, sealed, strict=True))), [], list[Locators]()
-    for first, end in pairwise(ends):
-        locator, locators = 0, list[int]()
-        for at in range(first, end):
-            locators += range(locator, locator + count) if (count := len(blocks[at].chunks)) != 1 else (locator,)
-            locator += lengths[at] << PLACE_BITS
-        frames.append(b"".join(parts[2 * first : 2 * end]))
-        all_locators.append(locators)
-    return frames, all_locators
-
-
-def _add_blocks(blocks: list[Block], head: Head, body: Body | None) -> None:
-    """The first block, which has the detail and the sources, may get no chunk."""
+def pack_frame(
+    item: Item, cipher: Cipher, nonces: Iterator[bytes], segment: int, offset: int
+) -> tuple[bytes, Locators]:
+    head, body = item.head, item.body
     name, label, chunks, detail = (body.id, body.label, body.chunks, body.detail) if body else (None, "", [], b"")
     edition = head.version if body is None or body.revision is None else (head.version, body.revision)
-    held: list[Chunk] = []
-    blocks.append(
-        _FirstBlock(name, label, edition, 0, held, detail, head.key, head.seqno, head.chunks, head.job, head.sources)
+    block = _FirstBlock(
+        name, label, edition, 0, chunks, detail, head.key, head.seqno, head.chunks, head.job, head.sources
     )
-    first, used = 0, len(detail) + len(head.sources)
-    for chunk in chunks:
-        used += (size := len(chunk.text) + len(chunk.vector or b""))
-        if used > BLOCK_BYTES or len(held) == _BLOCK_CHUNKS:
-            first, held, used = first + len(held), [], size
-            blocks.append(Block(name, label, edition, first, held))
-        held.append(chunk)
+    locator = origin_of(segment, offset)
+    may_fit = not chunks or (len(chunks) <= _BLOCK_CHUNKS and len(chunks) * len(chunks[0].vector or b"") < BLOCK_BYTES)
+    if may_fit and len(plain := _encode(block)) <= BLOCK_BYTES:
+        sealed = cipher.seal(nonce := next(nonces), plain, None)
+        return BLOCK_PREFIX.pack(PREFIX_BYTES + len(sealed), nonce) + sealed, range(locator, locator + len(chunks))
+
+    parts: list[bytes] = []
+    locators = _InBlocks(locator)
+    for (first, end), nonce in zip(_cut(chunks, len(detail) + len(head.sources)), nonces, strict=False):
+        block.chunks = some = chunks[first:end]
+        sealed = cipher.seal(nonce, _encode(Block(name, label, edition, first, some) if parts else block), None)
+        parts += BLOCK_PREFIX.pack(length := PREFIX_BYTES + len(sealed), nonce), sealed
+        locators += range(locator, locator + end - first) if end - first != 1 else (locator,)
+        locator += length << PLACE_BITS
+    return b"".join(parts), locators
 
 
-def moved_to(origin: int, locators: Locators) -> Locators:
-    """Of those that `pack_frames` gave."""
-    if isinstance(locators, range):
-        return range(origin, origin + len(locators))
-    moved = [origin + each for each in locators]
-    return _InBlocks(origin, moved) if locators and locators[0] else moved
+def _cut(chunks: list[Chunk], used: int) -> list[tuple[int, int]]:
+    """The range of chunks in each block. The first block, of which `used` bytes are taken, may get none."""
+    cuts, first = [], 0
+    for index, chunk in enumerate(chunks):
+        size = len(chunk.text) + len(chunk.vector or b"")
+        if used + size > BLOCK_BYTES or index - first == _BLOCK_CHUNKS:
+            cuts.append((first, index))
+            first, used = index, 0
+        used += size
+    cuts.append((first, len(chunks)))
+    return cuts
 
 
 def unpack_frame(slots: bytes, frame: bytes, cipher: Cipher, segment: int) -> tuple[Item, Locators]:

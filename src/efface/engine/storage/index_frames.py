@@ -6,7 +6,6 @@ copy of anything: a record whose index frame is bad is loaded from its content. 
 """
 
 from array import array
-from functools import cache
 from itertools import repeat
 from typing import NamedTuple
 
@@ -69,10 +68,7 @@ def wants_index_frame(item: Item) -> bool:
     head, body = item.head, item.body
     if head.kind is not Kind.RECORD or head.job or head.purged or head.deleted or not (body and body.chunks):
         return False
-    for chunk in body.chunks:
-        if len(chunk.vector or b"") < 4 * LEAST_FRAMED_DIM:
-            return False
-    return head.chunks == len(body.chunks)
+    return head.chunks == len(body.chunks) and all(len(c.vector or b"") >= 4 * LEAST_FRAMED_DIM for c in body.chunks)
 
 
 def most_bytes(frame: IndexFrame, chunks: int) -> int:
@@ -81,7 +77,6 @@ def most_bytes(frame: IndexFrame, chunks: int) -> int:
     return _MOST_FIXED_BYTES + 8 * chunks + parsed + len(frame.detail)
 
 
-@cache
 def blank_list_numbers(chunks: int) -> bytes:
     return bytes(-(-chunks // _CHUNKS_A_BLOCK) * _LISTED.itemsize)
 
@@ -91,9 +86,9 @@ def decode_frames(plain: list[bytes]) -> list[IndexFrame]:
     return _decode_all(b"".join([b"\xdd" + len(plain).to_bytes(4), *plain]))
 
 
-def pack_index_frame(frame: IndexFrame, locators: Locators, cipher: Cipher, nonce: bytes) -> bytes:
-    """With blank list numbers. The locators count from the first byte of the record's content."""
-    frame.locators = array("I", locators).tobytes()
+def pack_index_frame(frame: IndexFrame, locators: Locators, origin: int, cipher: Cipher, nonce: bytes) -> bytes:
+    """With blank list numbers."""
+    frame.locators = array("I", [each - origin for each in locators]).tobytes()
     return b"".join((nonce, cipher.seal(nonce, _encode(frame), None), blank_list_numbers(len(locators))))
 
 

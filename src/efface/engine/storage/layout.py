@@ -12,7 +12,6 @@ of the sealed form, or it would confirm a guess. Each slot says whether it is se
 
 import errno
 import re
-from collections.abc import Iterator, Sequence
 from itertools import repeat
 from struct import Struct
 from typing import NamedTuple
@@ -51,7 +50,6 @@ INDEXED = 32  # one more slot follows the item's others. It names an index frame
 
 _KIND_AT, _FLAGS_AT = 58, 59
 _SEALED_FLAGS = bytes(flags for flags in range(256) if flags & SEALED)
-_NOBODY = bytes(DIGEST_BYTES)
 _MAGIC = b"effaceSG"
 _HEADER = Struct("<8sII8sI32s")  # magic, version, synced slots, key fingerprint, room for index frames, search rule
 SLOT = Struct("<16s16sQQIIHBB")  # followed by its checksum
@@ -125,29 +123,17 @@ def index_ranges(slots: bytes) -> list[tuple[int, int]]:
     return ranges
 
 
-def first_digests(some: Sequence[Head], cipher: Cipher) -> Iterator[tuple[bytes, bytes]]:
-    """The key and the first subject of each head, as its slot holds them. One call of the cipher seals them all."""
-    keys, subjects = [head.key for head in some], [head.subjects[:DIGEST_BYTES] or _NOBODY for head in some]
-    if not cipher.digests:
-        return zip(keys, subjects, strict=True)
-    joined = b"".join(keys)
-    mixed = (int.from_bytes(joined) ^ int.from_bytes(b"".join(subjects))).to_bytes(len(joined))
-    sealed = np.frombuffer(cipher.digests.seal(joined + mixed), KEY).tolist()
-    return zip(sealed, sealed[len(keys) :], strict=False)
-
-
-def pack_slots(head: Head, digests: tuple[bytes, bytes], flags: int, offset: int, length: int, cipher: Cipher) -> bytes:
-    """An item's slot, with what `first_digests` gave for it, and one more slot for each two further subjects."""
-    (key, subject), subjects = digests, head.subjects
+def pack_slots(head: Head, flags: int, offset: int, length: int, cipher: Cipher) -> bytes:
+    """An item's slot, which holds its first subject, and one more slot for each further two."""
+    subjects = head.subjects
     count = len(subjects) // DIGEST_BYTES
-    flags |= head.purged * PURGED | head.deleted * DELETED | (SEALED if cipher.digests else 0)
-    first = with_checksum(SLOT.pack(key, subject, head.number, head.seqno, offset, length, count, head.kind, flags))
-    return first if count < 2 else first + _further_slots(subjects, cipher)
-
-
-def _further_slots(subjects: bytes, cipher: Cipher) -> bytes:
+    flags |= head.purged * PURGED | head.deleted * DELETED
+    first = SLOT.pack(head.key, subjects, head.number, head.seqno, offset, length, count, head.kind, flags)
+    if count < 2:
+        return _finished(first, cipher)
     pairs = ((subjects[at : at + 16], subjects[at + 16 : at + 32]) for at in range(16, len(subjects), 32))
-    return b"".join(_finished(SLOT.pack(*pair, 0, 0, 0, 0, 0, MORE_SUBJECTS, 0), cipher) for pair in pairs)
+    more = (SLOT.pack(*pair, 0, 0, 0, 0, 0, MORE_SUBJECTS, 0) for pair in pairs)
+    return b"".join(_finished(fields, cipher) for fields in (first, *more))
 
 
 def fit_in_slots(stubs: Heads) -> Mask:
