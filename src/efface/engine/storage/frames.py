@@ -150,10 +150,9 @@ def unpack_frame(slots: bytes, frame: bytes, cipher: Cipher, segment: int) -> tu
     """The item that these slots and this frame hold. Every byte of both is checked; raises Corrupt."""
     if not slots or not is_sound(slots):
         raise Corrupt("a slot fails its checksum")
-    slots = opened(slots, cipher)
-    key, subjects, number, seqno, offset, length, count, kind, flags = SLOT.unpack_from(slots)
-    if flags & INDEXED:
-        slots = slots[: slots_needed(count) * SLOT_BYTES]
+    _, _, number, seqno, offset, length, count, kind, flags = SLOT.unpack_from(slots)
+    slots = opened(slots[: slots_needed(count) * SLOT_BYTES] if flags & INDEXED else slots, cipher)
+    key, subjects = slots[:DIGEST_BYTES], slots[DIGEST_BYTES : 2 * DIGEST_BYTES]
     if count != 1 or len(slots) != SLOT_BYTES:
         subjects = _all_subjects(slots, subjects, count) if count else b""
     if flags & ~(SEALED | DELETED) == IN_SLOT | PURGED and kind in (Kind.RECORD, Kind.REMOTE_RECORD):
@@ -183,7 +182,7 @@ def unpack_frame(slots: bytes, frame: bytes, cipher: Cipher, segment: int) -> tu
 
 def unpack_body(frame: bytes, cipher: Cipher, key: bytes) -> Body | None:
     """The body in the frame of this key, which needs no slot. Raises Corrupt."""
-    block = _open_blocks(frame, cipher, key, 0)[0]
+    block = _open_blocks(frame, cipher, key)[0]
     if block.id is None:
         return None
     return Body(block.id, block.label, block.chunks, block.detail, block.version_and_revision()[1])
@@ -193,25 +192,25 @@ def unpack_id(read: Callable[[int], bytes], length: int, cipher: Cipher, key: by
     """The id in the frame of this key, from its first block. `read` gives the frame's first bytes. Raises Corrupt."""
     start = read(min(length, 2 * BLOCK_BYTES))
     size = min(length, int.from_bytes(start[:4], "little"))
-    return _open_blocks(start[:size] if size <= len(start) else read(size), cipher, key, 0)[0].id or ""
+    return _open_blocks(start[:size] if size <= len(start) else read(size), cipher, key)[0].id or ""
 
 
-def _open_blocks(frame: bytes, cipher: Cipher, key: bytes, locator: int) -> tuple[_FirstBlock, Locators]:
-    """The first block, holding the chunks of all blocks."""
+def _open_blocks(frame: bytes, cipher: Cipher, key: bytes, locator: int = 0) -> tuple[_FirstBlock, Locators]:
+    """The first block, holding the chunks of all blocks. Their locators are made only from that of the frame."""
     try:
         at, nonce = BLOCK_PREFIX.unpack_from(frame)
         block = _decode_first(cipher.open(nonce, frame[PREFIX_BYTES:at], None))
         locators: Locators = range(locator, locator + len(block.chunks))
         if at < len(frame):
-            locators = _InBlocks(locator, locators)
+            locators = _InBlocks(locator, locators) if locator else []
             while at < len(frame):
                 size, nonce = BLOCK_PREFIX.unpack_from(frame, at)
                 more = decode_block(cipher.open(nonce, frame[at + PREFIX_BYTES : at + size], None))
-                if more.first != len(locators) or more.id != block.id or more.edition != block.edition:
+                if more.first != len(block.chunks) or more.id != block.id or more.edition != block.edition:
                     break
                 block.chunks += more.chunks
-                first = locator + (at << PLACE_BITS)
-                locators += range(first, first + len(more.chunks))
+                if locator:
+                    locators += range(first := locator + (at << PLACE_BITS), first + len(more.chunks))
                 at += size
     except (InvalidTag, UnicodeDecodeError, struct.error, msgspec.DecodeError):
         raise Corrupt("a block fails its checksum") from None  # a decoder's message can quote content

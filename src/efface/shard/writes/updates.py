@@ -46,7 +46,7 @@ def unembedded(chunks: Sequence[Chunk], detail: RecordDetail) -> list[int]:
 
 def revised(record: Item, chunks: list[Chunk], detail: RecordDetail) -> Item:
     """The record with these chunks and this detail, and with the job that they call for."""
-    job = EMBED if unembedded(chunks, detail) else SET_ASIDE + EMBED if detail.set_aside else ""
+    job = EMBED if chunks and unembedded(chunks, detail) else SET_ASIDE + EMBED if detail.set_aside else ""
     if detail.write_size and job != EMBED:
         detail = replace(detail, write_size=0)
     body = replace(body_of(record), chunks=chunks, detail=encode_detail(detail))
@@ -62,11 +62,11 @@ class Reviser:
         self._lost_at = max(map(state.losses.went_back_at, shards))  # a range may have moved since
         self._may_have_descendants = bool(slice_.catalog.recipes) or shards[0] != slice_.shard
         self.forgotten_version = mark.version if (mark := slice_.catalog.heads.get(FORGOTTEN_KEY)) else 0
-        self._now_ms = slice_.context.env.wall_ms
+        self._now_ms = slice_.context.env.wall_ms()
 
     def updated(self, old: Item, draft: Item, next_version: int) -> Item:
-        record = _over(old, draft, next_version, self._may_have_descendants)
-        return self._dated(_after_loss(old if self._may_have_descendants else None, record, self._lost_at))
+        record = _over(old, draft, next_version, self._may_have_descendants, self._now_ms)
+        return _after_loss(old if self._may_have_descendants else None, record, self._lost_at)
 
     def created(self, draft: Item, version: int, is_outlived: bool) -> Item:
         """An outlived record was lost. Its text may have been other, and its artifacts are still there.
@@ -75,21 +75,17 @@ class Reviser:
         """
         record = with_detail(draft, rewritten=self.forgotten_version) if self.forgotten_version else draft
         record = with_detail(record, rewritten=version, unreported=True) if is_outlived else record
-        return self._dated(_after_loss(None, record, self._lost_at))
-
-    def _dated(self, record: Item) -> Item:
-        is_new_marker = record.head.deleted and not record_detail(body_of(record).detail).deleted_ms
-        return with_detail(record, deleted_ms=self._now_ms()) if is_new_marker else record
+        record = with_detail(record, deleted_ms=self._now_ms) if record.head.deleted else record
+        return _after_loss(None, record, self._lost_at)
 
 
-def _over(old: Item, draft: Item, next_version: int, may_have_descendants: bool) -> Item:
+def _over(old: Item, draft: Item, next_version: int, may_have_descendants: bool, now_ms: int = 0) -> Item:
     """The draft with the old record's subjects, and its vectors for text that stays. A repeat keeps the version."""
     before, after = body_of(old), body_of(draft)
     was, now = record_detail(before.detail), record_detail(after.detail)
     chunks, kept = _with_kept_vectors(before.chunks, after.chunks)
     outdated, set_aside = set(was.outdated), set(was.set_aside)
-    is_rewritten = [chunk.text for chunk in chunks[: len(before.chunks)]] != [chunk.text for chunk in before.chunks]
-    is_rewritten |= draft.head.deleted and not old.head.deleted
+    is_rewritten = (draft.head.deleted and not old.head.deleted) or _changes_text(before.chunks, chunks)
     is_revived = old.head.deleted and not draft.head.deleted
     detail = RecordDetail(
         list(dict.fromkeys(was.subjects + now.subjects)),
@@ -98,11 +94,12 @@ def _over(old: Item, draft: Item, next_version: int, may_have_descendants: bool)
         loss=was.loss,
         rewritten=next_version if is_rewritten else was.rewritten,
         unreported=was.unreported or ((is_rewritten or is_revived) and may_have_descendants),
-        outdated=tuple(at for at, earlier in kept.items() if earlier in outdated),
-        set_aside=tuple(at for at, earlier in kept.items() if earlier in set_aside),
+        outdated=tuple(at for at, earlier in kept.items() if earlier in outdated) if outdated else (),
+        set_aside=tuple(at for at, earlier in kept.items() if earlier in set_aside) if set_aside else (),
         writes=was.writes,
         retried=abs(was.retried) if is_rewritten else was.retried,
         write_size=was.write_size,
+        deleted_ms=now_ms * draft.head.deleted,
     )
     if may_have_descendants and len(detail.set_aside) < len(set_aside):
         detail = replace(detail, unreported=True, retried=old.head.seqno)
@@ -113,6 +110,10 @@ def _over(old: Item, draft: Item, next_version: int, may_have_descendants: bool)
     version, subjects = old.head.version if is_same else next_version, united(old.head.subjects, draft.head.subjects)
     head = replace(old.head, version=version, subjects=subjects, deleted=draft.head.deleted)
     return revised(Item(head, after), chunks, detail)
+
+
+def _changes_text(before: list[Chunk], after: list[Chunk]) -> bool:
+    return [chunk.text for chunk in after[: len(before)]] != [chunk.text for chunk in before]
 
 
 def followed_by(first: Item, second: Item) -> Item:
@@ -189,6 +190,8 @@ def _detail_of(item: Item) -> RecordDetail | ArtifactDetail:
 
 def _with_kept_vectors(before: list[Chunk], after: list[Chunk]) -> tuple[list[Chunk], dict[int, int]]:
     """The new chunks; and for each that came with no vector and whose text was there before, where that was."""
+    if all(chunk.vector for chunk in after):
+        return after, {}
     places = {chunk.text: at for at, chunk in enumerate(before)}
     kept = {
         at: at if at < len(before) and before[at].text == chunk.text else places[chunk.text]
