@@ -920,6 +920,26 @@ def a_revision_has_the_text_of_another(story, bad):
     source_get(story, 2, 1 if bad else 2)
 
 
+TICKET = canaries.name(canaries.RECORD, 0, 9_000_000)
+
+
+def redaction(story: Story, revision: int) -> None:
+    reply = {"results": [{"status": "stored", "erasure": "ab" * 16}]}
+    story.call(source.event(T, TICKET, revision, False, [revision]), reply)
+
+
+@breaks("redacted_text_stays_gone")
+def redacted_text_is_found(story, bad):
+    redaction(story, 2)
+    story.call(source.search(T, TICKET), {"hits": [{"text": source.text_of(TICKET, 1 if bad else 2)}]})
+
+
+@breaks("redacted_text_stays_gone")
+def an_answer_that_quotes_redacted_text_is_stored(story, bad):
+    redaction(story, 2)
+    story.call(source.post(T, TICKET, 1), {"results": [{"status": "stored" if bad else "stale_parent"}]})
+
+
 @pytest.mark.parametrize("bad", [True, False], ids=["bad", "good"])
 @pytest.mark.parametrize(("checker", "case"), CASES, ids=[case.__name__ for _, case in CASES])
 def test_checker(checker, case, bad):

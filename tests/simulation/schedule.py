@@ -75,7 +75,7 @@ async def faults_then_calm(clients: Clients) -> None:
     workload, faults = Workload(clients), Faults(clients, upsets_archive=True)
     for _ in range(2):
         await insist(workload.add_tenant)
-    await (source := Source(clients)).open(clients.world.shape.shards)
+    await (source := Source(clients, redacts=True)).open(clients.world.shape.shards)
     for _ in range(clients.world.random.choice((1, 1, 2))):
         await asyncio.gather(workload.run(FAULT_PHASE_S + 2), faults.run(FAULT_PHASE_S), source.run(FAULT_PHASE_S))
         await workload.finish()

@@ -14,7 +14,7 @@ from typing import Any
 
 import msgspec
 
-from efface.chaos import canaries
+from efface.chaos import canaries, source
 from efface.chaos.history import Call, Event, Setup
 
 NEVER = math.inf
@@ -73,13 +73,14 @@ class Facts:
                 for phrase in write.item["suggest"]:
                     self.supporters[phrase].add(record)
 
-        # These three are keyed by target: a subject, a record or a tenant.
+        # These three are keyed by target: a subject, a record, a tenant or a redaction.
         self.asked: dict[str, float] = {}
         self.blocked: dict[str, float] = {}
         self.erasure_ids: defaultdict[str, set[str]] = defaultdict(set)
         self.sightings: defaultdict[str, list[Sighting]] = defaultdict(list)
         self._read_erasures()
         self._read_merges()
+        self.redactions = self._read_redactions()
         self.completed = {
             target: min((s.call.end for i in ids for s in self.sightings[i] if s.state == "complete"), default=NEVER)
             for target, ids in self.erasure_ids.items()
@@ -231,6 +232,20 @@ class Facts:
                     _lower(self.blocked, record, write.call.end)
                     self.erasure_ids[record].add(write.erasure)
 
+    def _read_redactions(self) -> dict[str, list[str]]:
+        """The words that each takes with it, by the name that it has as a target."""
+        words: dict[str, list[str]] = {}
+        for call in self.by_op[source.EVENT]:
+            for item, result in _with_results(call, "records", "results"):
+                if item.get("redact"):
+                    target = f"{item['id']} before revision {item['revision']}"
+                    words[target] = [canaries.word(item["id"], earlier) for earlier in range(item["revision"])]
+                    _lower(self.asked, target, call.start)
+                    if result.get("erasure"):
+                        _lower(self.blocked, target, call.end)
+                        self.erasure_ids[target].add(result["erasure"])
+        return words
+
     def _loose_subjects(self, record: str) -> set[str]:
         """Those that a restore may have parted from the record, which was new and is lost with its only list of them.
 
@@ -248,6 +263,9 @@ class Facts:
     def _spread(self, targets: dict[str, float]) -> dict[str, float]:
         """Carries a time from each target to every canary that the target takes with it."""
         times = dict(targets)
+        for redaction, words in self.redactions.items():
+            for word in words:
+                _lower(times, word, targets.get(redaction, NEVER))
         for record, writes in self.records.items():
             whole = min(targets.get(record, NEVER), targets.get(writes[0].call.tenant, NEVER))
             for subject in set.intersection(*(set(write.item["subjects"]) for write in writes)):

@@ -37,6 +37,7 @@ HISTORY_CHECKERS: list[Callable[[Facts], Iterator[str]]] = [
     kept.stale_parents_are_refused,
     scans.scans_are_whole,
     sources.sources_are_followed,
+    sources.redacted_text_stays_gone,
     writes.no_late_write_lands,
     writes.refusals_are_truthful,
     status.status_is_monotonic,
@@ -143,7 +144,11 @@ def _evidence(facts: Facts) -> Counter[str]:
     waits_s = [took_s for *_, took_s in running.served_after_s(facts) if took_s < NEVER]
     return Counter(
         {
-            "erasures": len(facts.blocked.keys() - {write.item["id"] for write in of_records if write.erasure}),
+            "erasures": len(
+                facts.blocked.keys()
+                - facts.redactions.keys()
+                - {write.item["id"] for write in of_records if write.erasure}
+            ),
             "tenants erased": sum(not canaries.in_text(target) for target in facts.blocked),
             "records kept": sum(map(facts.lasts, facts.records)),
             "summaries rebuilt": sum(map(facts.lasts, hit)),
@@ -156,6 +161,7 @@ def _evidence(facts: Facts) -> Counter[str]:
             ),
             "scans finished": len(scans.finished_scans(facts)),
             "stale events": sum(b'"stale"' in call.reply for call in facts.answered(source.EVENT)),
+            "redactions": len(facts.blocked.keys() & facts.redactions.keys()),
             "job inputs": sum(len(job["inputs"]) for call in facts.answered("lease") for job in call.json()["jobs"]),
             "late writes": sum(
                 is_late(c.sent, c) for op in ("put_records", "put_artifacts") for c in facts.answered(op)
