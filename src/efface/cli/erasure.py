@@ -188,6 +188,8 @@ def _write(text: str, output: Path) -> None:
 
 
 def _removed(found: Erasure) -> str | None:
+    if found.found and found.target == "redaction":
+        return "earlier versions"
     if found.found:
         return "at least " * found.at_least + counted(found.records, "record") if found.records else "data"
     return "unknown" if found.at_least else None if found.found is None else "nothing found"

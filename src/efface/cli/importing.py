@@ -20,7 +20,7 @@ from efface.cli.output import counted, print_json, progress_bar, remark, say, ta
 from efface.cli.uploading import Batch, Tally, compared, in_batches, upload, write_batch
 from efface.client import Client
 from efface.importing.ahead import Parsed
-from efface.importing.events import in_any_order
+from efface.importing.events import as_redaction, in_any_order
 from efface.importing.rounding import unrounded
 from efface.importing.sheet import heading
 from efface.importing.tickets import Layout, Notes, read_csv, read_json_lines, read_records
@@ -61,6 +61,7 @@ SAMPLE_ROWS = 5
     help="The source's order, as a number or a time; '' for none.  [default: revision, if there is one]",
 )
 @click.option("--deleted-column", help="True in a row that deletes; '' for none.  [default: deleted, if there is one]")
+@click.option("--redact-column", help="True in a row that redacts; '' for none.  [default: redact, if there is one]")
 @click.option(
     "--chunk-chars",
     type=click.IntRange(20, limits.TEXT_BYTES // 4),
@@ -77,6 +78,9 @@ SAMPLE_ROWS = 5
 @click.option("--literal-ids", is_flag=True, help="Take ids such as NULL or 8052.0 as meant, not as damaged.")
 @click.option("--literal-text", is_flag=True, help="Keep the markup of HTML, and pasted files in base64.")
 @click.option("--merge", is_flag=True, help="Erase a stored record whose row adds an erased person: it is theirs.")
+@click.option(
+    "--redact", is_flag=True, help="Erase the earlier versions of each row's record, for ever. Needs revisions."
+)
 @click.option("--reassign", is_flag=True, help="Replace a stored record even if it has none of its row's people.")
 @click.option("--dry-run", is_flag=True, help="Read the whole file and show how it is understood. Stores nothing.")
 @click.option("--parallel", type=click.IntRange(1, 64), default=4, show_default=True, help="Batches in flight.")
@@ -99,11 +103,13 @@ def import_file(
     model: str | None,
     revision_column: str | None,
     deleted_column: str | None,
+    redact_column: str | None,
     chunk_chars: int,
     language: str | None,
     literal_ids: bool,
     literal_text: bool,
     merge: bool,
+    redact: bool,
     reassign: bool,
     dry_run: bool,
     parallel: int,
@@ -113,10 +119,12 @@ def import_file(
     file_format = file_format or FORMATS.get(path.suffix.lower())
     if file_format is None:
         raise click.UsageError("the file's name does not tell its format; pass --format")
+    if redact and merge:
+        raise click.UsageError("give --redact or --merge, not both")
     # A column that an option names is what that option says, even if its heading is `revision` or `deleted`.
     named = {*subject_column, *text_column, *suggest_column, *meta_column, *text_meta_column}
-    taken = set(map(heading, named | {id_column, vector_column or "", revision_column or "", deleted_column or ""}))
-    defaults = {"revision": revision_column, "deleted": deleted_column}
+    defaults = {"revision": revision_column, "deleted": deleted_column, "redact": redact_column}
+    taken = set(map(heading, named | {id_column, vector_column or "", *(given or "" for given in defaults.values())}))
     optional = {name for name, given in defaults.items() if given is None and name not in taken}
     if (subject_column, text_column) == (("subjects",), ("text",)):
         optional |= {"subjects", "text"}
@@ -135,10 +143,12 @@ def import_file(
         "revision" if "revision" in optional else revision_column,
         "deleted" if "deleted" in optional else deleted_column,
         frozenset(optional),
+        "redact" if "redact" in optional else redact_column,
     )
 
     def read(file: TextIO) -> Iterator[Parsed]:
         rows = _read(file, file_format, layout)
+        rows = map(as_redaction, rows) if redact else rows
         rows = of_one_size(rows if literal_ids else unrounded(rows), None if dry_run else partial(_dim, client, tenant))
         is_first = not dry_run
         for line, record in rows:
@@ -146,7 +156,7 @@ def import_file(
                 if is_first and (language or (layout.notes.language and client.get_tenant(tenant) is None)):
                     client.put_tenant(tenant, language=language or layout.notes.language)
                 is_first = False
-                record.merge |= merge
+                record.merge |= merge and not record.redact
                 record.if_related |= not (record.merge or reassign)
             yield line, record
 

@@ -5,15 +5,17 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import asdict, dataclass, field
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from efface.api import limits
-from efface.api.schemas import Record
+from efface.api.schemas import Record, WriteResult
 from efface.base.errors import Refused, Unavailable
 from efface.cli.output import counted, remark
-from efface.client import Chunk, Client, HasErasedSubject
+from efface.client import Chunk, Client, HasErasedSubject, NotRedacted
 from efface.client.encoding import batches as client_batches
+from efface.client.redacting import is_too_late
 from efface.importing.ahead import Parsed
 from efface.importing.sheet import BadFile
 
@@ -24,10 +26,17 @@ ROW_STATUSES = (400, 409, 413, 422)
 PROBLEMS = {
     "unrelated": "the stored record with its id has another text and none of its people, so it was left as it is;"
     " give this source's rows other ids, or pass --reassign if it is the same ticket",
+    "not_redacted": "nothing was redacted, since the stored record has this revision or a later one; give a higher one",
     "unknown": "it is a patch of a record that is not stored",
 }
 
 Batch = list[tuple[int, Record]]
+
+
+class Outcome(NamedTuple):
+    line: int
+    status: str  # or what is wrong with the row
+    redaction: str | None = None  # the id of its erasure
 
 
 @dataclass
@@ -38,23 +47,30 @@ class Tally:
     bad_rows: list[dict[str, int | str]] = field(default_factory=list)
     deleted: int = 0  # of those that are `stored`
     stale: int = 0
+    redactions: list[dict[str, int | str]] = field(default_factory=list)
 
     @property
     def good_rows(self) -> int:
         return self.stored + self.erased + self.stale
 
     def as_json(self) -> dict[str, object]:
-        return {name: value for name, value in asdict(self).items() if value or name not in ("deleted", "stale")}
+        rare = "deleted", "stale", "redactions"
+        return {name: value for name, value in asdict(self).items() if value or name not in rare}
 
     def summary(self) -> str:
         parts = {
             f"Deleted {self.deleted:,}.": self.deleted,
+            f"Redacted {len(self.redactions):,}; `efface erasure list` shows how far each has come.": len(
+                self.redactions
+            ),
             f"Left out {self.erased:,} that an erasure covers: the id or one of the people was erased.": self.erased,
             f"Left out {self.stale:,} as stale: a later revision is stored.": self.stale,
         }
         return " ".join([f"Stored {counted(self.stored - self.deleted, 'record')}.", *filter(parts.get, parts)])
 
-    def add(self, line: int, outcome: str) -> None:
+    def add(self, line: int, outcome: str, redaction: str | None = None) -> None:
+        if redaction:
+            self.redactions.append({"line": line, "erasure": redaction})
         if outcome in ("stored", "deleted"):
             self.stored += 1
             self.deleted += outcome == "deleted"
@@ -94,18 +110,18 @@ def in_batches(rows: Iterable[Parsed], tally: Tally) -> Iterator[Batch]:
 
 
 def upload(
-    write: Callable[[Batch], list[tuple[int, str]]],
+    write: Callable[[Batch], list[Outcome]],
     batches: Iterable[Batch],
     parallel: int,
     tally: Tally,
     on_batch: Callable[[], object],
 ) -> None:
-    in_flight: deque[Future[list[tuple[int, str]]]] = deque()
+    in_flight: deque[Future[list[Outcome]]] = deque()
 
     def collect(leave: int) -> None:
         while len(in_flight) > leave:
-            for line, outcome in in_flight.popleft().result():
-                tally.add(line, outcome)
+            for outcome in in_flight.popleft().result():
+                tally.add(*outcome)
             on_batch()
 
     with ThreadPoolExecutor(parallel) as pool:
@@ -113,7 +129,9 @@ def upload(
             for batch in batches:
                 in_flight.append(pool.submit(write, batch))
                 # The first batch goes alone: it may create the tenant and fix its vector size.
-                collect(parallel if tally.stored or tally.stale else 0)
+                # No batch overtakes a redaction, which a later revision would make fail.
+                may_be_overtaken = (tally.stored or tally.stale) and not any(record.redact for _, record in batch)
+                collect(parallel if may_be_overtaken else 0)
                 if not tally.good_rows and len(tally.bad_rows) >= HOPELESS_AFTER:
                     raise BadFile("the cluster refused every row so far")
         except (BadFile, UnicodeError):
@@ -122,11 +140,11 @@ def upload(
         collect(0)
 
 
-def write_batch(client: Client, tenant: str, batch: Batch, model: str | None = None) -> list[tuple[int, str]]:
+def write_batch(client: Client, tenant: str, batch: Batch, model: str | None = None) -> list[Outcome]:
     """Each call is one that the client sends whole, so a refusal means that none of its rows is stored."""
     # A call takes an id once. So the first rows of all ids go together, then the second, and so on.
     turns = defaultdict[str, Iterator[int]](itertools.count)
-    outcomes, parts = list[tuple[int, str]](), [sorted(batch, key=lambda row: next(turns[row[1].id]))]
+    outcomes, parts = list[Outcome](), [sorted(batch, key=lambda row: next(turns[row[1].id]))]
     while parts:
         part = parts.pop()
         records = [record for _, record in part]
@@ -134,19 +152,26 @@ def write_batch(client: Client, tenant: str, batch: Batch, model: str | None = N
             if (fitting := len(next(client_batches(records, limits.BATCH)))) < len(part):
                 parts += part[fitting:], part[:fitting]
                 continue
-            statuses: list[str] = [result.status for result in client.put_records(tenant, records, model=model)]
-        except HasErasedSubject as refusal:
-            statuses = [result.status for result in refusal.results]
+            results = client.put_records(tenant, records, model=model)
+        except (HasErasedSubject, NotRedacted) as refusal:
+            results = refusal.results
         except Refused as refusal:
             if refusal.status not in ROW_STATUSES or refusal.code == "wrong_model":
                 raise
             if len(part) > 1:  # One bad record gets its whole call refused; halving finds it and stores the others.
                 parts += part[len(part) // 2 :], part[: len(part) // 2]
-                continue
-            statuses = [refusal.message]
-        for (line, record), status in zip(part, statuses, strict=True):
-            outcomes.append((line, "deleted" if record.deleted and status == "stored" else status))
+            else:
+                outcomes.append(Outcome(part[0][0], refusal.message))
+            continue
+        outcomes += [_outcome(*row, result) for row, result in zip(part, results, strict=True)]
     return sorted(outcomes)
+
+
+def _outcome(line: int, record: Record, result: WriteResult) -> Outcome:
+    if record.redact and is_too_late(result):
+        return Outcome(line, "not_redacted")
+    status = "deleted" if record.deleted and result.status == "stored" else result.status
+    return Outcome(line, status, result.erasure if record.redact else None)
 
 
 def compared(client: Client, tenant: str, batches: Iterable[Batch], tally: Tally) -> Iterator[Batch]:
@@ -174,6 +199,6 @@ def _compare(client: Client, tenant: str, batch: Batch, tally: Tally) -> None:
         return replace(record, chunks=chunks, merge=False, if_version=limits.VERSION)
 
     merging = {line for line, record in batch if record.merge}
-    for line, outcome in write_batch(client, tenant, [(line, probe(record)) for line, record in batch]):
+    for line, outcome, _ in write_batch(client, tenant, [(line, probe(record)) for line, record in batch]):
         if outcome != "conflict":
             tally.add(line, "erased" if outcome == "has_erased_subject" and line in merging else outcome)

@@ -8,7 +8,7 @@ from typing import BinaryIO
 import click
 
 from efface.base.config import trust
-from efface.base.digests import Digests, Named
+from efface.base.digests import Digests, Named, redaction_name
 from efface.cli.output import counted, printable
 from efface.proof import check
 from efface.proof.documents import Case, Certificate, Consistency, SignedHead
@@ -22,6 +22,9 @@ _KEY_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 @click.option("--tenant", help="Confirm the target: this tenant's --subject or --record, or else the whole tenant.")
 @click.option("--subject", help="The id of the person that the certificate should be about.")
 @click.option("--record", help="The id of the record that the certificate should be about.")
+@click.option(
+    "--revision", type=click.IntRange(0), help="With --record: it should be the redaction with this revision."
+)
 @click.option("--audit-key", type=_KEY_FILE, help="DIR/audit.key, which turns an id into its digest.")
 @click.option("--head", type=click.File("rb"), help="A later reply of GET /v1/proof/head.")
 @click.option("--consistency", type=click.File("rb"), help="The reply of GET /v1/proof/consistency for the two heads.")
@@ -31,6 +34,7 @@ def verify(
     tenant: str | None,
     subject: str | None,
     record: str | None,
+    revision: int | None,
     audit_key: Path | None,
     head: BinaryIO | None,
     consistency: BinaryIO | None,
@@ -43,6 +47,8 @@ def verify(
         raise click.UsageError("give --subject or --record, not both")
     if (tenant, subject, record, audit_key) != (None,) * 4 and (tenant is None or audit_key is None):
         raise click.UsageError("confirming the target needs both --tenant and --audit-key")
+    if revision is not None and record is None:
+        raise click.UsageError("--revision needs --record")
     if (head is None) != (consistency is None):
         raise click.UsageError("--head and --consistency go together")
     cluster_key = _cluster_key(key)
@@ -57,7 +63,12 @@ def verify(
             certificates, lines = [proof], _summary(proof)
         if tenant is not None and audit_key is not None:
             kind: Named = "subject" if subject is not None else "record" if record is not None else "everything"
-            target = _digests(audit_key), tenant, kind, subject or record or ""
+            name = subject or record or ""
+            if revision is not None:
+                kind, name = "redaction", redaction_name(name, revision)
+            elif record is not None and all(each.target == "redaction" for each in certificates):
+                raise check.Invalid("it is about a redaction; pass that --revision too")
+            target = _digests(audit_key), tenant, kind, name
             chosen = next((each for each in certificates if check.is_about(each, *target)), certificates[0])
             check.check_target(chosen, *target)
             which = "it" if chosen is proof else f"the certificate of erasure {chosen.erasure}"
@@ -86,11 +97,13 @@ def _summary(certificate: Certificate) -> list[str]:
         f"custodians: {custodians or f'none, as the tenant {reason}'}",
         f"entry {certificate.log.index + 1} of {certificate.log.head.size} in the log",
     ]
+    if certificate.target == "redaction":
+        lines.append("it is a redaction, which erases only the earlier versions of a record")
     if certificate.found is None:
         lines.append("how much it removed is unknown")
     elif not certificate.found:
         lines.append("it found nothing to remove")
-    elif certificate.records:
+    elif certificate.records and certificate.target != "redaction":
         lines.append(f"it removed {'at least ' * bool(certificate.at_least)}{counted(certificate.records, 'record')}")
     if signers := [head.node for head in (certificate.log.head, *(certificate.log.cosigned or ())) if head.node]:
         lines.append(f"signed by {' and '.join(signers)}")

@@ -8,6 +8,7 @@ from efface.client.encoding import pack_vector
 from efface.client.erasing import AsyncErasing, HasNearIds
 from efface.client.halving import PartlyRefused
 from efface.client.merging import HasErasedSubject
+from efface.client.redacting import NotRedacted
 
 __all__ = [
     "Artifact",
@@ -18,6 +19,7 @@ __all__ = [
     "Erasing",
     "HasErasedSubject",
     "HasNearIds",
+    "NotRedacted",
     "Parent",
     "PartlyRefused",
     "Record",

@@ -24,6 +24,7 @@ from efface.client.erasing import AsyncErasing, Near
 from efface.client.expiring import Expired, deletions
 from efface.client.halving import change_in_parts, send_in_parts
 from efface.client.merging import HasErasedSubject
+from efface.client.redacting import Redactions
 from efface.client.searches import make_search
 from efface.client.session import Session
 from efface.client.transport import AsyncioTransport, Transport
@@ -100,9 +101,12 @@ class AsyncClient:
         """Writes any number of records, in batches. No result is `unavailable`: those are sent again.
 
         Raises HasErasedSubject, once all the others are written, if a living record would have gained an erased person.
+        Raises NotRedacted likewise if a redaction's `revision` is not above the stored one.
         """
         path = tenant_path(tenant, "/records")
+        records = (redactions := Redactions()).noting(records)
         results = await self._writer.write(path, b"records", records, schemas.WriteResult, tenant, model)
+        redactions.check(results)
         if any(result.status == "has_erased_subject" for result in results):
             raise HasErasedSubject(results)
         return results

@@ -92,8 +92,9 @@ def _asked(command: c.Command) -> Line | None:
     match command:
         case c.Erase():
             what = command.digests.hex() if len(command.kinds) == 1 else f"{len(command.kinds)} targets"
+            action = "redact" if isinstance(command, c.Redact) else "erase"
             reference = f", reference {command.reference}" if command.reference else ""
-            return Line(command.by, "erase", what + reference, command.sealed_name)
+            return Line(command.by, action, what + reference, command.sealed_name)
         case c.AddToken():
             return Line(command.by, "create_token", f"{command.id}, role {command.role}", command.sealed_tenant)
         case c.RemoveToken():

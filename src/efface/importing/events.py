@@ -1,4 +1,4 @@
-"""Rows that are events of a source: each has its place in the source's order, and may be a deletion."""
+"""Rows that are events of a source: each has its place in the source's order, and may be a deletion or a redaction."""
 
 import contextlib
 import re
@@ -43,6 +43,25 @@ def is_deletion(value: Any, column: str) -> bool:
     raise ValueError(f"{column!r} holds {text[:40]!r}, not true, false or the time of a deletion; {cure}")
 
 
+def is_redaction(value: Any, column: str) -> bool:
+    text = "" if value is None else str(value).strip()
+    if text.lower() in _YES + _NO:
+        return text.lower() in _YES
+    cure = "if that column marks no redactions, pass --redact-column ''"
+    raise ValueError(f"{column!r} holds {text[:40]!r}, not true or false; {cure}")
+
+
+def as_redaction(row: Parsed) -> Parsed:
+    line, record = row
+    if isinstance(record, str):
+        return row
+    record.redact = True
+    try:
+        return line, Record(*msgspec.structs.astuple(record))  # which checks it again
+    except ValueError as error:
+        return line, str(error)
+
+
 def _time_in(text: str) -> datetime | None:
     with contextlib.suppress(ValueError):
         if _DATE.fullmatch(text):
@@ -55,10 +74,12 @@ def in_any_order(rows: Iterable[Parsed]) -> Iterator[Parsed]:
     """Batches overtake each other, so an id may come again only if revisions say which of its rows counts.
 
     Such a row also names the people of the earlier ones, as its record will, or it might be taken for a stranger's.
+    Nobody is passed on across a redaction, which may be there to drop them.
     """
     first_lines: dict[str, int] = {}
     people: dict[str, list[str]] = {}  # of the ids whose rows have revisions
     events: dict[tuple[str, int], tuple[int, int]] = {}  # the line, and a hash of its content
+    redacted_at: dict[str, int] = {}  # by id, the revision of its last redaction
     for line, record in rows:
         if isinstance(record, str):
             yield line, record
@@ -74,6 +95,11 @@ def in_any_order(rows: Iterable[Parsed]) -> Iterator[Parsed]:
         if content != own:
             yield line, f"line {earlier} has the id {record.id!r} and the same revision, and says something else"
             continue
+        if record.revision < redacted_at.get(record.id, 0):
+            yield line, record
+            continue
+        if record.redact:
+            people[record.id], redacted_at[record.id] = [], record.revision
         known = list(dict.fromkeys(people.get(record.id, []) + record.subjects))
         people[record.id] = known
         if record.if_related and record.subjects and len(known) <= _PEOPLE_REPEATED:
@@ -82,4 +108,4 @@ def in_any_order(rows: Iterable[Parsed]) -> Iterator[Parsed]:
 
 
 def _hash_of(record: Record) -> int:
-    return hash(msgspec.msgpack.encode((record.chunks, record.suggest, record.meta, record.deleted)))
+    return hash(msgspec.msgpack.encode((record.chunks, record.suggest, record.meta, record.deleted, record.redact)))

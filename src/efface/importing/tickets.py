@@ -20,7 +20,7 @@ from efface.base.mentions import count_marks
 from efface.base.strict_json import repeated_key
 from efface.importing import ids
 from efface.importing.ahead import Parsed
-from efface.importing.events import is_deletion, revision_in
+from efface.importing.events import is_deletion, is_redaction, revision_in
 from efface.importing.markup import readable
 from efface.importing.sheet import SECOND_HEADER, BadFile, MissingHeading, Sheet
 from efface.importing.values import typed
@@ -71,6 +71,7 @@ class Layout:
     revision: str | None = None
     deleted: str | None = None
     optional: frozenset[str] = frozenset()  # the columns that a file may lack, since nobody has named them
+    redact: str | None = None
     notes: Notes = field(default_factory=Notes)
 
     @property
@@ -80,7 +81,7 @@ class Layout:
     @property
     def single(self) -> list[str]:
         """Those besides the id that hold one value."""
-        return [name for name in (self.vector, self.revision, self.deleted) if name]
+        return [name for name in (self.vector, self.revision, self.deleted, self.redact) if name]
 
     def needed(self, has_deletions: bool) -> list[str]:
         """A file of deletions needs no people and no text."""
@@ -294,9 +295,10 @@ def _record(values: dict[str, Any], layout: Layout) -> Record:
     people = _texts(values, layout.subjects)
     named = [cell for cell in people if layout.literal_ids or cell not in _NULLS]
     revision = revision_in(values.get(layout.revision), layout.revision) if layout.revision else None
+    redact = is_redaction(values.get(layout.redact), layout.redact) if layout.redact else False
     if layout.deleted and is_deletion(values.get(layout.deleted), layout.deleted):
         deletion = {"id": names[0], "subjects": _people(named, layout), "revision": revision, "deleted": True}
-        return msgspec.convert(deletion, Record)
+        return msgspec.convert(deletion | {"redact": redact}, Record)
     if values.keys().isdisjoint(layout.text):
         raise ValueError(f"it has no field {_either(layout.text)}; name the right one with --text-column")
     subjects = _people(named or people, layout)
@@ -325,6 +327,7 @@ def _record(values: dict[str, Any], layout: Layout) -> Record:
         "subjects": subjects,
         "chunks": chunks,
         "revision": revision,
+        "redact": redact,
         "meta": {name: values[name] for name in layout.meta if values.get(name) not in (None, "", [])},
     }
     if phrases := _texts(values, layout.suggest):

@@ -13,7 +13,12 @@ from efface.api.schemas import Remains
 from efface.base.mentions import count_marks, decoded, plain
 from efface.proof.documents import Certificate
 
-_TARGETS = {"subject": "one person", "record": "one record", "everything": "a whole customer account"}
+_TARGETS = {
+    "subject": "one person",
+    "record": "one record",
+    "everything": "a whole customer account",
+    "redaction": "one record's earlier versions",
+}
 _COPIES = {
     "records": "Copies of records",
     "chunks": "Passages of text",

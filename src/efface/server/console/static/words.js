@@ -7,7 +7,7 @@ export const STATES = {
   complete: "Every copy is verified gone, and the certificate is ready.",
 };
 
-export const TARGETS = { subject: "Person", record: "Record", everything: "Whole tenant" };
+export const TARGETS = { subject: "Person", record: "Record", everything: "Whole tenant", redaction: "Redaction" };
 
 export const NO_MATCH = "The id may be mistyped, or its records were deleted or may have gone with someone else's erasure.";
 
@@ -17,9 +17,10 @@ export const spelledOut = (id) =>
     character === " " ? "␣" : `[U+${character.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}]`,
   );
 
-export const outcome = ({ found, records, at_least: atLeast }) => {
+export const outcome = ({ target, found, records, at_least: atLeast }) => {
   if (found === null) return atLeast ? "unknown" : "–";
   if (!found) return "nothing found";
+  if (target === "redaction") return "earlier versions";
   return records ? `${atLeast ? "at least " : ""}${count(records, "record")}` : "data removed";
 };
 

@@ -1,0 +1,42 @@
+"""The refusal of a redaction, which a caller must not overlook, since the earlier versions stay."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+
+from efface.api.schemas import WriteResult
+from efface.base.errors import Refused
+
+
+class NotRedacted(Refused):
+    """The records in `ids` were not redacted. All others of the call were written, and `results` has every result."""
+
+    def __init__(self, results: list[WriteResult], ids: list[str]) -> None:
+        self.results, self.ids = results, ids
+        super().__init__(
+            409,
+            "not_redacted",
+            f"{len(ids)} of {len(results)} records were not redacted, since a redaction needs a higher `revision` "
+            "than is stored. Send them again with a higher one",
+        )
+
+
+def is_too_late(redaction: WriteResult) -> bool:
+    """A repeat is `stale` too once a later revision is stored, but it names its erasure."""
+    return redaction.status == "stale" and not redaction.erasure
+
+
+class Redactions:
+    """Notes which of a call's records are redactions, as they pass."""
+
+    def __init__(self) -> None:
+        self._places: list[int] = []
+
+    def noting(self, records: Iterable[Any]) -> Iterator[Any]:
+        for at, record in enumerate(records):
+            if record.get("redact") if isinstance(record, Mapping) else getattr(record, "redact", False):
+                self._places.append(at)
+            yield record
+
+    def check(self, results: list[WriteResult]) -> None:
+        if ids := [results[at].id for at in self._places if is_too_late(results[at])]:
+            raise NotRedacted(results, ids)
