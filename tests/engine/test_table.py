@@ -9,7 +9,8 @@ from msgspec.structs import fields, replace
 
 from efface.base.items import Head, Kind
 from efface.engine.heads import Heads, keys_in
-from efface.engine.table import PLACE, Table
+from efface.engine.table import Table
+from efface.engine.table_rows import PLACE
 
 WORD = (1 << 64) - 1
 

@@ -6,7 +6,6 @@ tens for the call. journal/catalog.md has the layout's reasons.
 
 from array import array
 from collections.abc import Iterator
-from struct import Struct
 from sys import getsizeof
 from typing import Any, Literal
 
@@ -16,6 +15,7 @@ from numpy.typing import NDArray
 from efface.base.digests import DIGEST_BYTES
 from efface.base.items import EMBED, Head, Kind
 from efface.engine.digest_index import DigestIndex, column, lengthen
+from efface.engine.fingerprints import BUCKET_BYTE, Fingerprints
 from efface.engine.heads import (
     DELETED,
     HAS_JOB,
@@ -28,62 +28,50 @@ from efface.engine.heads import (
     Rows,
     flags_of,
     keys_in,
-    words_of,
 )
 from efface.engine.lineage.encoding import Numbers
 from efface.engine.numbering import DEAD, Numbering
 from efface.engine.subject_links import SubjectLinks
-
-BUCKETS = 256
-BUCKET_BYTE = 2  # of a key; the two before it choose the shard, and the two after it a cell of the bucket
-HIDDEN, PLACED = 2, 8  # flags, besides those of a head
-
-Place = tuple[int, int, int, int, int]
-"""Where an item lies: segment, first slot, slot count, and its frame's offset and length."""
-
-PLACE = np.dtype([("segment", "u4"), ("slot", "u2"), ("slots", "u2"), ("offset", "u4"), ("length", "u4")])
-_ROW = np.dtype(
-    [
-        *[("key", KEY), ("place", PLACE), ("seqno", "u8"), ("version", "u8")],
-        ("number", "u4"),  # its slot in the numbering; an artifact has none, and keeps any small number here
-        *[("chunks", "u2"), ("kind", "u1"), ("flags", "u1")],  # the kind is 0 in a row that has no head
-    ]
+from efface.engine.table_rows import (
+    ARTIFACT,
+    FLAGS_AT,
+    HEAD_AT,
+    HIDDEN,
+    KIND_AT,
+    NOT_ALIVE,
+    ONE_HEAD,
+    ONE_PLACE,
+    PLACE_AT,
+    PLACED,
+    RECORD,
+    REMOTE,
+    ROW,
+    WIDTH,
+    Place,
+    slots_of,
+    state_of,
 )
-_PLACE, _PLACE_AT = Struct("=IHHII"), DIGEST_BYTES
-_HEAD, _HEAD_AT = Struct("=QQIHBB"), _PLACE_AT + _PLACE.size
-_WIDTH = _ROW.itemsize
-_KIND_AT, _FLAGS_AT = _WIDTH - 2, _WIDTH - 1
-_weight_at = Struct("=8xQ").unpack_from
 
-_DEAD = PURGED | HIDDEN
-_UNCOUNTED = _DEAD | DELETED
-_RECORD, _ARTIFACT, _REMOTE = int(Kind.RECORD), int(Kind.ARTIFACT), int(Kind.REMOTE_RECORD)
 _KINDS = {int(kind): kind for kind in Kind}
-_WORD = (1 << 64) - 1
+_UNCOUNTED = NOT_ALIVE | DELETED
 _FEW_ROWS = 32  # quicker one by one: an erasure meets cold caches, where each call of numpy takes 5 to 10 µs
 _GROWTH = 64  # rows that the side columns have to spare
-
-
-def _state(seqno: Any, kind: Any, flags: Any) -> Any:
-    """Of one row or many. Replicas purge at different times, so one may keep an artifact that another gave up."""
-    given_up = (kind == _ARTIFACT) & (flags & PURGED + HAS_JOB == PURGED)
-    return seqno * 4 + given_up + given_up + (flags & _DEAD != 0)
 
 
 class Table:
     """Maps keys to heads, which are made on demand and have no `sources`. A row stays its key's while it is in use."""
 
     __slots__ = (
-        *("_buckets", "_heads", "_jobs", "_keys", "_links", "_numbering", "_prefixes", "_prints", "_rows"),
+        *("_heads", "_jobs", "_keys", "_links", "_numbering", "_prefixes", "_prints", "_rows"),
         *("artifacts", "chunks", "dead_numbers", "last_seqno", "numbered", "places", "records", "sources"),
     )
 
     def __init__(self) -> None:
-        self._keys = DigestIndex(_WIDTH)
+        self._keys = DigestIndex(WIDTH)
         self._rows = self._keys.entries
         self._numbering, self._links = Numbering(), SubjectLinks()
-        self._prefixes, self._buckets = array("H", [0]), array("B", [0])  # apart from the rows, to be scanned quickly
-        self._prints = array("Q", [0]) * BUCKETS
+        self._prefixes = array("H", [0])  # apart from the rows, to be scanned quickly
+        self._prints = Fingerprints()
         self._jobs: dict[int, str] = {}  # by row, the recipes other than `embed`
         self.records = self.chunks = self.artifacts = 0  # that are alive, and not deleted
         self._heads = self.numbered = self.dead_numbers = self.sources = self.places = self.last_seqno = 0
@@ -95,13 +83,13 @@ class Table:
     @property
     def row_bytes(self) -> int:
         """Allocated for the rest of the rows, and to find them by key."""
-        own = sum(map(getsizeof, (self, self._prefixes, self._buckets, self._prints)))
-        return own + self._keys.nbytes - _ROW["number"].itemsize * self._keys.end
+        own = getsizeof(self) + getsizeof(self._prefixes) + self._prints.nbytes
+        return own + self._keys.nbytes - ROW["number"].itemsize * self._keys.end
 
     @property
     def link_bytes(self) -> int:
         """Allocated for numbers and subjects, in the rows too, and to find rows by them."""
-        return self._numbering.nbytes + self._links.nbytes + _ROW["number"].itemsize * self._keys.end
+        return self._numbering.nbytes + self._links.nbytes + ROW["number"].itemsize * self._keys.end
 
     def reserve(self, keys: int) -> None:
         self._keys.reserve(keys)
@@ -112,7 +100,7 @@ class Table:
         return self._heads
 
     def __contains__(self, key: bytes) -> bool:
-        return self._rows[self._keys.find(key) * _WIDTH + _KIND_AT] != 0
+        return self._rows[self._keys.find(key) * WIDTH + KIND_AT] != 0
 
     def __getitem__(self, key: bytes) -> Head:
         if head := self.get(key):
@@ -125,46 +113,42 @@ class Table:
     def get(self, key: bytes) -> Head | None:
         if not (row := self._keys.find(key)):
             return None
-        seqno, version, number, chunks, kind, flags = _HEAD.unpack_from(self._rows, row * _WIDTH + _HEAD_AT)
+        seqno, version, number, chunks, kind, flags = ONE_HEAD.unpack_from(self._rows, row * WIDTH + HEAD_AT)
         if not kind:
             return None
-        if kind != _ARTIFACT:
+        if kind != ARTIFACT:
             number = self._numbering.number_in(number)
         job = self._jobs.get(row, EMBED) if flags & HAS_JOB else ""
         subjects, purged = self._links.of(row), flags & PURGED != 0
         return Head(key, _KINDS[kind], seqno, version, number, subjects, b"", chunks, job, purged, flags & DELETED != 0)
 
-    def has_each(self, keys: list[bytes]) -> list[bool]:
-        known: list[bool] = (self.find(keys_in(b"".join(keys))) != 0).tolist()
-        return known
-
     def holds(self, head: Head) -> bool:
         """Whether this key's state is the one that entering this head would give it."""
-        seqno, _, _, _, kind, flags = _HEAD.unpack_from(self._rows, self._keys.find(head.key) * _WIDTH + _HEAD_AT)
-        return bool(kind and _state(seqno, kind, flags) == _state(head.seqno, head.kind, flags_of(head)))
+        seqno, _, _, _, kind, flags = ONE_HEAD.unpack_from(self._rows, self._keys.find(head.key) * WIDTH + HEAD_AT)
+        return bool(kind and state_of(seqno, kind, flags) == state_of(head.seqno, head.kind, flags_of(head)))
 
     def enter(self, head: Head) -> None:
         """In place of any other with its key. An artifact's `number` is only kept, and must fit in 32 bits."""
         key, kind, seqno, number, flags = head.key, head.kind, head.seqno, head.number, flags_of(head)
         if len(key) != DIGEST_BYTES or len(head.subjects) % DIGEST_BYTES or kind not in _KINDS:
             raise ValueError("a head needs a kind, and digests as its key and subjects")
-        if number and kind != _ARTIFACT:
+        if number and kind != ARTIFACT:
             number = self._numbering.add(number)
-        packed = _HEAD.pack(seqno, head.version, number, head.chunks, kind, flags)
+        packed = ONE_HEAD.pack(seqno, head.version, number, head.chunks, kind, flags)
         rows, row = self._rows, self._keys.add(key)
-        end = (row + 1) * _WIDTH
+        end = (row + 1) * WIDTH
         placed = rows[end - 1] & PLACED
         if rows[end - 2]:
             self._take_out(key, row)
         else:
-            if row >= len(self._buckets):
+            if row >= len(self._prints.buckets):
                 self._make_room()
-            self._prefixes[row], self._buckets[row] = key[0] << 8 | key[1], key[BUCKET_BYTE]
-        rows[end - _HEAD.size : end] = packed
+            self._prefixes[row], self._prints.buckets[row] = key[0] << 8 | key[1], key[BUCKET_BYTE]
+        rows[end - ONE_HEAD.size : end] = packed
         rows[end - 1] |= placed
         if flags & HAS_JOB and head.job != EMBED:
             self._jobs[row] = head.job
-        if number and kind != _ARTIFACT:
+        if number and kind != ARTIFACT:
             self._numbering.rows[number] = row | DEAD if head.purged else row
         self._links.set(row, head.subjects)
         self._count(key, seqno, number, head.chunks, kind, flags, 1)
@@ -173,22 +157,22 @@ class Table:
 
     def remove(self, key: bytes) -> None:
         row = self._keys.find(key)
-        end = (row + 1) * _WIDTH
+        end = (row + 1) * WIDTH
         if not self._rows[end - 2]:
             raise KeyError("no head has this key")
         self._take_out(key, row)
         self._links.set(row, b"")
         if self._rows[end - 1] & PLACED:
-            _HEAD.pack_into(self._rows, end - _HEAD.size, 0, 0, 0, 0, 0, PLACED)
+            ONE_HEAD.pack_into(self._rows, end - ONE_HEAD.size, 0, 0, 0, 0, 0, PLACED)
         else:
             self._keys.remove(key)
 
     def _take_out(self, key: bytes, row: int) -> None:
-        seqno, _, number, chunks, kind, flags = _HEAD.unpack_from(self._rows, row * _WIDTH + _HEAD_AT)
+        seqno, _, number, chunks, kind, flags = ONE_HEAD.unpack_from(self._rows, row * WIDTH + HEAD_AT)
         self._count(key, seqno, number, chunks, kind, flags, -1)
         if flags & HAS_JOB:
             self._jobs.pop(row, None)
-        if kind != _ARTIFACT:
+        if kind != ARTIFACT:
             if self._numbering.rows[number] & DEAD - 1 == row:  # another key may have taken it
                 self._numbering.rows[number] = 0
             self._numbering.release(number)
@@ -196,32 +180,31 @@ class Table:
     def _count(self, key: bytes, seqno: int, number: int, chunks: int, kind: int, flags: int, sign: int) -> None:
         self._heads += sign
         if flags & _UNCOUNTED:
-            state = _state(seqno, kind, flags)
+            state = state_of(seqno, kind, flags)
         else:
             state = seqno << 2
-            if kind == _RECORD:
+            if kind == RECORD:
                 self.records += sign
                 self.chunks += sign * chunks
-            elif kind == _ARTIFACT:
+            elif kind == ARTIFACT:
                 self.artifacts += sign
-        if number and kind != _ARTIFACT:
+        if number and kind != ARTIFACT:
             self.numbered += sign
-            if flags & _DEAD:
+            if flags & NOT_ALIVE:
                 self.dead_numbers += sign
-        if kind == _REMOTE:
+        if kind == REMOTE:
             self.sources += sign
-        bucket = key[BUCKET_BYTE]
-        self._prints[bucket] = self._prints[bucket] + sign * state * (_weight_at(key)[0] | 1) & _WORD
+        self._prints.add(key, sign * state)
 
     def _make_room(self) -> None:
         rows = self._keys.end + min(self._keys.end // 16, _GROWTH)
         lengthen(self._prefixes, rows)
-        lengthen(self._buckets, rows)
+        lengthen(self._prints.buckets, rows)
         self._links.make_room(rows)
 
     def place(self, key: bytes) -> Place | None:
-        at = self._keys.find(key) * _WIDTH
-        return _PLACE.unpack_from(self._rows, at + _PLACE_AT) if self._rows[at + _FLAGS_AT] & PLACED else None
+        at = self._keys.find(key) * WIDTH
+        return ONE_PLACE.unpack_from(self._rows, at + PLACE_AT) if self._rows[at + FLAGS_AT] & PLACED else None
 
     def place_of(self, key: bytes) -> Place:
         if place := self.place(key):
@@ -230,20 +213,20 @@ class Table:
 
     def set_place(self, key: bytes, place: Place) -> Place | None:
         """Returns the place that the key had, as does `pop_place`."""
-        rows, at = self._rows, self._keys.add(key) * _WIDTH
-        old = _PLACE.unpack_from(rows, at + _PLACE_AT) if rows[at + _FLAGS_AT] & PLACED else None
-        _PLACE.pack_into(rows, at + _PLACE_AT, *place)
+        rows, at = self._rows, self._keys.add(key) * WIDTH
+        old = ONE_PLACE.unpack_from(rows, at + PLACE_AT) if rows[at + FLAGS_AT] & PLACED else None
+        ONE_PLACE.pack_into(rows, at + PLACE_AT, *place)
         if old is None:
-            rows[at + _FLAGS_AT] |= PLACED
+            rows[at + FLAGS_AT] |= PLACED
             self.places += 1
         return old
 
     def pop_place(self, key: bytes) -> Place | None:
         if old := self.place(key):
-            at = self._keys.find(key) * _WIDTH
+            at = self._keys.find(key) * WIDTH
             self.places -= 1
-            self._rows[at + _FLAGS_AT] ^= PLACED
-            if not self._rows[at + _KIND_AT]:
+            self._rows[at + FLAGS_AT] ^= PLACED
+            if not self._rows[at + KIND_AT]:
                 self._keys.remove(key)
         return old
 
@@ -253,13 +236,13 @@ class Table:
     # Columns. What they return is a copy.
 
     def _array(self) -> NDArray[np.void]:
-        return np.frombuffer(self._rows, _ROW)
+        return np.frombuffer(self._rows, ROW)
 
     def find(self, keys: Keys) -> Rows:
         """0 for a key that has no head."""
         if len(keys) <= _FEW_ROWS:
             few = map(self._keys.find, keys.tolist())
-            return np.array([self._rows[row * _WIDTH + _KIND_AT] and row for row in few], np.intp)
+            return np.array([self._rows[row * WIDTH + KIND_AT] and row for row in few], np.intp)
         rows = self._keys.find_all(keys)
         found: Rows = rows * (self.column("kind", rows) != 0)
         return found
@@ -272,9 +255,9 @@ class Table:
             return self.column("version", rows), self.numbers_at(rows)
         versions, numbers = [], []
         for key in keys:
-            _, version, slot, _, kind, flags = _HEAD.unpack_from(self._rows, self._keys.find(key) * _WIDTH + _HEAD_AT)
-            versions.append(0 if flags & _DEAD else version)
-            numbers.append(0 if flags & _DEAD or kind == _ARTIFACT else self._numbering.number_in(slot))
+            _, version, slot, _, kind, flags = ONE_HEAD.unpack_from(self._rows, self._keys.find(key) * WIDTH + HEAD_AT)
+            versions.append(0 if flags & NOT_ALIVE else version)
+            numbers.append(0 if flags & NOT_ALIVE or kind == ARTIFACT else self._numbering.number_in(slot))
         return np.array(versions, np.uint64), np.array(numbers, np.uint64)
 
     def add(self, keys: Keys) -> Rows:
@@ -289,28 +272,22 @@ class Table:
         return keys
 
     def dead_at(self, rows: Rows) -> Mask:
-        dead: Mask = self.column("flags", rows) & _DEAD != 0
+        dead: Mask = self.column("flags", rows) & NOT_ALIVE != 0
         return dead
 
     def numbers_at(self, rows: Rows) -> Numbers:
         """0 for an artifact."""
-        return self._numbering.numbers_in(_slots_of(self._array().take(rows)))
+        return self._numbering.numbers_in(slots_of(self._array().take(rows)))
 
     def heads_at(self, rows: Rows) -> Heads:
         found, fields = self._array().take(rows), np.empty(len(rows), HEAD)
         for name in "key", "seqno", "version", "chunks", "kind":
             fields[name] = found[name]
         fields["flags"] = found["flags"] & PURGED + HAS_JOB + DELETED
-        fields["number"] = self._numbering.numbers_in(_slots_of(found)) + found["number"] * (found["kind"] == _ARTIFACT)
+        fields["number"] = self._numbering.numbers_in(slots_of(found)) + found["number"] * (found["kind"] == ARTIFACT)
         fields["subjects"], subjects = self._links.of_all(rows)
         jobs = {at: self._jobs[row] for at, row in enumerate(rows.tolist() if self._jobs else ()) if row in self._jobs}
         return Heads(fields, subjects, jobs)
-
-    def subject_counts(self, rows: Rows) -> Rows:
-        return self._links.counts(rows)
-
-    def subjects_at(self, rows: Rows) -> Keys:
-        return self._links.of_all(rows)[1]
 
     def placed_at(self, rows: Rows) -> Mask:
         placed: Mask = self.column("flags", rows) & PLACED != 0
@@ -334,7 +311,7 @@ class Table:
         rows = self.add(heads.keys) if rows is None else rows
         if not len(rows):
             return rows
-        if self._keys.end > len(self._buckets):
+        if self._keys.end > len(self._prints.buckets):
             self._make_room()
         new = self._array().take(rows)
         if (known := new["kind"].nonzero()[0]).size:
@@ -342,13 +319,13 @@ class Table:
         for name in "seqno", "version", "number", "chunks", "kind":
             new[name] = fields[name]
         new["flags"] = new["flags"] & PLACED | fields["flags"]
-        numbered = np.flatnonzero((fields["number"] != 0) & (fields["kind"] != _ARTIFACT))
+        numbered = np.flatnonzero((fields["number"] != 0) & (fields["kind"] != ARTIFACT))
         new["number"][numbered] = slots = self._numbering.add_all(fields["number"][numbered])
         column(self._numbering.rows)[slots] = (rows + DEAD * (fields["flags"] & PURGED != 0))[numbered]
-        np.frombuffer(self._rows, (np.void, _WIDTH))[rows] = new.view((np.void, _WIDTH))
+        np.frombuffer(self._rows, (np.void, WIDTH))[rows] = new.view((np.void, WIDTH))
         key_bytes = new["key"][:, None].view(np.uint8)
         column(self._prefixes)[rows] = key_bytes[:, :2].view(">u2")[:, 0]
-        column(self._buckets)[rows] = key_bytes[:, BUCKET_BYTE]
+        column(self._prints.buckets)[rows] = key_bytes[:, BUCKET_BYTE]
         self._jobs |= {int(rows[at]): job for at, job in heads.jobs.items()}
         self._links.set_all(rows, fields["subjects"], heads.subjects)
         self._count_all(new, 1)
@@ -360,30 +337,30 @@ class Table:
         for row in rows[old["flags"] & HAS_JOB != 0].tolist() if self._jobs else ():
             self._jobs.pop(row, None)
         column(self._numbering.rows)[self._own_slots(old, rows)] = 0
-        for slot in _slots_of(old).tolist():
+        for slot in slots_of(old).tolist():
             self._numbering.release(slot)
 
     def _own_slots(self, found: NDArray[np.void], rows: Rows) -> Rows:
         """Without those of numbers that another key has taken since."""
-        slots = _slots_of(found)
+        slots = slots_of(found)
         own: Rows = slots[column(self._numbering.rows).take(slots) & DEAD - 1 == rows]
         return own
 
     def _count_all(self, found: NDArray[np.void], sign: int) -> None:
-        alive, numbered = found["flags"] & _DEAD == 0, _slots_of(found) != 0
+        alive, numbered = found["flags"] & NOT_ALIVE == 0, slots_of(found) != 0
         self._heads += sign * len(found)
-        self.sources += sign * int(np.count_nonzero(found["kind"] == _REMOTE))
+        self.sources += sign * int(np.count_nonzero(found["kind"] == REMOTE))
         self.numbered += sign * int(np.count_nonzero(numbered))
         self.dead_numbers += sign * int(np.count_nonzero(numbered & ~alive))
         self._count_living(found, sign)
-        (np.add if sign > 0 else np.subtract).at(column(self._prints), _buckets_of(found), _prints_of(found))
+        self._prints.add_all(found, sign)
 
     def _count_living(self, found: NDArray[np.void], sign: int) -> None:
         kinds = found["kind"] * (found["flags"] & _UNCOUNTED == 0)
-        of_records = found["chunks"][kinds == _RECORD]
+        of_records = found["chunks"][kinds == RECORD]
         self.records += sign * len(of_records)
         self.chunks += sign * int(of_records.sum())
-        self.artifacts += sign * int(np.count_nonzero(kinds == _ARTIFACT))
+        self.artifacts += sign * int(np.count_nonzero(kinds == ARTIFACT))
 
     def hide_rows(self, rows: Rows) -> Numbers:
         """Each of these distinct rows is dead until it is entered again. Returns what `numbers_at` would."""
@@ -393,30 +370,29 @@ class Table:
         found = table.take(rows)
         if not found["kind"].all():
             raise KeyError("no head has this key")
-        numbers = self._numbering.numbers_in(_slots_of(found))
+        numbers = self._numbering.numbers_in(slots_of(found))
         table["flags"][rows] = found["flags"] | HIDDEN
-        if (dead := found["flags"] & _DEAD).any():
+        if (dead := found["flags"] & NOT_ALIVE).any():
             found, rows = found[dead == 0], rows[dead == 0]
         self._count_living(found, -1)
-        np.add.at(column(self._prints), _buckets_of(found), _weights_of(found))  # its state rises by one
-        if dying := int(np.count_nonzero(_slots_of(found))):
+        self._prints.note_dying(found)
+        if dying := int(np.count_nonzero(slots_of(found))):
             self.dead_numbers += dying
             column(self._numbering.rows)[self._own_slots(found, rows)] |= DEAD
         return numbers
 
     def _hide_row(self, row: int) -> int:
-        rows, at, numbering = self._rows, row * _WIDTH, self._numbering
-        _, _, slot, chunks, kind, flags = _HEAD.unpack_from(rows, at + _HEAD_AT)
+        rows, at, numbering = self._rows, row * WIDTH, self._numbering
+        _, _, slot, chunks, kind, flags = ONE_HEAD.unpack_from(rows, at + HEAD_AT)
         if not kind:
             raise KeyError("no head has this key")
-        rows[at + _FLAGS_AT], slot = flags | HIDDEN, slot * (kind != _ARTIFACT)
+        rows[at + FLAGS_AT], slot = flags | HIDDEN, slot * (kind != ARTIFACT)
         if not flags & _UNCOUNTED:
-            self.records -= kind == _RECORD
-            self.chunks -= chunks * (kind == _RECORD)
-            self.artifacts -= kind == _ARTIFACT
-        if not flags & _DEAD:
-            bucket = rows[at + BUCKET_BYTE]
-            self._prints[bucket] = self._prints[bucket] + (_weight_at(rows, at)[0] | 1) & _WORD
+            self.records -= kind == RECORD
+            self.chunks -= chunks * (kind == RECORD)
+            self.artifacts -= kind == ARTIFACT
+        if not flags & NOT_ALIVE:
+            self._prints.add(rows[at : at + DIGEST_BYTES], 1)
             self.dead_numbers += slot != 0
             if slot and numbering.rows[slot] == row:
                 numbering.rows[slot] |= DEAD
@@ -467,53 +443,15 @@ class Table:
         """The keys of records, dead ones too, whose first two bytes are in the range."""
         prefixes = column(self._prefixes)[: self._keys.end]
         rows = np.flatnonzero((prefixes >= first) & (prefixes < end))
-        return self.keys_at(rows[self.column("kind", rows) == _RECORD])
+        return self.keys_at(rows[self.column("kind", rows) == RECORD])
 
-    # Comparing replicas
+    # Comparing replicas, as in `Fingerprints`
 
     def fingerprints(self) -> list[int]:
-        """For each bucket, a 64-bit sum over its keys and their states."""
-        return self._prints.tolist()
+        return self._prints.sums.tolist()
 
     def cell_prints(self, buckets: bytes, cells_a_bucket: int) -> bytes:
-        """As `fingerprints`, for each cell of these buckets in turn."""
-        found, cells = self._in_cells(buckets, cells_a_bucket)
-        prints = np.zeros(len(buckets) * cells_a_bucket, np.uint64)
-        np.add.at(prints, cells, _prints_of(found))
-        return prints.tobytes()
+        return self._prints.of_cells(self._array(), buckets, cells_a_bucket)
 
     def states(self, buckets: bytes, wanted_cells: bytes | None = None) -> dict[bytes, int]:
-        """Of whole buckets, or only of those of their cells whose byte is not zero."""
-        found, cells = self._in_cells(buckets, len(wanted_cells) // len(buckets) if wanted_cells else 1)
-        if wanted_cells:
-            found = found[np.frombuffer(wanted_cells, np.uint8).take(cells) != 0]
-        states = _state(found["seqno"], found["kind"], found["flags"])
-        return dict(zip(found["key"].tolist(), states.tolist(), strict=True))
-
-    def _in_cells(self, buckets: bytes, each: int) -> tuple[NDArray[np.void], Rows]:
-        """The rows of these buckets that have a head, and the cell of each."""
-        ranks = np.full(BUCKETS, -1)
-        ranks[list(buckets)] = range(len(buckets))
-        is_wanted = self._buckets.tobytes()[: self._keys.end].translate((ranks >= 0).tobytes())
-        found = self._array().take(np.frombuffer(is_wanted, bool).nonzero()[0])
-        found = found.take(found["kind"].nonzero()[0])
-        within = found["key"][:, None].view(np.uint8)[:, BUCKET_BYTE + 1 : BUCKET_BYTE + 3].view(">u2")[:, 0]
-        return found, ranks.take(_buckets_of(found)) * each + (within.astype(np.intp) * each >> 16)
-
-
-def _slots_of(found: NDArray[np.void]) -> Rows:
-    slots: Rows = found["number"] * (found["kind"] != _ARTIFACT)
-    return slots
-
-
-def _buckets_of(found: NDArray[np.void]) -> Rows:
-    return found.view(np.uint8)[BUCKET_BYTE::_WIDTH]
-
-
-def _weights_of(found: NDArray[np.void]) -> Numbers:
-    return words_of(found["key"])[:, 1] | np.uint64(1)
-
-
-def _prints_of(found: NDArray[np.void]) -> Numbers:
-    prints: Numbers = _weights_of(found) * _state(found["seqno"], found["kind"], found["flags"])
-    return prints
+        return self._prints.states(self._array(), buckets, wanted_cells)

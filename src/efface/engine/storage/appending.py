@@ -8,7 +8,8 @@ from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.frames import Locators, origin_of, pack_frame
 from efface.engine.storage.index_frames import IndexFrame, most_bytes, pack_index_frame
-from efface.engine.storage.segment import Place, Segment
+from efface.engine.storage.segment import Segment
+from efface.engine.table_rows import Place
 
 SEGMENT_BYTES = 32 << 20
 _MIN_SLOTS, _MAX_SLOTS = 64, 8192

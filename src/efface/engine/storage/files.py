@@ -15,7 +15,8 @@ from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.frames import Locators, unpack_frame
 from efface.engine.storage.layout import SLOT_BYTES, slot_offset
 from efface.engine.storage.manifest import Listing
-from efface.engine.storage.segment import Place, Segment
+from efface.engine.storage.segment import Segment
+from efface.engine.table_rows import Place
 
 
 class SegmentFiles:

@@ -24,7 +24,7 @@ from efface.engine.storage.index_frames import IndexFrame, at_any_byte, blank_li
 from efface.engine.storage.layout import SLOT_FIELDS
 from efface.engine.storage.segment import Segment
 from efface.engine.storage.survey import Survey, heads_in
-from efface.engine.table import PLACE
+from efface.engine.table_rows import PLACE
 
 PARCEL_BYTES = 4 << 20  # of content. Writes wait behind a parcel.
 PARCEL_CHUNKS = 4096

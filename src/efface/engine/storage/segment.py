@@ -13,9 +13,7 @@ from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.frames import Locators, unpack_frame
 from efface.engine.storage.index_frames import unpack_index_frame
 from efface.engine.storage.layout import EMPTY_SLOT, SHREDDED_SLOT, SLOT, SLOT_BYTES, slot_offset
-
-Place = tuple[int, int, int, int, int]
-"""Where an item lies: segment, first slot, slot count, and its frame's offset and length."""
+from efface.engine.table_rows import Place
 
 Range = tuple[int, int]
 

@@ -27,10 +27,11 @@ from efface.engine.storage.loader import Loader, Stored
 from efface.engine.storage.manifest import Listing
 from efface.engine.storage.notes import Notes
 from efface.engine.storage.parcels import Parcel, add_parcel, read_parcels
-from efface.engine.storage.segment import Place, Range, Segment, coalesce
+from efface.engine.storage.segment import Range, Segment, coalesce
 from efface.engine.storage.shredding import DeadPlaces, Shredder, by_segment
 from efface.engine.storage.survey import Survey, origins_of
 from efface.engine.table import Table
+from efface.engine.table_rows import Place
 
 _PAGE_BYTES = 4096
 _FEW = 64  # items, which the loop reads in one step even off a cold disk

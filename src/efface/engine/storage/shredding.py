@@ -10,7 +10,8 @@ from functools import partial
 
 from efface.base.disk import Disk
 from efface.base.tasks import paced
-from efface.engine.storage.segment import Place, Segment
+from efface.engine.storage.segment import Segment
+from efface.engine.table_rows import Place
 
 BySegment = dict[int, list[Place]]
 

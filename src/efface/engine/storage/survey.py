@@ -20,7 +20,7 @@ from efface.engine.storage.frames import origin_of
 from efface.engine.storage.index_frames import IndexFrame, IndexRegion, ListNumbers, Whereabouts
 from efface.engine.storage.layout import SLOT_BYTES, SLOT_FIELDS, Slots, slot_offset
 from efface.engine.storage.segment import Segment
-from efface.engine.table import PLACE
+from efface.engine.table_rows import PLACE
 
 FRAMED_CHUNKS_A_STEP = 16_384
 _BYTES_A_CHUNK = 256  # of an index frame, that take as long to enter as a chunk does
