@@ -492,6 +492,7 @@ class AddToken(Base):
     role: str
     sealed_tenant: bytes | None
     by: str
+    custodian: str = ""  # whose token it is. It does nothing unless there is one of this name
 
 
 class RemoveToken(Base):
@@ -518,6 +519,32 @@ class Note(Base):
 
     id: bytes
     tallies: list[Tally]
+
+
+# Stores outside the cluster
+
+
+class SetCustodian(Base):
+    """Adds, changes or retires a custodian, if the last such command of that name had the id `follows`."""
+
+    since: ClassVar[int] = 4
+    name: str
+    id: bytes  # no position, which would mean nothing in a log that takes the command over from a fork
+    follows: bytes
+    tenants: dict[bytes, bytes]  # as in outside.py. With none it is retired
+    abandons_ms: int  # when the store's rows of the tenants that it loses were given up, or 0 if they are gone
+    by: str
+
+
+class Attested(Base):
+    """A custodian says that its store has no row left of these tasks, or that it has done the sweep that it owes."""
+
+    since: ClassVar[int] = 4
+    custodian: str
+    lost_at: int  # the last loss before the tasks were fetched. After a later one they are offered again
+    tasks: list[tuple[int, bytes, Literal["logical", "physical"]]]  # each one's id and link, and the level
+    sweep_at: int = 0
+    sweep_level: Literal["logical", "physical"] = "logical"
 
 
 # The recovery bundle
@@ -870,6 +897,8 @@ Command = (
     | AddToken
     | RemoveToken
     | Note
+    | SetCustodian
+    | Attested
     | SnapshotCommand
     | ShareBundle
     | ClaimBundle
@@ -888,7 +917,7 @@ Command = (
     | UpgradeCommand
 )
 
-Irrevocable = Erase | RemoveToken | LogSubjects | LogReached  # no restore and no fork may take these back
+Irrevocable = Erase | RemoveToken | LogSubjects | LogReached | SetCustodian  # no restore or fork may take these back
 
 
 class Entry(Struct, array_like=True, frozen=True, omit_defaults=True):
