@@ -1,4 +1,4 @@
-"""Search. Shards that are here and open are searched in shared memory, and the rest on other nodes.
+"""Clients' searches. Shards that are here and open are searched in shared memory, and the rest on other nodes.
 
 Every search, a client's or another node's, waits for its turn in one queue, and passes the gate when that comes. Plain
 ones do so in batches, which enter the index in one call. What a batch leaves is searched singly.
@@ -6,7 +6,6 @@ One that proves long waits its turn for a thread, and passes the gate again then
 """
 
 import asyncio
-from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import compress, groupby
@@ -22,34 +21,29 @@ from efface.base.failures import failure_of
 from efface.base.read_index import ReadIndex
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import Tenant
-from efface.engine.query import Gathered, Query, Statistics, TooLong
-from efface.engine.search import Finished, LocalIndex, SearchView, merged, statistics_wanted
-from efface.gate.gate import Standings, Verdict, carried
-from efface.placement.load import CountSearches, SliceId
+from efface.engine.query import Query, Statistics, TooLong
+from efface.engine.search import LocalIndex, SearchView, merged, statistics_wanted
+from efface.gate.gate import Standings
 from efface.server.cache import ResultCache, hint_of
 from efface.server.cache_custodian import CacheCustodian
 from efface.server.fair_queue import FairQueue
-from efface.server.forwarding import Forwarder, is_plain, pass_on
+from efface.server.forwarding import Forwarder, is_plain
 from efface.server.front import Front
-from efface.server.long_searches import LongSearches
-from efface.server.scatter import GATHER_S, NO_ROOM, Gather, Holding, Scatter, Share
+from efface.server.gathering import NEW_MODEL, Gatherer, Gathering
+from efface.server.local_shards import LAG_POLL_S, LAG_POLLS, LocalShards
+from efface.server.scatter import NO_ROOM, Holding, Scatter, Share
 from efface.server.vectors import check_model, unit
 
-LAG_POLL_S = 0.001
-LAG_POLLS = 25  # then another replica is asked
-GATHER_LAG_POLLS = 1200  # longer than a store's longest step, in which all replicas may be at once
 MOVE_POLLS = 4000
 LONG_PATIENCE_S = 5.0  # of a client's long search, for its turn
 OMISSION_S = 5.0  # for so long after a search has left a shard out, the node is not healthy
 MESSAGE_WORDS = 16  # across nodes a search of more would mostly be made twice, so its first round only counts
 
-_UNCOUNTED = 4096  # searches, before they are added to their slices' counts
 _REPLY = b'{"hits":%b,"partial":false,"cached":false}'
 _PARTIAL = b'{"hits":%b,"partial":true,"cached":false}'
 _REEMBEDDING = b'{"hits":%b,"partial":true,"cached":false,"reembedding":true}'
 _CACHED = b'{"hits":%b,"partial":false,"cached":true}'
 _NOTHING = _REPLY % b"[]"
-_NEW_MODEL = "the tenant's model has changed during this search"
 _TOO_MANY = "too many searches wait for this tenant's replicas"
 _encode = msgspec.msgpack.Encoder().encode
 _answer_of = attrgetter("answer")
@@ -86,17 +80,7 @@ class _Search(msgspec.Struct, gc=False):
 
     def require_same_model(self) -> None:
         if self.query.vector and self.tenant.model_at != self.model_at:
-            raise Unavailable(_NEW_MODEL)
-
-
-class _Gathering(msgspec.Struct, gc=False):
-    """Another node's search."""
-
-    key: bytes
-    call: Gather
-    reply: asyncio.Future[Share]
-    is_plain: bool = False
-    since_s: float = 0.0
+            raise Unavailable(NEW_MODEL)
 
 
 class _Awaited(msgspec.Struct):
@@ -120,18 +104,16 @@ class _Awaited(msgspec.Struct):
 class Searcher:
     def __init__(self, front: Front, index: LocalIndex) -> None:
         self._front, self._index, self._env, self._state = front, index, front.env, front.state
-        self._gate, self._metrics, self._loop = index.gate, front.env.metrics, asyncio.get_running_loop()
+        self._metrics, self._loop = front.env.metrics, asyncio.get_running_loop()
         self._lagging: list[_Search] = []
-        self._holding, self._forwarder = Holding(), Forwarder(self._env.detours, self._gather)
         self._queue = FairQueue[Any](self._take_turn, _refuse, self._env.uptime_s)  # the loop's clock is coarse
-        self._long = LongSearches[Share]()
+        self._local = LocalShards(front, index)
+        self._gatherer = Gatherer(front, index, self._local, self._queue)
+        self._holding, self._forwarder = Holding(), Forwarder(self._env.detours, self._gatherer.take)
         self._omitting: asyncio.TimerHandle | None = None
-        self._searches: defaultdict[SliceId, int] = defaultdict(int)
-        self._searched: list[bytes] = []  # the tenants of further ones, which were of all their shards
         self.cache = ResultCache(index.writes, self._loop.time)
         front.follower.on_command.append(self._on_command)
-        self._env.net.handle(CountSearches, self._count_searches)
-        CacheCustodian(front.follower, self.cache, index, self._long)
+        CacheCustodian(front.follower, self.cache, index, self._local.long)
 
     def search_many(self, searches: Sequence[A], at: ReadIndex, answer: Answers[A]) -> list[A]:
         taken, left, key_of, living = [], [], self._front.tenant_key, self._front.living
@@ -185,13 +167,13 @@ class Searcher:
 
     def _take_turn(self, work: list[Any]) -> None:
         if (first := work[0]).is_plain:
-            if others := [each for each in work if type(each) is _Gathering]:
+            if others := [each for each in work if type(each) is Gathering]:
                 work = [each for each in work if type(each) is _Search]
-                self._gather_together(others)
+                self._gatherer.search_together(others)
             if work:
                 self._search_together(work)
-        elif isinstance(first, _Gathering):
-            self._gather_now(first)
+        elif isinstance(first, Gathering):
+            self._gatherer.search_alone(first)
         else:
             _settle(first, self._begin)
 
@@ -247,9 +229,7 @@ class Searcher:
             found = [b"" if place in recalled else next(rest) for place in range(len(searches))]
         else:
             found = find(searches) if searches else []
-        self._searched += [view.key for view, _ in compress(searches, found)]
-        if len(self._searched) >= _UNCOUNTED:
-            self._tally()
+        self._local.count_whole([view.key for view, _ in compress(searches, found)])
         replies = [hits and _REPLY % hits for hits in found]
         for place in lacking:
             replies[place] = found[place] and _REEMBEDDING % found[place]
@@ -271,7 +251,7 @@ class Searcher:
             if self._front.readers.others_are_quicker(search.shards):  # it may be this node's disk that it waits for
                 self._scatter(search, Share([]))
                 return None
-            own = self._long.run(search.key, partial(self._search_long, search), LONG_PATIENCE_S)
+            own = self._local.long.run(search.key, partial(self._search_long, search), LONG_PATIENCE_S)
             own.add_done_callback(partial(_settle, search, self._after_long))
             return None
 
@@ -292,15 +272,12 @@ class Searcher:
             if reply := self._replies([(view, search.query)], self._search_singly)[0]:
                 return reply
             self._search_widely(search)
-        elif search.polls < LAG_POLLS and self._lags(search.at, tenant, tenant.shards):
+        elif search.polls < LAG_POLLS and self._local.lags(search.at, tenant, tenant.shards):
             self._metrics["efface_gate_waits_total"] += not search.polls
             self._retry_soon(search)
         else:
             self._search_widely(search)
         return None
-
-    def _lags(self, at: ReadIndex, tenant: Tenant, shards: Sequence[int]) -> bool:
-        return any(self._gate.check(at, tenant, shard) is Verdict.LAGGING for shard in shards)
 
     def _retry_soon(self, search: _Search) -> None:
         search.polls += 1
@@ -313,24 +290,13 @@ class Searcher:
         lags, due = dict[bytes, bool](), []
         for search in searches:
             if search.key not in lags:
-                lags[search.key] = self._lags(search.at, search.tenant, search.tenant.shards)
+                lags[search.key] = self._local.lags(search.at, search.tenant, search.tenant.shards)
             if lags[search.key] and search.polls < LAG_POLLS:
                 self._retry_soon(search)
             else:
                 search.is_plain = not search.awaited and is_plain(search.query)
                 due.append(search)
         self._queue.add(due)
-
-    def _tally(self) -> None:
-        for key, count in Counter(self._searched).items():
-            for shard in self._state.tenants[key].shards:
-                self._searches[shard, key] += count
-        self._searched.clear()
-
-    def _count_searches(self, _: CountSearches) -> list[tuple[SliceId, int]]:
-        self._tally()
-        counted, self._searches = self._searches, defaultdict(int)
-        return list(counted.items())
 
     # Shards on several nodes
 
@@ -342,7 +308,7 @@ class Searcher:
         search.is_counting = (
             needs_counts and not (search.has_counted or search.statistics) and not self._fits_on_a_node(search.shards)
         )
-        own = self._share(search.at, search.key, search.tenant, search.shards, search.wide_query, whole=False)
+        own = self._local.share(search.at, search.key, search.tenant, search.shards, search.wide_query, whole=False)
         self._scatter(search, own)
 
     def _fits_on_a_node(self, shards: Sequence[int]) -> bool:
@@ -395,102 +361,14 @@ class Searcher:
             self._omitting.cancel()
         self._omitting = self._loop.call_later(OMISSION_S, notices.clear, "partial_searches")
 
-    def _share(
-        self, at: ReadIndex, key: bytes, tenant: Tenant, shards: Sequence[int], query: Query, whole: bool
-    ) -> Share:
-        if not (view := self._view_of_open(at, key, tenant, shards)):
-            return Share([])
-        here = list(view.shards)
-        if whole and not query.only_count and len(here) == len(shards) and (hits := self._index.search(view, query)):
-            return Share(here, hits=hits)
-        return Share(here, found) if (found := self._index.gather(view, query)) else Share([])
-
-    def _view_of_open(self, at: ReadIndex, key: bytes, tenant: Tenant, shards: Sequence[int]) -> SearchView | None:
-        here = [shard for shard in shards if self._gate.check(at, tenant, shard) is Verdict.OPEN]
-        for shard in here:
-            self._searches[shard, key] += 1
-        return self._index.view(at, key, tenant, here)
-
-    def _gather(self, calls: list[Gather]) -> list[asyncio.Future[Share]]:
-        replies, ready = list[asyncio.Future[Share]](), []
-        for call in calls:
-            needed = max(call.position, *map(self._env.board.flipped, call.shards))
-            if self._state.position < needed or self._lags(
-                carried(call.position), self._state.tenants[call.tenant], call.shards
-            ):
-                replies.append(asyncio.create_task(self._gather_later(call, needed)))
-            else:
-                replies.append(self._loop.create_future())
-                ready.append(_Gathering(call.tenant, call, replies[-1], _is_plain_and_whole(call)))
-        self._queue.add(ready)
-        return replies
-
-    async def _gather_later(self, call: Gather, position: int) -> Share:
-        await self._front.follower.reach(position)
-        await self._outwait_lag(carried(call.position), self._state.tenants[call.tenant], call.shards, GATHER_LAG_POLLS)
-        gathering = _Gathering(call.tenant, call, self._loop.create_future(), _is_plain_and_whole(call))
-        self._queue.add([gathering])
-        return await gathering.reply
-
-    async def _outwait_lag(self, at: ReadIndex, tenant: Tenant, shards: Sequence[int], most_polls: int) -> None:
-        for polls in range(most_polls):
-            if not self._lags(at, tenant, shards):
-                break
-            self._metrics["efface_gate_waits_total"] += not polls
-            await asyncio.sleep(LAG_POLL_S)
-
-    def _gather_together(self, gatherings: list[_Gathering]) -> None:
-        at, standings = carried(max([each.call.position for each in gatherings])), Standings()
-        try:
-            passed = [
-                (each, view)
-                for each in gatherings
-                if not each.reply.done()
-                and not (tenant := self._state.tenants[each.key]).gone
-                and max(tenant.model_at, tenant.flipped_at) <= each.call.position
-                and (view := self._index.view(at, each.key, tenant, each.call.shards, standings))
-            ]
-            found = self._index.search_plain([(view, each.call.query) for each, view in passed]) if passed else []
-            for (each, _), hits in compress(zip(passed, found, strict=True), found):
-                self._searched.append(each.key)
-                each.reply.set_result(Share(each.call.shards, hits=hits))
-        except Exception as error:  # one of them will meet it again, and answer for it
-            failure_of(error, "a batch of searches")
-        if len(self._searched) >= _UNCOUNTED:
-            self._tally()
-        self._queue.add([_Gathering(each.key, each.call, each.reply) for each in gatherings if not each.reply.done()])
-
-    def _gather_now(self, gathering: _Gathering) -> None:
-        if (reply := gathering.reply).done():
-            return
-        at, tenant = carried((call := gathering.call).position), self._state.tenants[gathering.key]
-        try:
-            try:
-                share = _overtaken(call, tenant)
-                reply.set_result(
-                    share or self._to_send(self._share(at, call.tenant, tenant, call.shards, call.query, call.whole))
-                )
-            except TooLong:
-                long = self._long.run(call.tenant, partial(self._gather_long, call), GATHER_S / 2)
-                long.add_done_callback(partial(pass_on, reply))
-                reply.add_done_callback(lambda _: long.cancel())
-        except Exception as error:
-            reply.set_exception(error)
-
-    def _to_send(self, share: Share) -> Share:
-        if not share.shards:
-            raise Unavailable(f"no replica of this tenant on {self._env.node} can answer now")
-        share.require_sendable()
-        return share
-
     # Long searches, each in its turn
 
     async def _search_long(self, search: _Search) -> Share:
-        await self._outwait_lag(search.at, search.tenant, search.shards, LAG_POLLS)
+        await self._local.outwait_lag(search.at, search.tenant, search.shards, LAG_POLLS)
         if search.tenant.gone or search.tenant.flipped_at > search.flipped_at:
             return Share([])
         query, whole = search.wide_query, not search.statistics
-        return await self._long_share(search.at, search.key, search.tenant, search.shards, query, whole)
+        return await self._local.long_share(search.at, search.key, search.tenant, search.shards, query, whole)
 
     def _after_long(self, search: _Search, own: asyncio.Future[Share]) -> None:
         share = own.result()
@@ -499,42 +377,9 @@ class Searcher:
         else:
             self._scatter(search, share)
 
-    async def _gather_long(self, call: Gather) -> Share:
-        at, tenant = carried(call.position), self._state.tenants[call.tenant]
-        await self._outwait_lag(at, tenant, call.shards, LAG_POLLS)
-        if overtaken := _overtaken(call, tenant):
-            return overtaken
-        share = await self._long_share(at, call.tenant, tenant, call.shards, call.query, call.whole)
-        return _overtaken(call, tenant) or self._to_send(share)
-
-    async def _long_share(
-        self, at: ReadIndex, key: bytes, tenant: Tenant, shards: Sequence[int], query: Query, whole: bool
-    ) -> Share:
-        if not (view := self._view_of_open(at, key, tenant, shards)):
-            return Share([])
-        found = await self._index.search_long(
-            view, query, whole and not query.only_count and len(view.shards) == len(shards)
-        )
-        if isinstance(found, Finished):
-            return Share(list(view.shards), hits=found.hits, is_cut=found.is_cut)
-        return Share(list(view.shards), found) if found else Share([])
-
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
         if isinstance(command, c.Erase | c.ChangeModel):
             self.cache.drop(command.tenant)
-
-
-def _is_plain_and_whole(call: Gather) -> bool:
-    return call.whole and is_plain(query := call.query) and not query.only_count and not query.statistics
-
-
-def _overtaken(call: Gather, tenant: Tenant) -> Share | None:
-    """The reply, if the tenant has gone or its records have moved since the call was made."""
-    if tenant.gone:
-        return Share(call.shards, Gathered([], [], False))
-    if call.query.vector and tenant.model_at > call.position:
-        raise Unavailable(_NEW_MODEL)
-    return Share([], flipped_at=tenant.flipped_at) if tenant.flipped_at > call.position else None
 
 
 def _settle(search: _Search, step: Callable[..., bytes | None], *arguments: object) -> None:
@@ -555,7 +400,7 @@ def _answer(searches: list[_Search], replies: Sequence[bytes | Exception]) -> No
         answer(asked, replies[start : (start := start + len(asked))])
 
 
-def _refuse(work: list[_Search | _Gathering]) -> None:
+def _refuse(work: list[_Search | Gathering]) -> None:
     searches, refusal = [], Overloaded(_TOO_MANY)
     for each in work:
         if isinstance(each, _Search):
