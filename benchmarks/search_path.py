@@ -61,9 +61,8 @@ async def send_calls(client_toml: Path, options: argparse.Namespace, start_s: fl
 
     nodes = [nodes[index] for index in options.nodes] if options.nodes else nodes
     pool = (StreamPool if options.stream else Pool)(nodes, [[]] * options.tenants, settle)
-    keepers = pool.keep_connected(
-        max(8, int(options.rate / options.generators * options.in_flight_ms / 1000 / len(nodes)))
-    )
+    each = max(8, int(options.rate / options.generators * options.in_flight_ms / 1000 / len(nodes)))
+    keepers = pool.keep_connected([each] * len(nodes))
     gc.freeze()
     for call in calls:
         while call.due > time.monotonic():

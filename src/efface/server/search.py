@@ -116,11 +116,11 @@ class Searcher:
         CacheCustodian(front.follower, self.cache, index, self._local.long)
 
     def search_many(self, searches: Sequence[A], at: ReadIndex, answer: Answers[A]) -> list[A]:
-        taken, left, key_of, living = [], [], self._front.tenant_key, self._front.living
+        taken, left, key_of, living, new = [], [], self._front.tenant_key, self._front.living, self._new
         for asked in searches:
             if tenant := living(key := key_of(asked.tenant)):
                 try:
-                    taken.append(self._new(key, tenant, self._query(key, tenant, asked.request), at, asked, answer))
+                    taken.append(new(key, tenant, asked.request, at, asked, answer))
                     continue
                 except (Refused, Unavailable):
                     pass
@@ -136,28 +136,35 @@ class Searcher:
                 unit(request.vector)
             return _NOTHING
         asked = _Awaited(reply := self._loop.create_future())
-        self._again(self._new(key, known, self._query(key, known, request), at, asked, asked.answer))
+        self._again(self._new(key, known, request, at, asked, asked.answer))
         return reply.result() if reply.done() else reply
 
     def _new(
-        self, key: bytes, tenant: Tenant, query: Query, at: ReadIndex, asked: Asked | _Awaited, answer: Answers[Any]
+        self,
+        key: bytes,
+        tenant: Tenant,
+        request: s.Search,
+        at: ReadIndex,
+        asked: Asked | _Awaited,
+        answer: Answers[Any],
     ) -> _Search:
-        lacks_vectors = bool(self._state.reembedding) and self._lacks_vectors(key, query)
-        return _Search(key, tenant, query, at, asked, answer, is_plain(query), tenant.model_at, lacks_vectors)
-
-    def _query(self, key: bytes, tenant: Tenant, request: s.Search) -> Query:
-        if (request.model or tenant.model) and request.vector is not None:
-            check_model(request.model, tenant)
-        vector = None if request.vector is None else unit(request.vector, tenant.dim)
-        query = Query(vector, request.text, request.offset + request.k, request.candidates, request.kinds)
-        query.language, query.all_words = tenant.language, request.match == "all"
-        query.with_meta, query.collapse, query.offset = request.with_meta, request.collapse, request.offset
+        if (vector := request.vector) is not None:
+            if request.model or tenant.model:
+                check_model(request.model, tenant)
+            vector = unit(vector, tenant.dim)
+        query = Query(vector, request.text, request.k, request.candidates, request.kinds)
+        if request.text is not None:
+            query.language, query.all_words = tenant.language, request.match == "all"
+        if request.with_meta or request.collapse or request.offset:
+            query.with_meta, query.collapse, query.offset = request.with_meta, request.collapse, request.offset
+            query.k += request.offset
         if narrowing := request.filter:
             names = self._front.names
             names.check_asked(key, narrowing.subject or None, "`filter.subject`")
             query.subject = names.digest(key, "subject", narrowing.subject) if narrowing.subject else None
             query.meta = narrowing.meta or None
-        return query
+        lacks_vectors = vector is not None and key in self._state.reembedding
+        return _Search(key, tenant, query, at, asked, answer, is_plain(query), tenant.model_at, lacks_vectors)
 
     def _lacks_vectors(self, key: bytes, query: Query) -> bool:
         """Whether it compares vectors, and a change of the tenant's model has yet to make all of them again."""

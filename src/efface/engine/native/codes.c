@@ -219,12 +219,12 @@ INLINE void score_with(const char *arena, const Lanes *blocks, size_t count, uin
                        *ahead = arena + (blocks[MIN(b + lead, count - 1)] >> 16);
             const int32_t *fours = (const int32_t *)probe->values;
             Ints sums[4] = {0}, tags = *(const Ints *)block, dots = {0};
-            if (cold && !first) __builtin_prefetch(ahead, 0, 2);
+            if (cold && !first) __builtin_prefetch(ahead);
             for (size_t line = 1; line < lines; line += bits, fours += 8)
 #pragma GCC unroll 8
                 for (size_t i = 0; i < 8; i++) {
                     size_t at = LINE * (line + i / fields), shift = i % fields * bits;
-                    if (cold && !first && !shift) __builtin_prefetch(ahead + at, 0, 2);
+                    if (cold && !first && !shift) __builtin_prefetch(ahead + at);
                     Ints code = *(const Ints *)(block + at);
                     code =
                         SHIFT_LATER ? code & (int32_t)(0x01010101u * top << shift) : code >> shift & 0x01010101 * top;

@@ -54,7 +54,7 @@ INLINE bool is_known(const Known *known, uint32_t row) {
 }
 INLINE uint64_t eight(const void *bytes) { uint64_t value; return memcpy(&value, bytes, 8), value; }
 INLINE void fetch(const char *from, size_t bytes) {
-    FOR(i, bytes / LINE + 1) __builtin_prefetch(from + i * LINE, 0, 2);
+    FOR(i, bytes / LINE + 1) __builtin_prefetch(from + i * LINE);
 }
 
 /* If so, nothing that the reader has loaded until now had been wiped. */

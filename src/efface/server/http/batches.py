@@ -7,7 +7,7 @@ or that the service does not take in a batch, goes on as an ordinary exchange, w
 import asyncio
 import math
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, Protocol
@@ -55,8 +55,8 @@ class Search(Struct, eq=False, gc=False):
 
 
 class Batches:
-    def __init__(self, service: Service, latencies: Histogram) -> None:
-        self._service, self._latencies, self._read_s = service, latencies, 0.0
+    def __init__(self, service: Service, latencies: Histogram, replies: Counter[tuple[str, int]]) -> None:
+        self._service, self._latencies, self._replies, self._read_s = service, latencies, replies, 0.0
         self._arrived: list[Search] = []
         self._cleared: deque[tuple[list[Search], ReadIndex | None]] = deque()  # their round has ended
         self.slow_at_s = -math.inf  # when a search or an erasure last took long
@@ -102,13 +102,14 @@ class Batches:
 
     def _hand_over(self, searches: list[Search], at: ReadIndex) -> list[Search]:
         """Gives the service those that pass, and returns the rest."""
-        service, passed, rest, token, grant = self._service, [], [], None, None
+        service, passed, rest, token, grant, allowed = self._service, [], [], None, None, None
         for search in searches:
             match = search.match
             try:
                 if search.token != token:
                     grant, token = service.grant(search.token), search.token
-                SEARCH.authorize(grant, match.tenant)
+                if not allowed or grant is not allowed or allowed.tenant is not None:
+                    allowed = SEARCH.authorize(grant, match.tenant)
                 if not search.abandoned:
                     search.tenant, search.request = match.tenant, match.decode(search.body, search.vector)
                     passed.append(search)
@@ -133,7 +134,9 @@ class Batches:
             if not is_sent:
                 search.asker.single(search).settle(reply)
         self._latencies.note(times_s)
-        if times_s and times_s[0] > SLOW_S:
-            self.slow_at_s = now_s
+        if times_s:
+            self._replies[SEARCH.name, 200] += len(times_s)
+            if times_s[0] > SLOW_S:
+                self.slow_at_s = now_s
         while self.unflushed:
             self.unflushed.pop()()

@@ -19,7 +19,6 @@ _TOO_SLOW = failure(408, "too_slow", "the request did not arrive in time")
 _HELD_OVERHEAD_BYTES = 1024  # the objects of a request that waits for its turn
 _NOTHING = memoryview(b"")
 _FRAMED = b"%b%bContent-Length: %d\r\n\r\n%b"
-_FOUND, _REFUSED = (SEARCH.name, 200), (SEARCH.name, OVERLOADED.status)
 
 
 class Connection(Peer):
@@ -78,14 +77,15 @@ class Connection(Peer):
     def answer(self, search: Search, reply: bytes | None) -> bool:
         """Ends the search that has no exchange, unless more is to be done than to send a small reply or a refusal."""
         server_state, running = self._server_state, self._running
-        head, body, outcome = (OK[JSON], reply, _FOUND) if reply else (OVERLOADED.head, OVERLOADED.body, _REFUSED)
+        head, body = (OK[JSON], reply) if reply else (OVERLOADED.head, OVERLOADED.body)
         is_alone = len(running) == 1 and not (self._held or self._intake.ended or self._intake.owes_continue)
         if not is_alone or self._hand_over or len(body) > server_state.capacity.small_reply_bytes:
             return False
         running.clear()
         self._search = None
         server_state.ordinary.requests += 1
-        server_state.replies[outcome] += 1
+        if not reply:
+            server_state.replies[SEARCH.name, OVERLOADED.status] += 1
         self._active_s = server_state.now_s
         self._transport.write(_FRAMED % (head, b"", len(body), body))
         return True

@@ -60,7 +60,6 @@ class ServerState:
     def __init__(self, service: Service, router: Router, capacity: Capacity) -> None:
         self.service, self.router, self.capacity = service, router, capacity
         self.latencies = {route: Histogram() for route in HISTOGRAMS}
-        self.batches = Batches(service, self.latencies[SEARCH.name])
         self.ordinary = Allowance(capacity.requests, capacity.body_bytes)
         self.urgent = Allowance(capacity.urgent_requests, capacity.urgent_body_bytes)
         self.line = Line(capacity.requests // 8)
@@ -69,6 +68,7 @@ class ServerState:
         self.hurried = 0  # the searches with that flag, since the sockets were last read
         self.known_heads: dict[bytes, tuple[Match, bytes, int]] = {}  # with each one's token and body size
         self.replies: Counter[tuple[str, int]] = Counter()  # by route name and status
+        self.batches = Batches(service, self.latencies[SEARCH.name], self.replies)
         self.tasks: set[asyncio.Task[None]] = set()
         self.now_s = 0.0  # a coarse clock
         self.draining = False

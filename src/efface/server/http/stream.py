@@ -27,7 +27,6 @@ NO_UPGRADE = failure(
 )
 _LONG_VECTOR = failure(400, "invalid_request", f"a vector has at most {limits.DIMENSIONS} dimensions")
 _GO_AWAY = wire.REPLY.pack(0, wire.GO_AWAY, 0)
-_FOUND = SEARCH.name, 200
 _HEADER_BYTES, _unpack, _pack = wire.SEARCH.size, wire.SEARCH.unpack_from, wire.REPLY.pack
 
 
@@ -96,7 +95,6 @@ class Stream(Peer):
         self._end(search)
         server_state.ordinary.requests += 1
         if reply:
-            server_state.replies[_FOUND] += 1
             self._found_s = server_state.now_s
             self._made += _pack(search.number, 200, len(reply)), reply
         else:
