@@ -7,33 +7,34 @@ from efface.cluster.control.holders import Doubt, Event, Holder, Role
 from efface.cluster.control.model import Shard
 from efface.cluster.control.state import ClusterState
 
-LETTERS = dict(zip(Role, "-FJST", strict=True))
+LETTERS = dict(zip(Role, "-FLJST", strict=True))
 EVERY_DOUBT = Doubt.LACKING | Doubt.UNMERGED
 
 # The role after the event, for each role before it. The other events change no role.
 ROLES = {
-    None: "-FJST",
-    Event.JOIN: "JJJJJ",
-    Event.TRUST: "TTTTT",
-    Event.DISTRUST: "-FJSS",
-    Event.POOL: "SSSSS",
-    Event.DROP: "-FFFF",
-    Event.RELEASE: "--JST",
+    None: "-FLJST",
+    Event.JOIN: "JJJJJJ",
+    Event.SET_ASIDE: "LLLLLL",
+    Event.TRUST: "TTTTTT",
+    Event.DISTRUST: "-FLJSS",
+    Event.POOL: "SSSSSS",
+    Event.DROP: "-FFFFF",
+    Event.RELEASE: "--LJST",
 }
 # The doubts that an event raises or ends, and the roles in which it does so.
 RAISES = {
-    Event.START_EMPTY: (Doubt.EMPTIED, "FJST"),
-    Event.START_OLD: (Doubt.OUTDATED, "FJST"),
-    Event.OUTDATE_LOST_DISK: (Doubt.OUTDATED, "-FJS"),
-    Event.FIND_DAMAGE: (Doubt.INCOMPLETE, "-FJST"),
-    Event.OWE_MERGE: (Doubt.UNMERGED, "FJST"),
+    Event.START_EMPTY: (Doubt.EMPTIED, "FLJST"),
+    Event.START_OLD: (Doubt.OUTDATED, "FLJST"),
+    Event.OUTDATE_LOST_DISK: (Doubt.OUTDATED, "-FLJS"),
+    Event.FIND_DAMAGE: (Doubt.INCOMPLETE, "-FLJST"),
+    Event.OWE_MERGE: (Doubt.UNMERGED, "FLJST"),
 }
 ENDS = {
-    Event.START_ON_LOST_DISK: (Doubt.EMPTIED | Doubt.OUTDATED, "-FJST"),
-    Event.FIND_WHOLE: (Doubt.INCOMPLETE, "-FJST"),
+    Event.START_ON_LOST_DISK: (Doubt.EMPTIED | Doubt.OUTDATED, "-FLJST"),
+    Event.FIND_WHOLE: (Doubt.INCOMPLETE, "-FLJST"),
     Event.FILL: (Doubt.LACKING, "T"),
-    Event.MERGE: (Doubt.UNMERGED, "-FJST"),
-    Event.RELOAD: (EVERY_DOUBT, "-FJST"),
+    Event.MERGE: (Doubt.UNMERGED, "-FLJST"),
+    Event.RELOAD: (EVERY_DOUBT, "-FLJST"),
 }
 
 

@@ -13,6 +13,7 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.holders import Role
 from efface.cluster.control.local_log import Tombstones
 from efface.erasure import calls
 from efface.erasure.driver import sign
@@ -94,7 +95,7 @@ class NodeCustodian:
                 if (
                     signed < batches[-1].position
                     and shard not in self._busy
-                    and me in self._state.shards[shard].trusted
+                    and self._state.shards[shard].holder(me).role in (Role.TRUSTED, Role.LEARNER)
                 ):
                     due += [(shard, batch) for batch in batches if batch.position > signed]
         owed: dict[int, list[Batch]] = {}

@@ -18,7 +18,7 @@ from efface.erasure.forgetting import forget_erased_people
 from efface.erasure.preparation import Preparation
 from efface.erasure.reached import ReachedRecords
 from efface.proof.custody import Clean, Debt, Leftovers, verdict
-from efface.shard.replica import Replica
+from efface.shard.replica import Replica, Tenure
 from efface.shard.store import Store
 
 AUDIT_BYTES_PER_S = 4 << 20
@@ -27,7 +27,7 @@ SHORT_VERIFICATION_S = 0.5
 
 
 class _Mark(NamedTuple):
-    term: int
+    tenure: Tenure
     slices: dict[bytes, Mark]
     gone: set[bytes]  # the tenants that had been erased whole
 
@@ -71,16 +71,16 @@ class ReplicaCustodian:
             self._stages["verifying"] = debt.position
             await attempt(self._store.follower.propose(*commands))
 
-    def _replica(self, shard: int, term: int | None = None) -> Replica:
-        """Only a replica in sync knows every subject of every record, so only it can vouch for an erasure.
+    def _replica(self, shard: int, tenure: Tenure | None = None) -> Replica:
+        """Only a replica that has caught up knows every subject of every record, and so can vouch for an erasure.
 
-        And only there is an artifact without its source an orphan. `term` is the one in which a verification began.
+        And only there is an artifact without its source an orphan. `tenure` is the one in which a verification began.
         """
         replica = self._store.replicas[shard]
         replica.require_open()
         if not replica.phase.may_sign:
             raise Unavailable(f"shard {shard} is catching up")
-        if term not in (None, replica.shard.term):
+        if tenure not in (None, replica.tenure):
             raise Unavailable(f"shard {shard} changed while it was verified")
         return replica
 
@@ -89,7 +89,7 @@ class ReplicaCustodian:
         await self._preparation.prepare(debt)
         replica, tenants = self._replica(debt.shard), self._state.tenants
         slices = {tenant: mark(slice_) for tenant in debt.erasures if (slice_ := replica.find(tenant))}
-        return _Mark(replica.shard.term, slices, {tenant for tenant in debt.erasures if tenants[tenant].gone})
+        return _Mark(replica.tenure, slices, {tenant for tenant in debt.erasures if tenants[tenant].gone})
 
     async def purge(self, debt: Debt) -> None:
         replica = self._replica(debt.shard)
@@ -121,9 +121,9 @@ class ReplicaCustodian:
             else:
                 found = find_remains(replica.context, debt.shard, tenant)
             if any(found.values()):
-                await self._repair(self._replica(debt.shard, mark.term), tenant, found)
+                await self._repair(self._replica(debt.shard, mark.tenure), tenant, found)
                 return found
-        self._replica(debt.shard, mark.term)
+        self._replica(debt.shard, mark.tenure)
         return {}
 
     async def _repair(self, replica: Replica, tenant: bytes, found: dict[str, int]) -> None:
@@ -142,7 +142,7 @@ class ReplicaCustodian:
         while True:
             await asyncio.sleep(self._env.settings.audit_pause_s)
             for replica, slice_ in self._store.slices():
-                if replica.phase.may_sign and not slice_.closed and not slice_.catalog.hidden:
+                if replica.phase.may_witness and not slice_.closed and not slice_.catalog.hidden:
                     await attempt(self._env.pace.run(self._audit(replica, slice_)))
                     self._env.metrics["efface_audited_slices_total"] += 1
             self._env.metrics["efface_audit_passes_total"] += 1
@@ -151,12 +151,12 @@ class ReplicaCustodian:
         async with slice_.upkeep:
             if slice_.catalog.hidden:  # its erasure's purge comes first
                 return
-            term, before = self._replica(replica.number).shard.term, mark(slice_)
+            tenure, before = self._replica(replica.number).tenure, mark(slice_)
             await purge_locked(slice_)
             pace = max(AUDIT_BYTES_PER_S, slice_.nbytes / AUDIT_SLICE_S)
             found = await find_leftovers(before, b"", pace)
         if found:
-            self._replica(replica.number, term)
+            self._replica(replica.number, tenure)
             report(self._env, replica.number, Leftovers(found))
             await self._repair(replica, slice_.tenant, found)
 

@@ -16,6 +16,7 @@ class PrepareFor(Call[int]):
 
     position: int
     debt: Debt
+    signer: str
 
 
 class Preparation:
@@ -25,19 +26,19 @@ class Preparation:
 
     async def prepare(self, debt: Debt) -> None:
         try:
-            await self._ask_primary(debt)
+            await self._ask_primary(debt, self._env.node)
         except Unavailable:
             shard, env = self._state.shards[debt.shard], self._env
             if not (others := [node for node in shard.trusted if node not in (env.node, shard.primary)]):
                 raise
-            call = PrepareFor(self._state.position, debt)
+            call = PrepareFor(self._state.position, debt, env.node)
             await self._follower.reach(await env.net.call(env.store_of(others[0], debt.shard), call, PRIMARY_S))
 
     async def _prepare_for(self, call: PrepareFor) -> int:
         await self._follower.reach(call.position)
-        await self._ask_primary(call.debt)
+        await self._ask_primary(call.debt, call.signer)
         return self._state.position
 
-    async def _ask_primary(self, debt: Debt) -> None:
-        await flush(self._follower, debt.shard)
+    async def _ask_primary(self, debt: Debt, signer: str) -> None:
+        await flush(self._follower, debt.shard, signer)
         await ask_primary(self._follower, debt.shard, LogReached, b"", debt.position, debt.erasures)

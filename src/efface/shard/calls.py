@@ -224,6 +224,8 @@ class LogReached(ToPrimary[None]):
 class Flush(ToPrimary[int]):
     """Returns the primary's position, once every member has all that was admitted before the call's. Any tenant."""
 
+    signer: str  # the call fails unless this member has been compared in this term, and has been a member since
+
 
 # To any replica that may answer
 

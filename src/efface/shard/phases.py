@@ -23,6 +23,7 @@ class Phase(Enum):
     LOADING = auto()
     FAILED = auto()
     CATCHING_UP = auto()  # the log does not trust it, or its records may lack subjects (regaining.py)
+    TRAILING = auto()  # it is a learner, and gets the changes after they are acknowledged
     COMPARING = auto()  # the log trusts it, but only its peers can tell whether its disk is an old copy
     SETTLING = auto()  # it has every acknowledged write, and perhaps others that a trusted replica lacks
     SERVING = auto()
@@ -43,13 +44,15 @@ class Phase(Enum):
 
     @property
     def may_sign(self) -> bool:
-        """A purge begins with a flush by the primary, which ends only when every trusted replica has been compared."""
-        return self in (Phase.COMPARING, Phase.SETTLING, Phase.SERVING)
+        """A purge begins with a flush, which ends only once the primary knows this replica to hold all that it does."""
+        return self in (Phase.TRAILING, Phase.COMPARING, Phase.SETTLING, Phase.SERVING)
 
 
 def phase_of(files: Files, role: Role, *, has_subjects: bool, is_compared: bool, is_caught_up: bool) -> Phase:
     if files is not Files.OPEN:
         return Phase.FAILED if files is Files.FAILED else Phase.LOADING
+    if role is Role.LEARNER and has_subjects:
+        return Phase.TRAILING
     if role is not Role.TRUSTED or not has_subjects:
         return Phase.CATCHING_UP
     if not is_compared:

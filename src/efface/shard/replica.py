@@ -33,6 +33,8 @@ log = logging.getLogger(__name__)
 
 FAILED_DISK_PAUSE_S = 2.0
 
+Tenure = tuple[int, int]
+
 
 class Replica:
     """While it is open, it holds nothing that a tombstone which its process has applied covers, except as dead.
@@ -87,6 +89,12 @@ class Replica:
             is_compared=self.is_compared,
             is_caught_up=self._is_caught_up,
         )
+
+    @property
+    def tenure(self) -> Tenure:
+        """While this stays the same, the replica has missed none of its primary's changes."""
+        shard = self.shard
+        return shard.term, shard.epoch if self.env.node in shard.learners else 0
 
     @property
     def is_compared(self) -> bool:

@@ -88,12 +88,12 @@ async def ask_primary(
             on_retry()
 
 
-async def flush(follower: StateFollower, shard: int) -> None:
-    """Afterwards a replica in sync knows all that the erasures so far reach.
+async def flush(follower: StateFollower, shard: int, signer: str) -> None:
+    """Afterwards the signer's replica knows all that the erasures so far reach.
 
     A write that the primary admitted just before a tombstone may give an old record the erased subject.
     """
-    await follower.reach(await ask_primary(follower, shard, Flush, b""))
+    await follower.reach(await ask_primary(follower, shard, Flush, b"", signer))
 
 
 async def settle_links(follower: StateFollower, tenant: bytes, records: Iterable[bytes] | None = None) -> None:

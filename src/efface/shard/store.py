@@ -10,7 +10,7 @@ from efface.base.digests import unpack
 from efface.base.errors import Unavailable
 from efface.base.probation import Probation
 from efface.base.room import Room
-from efface.base.tasks import Signal, together
+from efface.base.tasks import Signal, every, together
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
 from efface.cluster.control.debts import debt_of
@@ -31,6 +31,7 @@ from efface.shard.regaining import regain_subjects
 from efface.shard.renewing import Renewing
 from efface.shard.replica import Replica
 from efface.shard.replication import peer_repair, startup_comparison, succession
+from efface.shard.replication.lookout import MEET_S, Lookout
 from efface.shard.replication.primary import WRITABLE_S, Primary
 from efface.shard.replication.steering import heirs
 from efface.shard.routing import moved
@@ -66,7 +67,7 @@ class Store:
         self._roles_changed = Signal()
         self._published: dict[int, Shard] = {}
         self._probations: dict[int, dict[str, Probation]] = {number: {} for number in numbers}
-        self._announcer = Announcer(env, self.state)
+        self._announcer, self._lookout = Announcer(env, self.state), Lookout(env)
         follower.on_command.append(self._apply)
         follower.on_entry.append(self._publish)
         flipped_at = max((tenant.flipped_at for tenant in self.state.tenants.values()), default=0)
@@ -95,7 +96,7 @@ class Store:
         self.as_primary(calls.WriteRecords, once_bundled(records.write_records))
         self.as_primary(calls.FindSources, subjects.find_sources)
         self.as_primary(markers.ReleaseSources, markers.release_sources)
-        self.as_primary(calls.Flush, records.flush)
+        self.as_primary(calls.Flush, Primary.flush)
         self.as_primary(calls.Describe, describing.describe)
         self.as_primary(calls.WriteArtifacts, once_bundled(artifacts.write_artifacts))
         self.as_primary(calls.SettleLinks, linking.settle_links)
@@ -113,7 +114,7 @@ class Store:
         self.as_reader(calls.ListReached, previews.list_reached, lambda _: [])
         replicas = self.replicas.values()
         work = (self._live, startup_comparison.skip_if_alone, regain_subjects)
-        chores = self._hiding.run(), self._renewing.run(), self._intake.run()
+        chores = self._hiding.run(), self._renewing.run(), self._intake.run(), every(MEET_S, self._meet_peers)
         await together(*chores, *(do(replica) for do in work for replica in replicas))
 
     def slices(self) -> list[tuple[Replica, Slice]]:
@@ -183,12 +184,16 @@ class Store:
             elif replica.open and replica.shard.primary == me:
                 await self._lead(replica)
             elif replica.open and me in heirs(replica.shard):
-                await succession.stand_by(replica)
+                await succession.stand_by(replica, self._lookout)
             else:
                 await replica.changed.wait(60)
 
+    async def _meet_peers(self) -> None:
+        shards = (replica.shard for replica in self.replicas.values())
+        self._lookout.meet(node for shard in shards if self.env.node in shard.members for node in shard.members)
+
     async def _lead(self, replica: Replica) -> None:
-        primary = Primary(replica, self._announcer, self._probations[replica.number])
+        primary = Primary(replica, self._announcer, self._lookout, self._probations[replica.number])
         async with asyncio.TaskGroup() as group:
             work = primary.run(pending.finish_all), *(duty(primary) for duty in self.duties)
             tasks = list(map(group.create_task, work))

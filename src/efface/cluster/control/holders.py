@@ -1,9 +1,10 @@
 """What the control log knows of one node's replica of one shard, and the one table by which that changes.
 
-    NONE -> JOINING -> TRUSTED <-> SUSPECT          the members
-              ^  |        |          |
-              |  v        v          v
-              +----- FORMER <--------+ -> NONE      a custodian until its copy is destroyed
+    NONE -> JOINING -> TRUSTED <-> SUSPECT      a write waits for each of these members
+               ^          |
+               +------ LEARNER                  any member becomes one while its node is slow
+               |          |
+               +------- FORMER -> NONE          any member becomes one when it is dropped, until its copy is destroyed
 
 The replica's own view, from which it decides whether it may answer or sign, is in shard/phases.py.
 """
@@ -21,13 +22,15 @@ NO_DISK = -SAME_HISTORY  # a stamp that no disk matches
 class Role(StrEnum):
     NONE = auto()  # it has no copy
     FORMER = auto()  # it gets no changes, and may still have a copy
+    LEARNER = auto()  # it gets every change, but no write waits for it
     JOINING = auto()  # it syncs each new write before that is acknowledged, and may lack older ones
     SUSPECT = auto()  # it had every acknowledged write and may have lost some, so it neither answers nor signs
     TRUSTED = auto()  # it has every acknowledged write
 
 
 IN_SYNC = frozenset({Role.TRUSTED, Role.SUSPECT})
-MEMBERS = IN_SYNC | {Role.JOINING}
+WRITERS = IN_SYNC | {Role.JOINING}
+MEMBERS = WRITERS | {Role.LEARNER}
 CUSTODIANS = MEMBERS | {Role.FORMER}
 _ANY = frozenset(Role)
 
@@ -45,6 +48,7 @@ class Doubt(IntFlag):
 
 class Event(Enum):
     JOIN = auto()
+    SET_ASIDE = auto()
     TRUST = auto()
     DISTRUST = auto()
     POOL = auto()  # it is among those that are merged to make the shard whole
@@ -73,6 +77,7 @@ class Transition(NamedTuple):
 
 TRANSITIONS = {
     Event.JOIN: Transition(_ANY, Role.JOINING),
+    Event.SET_ASIDE: Transition(_ANY, Role.LEARNER),
     Event.TRUST: Transition(_ANY, Role.TRUSTED),
     Event.DISTRUST: Transition(frozenset({Role.TRUSTED}), Role.SUSPECT),
     Event.POOL: Transition(_ANY, Role.SUSPECT),

@@ -10,9 +10,11 @@ from msgspec.structs import replace
 
 from efface.base.config.settings import Member
 from efface.base.spellings import SubjectMatch
-from efface.cluster.control.holders import IN_SYNC, MEMBERS, NO_HOLDER, Doubt, Event, Holder, Role
+from efface.cluster.control.holders import IN_SYNC, MEMBERS, NO_HOLDER, WRITERS, Doubt, Event, Holder, Role
 
 SLOTS = 1 << 16
+
+Nodes = tuple[str, ...]
 
 
 def slot_of(key: bytes) -> int:
@@ -99,7 +101,17 @@ class Shard(Struct, frozen=True, dict=True):
 
     @cached_property
     def joining(self) -> tuple[str, ...]:
+        """With the learners."""
         return self._members_as(MEMBERS - IN_SYNC)
+
+    @cached_property
+    def learners(self) -> tuple[str, ...]:
+        return self._members_as({Role.LEARNER})
+
+    @cached_property
+    def writers(self) -> tuple[str, ...]:
+        """A write is acknowledged once all of these have synced it."""
+        return self._members_as(WRITERS)
 
     @cached_property
     def holders(self) -> tuple[str, ...]:
@@ -130,17 +142,18 @@ class Shard(Struct, frozen=True, dict=True):
         return replace(self, replicas=replicas)
 
     def configured(
-        self, term: int, primary: str, in_sync: tuple[str, ...], joining: tuple[str, ...], suspect: tuple[str, ...]
+        self, term: int, primary: str, in_sync: Nodes, joining: Nodes, suspect: Nodes, learners: Nodes = ()
     ) -> "Shard":
         """In the next epoch. This is the one way in which the members change."""
         events = dict.fromkeys(self.members, Event.DROP)
         events |= {node: Event.POOL if node in suspect else Event.TRUST for node in in_sync}
-        events |= dict.fromkeys(joining, Event.JOIN)
+        events |= {node: Event.SET_ASIDE if node in learners else Event.JOIN for node in joining}
         shard = self.with_holders({node: self.holder(node).after(event) for node, event in events.items()})
         return replace(shard, epoch=self.epoch + 1, term=term, primary=primary, members=in_sync + joining)
 
     def dropping(self, node: str, term: int, primary: str) -> "Shard":
-        return self.configured(term, primary, without(self.in_sync, node), without(self.joining, node), self.suspect)
+        in_sync, joining = without(self.in_sync, node), without(self.joining, node)
+        return self.configured(term, primary, in_sync, joining, self.suspect, self.learners)
 
     def begun_again(self, term: int, nodes: tuple[str, ...], wanted: tuple[str, ...]) -> "Shard":
         """With these members, none of them trusted, so that the first merges them all."""

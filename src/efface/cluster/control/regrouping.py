@@ -24,7 +24,7 @@ def note_members(state: "ClusterState", number: int, before: Shard) -> None:
     if len(shard.trusted) >= DISKS or state.min_disks < DISKS or state.version < SINCE:
         write_sets.pop(number, None)
     elif number in write_sets or len(before.trusted) >= DISKS:
-        sets, members = write_sets.setdefault(number, [before.trusted]), tuple(sorted(shard.members))
+        sets, members = write_sets.setdefault(number, [before.trusted]), tuple(sorted(shard.writers))
         if len(members) >= DISKS and members not in sets:
             sets.append(members)
 

@@ -393,7 +393,8 @@ class ClusterState(Keyring, Struct):
         shard, members = self.shards[command.shard], command.in_sync + command.joining
         if shard.epoch == command.epoch and all(map(self.usable, members)):
             term = shard.term if command.primary == shard.primary else self.next_term()
-            changed = shard.configured(term, command.primary, command.in_sync, command.joining, command.suspect)
+            roles = command.in_sync, command.joining, command.suspect, command.learners
+            changed = shard.configured(term, command.primary, *roles)
             self.shards[command.shard] = replace(changed, nbytes=command.nbytes or shard.nbytes)
             regrouping.note_members(self, command.shard, shard)
             self.note(command.shard, Event.FILL, changed.trusted)
@@ -461,7 +462,7 @@ class ClusterState(Keyring, Struct):
                 in_sync, joiners, suspect = (
                     without(some, name) for some in (shard.in_sync, shard.joining, shard.suspect)
                 )
-                self._configure(c.Configure(number, shard.epoch, primary, in_sync, joiners, suspect))
+                self._configure(c.Configure(number, shard.epoch, primary, in_sync, joiners, suspect, shard.learners))
 
     def _remove_token(self, command: c.RemoveToken) -> None:
         named = (token_hash for token_hash, token in self.tokens.items() if token.id == command.id)

@@ -1,4 +1,4 @@
-"""One term of a shard's primary: it numbers writes, and acknowledges them once every member has synced them.
+"""One term of a shard's primary: it numbers writes, and acknowledges them once its members have synced them.
 
 It starts by merging from the trusted members, since any of them may hold a write that it lacks, and takes no write
 until they are reconciled. A deposed primary cannot commit: its successor was a member, and refuses the old term.
@@ -32,6 +32,7 @@ from efface.shard import calls
 from efface.shard.replica import Replica
 from efface.shard.replication import late_merge, recruiting
 from efface.shard.replication.follower import TICK_S, Follower
+from efface.shard.replication.lookout import Lookout
 from efface.shard.replication.steering import heirs, steer
 from efface.shard.replication.turns import Publishing, Turns
 from efface.shard.spread.strays import retired, strays
@@ -52,21 +53,24 @@ class Primary:
 
     - It takes a write only while it has every write that was ever acknowledged, and each trusted member has just that.
     - Seqnos, record numbers and versions start from its term, so none that an earlier primary gave out comes again.
-    - `committed` returns only when every member has synced all that was put before it and shows it, and every later
-      round will learn who those members are.
+    - `committed` returns only when every member but the learners has synced all that was put before it and shows it,
+      and every later round will learn who those members are.
     - No member shows a new record before it is committed (engine/unconfirmed.py).
     - Each member gets its changes in the order in which they were put.
     """
 
-    def __init__(self, replica: Replica, announcer: Announcer, probations: dict[str, Probation]) -> None:
+    def __init__(
+        self, replica: Replica, announcer: Announcer, lookout: Lookout, probations: dict[str, Probation]
+    ) -> None:
         self.replica, self.env, self.state, self.follower = replica, replica.env, replica.state, replica.follower
         self.term = replica.shard.term
         self.on_job: Callable[[Slice, bytes], None] | None = None
         self.turns = Turns(lambda: self._uncommitted_bytes < WINDOW_BYTES or not self.current)
         self.publishing = Publishing()
         self.finishing: dict[bytes, asyncio.Event] = {}  # by record, while a write's second half is being stored
-        self._announcer, self._probations = announcer, probations
+        self._announcer, self._lookout, self._probations = announcer, lookout, probations
         self._links: dict[str, tuple[Follower, asyncio.Task[None]]] = {}
+        self._awaited: list[Follower] = []  # all but the learners
         self._link_count = 0
         self._epoch, self._configured_at = -1, 0
         self._read_index = carried(0)  # no call yet: built-in workers hand out nothing, and their results meet the door
@@ -132,7 +136,9 @@ class Primary:
         if shard.epoch == self._epoch or not self.current:
             return
         self._epoch, self._configured_at = shard.epoch, self.state.position
-        for node in [node for node in self._links if node not in shard.members]:
+        # A merge that is under way must not go on once writes have begun without its member.
+        restarted = [link.node for link in self._awaited if link.node in shard.learners and not link.reconciled]
+        for node in [node for node in self._links if node not in shard.members or node in restarted]:
             self._links.pop(node)[1].cancel()
         for node in shard.members:
             if node != self.env.node and node not in self._links:
@@ -147,6 +153,7 @@ class Primary:
                         together(link.stream(), self._reconcile(link), self._confirm(link.confirm))
                     ),
                 )
+        self._awaited = [link for node, (link, _) in self._links.items() if node in shard.writers]
         self._advance()
 
     async def _become_whole(self, finish_writes: Callable[["Primary"], Awaitable[None]]) -> None:
@@ -351,7 +358,7 @@ class Primary:
             self._whole
             and self.replica.phase.may_write
             and shard.epoch == self._epoch
-            and len(shard.members) >= self.state.min_disks
+            and len(shard.writers) >= self.state.min_disks
             and all(self._links[node][0].reconciled for node in self._others(shard.trusted))
         )
 
@@ -465,8 +472,8 @@ class Primary:
 
     def _advance(self) -> None:
         shard = self.replica.shard
-        if self.current and shard.epoch == self._epoch and len(shard.members) >= self.state.min_disks:
-            self._committed = min([self._synced, *(link.synced for link, _ in self._links.values())])
+        if self.current and shard.epoch == self._epoch and len(shard.writers) >= self.state.min_disks:
+            self._committed = max(self._committed, min([self._synced, *(link.synced for link in self._awaited)]))
             while self._uncommitted and self._uncommitted[0][2] <= self._committed:
                 self._uncommitted_bytes -= self._uncommitted.popleft()[1]
             while self._new and self._new[0][1] <= self._committed:
@@ -498,12 +505,16 @@ class Primary:
         waiting = (change for change, _, _ in self._uncommitted if change.tenant == tenant)
         return all(item.head.seqno != seqno for change in waiting for item in change.items)
 
+    @property
+    def _last_new(self) -> int:
+        return self._new[-1][0] if self._new else self._confirmable
+
     async def committed(self) -> None:
-        """Returns once all that has been put is on every member's disk, and shown there."""
-        ticket, new = self._ticket, self._new[-1][0] if self._new else self._confirmable
+        """Returns once all that has been put is on the disk of every member but the learners, and shown there."""
+        ticket, new = self._ticket, self._last_new
 
         def is_done() -> bool:
-            shown = min([self._shown, *(link.confirmed for link, _ in self._links.values())])
+            shown = min([self._shown, *(link.confirmed for link in self._awaited)])
             return self._committed >= ticket and shown >= new
 
         problem = f"the replicas of shard {self.replica.number} did not confirm in time"
@@ -515,6 +526,22 @@ class Primary:
         # A replica that was left out must stop answering, and its next freshness round tells it so.
         await self._announcer.announce(self._configured_at)
         await self.follower.published(self._configured_at)  # or a rebuilt control store might revoke these members
+
+    async def flush(self, call: calls.Flush) -> int:
+        """Before a purge. It waits for the learners too, since their queues here may hold what is to be purged."""
+        await self.writable()
+        ticket, new, signer = self._ticket, self._last_new, call.signer
+        await self.committed()
+
+        def is_done() -> bool:
+            links = (link for link, _ in self._links.values())
+            has_all = signer == self.env.node or (signer in self._links and self._links[signer][0].reconciled)
+            return has_all and all(link.synced >= ticket and link.confirmed >= new for link in links)
+
+        problem = f"a learner of shard {self.replica.number} has yet to catch up"
+        await self._progress.until(lambda: is_done() or not self.current, COMMIT_S, problem)
+        self.check()
+        return self.state.position
 
     async def _outdate_lost_disks(self) -> None:
         """A write has counted on the disks that took their place, so none may come back and pass for whole."""

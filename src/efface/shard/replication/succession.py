@@ -10,6 +10,7 @@ from efface.shard import calls
 from efface.shard.replica import Replica
 from efface.shard.replication import recruiting
 from efface.shard.replication.follower import SILENT_S, TICK_S
+from efface.shard.replication.lookout import Lookout
 from efface.shard.replication.steering import heirs, steer
 
 HEIR_DELAY_S = 0.75
@@ -20,7 +21,7 @@ class IsFollowed(calls.ToShard[bool]):
     """Asks a primary whether another member still answers it."""
 
 
-async def stand_by(replica: Replica) -> None:
+async def stand_by(replica: Replica, lookout: Lookout) -> None:
     """Until the shard's members change, or the replica closes."""
     async with asyncio.TaskGroup() as group:
         looking = group.create_task(_relieve_if_slow(replica))
