@@ -47,7 +47,7 @@ async def measure(root: Path, workload: Workload) -> None:
     for tenant, slice_ in enumerate(slices):
         rig.erased, before = {person for its, person in erased if its == tenant}, mark(slice_)
         with timing("judge summaries"):
-            await coming_back(slice_, set(slice_.lost_artifacts))
+            await coming_back(slice_, set(slice_.lost_artifacts), lambda keys: asyncio.sleep(0, keys))
         with timing("stubs"):
             await _write_stubs(slice_, rig.erased)
         with timing("overwrite"):

@@ -27,7 +27,15 @@ in the step of the tombstone, so that would cost each erasure a call from every 
 it is acknowledged (`shard/spread/deletions.py`), as a new subject does. That showed the opposite fault: a write that undoes a deletion must be told
 too, or a summary that does come back is foretold as lost. It costs a write with deletions one more call, in tenants on several shards only, and a second
 commit only if an artifact was made from the record. While the first shard cannot be reached, such a deletion is answered `unavailable`.
-If a write that undid a deletion got that answer, and the client sends other content in place of a retry, the first shard learns of it at the next report.
+If a write that undid a deletion got that answer, and the client sent other content in place of a retry, the first shard learnt of it only at the next report.
+
+**Asking after all.** Telling cannot be exact, since any failure between the commit and the call leaves the first shard wrong, and it made deletions
+depend on a second shard. The objection to asking had gone meanwhile: summaries are now judged once before each purge, and no longer in the
+step of the tombstone. Asking is also rare, because one surviving parent on the summary's own shard settles the question. For the other summaries,
+`rebuilds.Survivors` asks about one parent each, and about the rest only if that one is deleted. If a shard does not answer, a preview fails, and a
+certificate leaves the summary out, since waiting would hold up the purge of every tenant on the shard. The same stale note could remove a summary
+whose last parent had been written again, so `delete_parentless` asks too. A deletion still tells the first shard, for the list of a summary's parents,
+but waits a quarter of a second at most and never fails for it.
 
 **Test.** `tests/simulation/test_deleted_parents.py`, `test_a_summary_with_no_parent_left_does_not_count_as_rebuilt`, `test_a_summary_that_an_earlier_erasure_has_purged_is_not_counted_again`,
 `test_a_report_does_not_say_that_a_persons_own_summary_drew_on_other_data`

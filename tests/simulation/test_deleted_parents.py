@@ -5,7 +5,8 @@ import asyncio
 import pytest
 
 from efface.api import schemas as s
-from efface.shard.spread.deletions import NoteDeletions
+from efface.base.errors import Unavailable
+from efface.shard.spread.deletions import FindUndeleted, NoteDeletions
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import simulated
 from tests.simulation.test_following import as_parent, deletion, on_last_shard
@@ -70,19 +71,46 @@ async def test_a_parent_that_another_shard_has_just_deleted_is_none_to_rebuild_f
     assert await foretold_counted_and_rebuilt(shop, "both") == (0, 0, [])
 
 
+def cut_off(shop, *kinds) -> None:
+    shop.world.wires.taps.append(lambda _, __, call: 1e6 if isinstance(call, kinds) else None)
+
+
 @pytest.mark.parametrize("is_cut_off", [False, True])
-@pytest.mark.parametrize("is_undone", [False, True])
+@pytest.mark.parametrize("undone_by", [[], ["kept"], ["kept", "other content"]])
 @simulated(nodes=1, shards=3)
-async def test_no_deletion_is_made_or_undone_without_the_first_shard(shop, is_cut_off, is_undone):
+async def test_a_deletion_is_made_and_undone_and_counted_without_the_first_shard(shop, is_cut_off, undone_by):
     gone = await on_last_shard(shop, 3)
     await shop.store(record("hers", "secret", who="ada"), record(gone, "kept"))
     await shop.store(summary("both", ["hers", gone], "text"))
-    if is_undone:
+    if undone_by:
         await shop.store(deletion(gone))
-    last = record(gone, "kept") if is_undone else deletion(gone)
     if is_cut_off:
-        shop.world.wires.taps.append(lambda _, __, call: 1e6 if isinstance(call, NoteDeletions) else None)
-        assert not await shop.is_stored(last)
-        shop.world.wires.taps.pop()
-    await shop.store(last)
-    assert await foretold_counted_and_rebuilt(shop, "both") == ((1, 1, ["both"]) if is_undone else (0, 0, []))
+        cut_off(shop, NoteDeletions)
+    stored = [await shop.is_stored(each) for each in [record(gone, text) for text in undone_by] or [deletion(gone)]]
+    assert await foretold_counted_and_rebuilt(shop, "both") == ((1, 1, ["both"]) if undone_by else (0, 0, []))
+    assert all(stored)
+
+
+@simulated(nodes=1, shards=3)
+async def test_a_summary_stays_for_a_parent_whose_return_the_first_shard_has_not_heard_of(shop):
+    back = await on_last_shard(shop, 3)
+    await shop.store(record("his", "text"), record(back, "kept"))
+    await shop.store(summary("day", ["his"], "text"))
+    await shop.store(summary("month", [back], "text", await as_parent(shop, "day")))
+    await shop.store(deletion(back))
+    cut_off(shop, NoteDeletions)
+    await shop.store(record(back, "kept"))
+    await shop.store(s.Artifact("day", deleted=True))
+    assert await shop.text("month")
+
+
+@simulated(nodes=1, shards=3)
+async def test_a_shard_that_does_not_say_what_is_deleted_fails_a_preview_and_holds_up_no_purge(shop):
+    other = await on_last_shard(shop, 3)
+    await shop.store(record("hers", "secret", who="ada"), record(other, "kept"))
+    await shop.store(summary("both", ["hers", other], "text"))
+    cut_off(shop, FindUndeleted)
+    with pytest.raises(Unavailable):
+        await shop.world.ask("preview", shop.tenant, request=s.Preview([s.Target(subject="ada")]))
+    removed = (await shop.certificate(await shop.erase("ada")))["removed"]
+    assert (removed["summaries_removed"], removed["summaries_rebuilt"]) == (1, 0)

@@ -80,6 +80,10 @@ class DeadNumbers:
         is_open = all(self._heads.is_dead_number(int(number)) for number in numbers[:4])  # these mostly settle it
         return is_open and self._heads.tally(_packed(numbers))[1] == len(numbers)
 
+    def others(self, numbers: Numbers) -> Numbers:
+        """Those of the numbers that are not in the set."""
+        return numbers[~self._heads.dead_at(self._heads.rows_numbered(numbers))]
+
 
 class Catalog:
     def __init__(self) -> None:

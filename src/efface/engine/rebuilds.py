@@ -3,49 +3,69 @@
 The purge queues a build by the door's rule. That build then removes an artifact whose other parents are all deleted.
 """
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
 import numpy as np
 
 from efface.base.errors import Unavailable
-from efface.base.items import Item, artifact_detail
+from efface.base.items import Item, Kind, artifact_detail
 from efface.base.tasks import paced, paced_by
-from efface.engine.catalog import Catalog, DeadNumbers
+from efface.engine.catalog import Catalog
 from efface.engine.door import Surroundings, can_rebuild
-from efface.engine.lineage.encoding import Numbers, decode
+from efface.engine.heads import DELETED
+from efface.engine.lineage.encoding import Numbers
+from efface.engine.lineage.sources import parent_numbers
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
 
-_RECORDS_A_LOOK = 256  # the first few mostly settle it
+FindUndeleted = Callable[[list[bytes]], Awaitable[list[bytes]]]  # asks the shards that hold these records
 
 
-def will_rebuild(inside: Surroundings, catalog: Catalog, artifact: Item, has_future: Callable[[bytes], bool]) -> bool:
+class Survivors:
+    """Finds records that are neither dead nor deleted.
+
+    A remote record may not show a deletion yet, or its undoing. So its shard is asked, unless a record here survives.
+    """
+
+    def __init__(self, catalog: Catalog, inside: Surroundings, find_undeleted: FindUndeleted) -> None:
+        self._catalog, self._inside, self._find_undeleted = catalog, inside, find_undeleted
+
+    async def in_each(self, sets: Sequence[Numbers]) -> list[bool]:
+        """Whether each set of records has one."""
+        looks = list(map(self._look_here, sets))
+        found = [has_one for has_one, _ in looks]
+        for part in slice(1), slice(1, None):  # the first record mostly settles it
+            asked = {at: remote[part] for at, (_, remote) in enumerate(looks) if remote and not found[at]}
+            if keys := [key for some in asked.values() for key in some]:
+                undeleted = set(await self._find_undeleted(keys))
+                for at, some in asked.items():
+                    found[at] = not undeleted.isdisjoint(some)
+        return found
+
+    def _look_here(self, records: Numbers) -> tuple[bool, list[bytes]]:
+        """Whether one of this shard's own survives, and if not, the keys of the remote or redacted ones that may."""
+        heads, inside = self._catalog.heads, self._inside
+        if not self._catalog.markers and not heads.sources and not inside.dead_numbers.issuperset(records):
+            return True, []
+        rows = heads.rows_numbered(inside.dead_numbers.others(records))
+        is_remote = heads.column("kind", rows) == int(Kind.REMOTE_RECORD)
+        if np.any(~is_remote & (heads.column("flags", rows) & DELETED == 0)):
+            return True, []
+        redacted = (last.key for last in inside.redacted(records).values() if not last.is_deletion)
+        return False, [*heads.keys_at(rows[is_remote]), *filter(inside.has_future, redacted)]
+
+
+def will_rebuild(inside: Surroundings, artifact: Item, has_future: Callable[[bytes], bool], keeps_record: bool) -> bool:
+    """`keeps_record` says whether one of its parent records survives."""
     if artifact.body is None or not can_rebuild(inside, artifact, has_future):
         return False
-    if not catalog.markers:
-        return True
-    detail = artifact_detail(artifact.body.detail)
-    records = artifact.head.sources if detail.records is None else detail.records
-    return any(has_future(key) for key, _ in detail.artifacts) or any_stays(
-        catalog, inside.dead_numbers, decode(records)
-    )
+    return keeps_record or any(has_future(key) for key, _ in artifact_detail(artifact.body.detail).artifacts)
 
 
-def any_stays(catalog: Catalog, dead: DeadNumbers, records: Numbers) -> bool:
-    """Whether one of the records is neither dead nor deleted."""
-    if dead.issuperset(records):
-        return False
-    for at in range(0, len(records), _RECORDS_A_LOOK):
-        some = records[at : at + _RECORDS_A_LOOK]
-        deleted = catalog.living(catalog.deleted_among(catalog.keys_of(some)))[1]
-        if not dead.issuperset(np.setdiff1d(some, deleted)):
-            return True
-    return False
-
-
-async def coming_back(slice_: Slice, artifacts: set[bytes]) -> set[bytes]:
+async def coming_back(slice_: Slice, artifacts: set[bytes], find_undeleted: FindUndeleted) -> set[bytes]:
     """Those of the artifacts, which erasures have reached, that have been rebuilt since or will be."""
     catalog, verdicts = slice_.catalog, dict[bytes, bool]()
+    survivors = Survivors(catalog, slice_, find_undeleted)
 
     def has_future(parent: bytes) -> bool:
         return verdicts[parent] if parent in verdicts else catalog.has_future(parent)
@@ -58,7 +78,8 @@ async def coming_back(slice_: Slice, artifacts: set[bytes]) -> set[bytes]:
         async for keys in paced(in_order, 16 * STEP_ITEMS):
             await slice_.segment_store.warm(keys, with_frames=True)
         async for keys in paced_by(filter(catalog.recipes.__contains__, in_order), STEP_BYTES, weight_of):
-            for key in keys:
-                is_back = catalog.alive(key) is not None
-                verdicts[key] = is_back or will_rebuild(slice_, catalog, slice_.stored(key), has_future)
+            items = list(map(slice_.stored, keys))
+            kept = await survivors.in_each(list(map(parent_numbers, items)))
+            for key, item, keeps_record in zip(keys, items, kept, strict=True):
+                verdicts[key] = catalog.alive(key) is not None or will_rebuild(slice_, item, has_future, keeps_record)
     return set(filter(verdicts.get, artifacts))

@@ -27,12 +27,15 @@ from efface.base.tasks import Signal, paced, paced_by
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges
 from efface.cluster.control.debts import debt_of
+from efface.cluster.control.follower import StateFollower
 from efface.engine.rebuilds import coming_back
 from efface.engine.slice import STEP_HIDDEN, Reach, Slice
 from efface.erasure.driver import Counts, log_counts
 from efface.proof.custody import Asked, Debt
 from efface.shard.calls import REMOVED
 from efface.shard.replica import Replica
+from efface.shard.routing import across_moves
+from efface.shard.spread.deletions import OtherShards
 from efface.shard.store import Store
 
 TARGETS_A_STEP = 64
@@ -108,7 +111,7 @@ class Census:
                     removed[target] = list(counts)
         for tenant, targets in unjudged.items():
             if slice_ := replica.find(tenant):
-                await _count_rebuilt(slice_, counted, targets)
+                await _count_rebuilt(slice_, counted, targets, self._store.follower)
                 removed |= {target: counted[target].copies for target in targets}
                 await asyncio.sleep(0)
         for target in [t for t, count in counted.items() if count.position <= debt.position and t not in owed]:
@@ -233,7 +236,9 @@ def _searches(slice_: Slice, debt: Debt, targets: list[bytes]) -> Iterator[_Sear
         yield from repeat(cache(partial(_covered, slice_, debt, some)), len(some))
 
 
-async def _count_rebuilt(slice_: Slice, counted: dict[bytes, _Count], targets: list[bytes]) -> None:
+async def _count_rebuilt(
+    slice_: Slice, counted: dict[bytes, _Count], targets: list[bytes], follower: StateFollower
+) -> None:
     counts, queued = [(target, counted[target]) for target in targets], set[bytes]()
 
     def in_steps() -> AsyncIterator[list[tuple[bytes, _Count]]]:
@@ -241,7 +246,10 @@ async def _count_rebuilt(slice_: Slice, counted: dict[bytes, _Count], targets: l
 
     async for some in in_steps():
         queued.update(*(count.queued for _, count in some))
-    returning = await coming_back(slice_, queued)
+    others, known = OtherShards(slice_.context, slice_.tenant), follower.state.tenants[slice_.tenant]
+    returning = await coming_back(
+        slice_, queued, lambda keys: across_moves(follower, known, partial(others.surely_undeleted, keys))
+    )
     async for some in in_steps():
         for target, count in some:
             count.copies[_REBUILT] = len(returning.intersection(count.queued))

@@ -1,16 +1,17 @@
 """Which artifacts an erasure would take for good. The certificate's rule decides, on the slice as it would be."""
 
 from collections.abc import Iterator, Sequence
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from efface.base.tasks import paced, paced_by
 from efface.cluster.control.redactions import Redaction
 from efface.engine.catalog import Catalog, DeadNumbers
 from efface.engine.lineage.encoding import Numbers, decode
-from efface.engine.rebuilds import any_stays, will_rebuild
+from efface.engine.lineage.sources import parent_numbers
+from efface.engine.rebuilds import FindUndeleted, Survivors, will_rebuild
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS
 from efface.engine.traces import Traces
 from efface.engine.view import View
@@ -32,9 +33,10 @@ class _DeadAfterwards(DeadNumbers):
         self._taken = np.sort(taken)
 
     def issuperset(self, numbers: Numbers | Sequence[int]) -> bool:
-        asked = np.asarray(numbers, np.uint64)
-        is_taken: NDArray[np.bool_] = self._taken.take(self._taken.searchsorted(asked), mode="clip") == asked
-        return super().issuperset(asked[~is_taken])
+        return not len(self.others(np.asarray(numbers, np.uint64)))
+
+    def others(self, numbers: Numbers) -> Numbers:
+        return super().others(numbers[self._taken.take(self._taken.searchsorted(numbers), mode="clip") != numbers])
 
 
 class _Afterwards:
@@ -62,7 +64,7 @@ class _Afterwards:
         )
 
 
-async def lost_with(view: View, targets: set[bytes]) -> Lost:
+async def lost_with(view: View, targets: set[bytes], find_undeleted: FindUndeleted) -> Lost:
     """If all the targets are erased together."""
     catalog, lost = view.catalog, Lost(set(), set())
     taken, reached = list[Numbers](), set[bytes]()
@@ -74,17 +76,19 @@ async def lost_with(view: View, targets: set[bytes]) -> Lost:
     if not reached:
         return lost
     afterwards = _Afterwards(view, targets, np.concatenate(taken))
+    survivors = Survivors(catalog, afterwards, find_undeleted)
     in_order = filter(catalog.artifact_keys.__contains__, await _parents_first(catalog, reached))
     async for keys in paced_by(in_order, STEP_BYTES, lambda key: STEP_BYTES // STEP_ITEMS + view.stored_bytes(key)):
-        for key in keys:
-            if (artifact := view.outline(key)) and not will_rebuild(
-                afterwards, catalog, artifact, afterwards.has_future
-            ):
-                afterwards.gone.add(key)
+        artifacts = list(filter(None, map(view.outline, keys)))
+        kept, living = await survivors.in_each(list(map(parent_numbers, artifacts))), []
+        for artifact, keeps_record in zip(artifacts, kept, strict=True):
+            if not will_rebuild(afterwards, artifact, afterwards.has_future, keeps_record):
+                afterwards.gone.add(artifact.head.key)
                 if not catalog.is_dead(artifact.head):
-                    lost.artifacts.add(key)
-                    if any_stays(catalog, afterwards.dead_numbers, decode(artifact.head.sources)):
-                        lost.shared.add(key)
+                    living.append(artifact.head)
+        shared = await survivors.in_each([decode(head.sources) for head in living])
+        lost.artifacts.update(head.key for head in living)
+        lost.shared.update(head.key for head in compress(living, shared))
     return lost
 
 

@@ -14,6 +14,7 @@ from efface.engine.view import View
 from efface.shard import calls
 from efface.shard.forecast import Lost, lost_with
 from efface.shard.listed import ListedSize
+from efface.shard.spread.deletions import OtherShards
 
 TARGETS_A_STEP = 8
 HEADS_A_STEP = 1024
@@ -59,7 +60,7 @@ def _is_shared(record: Head, targets: set[bytes]) -> bool:
 async def list_reached(view: View, call: calls.ListReached) -> list[calls.ReachedItem]:
     [target] = view.current_keys([call.target])
     keys, rows, last, targets = list[bytes](), list[calls.ReachedItem](), call.after, {target}
-    lost, shared = await lost_with(view, targets)
+    lost, shared = await lost_with(view, targets, OtherShards(view.context, view.tenant).undeleted)
     async for records, artifacts in _reach(view, target):
         shared.update(head.key for head in records if _is_shared(head, targets))
         for key in filter(call.after.__lt__, [head.key for head in records if not head.deleted] + artifacts):
@@ -103,7 +104,7 @@ async def preview(view: View, call: calls.Preview) -> calls.Previewed:
     current = view.current_keys([question.target for question in call.questions])
     call = replace(call, questions=[replace(one, target=key) for one, key in zip(call.questions, current, strict=True)])
     answer, targets = nothing_previewed(call), {question.target for question in call.questions}
-    tally = _Tally(targets, await lost_with(view, targets))
+    tally = _Tally(targets, await lost_with(view, targets, OtherShards(view.context, view.tenant).undeleted))
     async for some in paced(list(zip(call.questions, answer.each, strict=True)), TARGETS_A_STEP):
         for question, reached in some:
             await tally.add(view, question.target, reached)

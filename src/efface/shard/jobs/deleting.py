@@ -10,6 +10,7 @@ from efface.base.tasks import paced
 from efface.engine.slice import Slice
 from efface.shard.jobs import changes, states
 from efface.shard.replication.primary import Primary
+from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.parents import parents_of
 from efface.shard.writes.updates import body_of
 
@@ -36,10 +37,15 @@ def has_lost_its_parents(slice_: Slice, artifact: bytes) -> bool:
     )
 
 
-async def delete_parentless(primary: Primary, tenant: bytes, artifacts: Iterable[bytes]) -> None:
-    """They need no worker to go."""
+async def delete_parentless(primary: Primary, tenant: bytes, artifacts: Iterable[bytes]) -> bool:
+    """They need no worker to go. Returns False if one has stayed because a parent's shard could not be reached."""
     async for keys in paced(primary.slice(tenant).catalog.parents_first(artifacts), ARTIFACTS_A_STEP):
-        slice_ = primary.slice(tenant)
         for key in keys:
-            if has_lost_its_parents(slice_, key):
-                delete(primary, slice_, key)
+            if has_lost_its_parents(slice_ := primary.slice(tenant), key):
+                # A remote record may still show a deletion that its shard has undone.
+                records, _ = parents_of(slice_.catalog, item := slice_.stored(key), body_of(item))
+                if (await RemoteParents(primary, tenant).describe(records)).unreachable:
+                    return False
+                if has_lost_its_parents(slice_ := primary.slice(tenant), key):
+                    delete(primary, slice_, key)
+    return True

@@ -114,7 +114,9 @@ async def queue_refresh(jobs: Jobs, call: calls.QueueRefresh) -> None:
     catalog = primary.slice(call.tenant).catalog
     records = list(filter(catalog.heads.__contains__, call.records))
     await _describe(primary, call.tenant, records)
-    await deleting.delete_parentless(primary, call.tenant, _descendants(catalog, catalog.deleted_among(records)))
+    bereft = _descendants(catalog, catalog.deleted_among(records))
+    if not await deleting.delete_parentless(primary, call.tenant, bereft):
+        raise Unavailable("a shard with a record that has been deleted cannot be reached")
     reached, outdated = _descendants(catalog, records), dict.fromkeys(_descendants(catalog, call.retried))
     jobs.start_over(call.tenant, filter(catalog.recipes.__contains__, outdated))
     # Mostly parents come first in this order. A child that is rebuilt too soon is queued again by its parent's result.

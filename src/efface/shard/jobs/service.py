@@ -17,6 +17,7 @@ from efface.shard.jobs.leases import Jobs
 from efface.shard.jobs.leasing import Ask, Leasing
 from efface.shard.jobs.results import Results
 from efface.shard.replication.primary import Primary
+from efface.shard.spread.deletions import FindUndeleted, find_undeleted
 from efface.shard.store import Store
 from efface.shard.writes.refusals import may_show_erasures
 
@@ -36,6 +37,7 @@ class JobService:
         store.as_primary(calls.CompleteJobs, self._complete)
         store.as_primary(calls.ReadInputs, inputs.read_inputs)
         store.as_primary(calls.StillUnembedded, blocked.still_unembedded)
+        store.as_reader(FindUndeleted, find_undeleted, lambda _: [])
         store.as_primary(calls.ExtendLeases, self._extend)
         store.as_primary(calls.Condense, nightly.condense_now)
         store.as_primary(calls.CountQueued, nightly.count_queued)

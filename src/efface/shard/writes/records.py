@@ -26,7 +26,7 @@ from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.replication.turns import Turn
 from efface.shard.routing import settle_links
-from efface.shard.spread.deletions import untold_deletions
+from efface.shard.spread.deletions import tell_deletions
 from efface.shard.writes import pending, redacting
 from efface.shard.writes.budget import WriteBudget
 from efface.shard.writes.drafts import Draft, under
@@ -234,8 +234,8 @@ class _Write:
                 draft = under(keys[at], self._call.drafts[at])
                 outcomes[at] = self._purge_if_struck(draft.head, planned) or outcomes[at]
             await primary.committed()
-        untold = await untold_deletions(primary, self._tenant, self._deletions)
-        if doubted := self._stuck.union(untold, await self._bundling.lacking(but=self._stuck)):
+        await tell_deletions(primary, self._tenant, self._deletions)
+        if doubted := self._stuck.union(await self._bundling.lacking(but=self._stuck)):
             for at, outcome in enumerate(outcomes):
                 if is_taken(outcome) and keys[at] in doubted:
                     outcomes[at] = "unavailable", None
