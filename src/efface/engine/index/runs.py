@@ -141,7 +141,7 @@ def _most_columns(run: Run) -> int:
 
 
 def _size(documents: int, room: int, term_bytes: int) -> int:
-    return 16 * blocks_of(documents) + 9 * documents + -documents % 8 + 4 * room + term_bytes
+    return 16 * blocks_of(documents) + (6 * documents + 7) // 8 * 8 + 4 * room + term_bytes
 
 
 def _term_bytes(terms: int) -> int:

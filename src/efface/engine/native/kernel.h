@@ -42,7 +42,6 @@ INLINE size_t block_lines(uint32_t dim, uint32_t bits) { return 1 + padded(dim) 
 INLINE size_t fine_bytes(uint32_t dim) { return 2 * padded(dim) + sizeof(float); }
 INLINE float across_of(float along) { return sqrtf(fabsf(1 - along * along) + 1e-6f); }
 INLINE uint64_t id_of(const Row *row) { return row->key[0] - row->chunk % HAS_VECTOR; }
-INLINE uint32_t tie_of(const Row *row) { return id_of(row); }
 INLINE int64_t rank_of(int32_t score, uint32_t tie) { return score * ((int64_t)1 << 32) + tie; }
 INLINE int64_t bar(const Best *best) { return best->count < best->room ? INT64_MIN : best->found[0].rank; }
 INLINE bool is_allowed(const View *view, uint32_t row) {

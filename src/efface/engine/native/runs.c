@@ -21,7 +21,7 @@ void append_words(char *arena, Run *run, const char *text, const char *tags, con
         FOR(tag, chunk ? 0 : *tag_counts++) hashes[end++] = tag_hash(tags, seed), tags += 16;
         uint32_t *postings = postings_of(arena, run), posting = d << 16 | 1 << 8 | lengths_of(arena, run)[d];
         for (text++; start < end; start++) postings[start] = posting;
-        rows_of(arena, run)[d] = numbers[i], ties_of(arena, run)[d] = tie_of(row), homes[numbers[i]] = place << 16 | d;
+        rows_of(arena, run)[d] = numbers[i], ties_of(arena, run)[d] = id_of(row) >> 24, homes[numbers[i]] = place << 16 | d;
         set_bit(continuing_of(arena, run), d, chunk > 0), set_bit(hidden_of(arena, run), d, 1);
     }
     __atomic_store_n(&run->postings, end, __ATOMIC_RELEASE), __atomic_store_n(&run->filled, d, __ATOMIC_RELEASE);
@@ -71,7 +71,7 @@ void pack_run(char *arena, Run *packed, const Run *open, uint64_t *order) {
     memcpy(hidden_of(arena, &run), hidden_of(arena, open), 8 * blocks_of(&run));
     memcpy(continuing_of(arena, &run), continuing_of(arena, open), 8 * blocks_of(&run));
     memcpy(rows_of(arena, &run), rows_of(arena, open), 4 * run.documents);
-    memcpy(ties_of(arena, &run), ties_of(arena, open), 4 * run.documents);
+    memcpy(ties_of(arena, &run), ties_of(arena, open), run.documents);
     memcpy(lengths_of(arena, &run), lengths_of(arena, open), run.documents);
     FOR(i, count) {
         uint64_t moving = order[i], place = i;

@@ -1,5 +1,6 @@
 /* Where the pieces of a run lie: bits for the documents that are hidden and for those that continue an item, the
-   documents' rows, ties and length codes, `room` for postings, the terms by hash, and where each bucket begins. */
+   documents' rows, the first bytes of their ties, their length codes, `room` for postings, the terms by hash, and where
+   each bucket of hashes begins. */
 #include "kernel.h"
 
 /* `end` is that of its postings, which begin at the last term's end, << 1 | whether they begin with a column. */
@@ -17,9 +18,9 @@ INLINE size_t bucket_of(const Run *run, uint64_t hash) { return (hash >> 32) * (
 PIECE(uint64_t, hidden_of, arena + run->at)
 PIECE(uint64_t, continuing_of, hidden_of(arena, run) + blocks_of(run))
 PIECE(uint32_t, rows_of, continuing_of(arena, run) + blocks_of(run))
-PIECE(uint32_t, ties_of, rows_of(arena, run) + run->documents)
+PIECE(uint8_t, ties_of, rows_of(arena, run) + run->documents)
 PIECE(uint8_t, lengths_of, ties_of(arena, run) + run->documents)
-PIECE(uint32_t, postings_of, lengths_of(arena, run) + (run->documents + 7) / 8 * 8)
+PIECE(uint32_t, postings_of, (char *)rows_of(arena, run) + (6ull * run->documents + 7) / 8 * 8)
 PIECE(Term, terms_of, postings_of(arena, run) + run->room)
 PIECE(uint64_t, hashes_of, postings_of(arena, run) + run->room)
 PIECE(uint32_t, buckets_of, postings_of(arena, run) + run->room + 3 * (size_t)run->terms)

@@ -174,7 +174,8 @@ static void estimate(Work *work, const uint8_t *lengths, size_t blocks, const ui
    takes each other count as the highest, so that few documents are left to be sought in postings. */
 static void offer_touched(Reader *reader, const View *view, const Run *run, Offset at, size_t later, size_t touched) {
     Work *work = reader->work;
-    const uint8_t *lengths = lengths_of(reader->arena, run);
+    const uint8_t *lengths = lengths_of(reader->arena, run), *ties = ties_of(reader->arena, run);
+    const uint32_t *rows = rows_of(reader->arena, run);
     int32_t scores[SCORED_ABREAST], postings[SCORED_ABREAST];
     for (size_t first = 0, count; first < touched && reader->budget > 0; first += SCORED_ABREAST) {
         uint32_t *documents = work->touched + first, kept = MIN(touched - first, SCORED_ABREAST);
@@ -194,13 +195,15 @@ static void offer_touched(Reader *reader, const View *view, const Run *run, Offs
             FOR(i, count)
                 documents[kept] = documents[i], scores[kept] = scores[i], kept += scores[i] >= least_match(work);
         }
-        FOR(i, kept) (void)LOAD(ties_of(reader->arena, run)[documents[i]]);
+        FOR(i, kept) __builtin_prefetch(ties + documents[i]), __builtin_prefetch(rows + documents[i]);
         FOR(i, kept) {
-            int64_t rank = rank_of(scores[i], ties_of(reader->arena, run)[documents[i]]);
-            uint32_t number = rank < bar(&work->matches) ? UINT32_MAX : LOAD(rows_of(reader->arena, run)[documents[i]]);
+            if (rank_of(scores[i], (uint32_t)ties[documents[i]] << 24 | 0xFFFFFF) < bar(&work->matches)) continue;
+            uint32_t number = LOAD(rows[documents[i]]), coming = rows[documents[MIN(i + 4, kept - 1)]];
+            __builtin_prefetch(view->source.allowed + coming);
+            __builtin_prefetch(reader->arena + view->part.rows + coming * sizeof(Row));
             if (!is_allowed(view, number)) continue;
             Offset row = view->part.rows + number * sizeof(Row), id = id_of((const Row *)(reader->arena + row));
-            Found found = {rank, view->number << 48 | row, 0, at << 16 | documents[i], id};
+            Found found = {rank_of(scores[i], id), view->number << 48 | row, 0, at << 16 | documents[i], id};
             offer(reader, &work->matches, found);
         }
     }
