@@ -80,6 +80,7 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     # Of a marker that nothing descends from: the log's position, and the last snapshot's number, when that was found.
     stamp: tuple[int, int] = (0, 0)
     redactor: str = ""  # of the version that a redaction stored: the id of its token (shard/writes/redacting.py)
+    birth: int = 0  # the last loss before it was created, in a tenant that has had a custodian (row_keys.py)
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False):

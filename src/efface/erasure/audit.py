@@ -11,6 +11,7 @@ from efface.api import schemas as s
 from efface.api.periods import Span
 from efface.base.sealing import Sealer
 from efface.cluster.control import commands as c
+from efface.cluster.control.outside import ALL_TENANTS
 from efface.cluster.control.state import ClusterState
 from efface.erasure.cursors import Cursors
 from efface.erasure.periods import within
@@ -99,6 +100,11 @@ def _asked(command: c.Command) -> Line | None:
             return Line(command.by, "create_token", f"{command.id}, role {command.role}", command.sealed_tenant)
         case c.RemoveToken():
             return Line(command.by, "revoke_token", command.id, command.sealed_tenant)
+        case c.SetCustodian():
+            action, tenants = "put_custodian" if command.tenants else "retire_custodian", command.tenants
+            covered = ", all tenants" if ALL_TENANTS in tenants else f", {_counted(len(tenants), 'tenant')}"
+            abandoning = ", abandoning what it gives up" * bool(command.abandons_ms)
+            return Line(command.by, action, command.name + covered * bool(tenants) + abandoning)
         case c.AddNode():
             replaced = f", to replace {command.replaces}" if command.replaces else ""
             return Line(command.by, "add_node", command.member.name + replaced)
@@ -136,6 +142,8 @@ def _took_effect(command: c.Command, state: ClusterState) -> bool:
             return command.token_hash in state.tokens
         case c.RemoveToken():
             return command.id in state.removed_tokens and command.token_hash not in state.tokens
+        case c.SetCustodian():
+            return state.outside.changes.get(command.name) == command.id
         case c.AddNode():
             node = state.nodes.get(command.member.name)
             return node is not None and node.member == command.member and not node.leaving

@@ -3,7 +3,8 @@
     blocked -> purging -> verifying -> complete
 
 An erasure completes at the first entry after which every holder of every shard of its tenant has signed for it. The
-holders are read from the same log, so none can be added between the check and the completion.
+holders are read from the same log, so none can be added between the check and the completion. In a tenant that
+has outside stores, it is then held until their custodians have confirmed (outside.py).
 
 Where the nodes share a recovery bundle, each step is decided at its entry and shown only once the log says that the
 bundle holds that entry. A restored cluster therefore repeats every step that anybody has seen, leaf for leaf.
@@ -30,7 +31,8 @@ from efface.cluster.control.model import owner_of
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.cluster.control.state import ClusterState
 from efface.cluster.control.upgrade import awaited_keys, exposed_nodes
-from efface.erasure.ledger_store import STATES, Batch, LedgerStore, Step, advance
+from efface.erasure.ledger_store import STATES, Batch, LedgerStore, Proven, Step, advance
+from efface.erasure.outside import EVERYTHING, OutsideLedger
 from efface.proof.completion import Custodian
 from efface.proof.custody import Asked, Debt
 from efface.proof.receipt import Receipt
@@ -54,16 +56,6 @@ class Revoking(Struct):
     shards: list[int]
     keepers: tuple[str, ...]
     dealt_at: int = 0
-
-
-class Proven(Struct):
-    """Erasures that have every receipt, and wait for the recovery bundle."""
-
-    position: int
-    at_ms: int
-    batches: list[Batch]
-    shards: list[int]
-    custodians: list[Custodian]
 
 
 class Ranges(Struct, array_like=True):
@@ -108,6 +100,8 @@ class Ledger:
 
     def __init__(self, state: ClusterState, tally: Tally, book: LedgerStore) -> None:
         self.state, self.tally, self.book = state, tally, book
+
+        self.outside = OutsideLedger(state, book.db)
 
     @property
     def unshown(self) -> int:
@@ -171,6 +165,8 @@ class Ledger:
             self._note_loss(entry, command)
         match command:
             case c.Erase():
+                if isinstance(command, c.Redact):
+                    self.outside.note_redaction(entry, command)
                 if batch := self.book.add(entry, command):
                     self._open(entry, batch)
                     self._complete(entry, [command.tenant])
@@ -180,6 +176,18 @@ class Ledger:
                 return
             case c.Counted():
                 self._counted(command)
+                return
+            case c.LogReached():
+                if command.records and self.state.outside.covers(command.tenant):
+                    self.outside.gather(command.tenant, command.records)
+                    if command.tenant not in tally.open:
+                        self.outside.offer(entry, command.tenant)
+                return
+            case c.Attested():
+                self._release(entry, self.outside.attest(entry, command))
+                return
+            case c.SetCustodian():
+                self._release(entry, self.outside.follow(entry, command.name))
                 return
             case c.Receipted():
                 self._receipted(command)
@@ -284,6 +292,8 @@ class Ledger:
         self.tally.open.setdefault(batch.tenant, []).append(batch)
         if not known or (known[-1].starts, known[-1].owners) != (tenant.starts, tenant.owners):
             known.append(Ranges(batch.id, tenant.starts, tenant.owners))
+        if _EVERYTHING in batch.kinds:  # its slices go at once, so earlier erasures may never learn what they reached
+            self.outside.gather(batch.tenant, EVERYTHING)
         if self.is_bereft(batch.tenant):
             self.tally.bystanders |= dict.fromkeys(unpack(batch.digests))
         if entry.format > 2 and tenant.shards:  # earlier releases' leaves must keep their hashes
@@ -390,7 +400,7 @@ class Ledger:
 
     def _complete(self, entry: c.Entry, tenants: Iterable[bytes]) -> None:
         tally = self.tally
-        groups: dict[tuple[tuple[int, ...], int], list[Batch]] = {}
+        groups: dict[tuple[tuple[int, ...], int, bytes], list[Batch]] = {}
         signed: dict[tuple[int, ...], int] = {}  # by a tenant's shards, which most tenants share with others
         for tenant in () if awaited_keys(self.state) else tenants:
             if (shards := self.state.tenants[tenant].shards) not in signed:
@@ -399,13 +409,26 @@ class Ledger:
             while batches and batches[0].position <= through and not self.state.leases.holds_up(batches[0].position):
                 self._close(batches[0])
                 departed = sum(departure.through >= batches[0].position for departure in tally.departures)
-                groups.setdefault((shards, departed), []).append(batches.pop(0))
+                held_for = tenant if self.outside.concerns(tenant) else b""
+                groups.setdefault((shards, departed, held_for), []).append(batches.pop(0))
             if not batches:
                 del tally.open[tenant]
                 tally.ranges.pop(tenant, None)
-        for (shards, _), batches in groups.items():
-            tally.proven.append(Proven(entry.position, entry.at_ms, batches, list(shards), self._listed(batches[0])))
-            self._sum_up(tally.proven[-1])
+        released = list[Proven]()
+        for (shards, _, held_for), batches in groups.items():
+            self._sum_up(proven := Proven(entry.position, entry.at_ms, batches, list(shards), self._listed(batches[0])))
+            if held_for:
+                released += self.outside.hold(entry, proven)
+            else:
+                tally.proven.append(proven)
+        self._release(entry, released)
+
+    def _release(self, entry: c.Entry, released: list[Proven]) -> None:
+        """These erasures have their outside stores' receipts too."""
+        self.tally.proven += released
+        for tenant in {proven.batches[0].tenant: None for proven in released}:
+            still_open = self.tally.open.get(tenant)
+            self.outside.forget_receipts(tenant, still_open[0].position if still_open else entry.position)
         self.show(0 if self.state.snapshots.marker or self.state.bundle.shared else entry.position)
 
     def show(self, through: int) -> None:
@@ -425,7 +448,7 @@ class Ledger:
                 tally.bystanders,
                 self.state.tenants,
             )
-        if not tally.open and not tally.proven:
+        if not tally.open and not tally.proven and not self.outside.holds_any:
             tally.counts.clear()
             tally.removed.clear()
             tally.records.clear()

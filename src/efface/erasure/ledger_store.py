@@ -66,6 +66,16 @@ class Batch(Struct, array_like=True):
     uncounted: tuple[int, ...] = ()  # the shards that had records at its entry, and have given no exact count
 
 
+class Proven(Struct):
+    """Erasures that have every receipt, and wait for the recovery bundle."""
+
+    position: int
+    at_ms: int
+    batches: list[Batch]
+    shards: list[int]
+    custodians: list[Custodian]
+
+
 class Step(Struct, array_like=True):
     state: int
     moved: list[tuple[int, int]]  # batches, each with the time to show

@@ -37,6 +37,7 @@ from efface.erasure import ledger_store as book
 from efface.erasure.custodian import NodeCustodian
 from efface.erasure.custody import ReplicaCustodian
 from efface.erasure.ledger import Ledger, Tally
+from efface.erasure.outside_queries import OutsideQueries
 from efface.erasure.queries import StatusQueries
 from efface.erasure.showing import note_bundled
 from efface.erasure.signing import signer_of
@@ -102,6 +103,7 @@ async def run_coordinator(
     vault = Vault(follower, lambda: health.leads)
     overseer, lost = Overseer(follower, health, ledger, vault), LostShards(follower, health, ledger, vault)
     inquiries = StatusQueries(follower, ledger, signer, health.is_away, lost.has)
+    OutsideQueries(follower, ledger)
     supervisor, checkpointed = Address(env.node, "supervisor"), follower.state.position
 
     async def stats(_: Stats) -> dict[str, float]:

@@ -112,6 +112,7 @@ class Written(Struct, array_like=True):
     replaced: list[bytes] = []  # the fenced keys that an earlier try of their write may have changed
     own: list[int] = []  # the seqnos that this call and its earlier parts have given
     redactions: list[bytes] = []  # the ids of those of the call's redactions that may be acknowledged
+    row_keys: list[str] = []  # for each outcome, in a tenant that has a custodian
 
 
 class ToPrimary(ToShard[Reply], Generic[Reply]):
@@ -140,6 +141,7 @@ class Terms(Struct, array_like=True, frozen=True, gc=False):
     if_related: bool = False
     patch: Patch | None = None
     redact: Redact | None = None
+    register: bool = False
 
 
 class Earlier(Struct, array_like=True):

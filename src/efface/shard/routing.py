@@ -7,6 +7,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
@@ -33,12 +34,17 @@ MOVED = "moved"
 MOVED_S = 8.0
 
 
+def owners_of(tenant: Tenant, keys: bytes) -> NDArray[np.int_]:
+    """The shard of each of these concatenated records."""
+    slots = np.frombuffer(keys, ">u2")[:: DIGEST_BYTES // 2]
+    return np.array(tenant.owners).take(np.searchsorted(tenant.starts, slots, "right") - 1)
+
+
 def by_shard(tenant: Tenant, keys: list[bytes]) -> dict[int, list[bytes]]:
     """The records of each shard, in the order given."""
     if len(tenant.shards) == 1:
         return {tenant.shards[0]: keys}
-    slots = np.frombuffer(b"".join(keys), ">u2")[:: DIGEST_BYTES // 2]
-    owners = np.array(tenant.owners)[np.searchsorted(tenant.starts, slots, "right") - 1]
+    owners = owners_of(tenant, b"".join(keys))
     order = owners.argsort(kind="stable")
     shards, firsts = np.unique(owners[order], return_index=True)
     ordered, cuts = list(map(keys.__getitem__, order.tolist())), [*firsts.tolist(), len(keys)]

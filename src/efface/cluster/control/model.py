@@ -232,6 +232,7 @@ class Token(Struct, frozen=True):
     id: str
     role: str
     sealed_tenant: bytes | None
+    custodian: str = ""
 
     @property
     def opens_all(self) -> bool:

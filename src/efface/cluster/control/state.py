@@ -22,6 +22,7 @@ from efface.cluster.control.leases import Leases
 from efface.cluster.control.links import Links
 from efface.cluster.control.losses import Losses
 from efface.cluster.control.model import Node, Reembedding, Shard, Tenant, Token, is_last_admin, without
+from efface.cluster.control.outside import Outside
 from efface.cluster.control.placement import REPLICAS, first_placement
 from efface.cluster.control.settings import SharedSettings
 from efface.cluster.control.snapshots import CUSTODIAN, Snapshots
@@ -53,6 +54,7 @@ class ClusterState(Keyring, Struct):
     absences: Absences = msgspec.field(default_factory=Absences)
     reembedding: dict[bytes, Reembedding] = {}  # by tenant
     upgrade: Upgrade = msgspec.field(default_factory=Upgrade)
+    outside: Outside = msgspec.field(default_factory=Outside)
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -151,7 +153,15 @@ class ClusterState(Keyring, Struct):
                 self.apply_to_keys(command)
                 revocation.release_destroyed(self)
             case c.AddToken() if command.id not in self.removed_tokens:
-                self.tokens[command.token_hash] = Token(command.id, command.role, command.sealed_tenant)
+                if not command.custodian or command.custodian in self.outside.custodians:
+                    token = Token(command.id, command.role, command.sealed_tenant, command.custodian)
+                    self.tokens[command.token_hash] = token
+            case c.SetCustodian():
+                self.outside.set(command, self.position)
+                if command.name not in self.outside.custodians:
+                    self.tokens = {key: token for key, token in self.tokens.items() if token.custodian != command.name}
+            case c.Attested():
+                self.outside.attest(command)
             case c.RemoveToken():
                 self._remove_token(command)
             case c.SeedSettings():
@@ -221,6 +231,7 @@ class ClusterState(Keyring, Struct):
         if self.losses.latest_at != lost_at:  # items may have gone back to before a change of their model
             for key in self.tenants:
                 self._await_vectors(key)
+            self.outside.note_loss(self.position)
         if isinstance(command, c.SeedSettings | c.ChangeSettings):
             self.leases.settings_change(self.settings.values, self.position)
         if isinstance(command, CHANGES):
@@ -248,7 +259,7 @@ class ClusterState(Keyring, Struct):
         self.era, self.awaited = Era(), ()
         self.tokens = {token_hash: token for token_hash, token in self.tokens.items() if token.id != FOUNDING_TOKEN}
         if command.drill:
-            self.tokens = {}
+            self.tokens, self.outside.custodians = {}, {}
         self.tokens[command.admin_token_hash] = Token(FOUNDING_TOKEN, "admin", None)
         self.last_term = self.losses.restored_term = self.last_term + TERMS_LOST_AT_MOST
         for number, nodes in enumerate(first_placement(command.members, len(self.shards))):

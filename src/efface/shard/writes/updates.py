@@ -62,6 +62,7 @@ class Reviser:
         self._lost_at = max(map(state.losses.went_back_at, shards))  # a range may have moved since
         self._may_have_descendants = bool(slice_.catalog.recipes) or shards[0] != slice_.shard
         self.forgotten_version = mark.version if (mark := slice_.catalog.heads.get(FORGOTTEN_KEY)) else 0
+        self.birth = state.outside.births(slice_.tenant)[-1] if state.outside.losses else 0
         self._now_ms = slice_.context.env.wall_ms()
 
     def updated(self, old: Item, draft: Item, next_version: int) -> Item:
@@ -75,6 +76,7 @@ class Reviser:
         """
         record = with_detail(draft, rewritten=self.forgotten_version) if self.forgotten_version else draft
         record = with_detail(record, rewritten=version, unreported=True) if is_outlived else record
+        record = with_detail(record, birth=self.birth) if self.birth else record
         record = with_detail(record, deleted_ms=self._now_ms) if record.head.deleted else record
         return _after_loss(None, record, self._lost_at)
 
@@ -99,6 +101,7 @@ def _over(old: Item, draft: Item, next_version: int, may_have_descendants: bool,
         writes=was.writes,
         retried=abs(was.retried) if is_rewritten else was.retried,
         write_size=was.write_size,
+        birth=was.birth,
         deleted_ms=now_ms * draft.head.deleted,
     )
     if may_have_descendants and len(detail.set_aside) < len(set_aside):

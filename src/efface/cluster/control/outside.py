@@ -1,0 +1,90 @@
+"""What the cluster state knows of the custodians of stores outside the cluster (models/outside_keys.py)."""
+
+from msgspec import Struct
+
+from efface.cluster.control import commands as c
+
+ALL_TENANTS = b""
+
+
+class OutsideCustodian(Struct):
+    tenants: dict[bytes, bytes]  # their sealed names. ALL_TENANTS stands for every tenant, present and future
+    sweep_at: int  # the position since which it owes a sweep, or 0
+
+    def covers(self, tenant: bytes) -> bool:
+        return tenant in self.tenants or ALL_TENANTS in self.tenants
+
+
+class Abandoned(Struct):
+    name: str
+    at_ms: int
+    tenants: dict[bytes, None]
+    kept: dict[bytes, None]  # those that the custodian still has, of all that it had
+
+    def covers(self, tenant: bytes) -> bool:
+        return (tenant in self.tenants or ALL_TENANTS in self.tenants) and tenant not in self.kept
+
+
+class Outside(Struct):
+    custodians: dict[str, OutsideCustodian] = {}
+    changes: dict[str, bytes] = {}  # by name, the id of its last `SetCustodian`, also once it is retired
+    abandoned: list[Abandoned] = []
+    first_covered_at: dict[bytes, int] = {}  # by tenant: no key of it is older than this position
+    losses: list[int] = []  # the positions after which an id may be written anew while a store has its old key
+
+    def of(self, tenant: bytes) -> list[str]:
+        """The names of the tenant's custodians."""
+        return [name for name, custodian in self.custodians.items() if custodian.covers(tenant)]
+
+    def covers(self, tenant: bytes) -> bool:
+        return bool(self.custodians and self.of(tenant))
+
+    def abandoned_of(self, tenant: bytes) -> dict[str, int]:
+        """The stores that may still hold rows of the tenant with nobody to purge them, and since when."""
+        return {each.name: each.at_ms for each in reversed(self.abandoned) if each.covers(tenant)}
+
+    def births(self, tenant: bytes) -> list[int]:
+        """Every value that a key of the tenant can have as its birth (base/row_keys.py). A new record gets the last."""
+        first = self._first_covered_at(tenant)
+        return [0, *(position for position in self.losses if 0 < first <= position)]
+
+    def keys_since(self, tenant: bytes) -> int:
+        """The last position on which the keys of the tenant's new records depend."""
+        return self.births(tenant)[-1] or self._first_covered_at(tenant)
+
+    def _first_covered_at(self, tenant: bytes) -> int:
+        return min(filter(None, map(self.first_covered_at.get, (tenant, ALL_TENANTS))), default=0)
+
+    def dropped_by(self, name: str, tenants: dict[bytes, bytes]) -> Abandoned:
+        """What the custodian would give up if it had only these tenants."""
+        had = self.custodians[name].tenants if name in self.custodians and ALL_TENANTS not in tenants else {}
+        return Abandoned(name, 0, {tenant: None for tenant in had if tenant not in tenants}, dict.fromkeys(tenants))
+
+    def set(self, command: c.SetCustodian, position: int) -> None:
+        name, old = command.name, self.custodians.get(command.name)
+        if self.changes.get(name, b"") != command.follows:
+            return
+        self.changes[name] = command.id
+        if command.abandons_ms and (dropped := self.dropped_by(name, command.tenants)).tenants:
+            self.abandoned.append(Abandoned(name, command.abandons_ms, dropped.tenants, dropped.kept))
+            self._renew_keys(position)  # markers may be forgotten from here on
+        if command.tenants:
+            sweep_at = old.sweep_at if old and all(map(old.covers, command.tenants)) else position
+            self.custodians[name] = OutsideCustodian(command.tenants, sweep_at)
+            self.first_covered_at = dict.fromkeys(command.tenants, position) | self.first_covered_at
+        else:
+            self.custodians.pop(name, None)
+
+    def attest(self, command: c.Attested) -> None:
+        if (custodian := self.custodians.get(command.custodian)) and custodian.sweep_at == command.sweep_at:
+            custodian.sweep_at = 0
+
+    def note_loss(self, position: int) -> None:
+        """The cluster may have lost the records that some rows were made from."""
+        self._renew_keys(position)
+        for custodian in self.custodians.values():
+            custodian.sweep_at = position
+
+    def _renew_keys(self, position: int) -> None:
+        if self.first_covered_at and position not in self.losses[-1:]:
+            self.losses.append(position)

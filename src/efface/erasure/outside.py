@@ -1,0 +1,211 @@
+"""The ledger's account of the stores outside the cluster. Like the rest, it is a deterministic function of the log.
+
+    keys are gathered -> the nodes sign -> the keys become tasks, and the erasure is held -> receipts release it
+
+It lives in the ledger's database and transaction, since a purger may stay away for weeks. A held erasure is no longer
+open, so the nodes do no more work for it.
+"""
+
+from collections.abc import Iterable
+from typing import Any, NamedTuple
+
+import apsw
+import msgspec
+
+from efface.api.outside import Level
+from efface.base.digests import DIGEST_BYTES, unpack
+from efface.cluster.control import commands as c
+from efface.cluster.control import redactions
+from efface.cluster.control.debts import debt_of
+from efface.cluster.control.local_log import Tombstones
+from efface.cluster.control.state import ClusterState
+from efface.erasure.ledger_store import Batch, Proven
+from efface.proof.completion import Custodian
+from efface.proof.documents import OUTSIDE
+
+KEYS_A_TASK = 1000
+EVERYTHING = b""  # in place of a task's keys
+_RECORD = c.TARGET_KINDS.index("record")
+
+_SCHEMA = """
+CREATE TABLE IF NOT EXISTS gathered (tenant BLOB NOT NULL, keys BLOB NOT NULL);
+CREATE INDEX IF NOT EXISTS gathered_by_tenant ON gathered (tenant);
+CREATE TABLE IF NOT EXISTS tasks (
+    id INTEGER PRIMARY KEY AUTOINCREMENT, custodian TEXT NOT NULL, tenant BLOB NOT NULL, position INTEGER NOT NULL,
+    link BLOB NOT NULL, keys BLOB NOT NULL
+);
+CREATE INDEX IF NOT EXISTS tasks_by_custodian ON tasks (custodian, id);
+CREATE INDEX IF NOT EXISTS tasks_by_tenant ON tasks (tenant, position, custodian);
+CREATE TABLE IF NOT EXISTS attested (  -- the receipts that came while an erasure which is not complete was open
+    tenant BLOB NOT NULL, custodian TEXT NOT NULL, asked_at INTEGER NOT NULL, position INTEGER NOT NULL, level TEXT NOT NULL
+);
+CREATE INDEX IF NOT EXISTS attested_by_tenant ON attested (tenant, custodian, level, asked_at, position);
+CREATE INDEX IF NOT EXISTS attested_by_age ON attested (tenant, position);
+CREATE TABLE IF NOT EXISTS held (
+    tenant BLOB NOT NULL, position INTEGER NOT NULL, first INTEGER NOT NULL, last INTEGER NOT NULL,
+    erasures INTEGER NOT NULL, blocked_ms INTEGER NOT NULL, proven BLOB NOT NULL
+);
+CREATE INDEX IF NOT EXISTS held_by_tenant ON held (tenant, last, position, first, erasures, blocked_ms);
+"""  # noqa: E501
+
+
+class Task(NamedTuple):
+    id: int
+    tenant: bytes
+    position: int  # of the entry that offered it
+    link: bytes  # of the log before that entry, since a log that has forked may give the id to another task
+    keys: bytes  # concatenated item keys, or EVERYTHING
+
+
+class OutsideLedger:
+    def __init__(self, state: ClusterState, db: apsw.Connection) -> None:
+        self._state, self._db = state, db
+        db.execute(_SCHEMA + redactions.SCHEMA)
+        self._logged = Tombstones(db)  # only for its redactions: a restore replays the ledger with no local log
+
+    def concerns(self, tenant: bytes) -> bool:
+        outside = self._state.outside
+        return bool(outside.changes) and (outside.covers(tenant) or bool(outside.abandoned_of(tenant)))
+
+    @property
+    def holds_any(self) -> bool:
+        return bool(self._state.outside.changes and self._rows("SELECT 1 FROM held LIMIT 1"))
+
+    def gather(self, tenant: bytes, keys: bytes) -> None:
+        if self._state.outside.covers(tenant):
+            self._db.execute("INSERT INTO gathered VALUES (?, ?)", (tenant, keys))
+
+    def note_redaction(self, entry: c.Entry, command: c.Redact) -> None:
+        """In every tenant, since one may get its first custodian later."""
+        redactions.index(self._db, command, entry.position)
+
+    def _gather_named(self, tenant: bytes, batches: list[Batch]) -> None:
+        """The records that the erasures name, strike or retire. Those that they reach by a subject have been logged."""
+        targets = (target for batch in batches for target in zip(unpack(batch.digests), batch.kinds, strict=True))
+        debt = debt_of(self._state, self._logged, 0, 0, {tenant: b"".join(batch.digests for batch in batches)})
+        if keys := b"".join([*(digest for digest, kind in targets if kind == _RECORD), *debt.struck.values()]):
+            self.gather(tenant, keys)
+
+    def offer(self, entry: c.Entry, tenant: bytes) -> None:
+        """Makes tasks of all that is gathered. The keys of later erasures among it are dead already."""
+        outside, query = self._state.outside, "SELECT keys FROM gathered WHERE tenant = ? ORDER BY rowid"
+        gathered = [keys for (keys,) in self._rows(query, tenant)]
+        self._db.execute("DELETE FROM gathered WHERE tenant = ?", (tenant,))
+        keys = b"".join(dict.fromkeys(unpack(b"".join(gathered))))
+        size = DIGEST_BYTES * max(1, KEYS_A_TASK // len(outside.births(tenant)))
+        pages = [EVERYTHING] if EVERYTHING in gathered else [keys[at : at + size] for at in range(0, len(keys), size)]
+        rows = [
+            (name, tenant, entry.position, entry.previous[:8], page) for page in pages for name in outside.of(tenant)
+        ]
+        self._db.executemany("INSERT INTO tasks VALUES (NULL, ?, ?, ?, ?, ?)", rows)
+
+    def hold(self, entry: c.Entry, proven: Proven) -> list[Proven]:
+        """Of one tenant's batches that the nodes have signed for. Returns what `release` does."""
+        first, last = proven.batches[0], proven.batches[-1]
+        self._gather_named(first.tenant, proven.batches)
+        self.offer(entry, first.tenant)
+        row = first.position, last.position, sum(len(batch.kinds) for batch in proven.batches), first.blocked_ms
+        self._db.execute(
+            "INSERT INTO held VALUES (?, ?, ?, ?, ?, ?, ?)",
+            (first.tenant, entry.position, *row, msgspec.msgpack.encode(proven)),
+        )
+        return self._release(entry, [first.tenant])
+
+    def attest(self, entry: c.Entry, command: c.Attested) -> list[Proven]:
+        """The cluster state has already taken the receipt for a sweep."""
+        name, receipts = command.custodian, list[tuple[bytes, int, Level]]()
+        for task, link, level in command.tasks if command.lost_at == self._state.losses.latest_at else ():
+            query = "DELETE FROM tasks WHERE id = ? AND link = ? AND custodian = ? RETURNING tenant, position"
+            receipts += [(tenant, position, level) for tenant, position in self._rows(query, task, link, name)]
+        if command.sweep_at and (custodian := self._state.outside.custodians.get(name)):
+            tenants = self._rows(
+                "SELECT DISTINCT tenant FROM batches INDEXED BY open_batches WHERE state < 3 ORDER BY 1"
+            )
+            receipts += [(tenant, 0, command.sweep_level) for (tenant,) in tenants if custodian.covers(tenant)]
+        rows = [(tenant, name, asked_at, entry.position, level) for tenant, asked_at, level in dict.fromkeys(receipts)]
+        self._db.executemany("INSERT INTO attested VALUES (?, ?, ?, ?, ?)", rows)
+        return self._release(entry, dict.fromkeys(tenant for tenant, _, _ in receipts))
+
+    def follow(self, entry: c.Entry, name: str) -> list[Proven]:
+        """After a change of the custodian's tenants."""
+        custodian = self._state.outside.custodians.get(name)
+        for (tenant,) in self._rows("SELECT DISTINCT tenant FROM tasks WHERE custodian = ?", name):
+            if not (custodian and custodian.covers(tenant)):
+                self._db.execute("DELETE FROM tasks WHERE tenant = ? AND custodian = ?", (tenant, name))
+        return self._release(entry, self.held())
+
+    def _release(self, entry: c.Entry, tenants: Iterable[bytes]) -> list[Proven]:
+        """The held erasures of the tenants that wait for no sweep, and for no task of their own or before them."""
+        outside, released = self._state.outside, list[Proven]()
+        for tenant in tenants:
+            if any(outside.custodians[name].sweep_at for name in outside.of(tenant)):
+                continue
+            owed = self._db.execute("SELECT min(position) FROM tasks WHERE tenant = ?", (tenant,)).get
+            query = "DELETE FROM held WHERE tenant = ?1 AND last < ?2 AND position < ?2 RETURNING rowid, proven"
+            for _, raw in sorted(self._rows(query, tenant, owed or entry.position + 1)):
+                held = msgspec.msgpack.decode(raw, type=Proven)
+                custodians = [*held.custodians, *self._listed(tenant, held)]
+                released.append(Proven(entry.position, entry.at_ms, held.batches, held.shards, custodians))
+        return released
+
+    def _listed(self, tenant: bytes, held: Proven) -> Iterable[Custodian]:
+        outside = self._state.outside
+        for name in outside.of(tenant):
+            yield Custodian(name, OUTSIDE, "attested", held.shards, [], None, [], self._level(tenant, name, held))
+        for name, at_ms in outside.abandoned_of(tenant).items():
+            yield Custodian(name, OUTSIDE, "abandoned", held.shards, [], at_ms, [])
+
+    def _level(self, tenant: bytes, name: str, held: Proven) -> Level:
+        """The lowest of the receipts that the erasures have waited for. With none, no file is known to be reclaimed."""
+        query = "SELECT 1 FROM attested WHERE (tenant, custodian, level) = (?, ?, ?) AND asked_at <= ? AND position > ?"
+        logical, physical = (
+            self._rows(f"{query} LIMIT 1", tenant, name, level, held.position, batch.position)
+            for level, batch in (("logical", held.batches[0]), ("physical", held.batches[-1]))
+        )
+        return "physical" if physical and not logical else "logical"
+
+    def forget_receipts(self, tenant: bytes, first_open: int) -> None:
+        """Those from before every erasure of the tenant that is open or held."""
+        query = "SELECT first FROM held WHERE tenant = ? ORDER BY last LIMIT 1"
+        oldest = self._db.execute(query, (tenant,)).get or first_open
+        self._db.execute("DELETE FROM attested WHERE tenant = ? AND position <= ?", (tenant, oldest))
+
+    # Questions
+
+    def tasks(self, name: str, most: int, most_keys: int) -> list[Task]:
+        """The oldest."""
+        tasks, query = (
+            list[Task](),
+            "SELECT id, tenant, position, link, keys FROM tasks WHERE custodian = ? ORDER BY id",
+        )
+        for row in (rows := self._db.execute(f"{query} LIMIT ?", (name, most))):
+            tasks.append(task := Task(*row))
+            most_keys -= len(task.keys) // DIGEST_BYTES * len(self._state.outside.births(task.tenant))
+            if most_keys <= 0:
+                break
+        rows.close()
+        return tasks
+
+    def count_tasks(self, name: str) -> dict[bytes, int]:
+        """By tenant."""
+        return dict(self._rows("SELECT tenant, count(*) FROM tasks WHERE custodian = ? GROUP BY tenant", name))
+
+    def held(self) -> dict[bytes, int]:
+        """How many erasures, by tenant."""
+        return dict(self._rows("SELECT tenant, sum(erasures) FROM held GROUP BY tenant ORDER BY tenant"))
+
+    def held_since(self) -> list[tuple[int, int]]:
+        """When they were blocked, and how many."""
+        return self._rows("SELECT blocked_ms, erasures FROM held INDEXED BY held_by_tenant")
+
+    def awaited(self, tenant: bytes, position: int) -> set[str] | None:
+        """The custodians with a task that the erasure at this position waits for. None unless it is held."""
+        query = "SELECT position FROM held WHERE tenant = ?1 AND last >= ?2 AND first <= ?2 ORDER BY last LIMIT 1"
+        if not (offered_at := self._db.execute(query, (tenant, position)).get):
+            return None
+        query = "SELECT 1 FROM tasks INDEXED BY tasks_by_tenant WHERE tenant = ? AND position <= ? AND custodian = ?"
+        names = self._state.outside.of(tenant)
+        return {name for name in names if self._rows(f"{query} LIMIT 1", tenant, offered_at, name)}
+
+    def _rows(self, query: str, *values: Any) -> list[Any]:
+        return self._db.execute(query, values).fetchall()

@@ -1,0 +1,69 @@
+"""What the custodians of outside stores owe, as the ledger tells a serving process."""
+
+from msgspec import Struct
+
+from efface.base.net.rpc import Call
+from efface.cluster.control.follower import StateFollower
+from efface.erasure.ledger import Ledger
+from efface.erasure.outside import Task
+from efface.gate.witness import Announcer
+
+KEYS_A_REPLY = 20_000
+
+
+class Owed(Struct):
+    tasks: list[Task]
+    sweep_at: int  # 0 if it owes none, or must not begin it yet
+    lost_at: int
+    position: int
+
+
+class GetWork(Call[Owed]):
+    position: int
+    custodian: str
+    most: int
+
+
+class CountOwed(Call[dict[bytes, tuple[int, int]]]):
+    """By tenant: the custodian's tasks, and the erasures that have yet to get past it."""
+
+    position: int
+    custodian: str
+
+
+class OutsideQueries:
+    def __init__(self, follower: StateFollower, ledger: Ledger) -> None:
+        self._follower, self._state, self._ledger = follower, follower.state, ledger
+        self._announcer = Announcer(follower.env, follower.state)
+        follower.env.net.handle(GetWork, self._work)
+        follower.env.net.handle(CountOwed, self._count)
+
+    async def _work(self, call: GetWork) -> Owed:
+        """A purger deletes rows for good, so no restore may take its work back. And every gate must know of it."""
+        await self._follower.reach(call.position)
+        state, tasks = self._state, self._ledger.outside.tasks(call.custodian, call.most, KEYS_A_REPLY)
+        owed = Owed(tasks, self._sweep_at(call.custodian), state.losses.latest_at, state.position)
+        if newest := max([owed.sweep_at, *(task.position for task in tasks)]):
+            await self._announcer.announce(newest)
+            await self._follower.bundled(newest)
+        return owed
+
+    def _sweep_at(self, name: str) -> int:
+        """A sweep does not begin while a replaced cluster may still give out keys, for rows that it would then miss.
+
+        Nor while a disk may yet bring back lost records, which the sweep's empty ones would outrank.
+        """
+        state, custodian = self._state, self._state.outside.custodians.get(name)
+        if not custodian or state.leases.holds_up(custodian.sweep_at + 1):
+            return 0
+        is_merging = any(node in each.holders and state.usable(node) for each in state.shards for node in each.unmerged)
+        return 0 if is_merging and state.losses.latest_at else custodian.sweep_at
+
+    async def _count(self, call: CountOwed) -> dict[bytes, tuple[int, int]]:
+        await self._follower.reach(call.position)
+        outside, custodian = self._ledger.outside, self._state.outside.custodians.get(call.custodian)
+        tasks, erasures = outside.count_tasks(call.custodian), outside.held()
+        for tenant, batches in self._ledger.tally.open.items():
+            erasures[tenant] = erasures.get(tenant, 0) + sum(len(batch.kinds) for batch in batches)
+        tenants = filter(custodian.covers, tasks | erasures) if custodian else ()
+        return {tenant: (tasks.get(tenant, 0), erasures.get(tenant, 0)) for tenant in tenants}
