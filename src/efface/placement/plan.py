@@ -56,12 +56,17 @@ def replace_replicas(
 
 
 def revocations(
-    state: ClusterState, away: Collection[str], lost: Collection[str], encrypt: bool, long_gone: Collection[str] = ()
+    state: ClusterState,
+    away: Collection[str],
+    lost: Collection[str],
+    encrypt: bool,
+    long_gone: Collection[str] = (),
+    restarting: Collection[str] = (),
 ) -> list[c.Revoke]:
     """An absent node's disk counts towards the copies of earlier writes, so its key stays until they are made again.
 
     Without encryption a revocation would prove nothing, so a node that holds anything is then abandoned: only once the
-    operator has removed it, and it is `long_gone`.
+    operator has removed it, and it is `long_gone`. A node that may only be `restarting` is worth a third copy too.
     """
     for name, node in state.nodes.items():
         if not (name in lost or node.leaving) or not state.can_revoke(name) or (node.leaving and name in state.control):
@@ -71,15 +76,19 @@ def revocations(
         keeps = any(name in dealing.keepers for dealing in state.kept_dealings())
         drained = node.leaving and not held and (not keeps or name in away)
         is_gone = (name in lost or name in away) if encrypt else (node.leaving and name in long_gone)
-        if drained or (node.started and is_gone and copies >= state.min_disks):
+        enough = max(state.min_disks, min(REPLICAS, len(staying(state, lost))) if name in restarting else 0)
+        if drained or (node.started and is_gone and copies >= enough):
             is_early = bool(held) and encrypt and node.leaving and name not in long_gone
             return [c.Revoke(name, node.incarnation, bool(held) and not encrypt, is_early)]
     return []
 
 
-def replica_revocations(state: ClusterState, away: Collection[str], lost: Collection[str]) -> list[c.RevokeReplicas]:
-    """A lost node that holds a lost shard keeps that replica's key, and holds up no other shard's erasures.
+def replica_revocations(
+    state: ClusterState, away: Collection[str], lost: Collection[str], awaited: Collection[int] = ()
+) -> list[c.RevokeReplicas]:
+    """A lost node keeps the keys of the shards that are lost or have yet to be copied, and holds up no other shard.
 
+    While copies are being made, that is worth doing only for the `awaited` shards, which have open erasures.
     A node counts as `lost` here only if it has its key in memory no longer.
     """
     for name, node in state.nodes.items():
@@ -91,7 +100,8 @@ def replica_revocations(state: ClusterState, away: Collection[str], lost: Collec
                 if sum(other != name and other not in away for other in shard.trusted) < state.min_disks
             )
             has_own_keys = node.derives_keys or set(kept) <= node.kept.keys()
-            if 0 < len(kept) < len(held) and has_own_keys and all(is_lost(state, n, away) for n in kept):
+            is_due = all(is_lost(state, n, away) for n in kept) or any(n in awaited for n in held.keys() - set(kept))
+            if 0 < len(kept) < len(held) and has_own_keys and is_due:
                 return [c.RevokeReplicas(name, node.incarnation, kept)]
     return []
 
