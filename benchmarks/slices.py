@@ -31,7 +31,8 @@ from efface.engine.door import Door
 from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
 from efface.engine.index.arena import create_arena
 from efface.engine.index.writer import IndexHeap
-from efface.engine.lineage.encoding import encode, union
+from efface.engine.lineage.encoding import encode
+from efface.engine.lineage.sources import current_ref, lineage_of, pack
 from efface.engine.loading import load
 from efface.engine.purge import purge
 from efface.engine.slice import STEP_ITEMS, EngineContext, Slice
@@ -66,7 +67,8 @@ def summaries_of(roster: Roster) -> Iterator[Item]:
         yield summary(f"s{at}", sources, ArtifactDetail("summary", None, []))
     for at, group in enumerate(roster.overviews):
         parents = [(digest(f"s{one}"), FIRST) for one in group]
-        yield summary(f"o{at}", union(sets[one] for one in group), ArtifactDetail("summary", b"", parents))
+        read_at = {current_ref(digest(f"s{one}"), sets[one]): FIRST for one in group}
+        yield summary(f"o{at}", pack(lineage_of(b"", read_at)), ArtifactDetail("summary", None, parents))
 
 
 class Rig:

@@ -6,6 +6,7 @@ from collections import Counter
 from types import SimpleNamespace
 
 import apsw
+from msgspec.structs import replace
 
 from efface.base.counters import SharedCounters
 from efface.base.digests import Digests
@@ -19,6 +20,7 @@ from efface.engine.index.arena import create_arena
 from efface.engine.index.reader import IndexReader
 from efface.engine.index.writer import IndexHeap
 from efface.engine.lineage.encoding import encode
+from efface.engine.lineage.sources import current_ref, lineage_of, pack
 from efface.engine.loading import load
 from efface.engine.query import Query
 from efface.engine.slice import EngineContext, Slice
@@ -42,6 +44,12 @@ def artifact(name: str, *sources: int, recipe: str = "") -> Item:
     return Item(
         head, Body(name, "summary", [Chunk(f"word text-of-{name}")], encode_detail(ArtifactDetail(recipe, None, [])))
     )
+
+
+def child(name: str, parent: Item) -> Item:
+    item, head = artifact(name), parent.head
+    sources = pack(lineage_of(b"", {current_ref(head.key, head.sources): head.seqno}))
+    return Item(replace(item.head, seqno=head.seqno + 1, sources=sources), item.body)
 
 
 class Rig:

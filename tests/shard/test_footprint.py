@@ -11,7 +11,8 @@ from efface.bench.people import Roster
 from efface.bench.workload import CHUNKS_PER_RECORD, Workload
 from efface.engine.catalog import Catalog
 from efface.engine.footprint import lineage_disk_bytes, lineage_memory_bytes
-from efface.engine.lineage.encoding import _decode_shared, encode, union
+from efface.engine.lineage.encoding import _decode_shared, encode
+from efface.engine.lineage.sources import current_ref, lineage_of, pack
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.layout import SLOT_BYTES
 from efface.engine.storage.segment_store import SegmentStore
@@ -55,7 +56,9 @@ def reference(roster, with_lineage):
         number, subject = (FIRST + at, owner.to_bytes(16)) if with_lineage else (0, b"")
         yield Item(Head(random.randbytes(16), Kind.RECORD, FIRST + at, 1, number, subject), None)
     sets = [(encode(numbers - roster.first_record + FIRST), []) for numbers in roster.summaries]
-    sets += [(union(sets[at][0] for at in group), group) for group in roster.overviews]
+    for group in roster.overviews:
+        read_at = {current_ref(at.to_bytes(16), sets[at][0]): FIRST for at in group}
+        sets.append((pack(lineage_of(b"", read_at)), group))
     for at, (sources, group) in enumerate(sets):
         detail = ArtifactDetail("digest", None, [(one.to_bytes(16), 1) for one in group] * with_lineage)
         head = Head(at.to_bytes(16), Kind.ARTIFACT, 1, 1, sources=sources * with_lineage)

@@ -10,6 +10,7 @@ from efface.base.read_index import ReadIndex
 from efface.cluster.control.state import ClusterState
 from efface.cluster.keys.keeper import Keeper
 from efface.engine.door import Door
+from efface.engine.lineage.graph import LineageGraph
 from efface.engine.search import SearchView
 from efface.engine.storage.segment import Segment
 from efface.erasure import custody
@@ -20,7 +21,6 @@ from efface.server.cache import ResultCache
 from efface.server.erasing import Erasing
 from efface.shard.replica import Replica
 from efface.shard.writes.fence import Fence
-from efface.shard.writes.inheriting import Inheritance
 
 
 class Bug(NamedTuple):
@@ -60,7 +60,7 @@ def _skipped_door() -> None:
 
 
 def _missed_nested_summary() -> None:
-    _replace(Inheritance, "sources", lambda *_: b"")
+    _replace(LineageGraph, "current", lambda *_: None)
 
 
 def _acknowledgement_before_fsync() -> None:

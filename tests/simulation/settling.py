@@ -5,7 +5,7 @@ import asyncio
 from efface.base.errors import Unavailable
 from efface.base.items import SET_ASIDE, Item, Kind, artifact_detail
 from efface.cluster.control.placement import REPLICAS
-from efface.engine.lineage.encoding import decode
+from efface.engine.lineage.sources import declared_records
 from efface.snapshots.take.schedule import needs_repair
 from tests.simulation import inspection
 from tests.simulation.clients import Clients
@@ -134,7 +134,7 @@ def _is_orphan(item: Item, held: dict[str, dict[bytes, Item]]) -> bool:
         return False
     detail = artifact_detail(item.body.detail)
     parents = [items[key] for items in held.values() for key, _ in detail.artifacts]
-    return detail.records is not None and not len(decode(detail.records)) and not any(one.body for one in parents)
+    return not declared_records(item) and not any(one.body for one in parents)
 
 
 async def _missing(clients: Clients) -> str | None:

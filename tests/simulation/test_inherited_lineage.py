@@ -1,17 +1,20 @@
-"""Artifacts that inherit many sources from their parents."""
+"""Artifacts that descend from many records through their parents."""
 
-from collections import Counter
+import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from efface.api import schemas as s
-from efface.api.limits import SOURCES
-from efface.base.errors import Refused
 from efface.engine.lineage import encoding
-from efface.shard.writes import artifacts, budget, inheriting
+from efface.shard.writes import citing
+from efface.snapshots.take import saving
 from tests.set_up import need
+from tests.simulation.faults import Faults
 from tests.simulation.plain import summary
-from tests.simulation.scripted import simulated
+from tests.simulation.redactions import CARD, first_version, redact
+from tests.simulation.scripted import reach, simulated
+from tests.simulation.test_compaction import disk_bytes
 from tests.simulation.test_heavy_writes import watch_calls
 
 
@@ -37,88 +40,137 @@ async def roll_up(shop, groups, each):
     return parts, await post(shop, "top", [], parts)
 
 
-def test_many_children_of_a_rollup_go_in_short_calls_and_an_erasure_takes_them_all(monkeypatch):
-    monkeypatch.setattr(budget, "HEAVY_US", 10_000)
-
-    @simulated(nodes=1)
-    async def script(shop):
-        _, top = await roll_up(shop, 50, 200)
-        calls, names = watch_calls(shop.clients, "WriteArtifacts"), [f"answer{n}" for n in range(50)]
-        await shop.store(*(summary(name, [], "text", top) for name in names))
-        assert [len(call.drafts) for call in calls] == [50, 34, 18, 2]
-        assert {await shop.text(name) for name in names} == {"text"}
-        await shop.erase("p9999")
-        assert {await shop.text(name) for name in names} == {None}
-        assert await shop.text("part0") == "text"
-
-    script()
-
-
-def test_the_limit_on_sources_counts_each_record_once(monkeypatch):
-    monkeypatch.setattr(artifacts, "SOURCES", 30)
-
-    @simulated(nodes=1)
-    async def script(shop):
-        parts, top = await roll_up(shop, 3, 10)
-        await shop.store(s.Record("more", ["ada"], []))
-        await shop.store(summary("overlapping", ["r0"], "text", top, *parts))
-        for too_many in (
-            [summary("over", ["more"], "text", top)],
-            [summary("top", ["more"], "text"), summary("over", [], "text", top, *parts)],
-        ):
-            with pytest.raises(Refused, match="more than 30 records"):
-                await shop.put(summary("first", ["r0"], "text"), *too_many)
-        assert await shop.text("first") is None
-
-    script()
-
-
-@pytest.mark.parametrize("is_checked", [False, True], ids=["small tenant", "tenant past the limit"])
 @simulated(nodes=1)
-async def test_no_step_decodes_more_sources_than_one_artifact_may_have(shop, monkeypatch, is_checked):
+async def test_each_link_of_a_chain_of_summaries_costs_about_the_same(shop):
+    groups, last, sizes = await groups_of_records(shop, 200, 100), (), []
+    for first in range(0, 200, 20):
+        before = disk_bytes(shop)
+        last = await extend_chain(shop, groups[first : first + 20], last)
+        sizes.append(disk_bytes(shop) - before)
+    assert sizes[-1] < 3 * sizes[0], sizes
+
+
+@simulated(nodes=1)
+async def test_citing_a_large_rollup_costs_no_more_than_citing_a_small_summary(shop):
+    groups, sizes = await groups_of_records(shop, 100, 200), []
+    parts = [await post(shop, f"part{n}", records) for n, records in enumerate(groups)]
+    for cited in parts[0], await post(shop, "top", [], parts):
+        before = disk_bytes(shop)
+        await shop.store(*(summary(f"{cited.artifact}-answer{n}", [], "text", cited) for n in range(100)))
+        sizes.append(disk_bytes(shop) - before)
+    assert sizes[1] < 3 * sizes[0], sizes
+
+
+@simulated(nodes=1)
+async def test_the_children_of_a_rollup_decode_none_of_its_records_and_an_erasure_takes_them_all(shop, monkeypatch):
     _, top = await roll_up(shop, 50, 200)
-    answers = [await post(shop, f"answer{n}", [], [top]) for n in range(200)]
-    by_step, decode = Counter(), encoding.decode
-
-    def counting(encoded):
-        by_step[shop.world.loop.steps] += encoding.count_of(encoded)
-        return decode(encoded)
-
-    monkeypatch.setattr(encoding, "decode", counting)
-    if is_checked:
-        monkeypatch.setattr(artifacts, "SOURCES", 10_000)
+    calls, names = watch_calls(shop.clients, "WriteArtifacts"), [f"answer{n}" for n in range(200)]
+    decoded, decode = [], encoding._decode
+    monkeypatch.setattr(encoding, "_decode", lambda encoded: decoded.append(encoded) or decode(encoded))
+    encoding._decode_shared.cache_clear()
+    results = (await shop.put(*(summary(name, [], "text", top) for name in names))).results
+    assert len(calls) == 1
+    answers = [s.Parent(artifact=each.id, version=each.version) for each in results]
     await post(shop, "digest", [], answers)
     await shop.store(summary("built", [], None, *answers))
     assert await shop.complete(*await shop.lease("summary")) == ["stored"]
-    assert max(by_step.values()) <= SOURCES
+    assert not any(decoded)
     await shop.erase("p9999")
-    assert [await shop.text("digest"), await shop.text("built")] == [None, None]
+    assert {await shop.text(name) for name in [*names, "digest", "built"]} == {None}
+    assert await shop.text("part0") == "text"
+
+
+async def answer(shop, name, parent):
+    """With no recipe, so that nothing could make up for its loss."""
+    await shop.store(replace(summary(name, [], "text", parent), recipe=None))
+
+
+@pytest.mark.parametrize("upset", ["none", "power cut", "restore"])
+@pytest.mark.parametrize("fate", ["replaced", "deleted", "erased in a later version", "full"])
+@simulated()
+async def test_a_child_goes_by_the_version_that_it_read_whatever_becomes_of_its_parent(shop, monkeypatch, fate, upset):
+    if fate == "full":
+        monkeypatch.setattr(citing, "FULL_BYTES", 1)
+    await groups_of_records(shop, 1, 4)
+    for n in range(3):
+        await answer(shop, f"answer{n}", await post(shop, "parent", [], [await post(shop, "grandparent", [f"r{n}"])]))
+    snapshot = await shop.snapshot()
+    if fate == "deleted":
+        await shop.store(s.Artifact("parent", deleted=True), s.Artifact("grandparent", deleted=True))
+    else:
+        await post(shop, "parent", ["r3"])
+    await shop.certificate(await shop.erase("p3" if fate.startswith("erased") else "nobody"))
+    await shop.certificate(await shop.erase("p0"))
+    if upset == "restore":
+        await shop.restore(snapshot)
+    elif upset == "power cut":
+        await asyncio.gather(*map(Faults(shop.clients).lose_power, shop.world.machines.values()))
+        await shop.settle()
+    assert [await shop.text(f"answer{n}") for n in range(3)] == [None, "text", "text"]
+    erasure = await shop.erase("p2")
+    assert [await shop.text(f"answer{n}") for n in range(3)] == [None, "text", None]
+    await shop.certificate(erasure)
+
+
+@pytest.mark.parametrize("is_child_replaced", [True, False])
+@simulated(nodes=1)
+async def test_an_artifact_whose_every_version_is_cited_stops_growing(shop, monkeypatch, is_child_replaced):
+    monkeypatch.setattr(citing, "FULL_BYTES", 1 << 20 if is_child_replaced else 100)
+    sizes, pack = [], citing.pack
+    monkeypatch.setattr(citing, "pack", lambda *lineages: sizes.append(len(pack(*lineages))) or pack(*lineages))
+    for n, records in enumerate(await groups_of_records(shop, 40, 1)):
+        await answer(shop, "answer" if is_child_replaced else f"answer{n}", await post(shop, "parent", records))
+    assert max(sizes) < 130
 
 
 @simulated(nodes=1)
-async def test_a_parent_that_changes_between_two_steps_is_inherited_from_as_it_is_in_the_last(shop, monkeypatch):
-    await groups_of_records(shop, 1, 3)
-    old, other = await post(shop, "parent", ["r0"]), await post(shop, "other", ["r1"])
-    gather, changed = inheriting.Inheritance.gather, []
+async def test_a_snapshot_has_the_parent_that_a_child_has_come_to_cite_while_it_was_taken(shop, monkeypatch):
+    await groups_of_records(shop, 1, 2)
+    first = await post(shop, "parent", ["r0"])
+    for name in "early", "late":
+        await answer(shop, name, first)
+    write_dependent = saving._Step.write_dependent
 
-    async def gather_then_change(inheritance, slice_):
-        await gather(inheritance, slice_)
-        if inheritance.cost_us and not changed:
-            changed.append(await post(shop, "parent", ["r2"]))
+    class Changing:
+        """Posts all three again once the parent and the early child have been read."""
 
-    monkeypatch.setattr(inheriting.Inheritance, "gather", gather_then_change)
-    await post(shop, "child", [], [s.Parent(artifact="parent", version=old.version + 1), other])
-    assert (await shop.ask("lineage", s.LineageQuery(record="r0"))).artifacts == []
-    await shop.erase("p2")
-    assert await shop.text("child") is None
+        def __init__(self, live):
+            self._live, self.states = live, live.states
+
+        async def items(self, keys):
+            for key in keys:
+                async for items in self._live.items([key]):
+                    yield items
+                    if items and items[0].body and items[0].body.id == "early":
+                        await answer(shop, "early", await post(shop, "other", ["r1"]))
+                        await answer(shop, "late", await post(shop, "parent", ["r1"]))
+
+    def while_changing(step):
+        step._live = Changing(step._live)
+        return write_dependent(step)
+
+    monkeypatch.setattr(saving._Step, "write_dependent", while_changing)
+    await shop.restore(await shop.snapshot())
+    assert [await shop.text("early"), await shop.text("late")] == ["text", "text"]
+    await shop.erase("p0")
+    assert [await shop.text("early"), await shop.text("late")] == [None, "text"]
 
 
+@pytest.mark.parametrize("before", ["nothing", "an erasure", "an erasure and a power cut"])
+@pytest.mark.parametrize("is_redacted", [False, True])
 @simulated(nodes=1)
-async def test_parents_that_one_call_could_not_unite_are_refused_and_fit_under_two_artifacts(shop, monkeypatch):
-    monkeypatch.setattr(artifacts, "INHERITED", 150)
-    _, top = await roll_up(shop, 3, 10)
-    answers = [await post(shop, f"answer{n}", [], [top]) for n in range(10)]
-    with pytest.raises(Refused, match="add up to more than 150"):
-        await shop.put(summary("first", ["r0"], "text"), summary("digest", [], "text", *answers[:6]))
-    assert await shop.text("first") is None
-    await post(shop, "digest", [], [await post(shop, f"half{n}", [], answers[n::2]) for n in range(2)])
+async def test_a_redaction_takes_the_meta_of_a_descendant_even_while_that_waits(shop, before, is_redacted):
+    await groups_of_records(shop, 1, 1)
+    await shop.store(first_version("ticket"))
+    week = await post(shop, "week", [], [await post(shop, "day", ["r0", "ticket"])])
+    await shop.store(replace(summary("month", [], "text", week), meta={"card": CARD}))
+    if before != "nothing":
+        await shop.certificate(await shop.erase("p0"))
+        for _ in "day", "week":
+            assert await shop.complete(*await reach("a rebuild", lambda: shop.lease("summary"))) == ["stored"]
+    if before.endswith("power cut"):
+        await Faults(shop.clients).lose_power(shop.world.machines["n1"])
+    if is_redacted:
+        await shop.certificate(await redact(shop, "ticket"))
+    await shop.work(30)
+    assert (await shop.ask("get_artifact", id="month")).meta == ({} if is_redacted else {"card": CARD})

@@ -1,4 +1,4 @@
-"""Flattened lineage in the real slices, against a plain graph that is walked afresh for every question."""
+"""Lineage in the real slices, against a plain graph that is walked afresh for every question."""
 
 from dataclasses import dataclass, field
 from functools import partial

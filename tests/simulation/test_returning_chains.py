@@ -2,7 +2,6 @@
 
 import asyncio
 
-from efface.shard.writes import artifacts
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_inherited_lineage import extend_chain, groups_of_records, post, roll_up
@@ -54,8 +53,7 @@ async def test_a_rollup_comes_back_between_erasures_at_8000_a_day(shop):
 
 
 @simulated(nodes=1, builtin_workers=True)
-async def test_a_rollup_that_has_grown_past_the_limit_for_posts_comes_back_and_is_erased_as_any(shop, monkeypatch):
-    monkeypatch.setattr(artifacts, "SOURCES", 30)
+async def test_a_rollup_whose_part_has_gained_records_comes_back_and_is_erased_with_those(shop):
     await roll_up(shop, 3, 10)
     await shop.store(*(record(f"more{n}", "text", who=f"q{n}") for n in range(20)))
     await post(shop, "part0", [f"more{n}" for n in range(20)])

@@ -15,8 +15,9 @@ from efface.base.digests import meta_digest
 from efface.base.items import SET_ASIDE, Head, Item, Kind, artifact_detail, record_detail
 from efface.cluster.control.model import Move
 from efface.engine.heads import Heads, Rows, keys_in
-from efface.engine.lineage.ancestry import Ancestry
+from efface.engine.lineage.edges import Edges
 from efface.engine.lineage.encoding import Numbers
+from efface.engine.lineage.graph import LineageGraph, Redacted
 from efface.engine.table import Table
 from efface.engine.unconfirmed import Held
 from efface.engine.waiting import Waiting
@@ -86,18 +87,18 @@ class DeadNumbers:
 
 
 class Catalog:
-    def __init__(self) -> None:
-        self.heads = Table()  # without `sources`, which `ancestry` holds more compactly
+    def __init__(self, redacted: Redacted = lambda *_: ()) -> None:
+        self.heads = Table()  # without `sources`, which `lineage` holds more compactly
         self.hidden: dict[bytes, None] = {}
         self.naming_stubs: dict[bytes, None] = {}  # purged records that still name the people who were erased
         self.withheld = Withheld()
         self.dead_numbers = DeadNumbers(self.heads)
-        self.ancestry = Ancestry()
         self.artifact_keys: dict[bytes, bytes] = {}  # each to itself, so that all that names it shares one object
         self.recipes: dict[bytes, str] = {}
         self.meta_digests: dict[bytes, bytes] = {}  # of the artifacts whose `meta` a rebuild would keep
-        self.parents: dict[bytes, tuple[bytes, ...]] = {}  # between artifacts only
-        self.children: dict[bytes, tuple[bytes] | dict[bytes, None]] = {}  # an only child's parents share its tuple
+        self.lineage = self.ancestry = LineageGraph(self.heads, redacted, self.meta_digests)
+        self.declared = Edges[bytes]()  # the parents that artifacts name among artifacts, whichever version was read
+        self.parents, self.children = self.declared.parents, self.declared.children
         self.waiting = Waiting(self.heads)
         self.set_aside: dict[bytes, str] = {}  # the recipes of jobs that are no longer offered
         self.unreported: dict[bytes, int] = {}  # records whose descendants have yet to follow a change, with `retried`
@@ -106,7 +107,7 @@ class Catalog:
         self.markers: dict[bytes, Marker] = {}  # deleted records and remote records that no erasure has reached
         self.last_numbers: dict[int, int] = {}  # by term
         self.last_number = 0
-        self.parent_links = self.encoded_sources_bytes = 0
+        self.encoded_sources_bytes = 0
 
     @property
     def records(self) -> int:
@@ -163,17 +164,8 @@ class Catalog:
     def fingerprint(self) -> int:
         return sum(self.fingerprints) & _WORD
 
-    def knows_all(self, numbers: Numbers) -> bool:
-        return sum(self.heads.tally(numbers)) == len(numbers)
-
-    def an_unknown(self, numbers: Numbers) -> int | None:
-        """The highest of the numbers that no item here has, since that one tends to come last."""
-        if self.knows_all(numbers):
-            return None
-        while len(numbers) > 1:
-            low, high = np.array_split(numbers, 2)
-            numbers = low if self.knows_all(high) else high
-        return int(numbers[0])
+    def sources_bytes(self, artifact: bytes) -> int:
+        return self.heads[artifact].number
 
     def keys_of(self, numbers: Numbers | Sequence[int]) -> list[bytes]:
         """The keys of those numbers that are alive."""
@@ -238,7 +230,7 @@ class Catalog:
             key = self._enter_artifact(item)
         else:
             if key in self.artifact_keys:
-                self._leave_artifact(key)
+                self.remove(key)
             self.heads.enter(head)
             if head.deleted and item.body:
                 detail = record_detail(item.body.detail) if head.kind is Kind.RECORD else None
@@ -286,14 +278,11 @@ class Catalog:
 
     def _enter_artifact(self, item: Item) -> bytes:
         head, size = item.head, len(item.head.sources)
-        key, same_lineage = self.artifact_keys.get(head.key, head.key), False
-        if key in self.artifact_keys:
-            old = self.heads[key]
-            same_lineage = old.seqno == head.seqno and old.number == size
-            self._leave_artifact(key, keep_lineage=same_lineage)
-        if size and not same_lineage:
-            self.ancestry.set(key, head.sources)
+        key = self.artifact_keys.get(head.key, head.key)
+        old = self._leave_artifact(key)
         self.heads.enter(replace(head, number=size))  # artifacts have no number of their own
+        if not (old and head.purged and (old.seqno, old.number) == (head.seqno, size)):  # a purge keeps the lineage
+            self.lineage.enter(key, head, old.seqno if old else 0)
         self.encoded_sources_bytes += size
         self.artifact_keys[key] = key
         if item.body:
@@ -303,41 +292,27 @@ class Catalog:
                 if detail.meta:
                     self.meta_digests[key] = meta_digest(key, detail.meta)
             if detail.artifacts:
-                self._link(key, dict.fromkeys(parent for parent, _ in detail.artifacts))
+                self.declared.link(key, (self.artifact_keys.get(parent, parent) for parent, _ in detail.artifacts))
         return key
 
-    def _link(self, child: bytes, parents: Iterable[bytes]) -> None:
-        self.parents[child] = tuple(self.artifact_keys.get(parent, parent) for parent in parents)
-        self.parent_links += len(self.parents[child])
-        alone = (child,)
-        for parent in self.parents[child]:
-            others = self.children.setdefault(parent, alone)
-            if isinstance(others, dict):
-                others[child] = None
-            elif others is not alone:
-                self.children[parent] = dict.fromkeys(others + alone)
-
-    def _leave_artifact(self, key: bytes, keep_lineage: bool = False) -> None:
-        if not keep_lineage:
-            self.ancestry.remove(key)
-        self.encoded_sources_bytes -= self.heads[key].number
-        del self.artifact_keys[key]
+    def _leave_artifact(self, key: bytes) -> Head | None:
+        """Returns its head, if it was an artifact. The caller tells `lineage` once the table has changed."""
+        if self.artifact_keys.pop(key, None) is None:
+            return None
+        old = self.heads[key]
+        self.encoded_sources_bytes -= old.number
         self.withheld.discard(key)
         self.recipes.pop(key, None)
         self.meta_digests.pop(key, None)
-        for parent in self.parents.pop(key, ()):
-            self.parent_links -= 1
-            others = self.children[parent]
-            if isinstance(others, dict) and len(others) > 1:
-                del others[key]
-            else:
-                del self.children[parent]
+        self.declared.unlink(key)
+        return old
 
     def remove(self, key: bytes) -> None:
-        if key in self.artifact_keys:
-            self._leave_artifact(key)
+        artifact = self._leave_artifact(key)
         self._forget_work(key)
         self.heads.remove(key)
+        if artifact:
+            self.lineage.remove(key, artifact.seqno)
         self.naming_stubs.pop(key, None)
         self.hidden.pop(key, None)
 

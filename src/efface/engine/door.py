@@ -15,10 +15,13 @@ from efface.base.items import Body, Head, Item, Kind, artifact_detail, without_m
 from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.redactions import Redaction
 from efface.cluster.control.state import ClusterState
-from efface.engine.catalog import Catalog, DeadNumbers
+from efface.engine.catalog import DeadNumbers
 from efface.engine.coverage import causes, covers, digests_of
 from efface.engine.heads import Heads, Mask, among
-from efface.engine.lineage.encoding import Numbers, decode
+from efface.engine.lineage.encoding import Numbers
+from efface.engine.lineage.graph import LineageGraph
+from efface.engine.lineage.sources import for_stub, parent_numbers
+from efface.engine.table import Table
 
 
 class Surroundings(Protocol):
@@ -27,6 +30,7 @@ class Surroundings(Protocol):
     tenant: bytes
     shard: int
     dead_numbers: DeadNumbers
+    lineage: LineageGraph
 
     def has_future(self, artifact: bytes) -> bool:
         """Whether the item is alive, will be rebuilt or has yet to come."""
@@ -43,8 +47,8 @@ class Door:
 
     - It knows every tombstone that its process has applied, however old, and the keys that they struck or retired.
     - A covered record comes out as a stub with the same seqno, so replicas agree wherever the tombstone met them.
-    - An artifact with a dead source comes out with no content. So a slice enters a batch's records before it shows the
-      door that batch's artifacts.
+    - An artifact with a dead ancestor comes out with no content. So a slice enters a batch's records and parents before
+      it shows the door their children.
     - It refuses nothing and changes nothing itself: what is not covered comes out as the same object.
     """
 
@@ -93,13 +97,13 @@ class Door:
         last = self.redactions(tenant, digests)
         return [last[digest].key if digest in last else digest for digest in digests] if last else digests
 
-    def redacted(self, tenant: bytes, catalog: Catalog, numbers: Numbers) -> dict[int, Redaction]:
+    def redacted(self, tenant: bytes, heads: Table, numbers: Numbers) -> dict[int, Redaction]:
         """As `redactions`, by the numbers that the keys have in a slice."""
         if not self._state.tenants[tenant].redacted_at:
             return {}
-        rows = catalog.heads.rows_numbered(numbers)
-        is_dead = (rows != 0) & catalog.heads.dead_at(rows)
-        dead = dict(zip(catalog.heads.keys_at(rows[is_dead]), numbers[is_dead].tolist(), strict=True))
+        rows = heads.rows_numbered(numbers)
+        is_dead = (rows != 0) & heads.dead_at(rows)
+        dead = dict(zip(heads.keys_at(rows[is_dead]), numbers[is_dead].tolist(), strict=True))
         return {dead[key]: last for key, last in self.redactions(tenant, dead).items()}
 
     def is_named(self, key: bytes) -> bool:
@@ -160,7 +164,7 @@ class Door:
     def _screen(self, inside: Surroundings, item: Item, erased: set[bytes]) -> Item:
         head = item.head
         if head.kind is Kind.ARTIFACT:
-            tainted = head.sources and not inside.dead_numbers.isdisjoint(decode(head.sources))
+            tainted = head.sources and inside.lineage.judge(head).is_dead
             return artifact_stub(inside, item) if tainted else item
         return record_stub(head, erased) if erased and not head.purged and covers(erased, head) else item
 
@@ -189,22 +193,26 @@ def artifact_stub(inside: Surroundings, item: Item) -> Item:
     head, body = item.head, item.body
     if body and can_rebuild(inside, item, inside.has_future):
         detail, outline = artifact_detail(body.detail), Body(body.id, body.label, [], body.detail)
-        if detail.meta and inside.redacted(decode(head.sources)):  # nobody can tell whether it quotes what is gone
+        if detail.meta and inside.lineage.judge(head).is_redacted:  # nobody can tell whether it quotes what is gone
             outline = without_meta(outline)
         return Item(replace(head, job=detail.recipe, purged=True), outline)
-    return Item(replace(head, sources=b"", job="", purged=True), None)
+    graph = inside.lineage
+    sources = for_stub(
+        head.sources, is_erased=graph.judge(head).is_dead and not graph.decides_on_meta(graph.current(head.key))
+    )
+    return Item(replace(head, sources=sources, job="", purged=True), None)
 
 
 def can_rebuild(inside: Surroundings, artifact: Item, has_future: Callable[[bytes], bool]) -> bool:
     """A rebuild needs a recipe and a parent. It keeps the id and `meta`, which must not tell who was erased."""
-    head, body = artifact.head, artifact.body
+    body = artifact.body
     if (
         body is None
         or not (detail := artifact_detail(body.detail)).recipe
         or inside.holds_erased_address(body.id, detail.meta)
     ):
         return False
-    records = decode(head.sources if detail.records is None else detail.records)
+    records = parent_numbers(artifact)
     if not inside.dead_numbers.issuperset(records) or any(has_future(key) for key, _ in detail.artifacts):
         return True
     return any(not last.is_deletion and inside.has_future(last.key) for last in inside.redacted(records).values())

@@ -11,7 +11,7 @@ from efface.base.digests import DIGEST_BYTES
 from efface.engine.catalog import Catalog
 from efface.engine.storage.layout import SLOT_BYTES
 
-_POINTER = _NUMBER_ON_DISK = 8
+_NUMBER_ON_DISK = 8
 _SOURCE_FRAME = 72  # a sealed block, less the record's id
 
 
@@ -30,17 +30,11 @@ def lineage_memory_bytes(catalog: Catalog) -> int:
     heads = catalog.heads
     sources = heads.row_bytes * heads.sources // max(len(heads), 1)
     terms = getsizeof(catalog.last_numbers) + len(catalog.last_numbers) * 2 * getsizeof(catalog.last_number)
-    return heads.link_bytes + terms + sources + catalog.ancestry.nbytes + _edges_bytes(catalog)
-
-
-def _edges_bytes(catalog: Catalog) -> int:
-    tuples = len(catalog.parents) * (getsizeof(()) + getsizeof((b"",))) + catalog.parent_links * _POINTER
-    siblings = (catalog.parent_links - len(catalog.children)) * getsizeof({b"": None})  # at most
-    return getsizeof(catalog.parents) + getsizeof(catalog.children) + tuples + siblings
+    return heads.link_bytes + terms + sources + catalog.lineage.nbytes + catalog.declared.nbytes
 
 
 def lineage_disk_bytes(catalog: Catalog) -> int:
     heads = catalog.heads
     in_slots = heads.numbered * _NUMBER_ON_DISK + heads.subject_links * DIGEST_BYTES
     sources = heads.sources * (SLOT_BYTES - _NUMBER_ON_DISK - DIGEST_BYTES + _SOURCE_FRAME)
-    return in_slots + sources + catalog.encoded_sources_bytes + catalog.parent_links * DIGEST_BYTES
+    return in_slots + sources + catalog.encoded_sources_bytes + catalog.declared.count * DIGEST_BYTES

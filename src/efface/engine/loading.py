@@ -6,18 +6,17 @@ Threads only read ahead and run the kernel. journal/index-frames.md has where th
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncGenerator, Iterator, Sequence
+from collections.abc import AsyncGenerator, Iterator
 from contextlib import aclosing
 from functools import partial
 
 import numpy as np
 
 from efface.base.disk import Disk
-from efface.base.tasks import paced
 from efface.engine.cost import STEP_US
 from efface.engine.heads import Rows, distinct
 from efface.engine.index.batch import Fine
-from efface.engine.slice import STEP_ITEMS, Slice, cost_us
+from efface.engine.slice import Slice, cost_us
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.index_frames import NO_TRAINING, wants_index_frame
 from efface.engine.storage.segment import Segment
@@ -68,7 +67,6 @@ class _Loading:
     def __init__(self, slice_: Slice) -> None:
         self._slice, self._loader, self._index = slice_, slice_.segment_store.loader, slice_.index
         self._disk, self._metrics = slice_.context.env.disk, slice_.context.env.metrics
-        self._unsourced: dict[bytes, Sequence[int]] = {}  # files are read newest first, so sources tend to come later
         self._read: list[Stored] = []  # and not yet entered
         self._cost_us = 0
 
@@ -90,9 +88,7 @@ class _Loading:
                     await asyncio.sleep(0)
                     if self._slice.closed:
                         break
-        async for keys in paced(self._unsourced, STEP_ITEMS):
-            if not self._slice.closed:
-                self._slice.withhold_unsourced({key: self._unsourced[key] for key in keys})
+        await self._slice.withhold_orphans()
         if building:
             await building
         await index.finish_restoring([segment.search_rule for segment in surveyed])
@@ -130,7 +126,7 @@ class _Loading:
     def _enter_read(self) -> None:
         stored, self._read, self._cost_us = self._read, [], 0
         self._loader.note_unframed([item.head.key for item, _ in stored if wants_index_frame(item)], is_stale=False)
-        self._unsourced |= self._slice.enter_loaded(stored)
+        self._slice.enter_loaded(stored)
         self._metrics['efface_start_items_total{from="content"}'] += len(stored)
 
     async def _take_census(self, segments: list[Segment]) -> dict[Segment, tuple[set[int], int]]:

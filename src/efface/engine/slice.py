@@ -26,7 +26,8 @@ from efface.engine.door import Door, artifact_stub, record_stub
 from efface.engine.heads import Heads, Mask
 from efface.engine.index.framing import parser_of
 from efface.engine.index.writer import IndexHeap
-from efface.engine.lineage.encoding import Numbers, decode
+from efface.engine.lineage.encoding import Numbers
+from efface.engine.lineage.sources import cited_in, key_of
 from efface.engine.opened import Opened, OpenedBudget
 from efface.engine.parsing import Frames
 from efface.engine.phrases import Phrases
@@ -125,7 +126,7 @@ class Slice:
     - What is dead is in neither the index nor the suggest list, or is `leaving` that. It is hidden before anything of
       its batch is shown.
     - While it `is_hiding`, some of what a tombstone covers is still alive, and the gate must not open.
-    - An artifact is shown only while every one of its sources is here and alive.
+    - An artifact is shown only while every one of its ancestors is here and alive.
     - A record that is admitted as `new` is shown only after `confirm`.
     - A redacted version is *staged*, and neither read nor searched, until the log has its redaction.
     - No vector of an earlier model comes out or is searched. While it `is_renewing`, not all their jobs are queued.
@@ -135,7 +136,7 @@ class Slice:
     def __init__(self, context: EngineContext, shard: int, tenant: bytes) -> None:
         self.context, self.shard, self.tenant = context, shard, tenant
         self.folder = f"{context.folder}/{shard}/{tenant.hex()}"
-        self.catalog = Catalog()
+        self.catalog = Catalog(partial(context.door.redacted, tenant))
         listing = Listing(context.manifest(shard), tenant)
         self.segment_store = SegmentStore(context.env.disk, self.folder, context.cipher, self.catalog.heads, listing)
         self.traces = Traces(context.env.digests, tenant)
@@ -146,6 +147,7 @@ class Slice:
         self.opened = Opened(context.opened)
         self.unconfirmed = Unconfirmed()
         self.dead_numbers, self.has_future = self.catalog.dead_numbers, self.catalog.has_future
+        self.lineage = self.catalog.lineage
         self.lost_with: dict[bytes, tuple[int, int]] = {}  # the phrases and jobs of each hidden record with any
         self.lost_artifacts: set[bytes] = set()  # the hidden ones that still have content
         self.last_reach: Reach | None = None  # of the last `erase`, if it has hidden all of that itself, in one step
@@ -185,22 +187,24 @@ class Slice:
         """In place of `load`, for a tenant's first item here. False if its folder holds items after all."""
         return not list(self.segment_store.load())
 
-    def enter_loaded(self, stored: list[Stored]) -> dict[bytes, Sequence[int]]:
-        """Of items that a start has read. Returns the artifacts that lack a source so far, with their locators."""
+    def enter_loaded(self, stored: list[Stored]) -> None:
+        """Of items that a start has read."""
         stored = self._renewed(stored)
         items = [item for item, _ in stored]
         screened = self.context.door.screen(self, items)
         changed = [kept.head for item, kept in zip(items, screened, strict=True) if kept is not item]
         self.lacked_subjects |= not all(head.purged for head in changed)
         self._enter(stored, {head.key: None for head in changed if head.purged}, loading=True)
-        return {item.head.key: at for item, at in stored if self._missing_source(item) is not None}
 
-    def withhold_unsourced(self, artifacts: dict[bytes, Sequence[int]]) -> None:
-        """At the end of a start, those of them that still lack one."""
-        for item in map(self.stored, filter(self.catalog.readable, artifacts)):
-            if (missing := self._missing_source(item)) is not None:
-                self.catalog.withheld.add(item.head.key, missing, artifacts[item.head.key])
-                self.index.hide([item.head.key])
+    async def withhold_orphans(self) -> None:
+        """At the end of a start. It reads the newest files first, so most artifacts come before their ancestors."""
+        async for numbers in paced(self.lineage.awaited_numbers(), STEP_ITEMS):
+            self.lineage.note_records(numbers)
+        if not self.closed:
+            self._enter([], {}, loading=True)
+        async for keys in paced(list(self.catalog.artifact_keys), 64 * STEP_ITEMS):
+            if not self.closed:
+                self.index.hide(self._withhold(keys, {}))
 
     @property
     def parser(self) -> int:
@@ -237,8 +241,9 @@ class Slice:
                 rows, whereabouts = self.segment_store.put_parcel(parcel, kept, heads.keys)
                 self.index.expect(chunks_in_all)
                 self.enter_framed(Framed(heads, rows, list(compress(frames, kept.tolist())), whereabouts))
-                if self.catalog.withheld:
-                    self.index.add(self._released(heads.fields["number"].tolist()))
+                if self.catalog.artifact_keys:
+                    self.lineage.note_records(heads.fields["number"].tolist())
+                    self._enter([], {})
 
     def admit(self, items: Sequence[Item], new: New | None = None, known: Frames | None = None) -> list[Item]:
         """Stores each item, or its purged form, in place of the one with its key. Not yet synced.
@@ -284,17 +289,23 @@ class Slice:
     def _in_turn(self, items: Sequence[Item]) -> list[list[int]]:
         """The items' places, in parts. The door judges an artifact by the sources and parents that are inside already.
 
-        So records go first, and then one by one the artifacts whose ids are in use again.
+        So records go first, and then one by one the artifacts whose ids are in use again. Among the other artifacts, a
+        new part begins with each that cites one of the last part.
         """
-        records, revived, artifacts = list[int](), list[list[int]](), list[int]()
+        records, revived, artifacts = list[int](), list[list[int]](), [list[int]()]
+        last_part: set[bytes] = set()
         for at, item in enumerate(items):
             if item.head.kind is not Kind.ARTIFACT:
                 records.append(at)
             elif item.body and not self.has_future(item.head.key):
                 revived.append([at])
             else:
-                artifacts.append(at)
-        return list(filter(None, [records, *revived, artifacts]))
+                if last_part and not item.head.purged and last_part & set(map(key_of, cited_in(item.head.sources))):
+                    artifacts.append([])
+                    last_part = set()
+                artifacts[-1].append(at)
+                last_part.add(item.head.key)
+        return list(filter(None, [records, *revived, *artifacts]))
 
     async def confirm(self, through: Put) -> None:
         """Shows the new records that are committed."""
@@ -414,9 +425,14 @@ class Slice:
         }
         self.untagged.discard(hidden)
         self.opened.discard(hidden)
-        self._hide(list(refused), died)
         if not loading:
-            self._withhold_orphans(stored, searchable)
+            self.lineage.note_records(item.head.number for item, _ in stored)
+        fallen, redacted, unsettled = self.lineage.take_changes()
+        if fallen := [*filter(catalog.alive, fallen), *filter(catalog.meta_digests.__contains__, redacted)]:
+            refused, killed = refused | dict.fromkeys(fallen), killed or not loading
+        self._hide(list(refused), died)
+        if not loading and catalog.artifact_keys:
+            hidden += self._withhold([*unsettled, *filter(catalog.artifact_keys.__contains__, searchable)], searchable)
         shown = {key: entry for key, entry in searchable.items() if key not in catalog.hidden}
         self.index.hide([key for key in hidden if key not in shown])
         self.index.add(list(shown.values()), framed)
@@ -432,33 +448,20 @@ class Slice:
         if detail.unreported:
             self.catalog.unreported[key] = detail.retried
 
-    def _released(self, numbers: Iterable[int]) -> list[Stored]:
-        """The artifacts that waited for these sources, and lack no other."""
-        catalog, whole = self.catalog, []
-        for item, at in self._renewed(
-            (self.segment_store.get(key), at) for key, at in catalog.withheld.release(numbers)
-        ):
-            if (missing := self._missing_source(item)) is not None:
-                catalog.withheld.add(item.head.key, missing, at)
-            elif item.head.key not in catalog.hidden:
-                whole.append((item, at))
-        return whole
-
-    def _withhold_orphans(self, stored: Sequence[Stored], searchable: dict[bytes, Stored]) -> None:
-        """Takes the artifacts that lack a source out of `searchable`, and adds those whose last one has just come."""
-        catalog = self.catalog
-        numbers = (item.head.number for item, _ in stored if item.head.kind is not Kind.ARTIFACT)
-        released = self._released(numbers) if catalog.withheld else ()
-        for key in list(filter(catalog.artifact_keys.__contains__, searchable)):
-            item, locators = searchable[key]
-            if (missing := self._missing_source(item)) is not None:
-                catalog.withheld.add(key, missing, locators)
-                del searchable[key]
-        searchable.update((entry[0].head.key, entry) for entry in released)
-
-    def _missing_source(self, item: Item) -> int | None:
-        has_content = item.head.sources and item.body and item.body.chunks
-        return self.catalog.an_unknown(decode(item.head.sources)) if has_content else None
+    def _withhold(self, artifacts: Iterable[bytes], searchable: dict[bytes, Stored]) -> list[bytes]:
+        """Takes those that lack an ancestor out of `searchable`, and returns them. Adds those that no longer do."""
+        catalog, lacking = self.catalog, []
+        for key in artifacts:
+            if self.lineage.is_incomplete(key):
+                if catalog.readable(key):
+                    catalog.withheld.add(key)
+                    searchable.pop(key, None)
+                    lacking.append(key)
+            elif key in catalog.withheld:
+                catalog.withheld.discard(key)
+                if catalog.readable(key):
+                    [searchable[key]] = self._renewed([self.segment_store.get_located(key)])
+        return lacking
 
     def drop(self, keys: Iterable[bytes]) -> None:
         """Forgets items that the shard as a whole does not have. Durable after the next purge."""
@@ -473,7 +476,7 @@ class Slice:
                 self.catalog.remove(key)
                 self.phrases.remove(key)
             self.segment_store.drop(known)
-            self.context.on_change(self)
+            self._enter([], {})  # what cites them may be shown no longer
         except Exception as error:
             raise self._fail(error) from error
 
@@ -525,7 +528,7 @@ class Slice:
         catalog = self.catalog
         with_job = [key for key in catalog.waiting.among(keys) if key not in catalog.artifact_keys]
         self._note_losses(keys, with_job)
-        reached = catalog.ancestry.reached(catalog.hide(keys).tolist() + died)
+        reached = self.lineage.kill(catalog.hide(keys).tolist() + died)
         if fresh := sorted(filterfalse(catalog.hidden.__contains__, reached)):
             catalog.hide(fresh)
         artifacts = list(filter(catalog.artifact_keys.__contains__, keys))
@@ -598,6 +601,9 @@ class Slice:
         """For a writer that makes the next version from it. It may be dead, so readers get a View."""
         return renewed(self.read(self.segment_store.get, key), self._known)
 
+    def stored_sources(self, artifact: bytes) -> bytes:
+        return self.stored(artifact).head.sources
+
     def stored_body(self, key: bytes) -> Body | None:
         """Cheaper than `stored`, unless it has a chunk of an earlier model."""
         body, model = self.read(self.segment_store.get_body, key), self._known.model_at
@@ -655,7 +661,7 @@ class Slice:
         return bool(addresses and self.context.door.logged.among(addresses, self.context.state.position))
 
     def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
-        return self.context.door.redacted(self.tenant, self.catalog, numbers)
+        return self.context.door.redacted(self.tenant, self.catalog.heads, numbers)
 
     def hosted(self) -> Move | None:
         """The range whose records are here only for a move: their owner answers for them."""
@@ -667,17 +673,19 @@ class Slice:
         return set(self.catalog.records_in(move)) if (move := self.hosted()) else set()
 
     async def hide_orphans(self) -> list[bytes]:
-        """Kills artifacts whose lineage names a source that is lost, so that no erasure could reach them.
+        """Kills artifacts with an ancestor that is lost, so that no erasure could reach them.
 
-        Only for a replica that has been compared with the others: until then a source may yet come.
+        Only for a replica that has been compared with the others: until then the ancestor may yet come.
         """
-        orphans = []
         async for keys in paced(list(self.catalog.artifact_keys), STEP_ITEMS):
             with self.closing_on_failure():
                 for item in self.segment_store.get_many([key for key in keys if key in self.catalog.heads]):
-                    if not self.catalog.knows_all(decode(item.head.sources)):
-                        self._hide([item.head.key], [])
-                        orphans.append(item.head.key)
+                    self.lineage.look_again(item.head)
+        orphans = []
+        async for keys in paced(filter(self.lineage.is_incomplete, list(self.catalog.artifact_keys)), STEP_HIDDEN):
+            with self.closing_on_failure():
+                self._hide(keys, [])
+            orphans += keys
         return orphans
 
     def is_better(self, item: Item) -> bool:
@@ -688,7 +696,7 @@ class Slice:
         head, catalog = item.head, self.catalog
         if (ours := catalog.heads.get(head.key)) is None or ours.seqno != head.seqno:
             return ours is None or ours.seqno < head.seqno
-        if head.kind is not Kind.ARTIFACT or not catalog.is_dead(ours) or not catalog.knows_all(decode(head.sources)):
+        if head.kind is not Kind.ARTIFACT or not catalog.is_dead(ours) or self.lineage.judge(head).is_incomplete:
             return False
         [kept] = self.context.door.screen(self, [item])
         return not kept.head.purged or (kept.body is not None and not self.has_future(head.key))

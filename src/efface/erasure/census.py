@@ -281,7 +281,7 @@ def _count(
     for at in range(0, len(keys), HEADS_A_STEP):
         if at:
             if len(numbers) >= STEP_HIDDEN:
-                reached |= catalog.ancestry.reached(numbers)
+                reached |= catalog.lineage.reached(numbers)
                 numbers = []
             yield None
         for head in map(catalog.heads.get, keys[at : at + HEADS_A_STEP]):
@@ -297,7 +297,7 @@ def _count(
                         phrases + lost[0],
                         jobs + lost[1],
                     )
-    reached |= catalog.ancestry.reached(numbers) if numbers else set()
+    reached |= catalog.lineage.reached(numbers) if numbers else set()
     built = reached & slice_.lost_artifacts
     queued = tuple(filter(catalog.recipes.__contains__, built))
     yield _Count(asked.position, [records, chunks, phrases, jobs, len(built), 0, 0], is_shared, queued)

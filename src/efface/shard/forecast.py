@@ -1,7 +1,8 @@
 """Which artifacts an erasure would take for good. The certificate's rule decides, on the slice as it would be."""
 
+import asyncio
 from collections.abc import Iterator, Sequence
-from itertools import compress
+from itertools import filterfalse
 from typing import NamedTuple
 
 import numpy as np
@@ -9,8 +10,9 @@ import numpy as np
 from efface.base.tasks import paced, paced_by
 from efface.cluster.control.redactions import Redaction
 from efface.engine.catalog import Catalog, DeadNumbers
+from efface.engine.lineage.edges import Edges, with_descendants
 from efface.engine.lineage.encoding import Numbers, decode
-from efface.engine.lineage.sources import parent_numbers
+from efface.engine.lineage.sources import Ref, key_of, parent_numbers, unpack
 from efface.engine.rebuilds import FindUndeleted, Survivors, will_rebuild
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS
 from efface.engine.traces import Traces
@@ -46,6 +48,7 @@ class _Afterwards:
         self.tenant, self.shard, self._view, self._targets = view.tenant, view.shard, view, targets
         self._traces = Traces(view.context.env.digests, view.tenant)
         self.dead_numbers: DeadNumbers = _DeadAfterwards(view.catalog, taken)
+        self.lineage = view.catalog.lineage
         self.gone = set[bytes]()
 
     def has_future(self, artifact: bytes) -> bool:
@@ -54,7 +57,7 @@ class _Afterwards:
     def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
         """Without the records that the targets take."""
         catalog = self._view.catalog
-        found = self._view.context.door.redacted(self.tenant, catalog, numbers)
+        found = self._view.context.door.redacted(self.tenant, catalog.heads, numbers)
         heads = {number: catalog.heads.get(last.key) for number, last in found.items()}
         return {n: found[n] for n, head in heads.items() if not (head and self.dead_numbers.issuperset([head.number]))}
 
@@ -66,30 +69,60 @@ class _Afterwards:
 
 async def lost_with(view: View, targets: set[bytes], find_undeleted: FindUndeleted) -> Lost:
     """If all the targets are erased together."""
-    catalog, lost = view.catalog, Lost(set(), set())
+    catalog, lost = view.catalog, set[bytes]()
     taken, reached = list[Numbers](), set[bytes]()
     async for some in paced(targets if catalog.artifact_keys else (), TARGETS_A_STEP):
         async for keys in paced(catalog.heads.covered(b"".join(some), False), KEYS_A_STEP):
             numbers = catalog.living(keys)[1]
             taken.append(numbers[numbers != 0])
-            reached |= catalog.ancestry.reached(taken[-1])
+            reached |= catalog.lineage.reached(taken[-1])
     if not reached:
-        return lost
+        return Lost(set(), set())
+    reached |= _awaiting_rebuilds_below(catalog, reached)
     afterwards = _Afterwards(view, targets, np.concatenate(taken))
     survivors = Survivors(catalog, afterwards, find_undeleted)
     in_order = filter(catalog.artifact_keys.__contains__, await _parents_first(catalog, reached))
     async for keys in paced_by(in_order, STEP_BYTES, lambda key: STEP_BYTES // STEP_ITEMS + view.stored_bytes(key)):
         artifacts = list(filter(None, map(view.outline, keys)))
-        kept, living = await survivors.in_each(list(map(parent_numbers, artifacts))), []
+        kept = await survivors.in_each(list(map(parent_numbers, artifacts)))
         for artifact, keeps_record in zip(artifacts, kept, strict=True):
             if not will_rebuild(afterwards, artifact, afterwards.has_future, keeps_record):
                 afterwards.gone.add(artifact.head.key)
                 if not catalog.is_dead(artifact.head):
-                    living.append(artifact.head)
-        shared = await survivors.in_each([decode(head.sources) for head in living])
-        lost.artifacts.update(head.key for head in living)
-        lost.shared.update(head.key for head in compress(living, shared))
-    return lost
+                    lost.add(artifact.head.key)
+    return Lost(lost, await _with_surviving_ancestor(view, lost, survivors))
+
+
+def _awaiting_rebuilds_below(catalog: Catalog, artifacts: set[bytes]) -> set[bytes]:
+    """Their lineage may cite only versions of these artifacts that are gone, though they wait to be made from these."""
+    found, level = set[bytes](), artifacts if catalog.waiting.by_key else set()
+    while level:
+        children = set[bytes]().union(*filter(None, map(catalog.children.get, level))) - artifacts - found
+        found |= (level := set(filterfalse(catalog.alive, children)))
+    return found
+
+
+async def _with_surviving_ancestor(view: View, artifacts: set[bytes], survivors: Survivors) -> set[bytes]:
+    """Goes up from each until a lineage lists a record that survives, and reads no lineage twice."""
+    graph, walked, surviving = view.catalog.lineage, Edges[Ref](), set[Ref]()
+
+    def records_of(ref: Ref) -> Numbers:
+        holder = view.outline(key_of(ref)) if graph.current(key_of(ref)) == ref else None
+        return decode(unpack(holder.head.sources)[0].records if holder else graph.retained_records(ref))
+
+    own = {ref: key for key in sorted(artifacts) if (ref := graph.current(key))}
+    queue, seen = list(own), set(own)
+    while refs := queue[-STEP_ITEMS:]:
+        del queue[-STEP_ITEMS:]
+        for ref, has_one in zip(refs, await survivors.in_each(list(map(records_of, refs))), strict=True):
+            if has_one:
+                surviving.add(ref)
+            else:
+                walked.link(ref, cited := graph.cited_by(ref))
+                queue += filterfalse(seen.__contains__, cited)
+                seen.update(cited)
+        await asyncio.sleep(0)
+    return {own[ref] for ref in with_descendants(walked, surviving) if ref in own}
 
 
 async def _parents_first(catalog: Catalog, artifacts: set[bytes]) -> Iterator[bytes]:

@@ -43,7 +43,7 @@ async def _reach(view: View, target: bytes) -> AsyncIterator[tuple[list[Head], l
         records = (head for head in heads if head.kind is Kind.RECORD)
         yield [head for head in records if tenant.shard_of(head.key) == view.shard], []
         is_artifact, numbers = heads[0].kind is Kind.ARTIFACT, [head.number for head in heads]
-        reached = catalog.descendants(target) if is_artifact else catalog.ancestry.reached(numbers)
+        reached = catalog.descendants(target) if is_artifact else catalog.lineage.reached(numbers)
         async for keys in paced(list(reached), HEADS_A_STEP):
             yield [], [key for key in keys if _is_alive(view, key)]
 

@@ -117,6 +117,6 @@ async def _list_gone_artifacts(view: View, call: calls.ListGoneArtifacts) -> cal
     async for keys in paced(list(catalog.artifact_keys), SCAN_HEADS):
         page = [key for key in keys if call.first_bucket <= bucket_of(key) < end]
         metas += filter(None, map(catalog.meta_digests.get, page))
-        heads = map(catalog.heads.get, page)
-        gone += [head.key for head in heads if head and head.purged and not catalog.has_future(head.key)]
+        heads = (head for head in map(catalog.heads.get, page) if head and head.seqno)  # or it was lost, not erased
+        gone += [head.key for head in heads if head.purged and not catalog.has_future(head.key)]
     return calls.GoneArtifacts(b"".join(gone), b"".join(metas), end % BUCKETS)

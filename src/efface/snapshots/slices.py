@@ -12,12 +12,13 @@ from numpy.typing import NDArray
 from efface.base.items import Item, artifact_detail
 from efface.bundle.copies import Damaged
 from efface.cluster.control.commands import Loss
-from efface.engine.lineage.encoding import decode
+from efface.engine.lineage.sources import Ref, current_ref, unpack
 from efface.snapshots.bundle import KeyFile
 from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile, Inspection
 from efface.snapshots.section import Section
 from efface.snapshots.sites import Site
+from efface.snapshots.tracing import traceable
 
 READ_BATCH = 512
 
@@ -32,7 +33,7 @@ def rows_shown(keys: KeyFile) -> dict[str, NDArray[np.bool_]]:
     """By any snapshot, for each file that one uses."""
     shown = {}
     for file in keys.files:
-        if views := [_unpack_rows(view.rows[file.name], file) for view in keys.views if file.name in view.rows]:
+        if views := [unpack_rows(view.rows[file.name], file) for view in keys.views if file.name in view.rows]:
             shown[file.name] = np.logical_or.reduce(views)
     return shown
 
@@ -45,14 +46,14 @@ async def read(
     Unless the slice's records were `whole`, an artifact made from a lost one comes without content, since no erasure
     could find it any more.
     """
-    site, wanted, lost = section.site, _unpack_rows(keys.rows_in(number)[file.name], file), 0
+    site, wanted, lost = section.site, unpack_rows(keys.rows_in(number)[file.name], file), 0
     whole = whole and not keys.view_of(number).is_partial
-    known = None if whole or not file.artifacts else await _readable_numbers(site, keys, number)
+    known = None if whole or not file.artifacts else await _traceable(site, keys, number)
     try:
         items = content.unpack(file, await content.read(site.content, file), wanted)
         while batch := await site.offload(partial(list[Item | None], islice(items, READ_BATCH))):
             if known is not None:
-                batch = [item and _if_traceable(item, known) for item in batch]
+                batch = [kept for item in batch for kept in (_if_traceable(item, known) if item else [None])]
             yield (sound := [item for item in batch if item])
             lost += len(batch) - len(sound)
     except Damaged:
@@ -81,7 +82,7 @@ def note_losses(
     losses = []
     for view, last in keys.spans():
         if file.name in view.rows:
-            rows = _unpack_rows(view.rows[file.name], file)
+            rows = unpack_rows(view.rows[file.name], file)
             if items := _items_in(rows if damaged is None else rows & damaged, file):
                 losses.append(Loss(file.name, tenant, items, view.since, last))
     section.losses += losses
@@ -93,25 +94,31 @@ def _items_in(rows: NDArray[np.bool_], file: ContentFile) -> int:
     return min(int((rows & file.tree.held()).sum()), max(file.items, 1))
 
 
-async def _readable_numbers(site: Site, keys: KeyFile, number: int) -> NDArray[np.uint64]:
-    known = [np.zeros(0, np.uint64)]
+async def _traceable(site: Site, keys: KeyFile, number: int) -> set[Ref]:
+    known, artifacts = [np.zeros(0, np.uint64)], []
     for file, rows in files_in(keys, number):
-        if not file.artifacts:
-            with contextlib.suppress(Damaged):
+        with contextlib.suppress(Damaged):
+            if file.artifacts:
+                artifacts.append(await content.read_index(site.content, file))
+            else:
                 found = await site.offload(partial(content.inspect, file, await content.read(site.content, file)))
-                known.append(content.column(found.index.numbers)[_unpack_rows(rows, file) & ~found.damaged])
-    return np.sort(np.concatenate(known))
+                known.append(content.column(found.index.numbers)[unpack_rows(rows, file) & ~found.damaged])
+    return await site.offload(lambda: traceable(artifacts, content.NumberSet(np.concatenate(known))))
 
 
-def _if_traceable(item: Item, known: NDArray[np.uint64]) -> Item | None:
-    if not (item.body and item.body.chunks) or content.among(decode(item.head.sources), known).all():
-        return item
-    return content.to_rebuild(item.head, item.body) if artifact_detail(item.body.detail).recipe else None
+def _if_traceable(item: Item, known: set[Ref]) -> list[Item | None]:
+    """What a restore gets of an artifact. None stands for a loss."""
+    head, body = item.head, item.body
+    if not (body and body.chunks) or current_ref(head.key, head.sources) in known:
+        return [item]
+    if artifact_detail(body.detail).recipe:
+        return [content.to_rebuild(head, body)]
+    return [None, content.lineage_only(head)] if unpack(head.sources)[1:] else [None]
 
 
 def pack_rows(rows: NDArray[np.bool_]) -> bytes:
     return zlib.compress(np.packbits(rows).tobytes())
 
 
-def _unpack_rows(packed: bytes, file: ContentFile) -> NDArray[np.bool_]:
+def unpack_rows(packed: bytes, file: ContentFile) -> NDArray[np.bool_]:
     return np.unpackbits(np.frombuffer(zlib.decompress(packed), np.uint8), count=file.tree.rows).astype(np.bool_)

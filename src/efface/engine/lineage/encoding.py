@@ -4,7 +4,7 @@ The gaps between the sorted numbers are stored at one width, whichever comes out
 marked with the width's largest value and stored in full at the end. Both directions are a few array operations.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from functools import lru_cache
 from struct import Struct
 
@@ -20,7 +20,6 @@ _TYPES: dict[int, np.dtype[np.unsignedinteger]] = {bits: np.dtype(f"<u{max(1, bi
 _WIDE = np.dtype("<u8")
 _MANY_STEP = 1 << 15  # numbers, which then stay in the processor's cache
 _SHARED_BYTES = 1024  # so a shared array takes at most 64 KiB
-_UNION_STEP = 1 << 21  # numbers gathered before their repeats are dropped
 
 
 def encode(numbers: Numbers | Sequence[int]) -> bytes:
@@ -117,14 +116,3 @@ def _decode_alike(sets: list[bytes], bits: int) -> tuple[NDArray[np.intp], Numbe
 def count_of(encoded: bytes) -> int:
     """How many numbers there are, without decoding them."""
     return _HEADER.unpack_from(encoded)[2] if encoded else 0
-
-
-def union(sets: Iterable[bytes]) -> bytes:
-    """Takes memory by the size of the result, however many sets there are and however much they overlap."""
-    parts, gathered = [decode(b"")], 0
-    for encoded in sets:
-        parts.append(decode(encoded))
-        gathered += len(parts[-1])
-        if gathered > _UNION_STEP + len(parts[0]):
-            parts, gathered = [decode(encode(np.concatenate(parts)))], 0
-    return encode(np.concatenate(parts))

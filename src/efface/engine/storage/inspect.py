@@ -19,6 +19,7 @@ from efface.base.disk import Disk, count_unblank, is_zero
 from efface.base.items import Item, Kind
 from efface.engine.heads import KEY, Keys
 from efface.engine.lineage.encoding import Numbers, decode
+from efface.engine.lineage.sources import Lineage, Ref, by_ref, key_of, unpack
 from efface.engine.storage import layout, sieves
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
@@ -33,6 +34,9 @@ _CALL_BYTES, _AUDIT_CALL_BYTES = 2 << 20, 256 << 10
 _A_TABLE_BYTES, _A_FRAME_BYTES, _A_GAP_BYTES = 64 << 10, 4 << 10, 512
 _ARTIFACT, _REMOTE_RECORD = int(Kind.ARTIFACT), int(Kind.REMOTE_RECORD)  # numpy is slow to compare with an enum
 _NO_FRAMES = np.empty((0, 4), np.int64)
+
+
+_Found = tuple[int, int, Item]  # an artifact, after its segment and offset
 
 
 class _Table(NamedTuple):
@@ -129,7 +133,8 @@ class _Scan:
         self._usable: Runs = np.empty((0, 2), np.uint64)
         self._segments: list[int] = []
         self._later: list[int] = []
-        self._before, self.known = known.segments, Known(uses=known.uses)
+        self._deferred: list[_Found] = []
+        self._before, self.known = known.segments, Known(uses=known.uses, tracing=known.tracing)
         self.findings = Findings(full=not known.segments)
 
     def _list_segments(self) -> None:
@@ -168,9 +173,12 @@ class _Scan:
             yield from in_steps(self._check_gaps, table.segment, table.gaps, _A_GAP_BYTES)
             yield from in_steps(self._check_lineage, table.segment, table.artifacts, _A_FRAME_BYTES)
             yield from in_steps(self._check_frames, table.segment, table.others, _A_FRAME_BYTES)
+        for at in range(0, len(self._deferred), FRAMES_A_STEP) if self.known.tracing.untraceable() else ():
+            self._trace(self._deferred[at : at + FRAMES_A_STEP])
+            yield FRAMES_A_STEP * _A_FRAME_BYTES
         if not found.full:
             found.leftovers += self.known.uses.any_outside(self._usable)
-        found.erased = list(dict.fromkeys(found.erased))
+        found.erased = list(dict.fromkeys([*found.erased, *sorted(map(key_of, self.known.tracing.untraceable()))]))
 
     def _path(self, segment: int) -> str:
         return f"{self._folder}/{layout.segment_name(segment)}"
@@ -210,12 +218,12 @@ class _Scan:
                 return _NO_FRAMES
             return _rows(table.firsts[at], 1 + further[at], offsets[at], ends[at] - offsets[at])[ends[at] <= size]
 
-        is_artifact = (heads["kind"] == _ARTIFACT) & (heads["flags"] & layout.HAS_BODY != 0)
+        is_artifact = heads["kind"] == _ARTIFACT  # a stub too may hold a lineage that others cite
         artifacts = frames_of(is_artifact)
-        jobs = set(offsets[is_artifact & (heads["flags"] & layout.PURGED != 0)].tolist() if len(artifacts) else ())
+        unused = before.unused.intersection(artifacts[:, 2].tolist()) if before and before.unused else set()
         usable = sieves.runs_of(self._check_heads(table))
         self.known.segments[segment] = Noted(
-            file_version, table.short_hashes, len(heads), usable, gaps, artifacts, jobs
+            file_version, table.short_hashes, len(heads), usable, gaps, artifacts, unused
         )
         if audit:
             found.named.append(table.exposed().tobytes())
@@ -357,18 +365,42 @@ class _Scan:
         return items
 
     def _check_lineage(self, segment: int, artifacts: Rows) -> None:
-        lineages = []
-        for item in filter(has_content, self._check_frames(segment, artifacts)):
-            numbers = _numbers_in(item.head.sources)
-            if numbers is not None and sieves.all_within(numbers, self._usable):
-                lineages.append(numbers)
-            else:  # lineage that cannot be read may hide anything
-                self.findings.erased.append(item.head.key)
-        self.known.uses.change(lineages, 1)
+        """Hardly anything alive cites an artifact that waits for a rebuild, so those are judged only if need be."""
+        found: list[_Found] = []
+        for at, offset in enumerate(artifacts[:, 2].tolist()):
+            self.known.segments[segment].unused.add(offset)
+            for item in self._check_frames(segment, artifacts[at : at + 1]):
+                is_deferred = item.head.purged and not has_content(item) and not _may_retain(item.head.sources)
+                (self._deferred if is_deferred else found).append((segment, offset, item))
+        self._trace(found)
+
+    def _trace(self, artifacts: list[_Found]) -> None:
+        """Judges each of their lineages by its own records. What those cite is followed at the end of the scan."""
+        listed: list[Numbers] = []
+        for segment, offset, item in artifacts:
+            for at, (ref, lineage, numbers) in enumerate(_lineages_in(item)):
+                is_shown = at == 0 and has_content(item)
+                if numbers is None or not sieves.all_within(numbers, self._usable):
+                    self.findings.erased += [item.head.key] * is_shown
+                elif lineage:
+                    self.known.tracing.add(ref, lineage, is_shown)
+                    self.known.segments[segment].unused.discard(offset)
+                    listed.append(numbers)
+        self.known.uses.change(listed, 1)
 
 
-def _numbers_in(sources: bytes) -> Numbers | None:
+def _may_retain(sources: bytes) -> bool:
     try:
-        return decode(sources)
+        return len(unpack(sources)) > 1
     except ValueError:
-        return None
+        return True
+
+
+def _lineages_in(artifact: Item) -> list[tuple[Ref, Lineage, Numbers | None]]:
+    """Each with its records. Those are None if the lineage cannot be read, since it may then hide anything."""
+    try:
+        return [
+            (ref, its, decode(its.records)) for ref, its in by_ref(artifact.head.key, artifact.head.sources).items()
+        ]
+    except ValueError:
+        return [(b"", Lineage(), None)]

@@ -15,6 +15,8 @@ from numpy.typing import NDArray
 from efface.base.disk import Disk
 from efface.base.items import Item
 from efface.engine.lineage.encoding import Numbers, decode
+from efface.engine.lineage.sources import by_ref
+from efface.engine.lineage.tracing import Tracing
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
@@ -41,7 +43,7 @@ def has_content(artifact: Item) -> bool:
 
 
 class Uses:
-    """For each record number, how many artifacts with content name it. A count that reaches 255 stays there."""
+    """For each record number, how many lineages list it. A count that reaches 255 stays there."""
 
     def __init__(self) -> None:
         self._counts: dict[int, NDArray[np.uint8]] = {}  # by term and place, each with a spare zero at its end
@@ -83,14 +85,15 @@ class Noted:
     items: int
     usable: Runs  # the numbers of its records and remote records that are alive
     gaps: Rows  # found blank
-    artifacts: Rows  # frames that are counted in the uses
-    jobs: set[int]  # the offsets of those of them that are purged, and so use nothing
+    artifacts: Rows  # frames that have been read
+    unused: set[int]  # the offsets of those of them that have no sound lineage, and so are not counted in the uses
 
 
 @dataclass(slots=True)
 class Known:
     segments: dict[int, Noted] = field(default_factory=dict)
-    uses: Uses = field(default_factory=Uses)
+    uses: Uses = field(default_factory=Uses)  # by the sound lineages
+    tracing: Tracing = field(default_factory=Tracing)
 
 
 class Notes:
@@ -113,7 +116,13 @@ class Notes:
 
         def discount(frames: list[tuple[int, list[int]]]) -> None:
             items = (read_frame(disk, cipher, f"{folder}/{layout.segment_name(at)}", at, frame) for at, frame in frames)
-            known.uses.change([decode(item.head.sources) for item in items if has_content(item)], -1)
+            listed = []
+            for item in items:
+                for ref, lineage in by_ref(item.head.key, item.head.sources).items():
+                    if ref in known.tracing.sound:
+                        known.tracing.remove(ref)
+                        listed.append(decode(lineage.records))
+            known.uses.change(listed, -1)
 
         going: list[tuple[int, list[int]]] = []
         for segment in sorted(offsets.keys() & known.segments.keys()):
@@ -123,7 +132,7 @@ class Notes:
                 theirs = np.sort(np.array(offsets[segment], np.uint32))
                 is_going = among(noted.artifacts[:, 2].astype(np.uint32), theirs)
                 going += [
-                    (segment, frame) for frame in noted.artifacts[is_going].tolist() if frame[2] not in noted.jobs
+                    (segment, frame) for frame in noted.artifacts[is_going].tolist() if frame[2] not in noted.unused
                 ]
                 noted.artifacts = noted.artifacts[~is_going]
         with suppress(Corrupt):

@@ -1,6 +1,7 @@
 """Removes artifacts that a client has deleted, and those with a recipe whose last parent it has deleted.
 
-What was built on one keeps its sources, and so its lineage. If it has a recipe, it is rebuilt from its other parents.
+What was built on one keeps its lineage, which the stub retains. If it has a recipe, it is rebuilt from
+its other parents.
 """
 
 from collections.abc import Iterable
@@ -11,6 +12,7 @@ from efface.engine.slice import Slice
 from efface.shard.jobs import changes, states
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
+from efface.shard.writes.citing import next_sources
 from efface.shard.writes.parents import parents_of
 from efface.shard.writes.updates import body_of
 
@@ -20,7 +22,8 @@ ARTIFACTS_A_STEP = 8
 def delete(primary: Primary, slice_: Slice, artifact: bytes) -> Item:
     """Returns its stub, which keeps its version and fences late posts."""
     version = known.version if (known := slice_.catalog.heads.get(artifact)) else 0
-    stub = Item(Head(artifact, Kind.ARTIFACT, version=version, purged=True, deleted=True), None)
+    sources = next_sources(primary, slice_, artifact)
+    stub = Item(Head(artifact, Kind.ARTIFACT, version=version, sources=sources, purged=True, deleted=True), None)
     return changes.store(primary, slice_, [*states.children_to_refresh(slice_, artifact, is_posted=False), stub])[-1]
 
 

@@ -16,7 +16,6 @@ from efface.shard.jobs.failures import Attempt, Course, Standing
 from efface.shard.jobs.queue import JobId
 from efface.shard.jobs.setbacks import Setbacks
 from efface.shard.spread.remote_parents import RemoteParents
-from efface.shard.writes.inheriting import Inheritance
 from efface.shard.writes.updates import body_of, rewritten_in
 
 RETRY_S = 0.5
@@ -40,11 +39,12 @@ class Lease:
     attempt: Attempt = field(default_factory=Attempt)
     declared: int = 0  # a hash of an artifact's kind, recipe and parents
     draft: ArtifactDraft | None = None  # None for an embedding
-    inheritance: Inheritance = field(default_factory=Inheritance)  # from the draft's artifacts
     versions: list[int] = field(default_factory=list)  # of the draft's records
     # The same. An id that was deleted and written again may stand for another record.
     numbers: Numbers = field(default_factory=lambda: np.empty(0, np.uint64))
-    inherited: bytes | None = None  # if it is overdue, the sources of its parent artifacts as they were read
+    lineages: dict[bytes, bytes | None] = field(
+        default_factory=dict
+    )  # if it is overdue, its parent artifacts', as read
     left_out: set[bytes] = field(default_factory=set)  # parent artifacts that were set aside unbuilt
     is_behind: bool = False  # the artifact was posted again over newer records than were read
     is_hasty: bool = False  # being overdue, it has gone on without a record's edit or embedding
@@ -75,8 +75,8 @@ def judge_parents(slice_: Slice, lease: Lease, remote: RemoteParents, setbacks: 
         if not is_as_read:
             return "expired"
         if catalog.heads[key].version != version:
-            # The result gets the parents' sources as they are now, so it must have been made from just those.
-            if lease.inherited is None or lease.inherited != lease.inheritance.sources(slice_):
+            # The result cites the parent's lineage as it is now, so it must have been made from just that.
+            if lease.lineages.get(key, b"") != catalog.lineage.current(key):
                 setbacks.note(lease.job)
                 return "expired"
             lease.is_hasty = True

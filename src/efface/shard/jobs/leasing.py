@@ -27,7 +27,6 @@ from efface.shard.jobs.lease import (
 from efface.shard.jobs.leases import Jobs
 from efface.shard.jobs.queue import ALONE, JobId
 from efface.shard.writes.artifacts import derive
-from efface.shard.writes.inheriting import Inheritance
 from efface.shard.writes.parents import draft_of
 from efface.shard.writes.updates import body_of
 
@@ -79,9 +78,6 @@ class Leasing:
                 if drafts := list(filter(None, map(Lease.to_read, taken))):
                     await (inputs.read_for_outside if ask.holder else inputs.read_for_builtin)(drafts)
                 for lease in taken:
-                    # The first two may be stored with no content.
-                    if lease.course is Course.SET_ASIDE or lease.left_out or lease.is_overdue:
-                        await lease.inheritance.gather(self._primary.replica.find(lease.job[0]))
                     if work := self._hand_out(lease, inputs, ask.lease_s):
                         is_done = True
                         yield work
@@ -197,7 +193,6 @@ class Leasing:
             draft, lease.numbers = draft_of(slice_.catalog, item, body_of(item))
             lease.draft = draft
             draft.artifacts = [(parent, catalog.heads[parent].version) for parent, _ in draft.artifacts]
-            lease.inheritance = Inheritance(draft.artifacts)
             lease.left_out = {parent for parent, _ in draft.artifacts if is_left_out(catalog, parent)}
             unembedded = catalog.waiting.among(draft.records)
             awaited = self._to_await(lease, unembedded, lambda key: catalog.heads[key].version, is_read=False)
@@ -254,7 +249,7 @@ class Leasing:
     def _set_aside(self, slice_: Slice, lease: Lease, place: int) -> None:
         item, draft = slice_.stored(lease.job[1]), lease.draft
         if draft and slice_.catalog.is_dead(item.head):  # with an erased source left, the door would queue it again
-            item = derive(self._primary, slice_, draft, lease.inheritance, (lease.versions, lease.numbers))
+            item = derive(self._primary, slice_, draft, (lease.versions, lease.numbers))
         lease.outcome = "expired"
         changes.store(self._primary, slice_, [states.set_aside(states.early(item) if lease.is_early else item, place)])
 
@@ -308,7 +303,7 @@ class Leasing:
             self._set_aside(slice_, lease, 0)
             return None
         if lease.is_overdue:
-            lease.inherited = lease.inheritance.sources(slice_)
+            lease.lineages = {key: slice_.lineage.current(key) for key, _ in draft.artifacts}
         if draft.order:
             by_key = dict(zip(keys, found, strict=True))
             found = [by_key[key] for key in draft.order if key in by_key]

@@ -19,7 +19,7 @@ from efface.base.items import Head, Kind
 from efface.base.tasks import now_s, paced
 from efface.cluster.control import commands as c
 from efface.engine.catalog import RECHECKED_KEY, SUMMARISED, WATERMARK_KEY
-from efface.engine.lineage.encoding import decode
+from efface.engine.lineage.sources import parent_numbers
 from efface.shard import calls
 from efface.shard.jobs import refresh, tallies
 from efface.shard.jobs.calls import Condense, CountQueued, FindSummarised
@@ -29,7 +29,7 @@ from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 
 RECORDS_A_SUMMARY = 200
-READS_A_STEP = 8  # a roll-up may have megabytes of sources
+READS_A_STEP = 8
 PREFIX = "nightly/"
 DAY_MS = 86_400_000
 CHECK_S = 5.0
@@ -110,11 +110,11 @@ async def find_summarised(primary: Primary, call: FindSummarised) -> list[bytes]
         catalog = slice_.catalog
         numbers = catalog.living(call.records)[1]
         numbers = numbers.compress(numbers)
-        async for keys in paced(sorted(catalog.ancestry.reached(numbers)), READS_A_STEP):
+        async for keys in paced(sorted(catalog.lineage.reached(numbers)), READS_A_STEP):
             for key in keys:
                 item = slice_.stored(key) if catalog.recipes.get(key) == SUMMARY else None
                 if item and item.body and item.body.id.startswith(PREFIX):
-                    found += catalog.keys_of(numbers[np.isin(numbers, decode(item.head.sources))])
+                    found += catalog.keys_of(numbers[np.isin(numbers, parent_numbers(item))])
     await primary.committed()
     return found
 

@@ -134,7 +134,7 @@ async def queue_refresh(jobs: Jobs, call: calls.QueueRefresh) -> None:
 
 def _descendants(catalog: Catalog, records: list[bytes]) -> Iterable[bytes]:
     numbers = catalog.living(records)[1]
-    return catalog.ancestry.reached(numbers[numbers != 0])
+    return catalog.lineage.reached(numbers[numbers != 0])
 
 
 def _is_outdated(slice_: Slice, artifact: bytes) -> bool:

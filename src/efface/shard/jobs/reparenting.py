@@ -14,10 +14,12 @@ from efface.base.digests import unpack
 from efface.base.items import ArtifactDetail, Body, Head, Item, Kind, artifact_detail, encode_detail
 from efface.base.tasks import paced
 from efface.engine.door import artifact_stub
-from efface.engine.lineage.encoding import Numbers, decode, encode, union
+from efface.engine.lineage.encoding import Numbers, encode
+from efface.engine.lineage.sources import parent_numbers
 from efface.engine.slice import Slice
 from efface.shard.jobs import changes
 from efface.shard.replication.primary import Primary
+from efface.shard.writes.citing import with_records
 from efface.shard.writes.updates import body_of
 
 ARTIFACTS_A_STEP = 8
@@ -29,7 +31,7 @@ async def reparent_all(primary: Primary, slice_: Slice, erasures: bytes) -> None
     if catalog.recipes and state.tenants[slice_.tenant].redacted_at:
         retired = slice_.context.door.logged.redactions.taken_by(list(unpack(erasures)), state.position)
         heads = filter(None, map(catalog.heads.get, unpack(b"".join(retired.values()))))
-        reached = catalog.ancestry.reached([head.number for head in heads])
+        reached = catalog.lineage.reached([head.number for head in heads])
         async for artifacts in paced(catalog.parents_first(sorted(reached)), ARTIFACTS_A_STEP):
             for artifact in artifacts:
                 reparent(primary, slice_, artifact)
@@ -44,15 +46,16 @@ def reparent(primary: Primary, slice_: Slice, artifact: bytes) -> None:
     ):
         return
     item = slice_.stored(artifact)
-    if not (redacted := slice_.redacted(decode(item.head.sources))):
+    if not slice_.lineage.judge(item.head).is_redacted:
         return
+    redacted = slice_.redacted(declared := parent_numbers(item))
     keys = {number: last.key for number, last in redacted.items() if not last.is_deletion}
     _add_remote_records(primary, slice_, dict.fromkeys(keys.values()))
     numbers = {old: head.number for old, key in keys.items() if (head := catalog.heads.get(key)) and head.number}
     body = body_of(item)
     detail = artifact_detail(body.detail)
-    detail = _renumbered(detail, decode(item.head.sources if detail.records is None else detail.records), numbers)
-    sources = union([item.head.sources, encode(sorted(set(numbers.values())))])
+    detail = _renumbered(detail, declared, numbers)
+    sources = with_records(primary, slice_, item.head, numbers.values())
     stub = artifact_stub(slice_, Item(replace(item.head, sources=sources), replace(body, detail=encode_detail(detail))))
     if stub != item:
         changes.store(primary, slice_, [stub])

@@ -26,7 +26,7 @@ from efface.shard.jobs.lease import (
 )
 from efface.shard.jobs.leases import Jobs
 from efface.shard.spread.remote_parents import RemoteParents
-from efface.shard.writes.artifacts import derive
+from efface.shard.writes.artifacts import CITATION_US, derive
 from efface.shard.writes.updates import rewritten_in
 
 BUILD_US, PARENT_US = 800, 2  # to judge and store one, and for each of its parents
@@ -61,7 +61,12 @@ class Results:
         slice_, size = self._primary.replica.find(self._tenant), sum(len(one.vector or b"") for one in outputs)
         if lease and lease.draft:
             text = outputs[0].text if outputs else ""
-            effort = BUILD_US + PARENT_US * len(lease.draft.records) + lease.inheritance.cost_us + words_us(text)
+            effort = (
+                BUILD_US
+                + PARENT_US * len(lease.draft.records)
+                + CITATION_US * len(lease.draft.artifacts)
+                + words_us(text)
+            )
             return effort + (size + len(text)) * STEP_US // STEP_BYTES
         if lease and slice_ and self._primary.current and not slice_.closed and slice_.catalog.readable(lease.job[1]):
             size += 4 * slice_.stored_bytes(lease.job[1])  # its text is parsed again, and may be slow to parse
@@ -73,8 +78,6 @@ class Results:
             return ["erased"] * len(results)
         leases = [self._note_success(ticket) for ticket, _ in results]
         held = [lease for lease in leases if lease and not lease.outcome]
-        for lease in held:
-            await lease.inheritance.gather(primary.replica.find(self._tenant))
         remote = RemoteParents(primary, self._tenant)
         if not self._just_leased:
             await remote.describe(key for lease in held if lease.draft for key in lease.draft.records)
@@ -169,7 +172,7 @@ class Results:
         if catalog.is_dead(head) and head.version:
             self._primary.env.metrics["efface_summaries_rebuilt_total"] += 1
         old, draft = slice_.stored(key), replace(lease.draft, content=content)
-        built = derive(self._primary, slice_, draft, lease.inheritance, (lease.versions, lease.numbers), old)
+        built = derive(self._primary, slice_, draft, (lease.versions, lease.numbers), old)
         # The next build may be hasty too, and so on, so an embedding must come between.
         embeds_first = lease.is_hasty and self._jobs.workers.is_served(slice_.tenant, EMBED)
         children = states.children_to_refresh(slice_, key, is_posted=False, embeds_first=embeds_first)

@@ -4,8 +4,14 @@ An item that only the holder has may be of an acknowledged write that an old dis
 committed. So it is taken only where a write that came this late would be stored.
 """
 
+from collections.abc import Iterator
+from itertools import count
+
+from msgspec.structs import replace
+
 from efface.base.items import Item, Kind
-from efface.engine.lineage.encoding import decode
+from efface.engine.catalog import TERM_SHIFT
+from efface.engine.lineage.sources import retaining
 from efface.engine.slice import Slice
 
 
@@ -16,10 +22,20 @@ def fitting(slice_: Slice, items: list[Item], artifacts: bool) -> list[Item]:
     def fits(item: Item) -> bool:
         head = item.head
         if head.kind is Kind.ARTIFACT:
-            return artifacts and slice_.catalog.knows_all(decode(head.sources))
+            return artifacts and not slice_.lineage.judge(head).is_incomplete
         return head.kind is Kind.REMOTE_RECORD or tenant.shard_of(head.key) == slice_.shard
 
-    return list(filter(fits, items))
+    seqnos = count(max(slice_.catalog.last_seqno, slice_.context.state.shards[slice_.shard].term << TERM_SHIFT) + 1)
+    return [_with_cited_lineages(slice_, item, seqnos) for item in items if fits(item)]
+
+
+def _with_cited_lineages(slice_: Slice, item: Item, seqnos: Iterator[int]) -> Item:
+    """What has been made meanwhile from the version here keeps its lineage. A new seqno takes that to the holder."""
+    head = item.head
+    if not slice_.lineage.is_cited_after(head.key, head.seqno) or not slice_.is_better(item):
+        return item
+    sources = retaining(head.sources, slice_.stored_sources(head.key))
+    return item if sources == head.sources else Item(replace(head, seqno=next(seqnos), sources=sources), item.body)
 
 
 def harmless(slice_: Slice, items: list[Item]) -> list[Item]:

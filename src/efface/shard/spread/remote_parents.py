@@ -105,7 +105,7 @@ async def _refresh_descendants(primary: Primary, tenant: bytes, records: list[by
     """
     catalog = primary.slice(tenant).catalog
     numbers = catalog.living(records)[1]
-    reached = catalog.parents_first(sorted(catalog.ancestry.reached(numbers[numbers != 0])))
+    reached = catalog.parents_first(sorted(catalog.lineage.reached(numbers[numbers != 0])))
     await changes.change_all(primary, tenant, reached, states.to_refresh)
 
 

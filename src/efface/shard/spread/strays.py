@@ -36,7 +36,7 @@ def retired(slice_: Slice, keys: list[bytes]) -> list[Item]:
 
     def was_never_committed(head: Head) -> bool:
         """Unless an earlier release has put it back from a snapshot, or has let it be cited in another term."""
-        made = (catalog.heads[key].seqno >> TERM_SHIFT for key in catalog.ancestry.reached([head.number]))
+        made = (catalog.heads[key].seqno >> TERM_SHIFT for key in catalog.lineage.reached([head.number]))
         return not may_be_rebuilt and all(term == head.seqno >> TERM_SHIFT for term in made)
 
     remote = as_owned(tenant, slice_.shard, slice_.copies(keys))

@@ -1,38 +1,35 @@
 """Publishing artifacts, at the primary of the tenant's first shard, which holds them all.
 
-Lineage is flattened here, once: an artifact's sources are its parent records and the sources of its parent artifacts,
-at the versions that were read. Records of other shards take part through remote records, whose subjects only grow.
+An artifact's lineage lists its parent records, and cites those of its parent artifacts at the versions that were read
+(citing.py). Records of other shards take part through remote records, whose subjects only grow.
 """
 
 import asyncio
-from collections.abc import Iterable, Iterator
 from itertools import chain
 
 import numpy as np
 from msgspec.structs import replace
 
-from efface.api.limits import INHERITED, SOURCES
 from efface.api.schemas import WriteStatus
-from efface.base.errors import Refused
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Writes, artifact_detail, encode_detail
 from efface.base.job_states import without_job
 from efface.base.tasks import paced_by
 from efface.engine.cost import STEP_US, words_us
-from efface.engine.lineage.encoding import Numbers, count_of, encode, union
-from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
+from efface.engine.lineage.encoding import Numbers, encode
+from efface.engine.lineage.sources import declared_records
+from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.jobs import changes, deleting, states, tallies
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.budget import WriteBudget
+from efface.shard.writes.citing import next_sources
 from efface.shard.writes.fence import Fence
-from efface.shard.writes.inheriting import Inheritance, unite
 from efface.shard.writes.updates import body_of, with_writes, writes_of
 
 STEP_PARENTS = 3000  # the artifacts of one step share a sync and a call to each replica
 DRAFT_PARENTS = 300  # storing an artifact costs about as much as this many parent records
-SOURCES_A_US = 16  # that are inherited, screened and entered
-_A_READ_BYTES = STEP_BYTES // STEP_ITEMS
+CITATION_US = 10  # to check, cite, screen and enter one parent artifact
 
 
 async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> calls.Written:
@@ -55,18 +52,15 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
     remote = await RemoteParents(primary, call.tenant).describe(
         chain.from_iterable(draft.records for draft in call.drafts)
     )
-    await _check_size(primary, call)
     outcomes: list[calls.Outcome] = []
     unpaused, fenced, unanswered = 0, set(call.earlier.fenced), set(call.earlier.unanswered)
     budget = WriteBudget(primary, call.tenant)
     for at, draft in enumerate(call.drafts):
-        inheritance = Inheritance(draft.artifacts)
-        await inheritance.gather(primary.replica.find(call.tenant))
         if tenant.gone:
             return [("erased", None)] * len(call.drafts)
         slice_ = primary.slice(call.tenant)
         is_late = fence.refuses(slice_.catalog.heads.get(draft.key)) and not (
-            fence.admits_repeat(draft.key) and _undoes_nothing(primary, slice_, draft, inheritance, remote)
+            fence.admits_repeat(draft.key) and _undoes_nothing(primary, slice_, draft, remote)
         )
         if tenant.redacted_at > rekeyed_at and slice_.context.door.redactions(call.tenant, draft.records):
             is_late = True  # its next try names the parent by its new key
@@ -81,16 +75,15 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
         elif draft.deleted:
             outcomes.append(await _delete(primary, slice_, draft.key, fence))
         else:
-            outcomes.append(_publish(primary, slice_, draft, inheritance, remote, fence, call.request))
+            outcomes.append(_publish(primary, slice_, draft, remote, fence, call.request))
         if outcomes[-1][0] == "unavailable":
             unanswered.add(draft.key)
         budget.spend(parsing := words_us(draft.content.text) if draft.content else 0)
-        if draft.artifacts:
-            budget.spend(max(inheritance.cost_us, _count_sources(slice_, draft.key) // SOURCES_A_US))
+        budget.spend(len(draft.artifacts) * CITATION_US)
         if budget.is_over:
             break
-        unpaused += STEP_PARENTS if draft.artifacts else len(draft.records) + DRAFT_PARENTS
-        unpaused += parsing * STEP_PARENTS // STEP_US
+        unpaused += len(draft.records) + DRAFT_PARENTS
+        unpaused += (parsing + len(draft.artifacts) * CITATION_US) * STEP_PARENTS // STEP_US
         if unpaused >= STEP_PARENTS:
             unpaused = 0
             await asyncio.sleep(0)
@@ -114,51 +107,6 @@ async def _with_current_parents(primary: Primary, call: calls.WriteArtifacts) ->
     return replace(call, drafts=drafts), outdated
 
 
-async def _check_size(primary: Primary, call: calls.WriteArtifacts) -> None:
-    """Refuses the whole call before any of it is stored. A parent may be an earlier artifact of the same call."""
-    parents = {key for draft in call.drafts for key, _ in draft.artifacts}
-    posted: dict[bytes, bytes] = {}
-    counts: dict[bytes, int] = {}
-    for at, draft in enumerate(call.drafts):
-        if primary.state.tenants[call.tenant].gone:
-            return
-        slice_ = primary.slice(call.tenant)
-        heads = slice_.catalog.heads
-        may_have_too_many = len(heads) > SOURCES and (draft.artifacts or draft.key in parents)
-        if not may_have_too_many and len(draft.artifacts) * len(heads) <= INHERITED:
-            continue
-        inherited = [posted[key] for key, _ in draft.artifacts if key in posted]
-        stored = list(dict.fromkeys(key for key, _ in draft.artifacts if key in heads))
-        counts |= await _counts_of_sources(slice_, [key for key in stored if key not in counts])
-        if (in_all := sum(map(count_of, inherited)) + sum(map(counts.__getitem__, stored))) > INHERITED:
-            problem = f"the records behind each parent of artifact {at} add up to more than {INHERITED}"
-            raise Refused(400, "too_many_sources", f"{problem}; put a level of artifacts between")
-        if may_have_too_many and (len(draft.records) + in_all > SOURCES or draft.key in parents):
-            own = encode([heads[key].number for key in draft.records if key in heads])
-            sources = await unite(chain([own], inherited, _sources_of(slice_, stored)))
-            if count_of(sources) > SOURCES:
-                raise Refused(400, "too_many_sources", f"artifact {at} would descend from more than {SOURCES} records")
-            if draft.key in parents:
-                posted[draft.key] = sources
-        await asyncio.sleep(0)
-
-
-def _count_sources(slice_: Slice, artifact: bytes) -> int:
-    return count_of(slice_.stored(artifact).head.sources) if artifact in slice_.catalog.heads else 0
-
-
-async def _counts_of_sources(slice_: Slice, artifacts: list[bytes]) -> dict[bytes, int]:
-    counts: list[int] = []
-    async for some in paced_by(_sources_of(slice_, artifacts), STEP_BYTES, lambda its: len(its) + _A_READ_BYTES):
-        counts += map(count_of, some)
-    return dict(zip(artifacts, counts, strict=True))
-
-
-def _sources_of(slice_: Slice, artifacts: Iterable[bytes]) -> Iterator[bytes]:
-    """One at a time: there may be thousands, each with megabytes."""
-    return (slice_.stored(key).head.sources if key in slice_.catalog.heads else b"" for key in artifacts)
-
-
 def _would_show_erased_address(slice_: Slice, draft: calls.ArtifactDraft) -> bool:
     """Every hit shows the id. An artifact that the erasure has left shows it already, and may be replaced."""
     catalog, context = slice_.catalog, slice_.context
@@ -180,7 +128,7 @@ def _refusal(slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -
         found.add("erased")
     if _would_show_erased_address(slice_, draft):
         found.add("erased")
-    below = catalog.descendants(draft.key)
+    below = catalog.descendants(draft.key) if draft.artifacts else {}
     for key, version in draft.artifacts:
         head = catalog.heads.get(key)
         if key in below:
@@ -201,14 +149,13 @@ def _publish(
     primary: Primary,
     slice_: Slice,
     draft: calls.ArtifactDraft,
-    inheritance: Inheritance,
     remote: RemoteParents,
     fence: Fence,
     request: str,
 ) -> calls.Outcome:
     if refusal := _refusal(slice_, draft, remote):
         return refusal, None
-    item = derive(primary, slice_, draft, inheritance)
+    item = derive(primary, slice_, draft)
     if old := _repeated(slice_, item):
         items = states.with_children(slice_, [states.posted_again(slice_, old, item)])
     else:
@@ -227,14 +174,12 @@ async def _delete(primary: Primary, slice_: Slice, artifact: bytes, fence: Fence
     return "stored", None
 
 
-def _undoes_nothing(
-    primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, inheritance: Inheritance, remote: RemoteParents
-) -> bool:
+def _undoes_nothing(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -> bool:
     if draft.deleted:
         return slice_.catalog.heads[draft.key].deleted
     if _refusal(slice_, draft, remote):
         return False
-    old = _repeated(slice_, item := derive(primary, slice_, draft, inheritance))
+    old = _repeated(slice_, item := derive(primary, slice_, draft))
     if old is None:
         return False
     is_own = any(mark == draft.mark for _, _, mark in writes_of(old)[-1:])  # then it may ask for its build again
@@ -262,12 +207,8 @@ def _writes_for_fence(slice_: Slice, draft: calls.ArtifactDraft) -> Writes:
 def _repeats(old: Item, new: Item) -> bool:
     before, after = body_of(old), body_of(new)
     was, now = artifact_detail(before.detail), artifact_detail(after.detail)
-    unmarked = replace(without_job(was), read=now.read)
-    if (old.head.sources, before.label, unmarked) != (
-        new.head.sources,
-        after.label,
-        now,
-    ):
+    unmarked = replace(without_job(was), read=now.read, records=None)
+    if (declared_records(old), before.label, unmarked) != (declared_records(new), after.label, now):
         return False
     # A vector that a job has added since makes no difference, nor does content if the post only asks for a build.
     return not after.chunks or any(after.chunks[0] in (chunk, replace(chunk, vector=None)) for chunk in before.chunks)
@@ -277,28 +218,22 @@ def derive(
     primary: Primary,
     slice_: Slice,
     draft: calls.ArtifactDraft,
-    inheritance: Inheritance,
     as_read: tuple[list[int], Numbers] | None = None,
     old: Item | None = None,
 ) -> Item:
     """The next version of an artifact whose parents are all alive and current, or its job if it has no content.
 
-    `inheritance` is of the draft's parent artifacts.
     `as_read` has the versions and numbers of the parent records, if they may be older than the current ones.
     `old` is the stored artifact, if the caller has read it already.
     """
     heads = slice_.catalog.heads
     versions, numbers = as_read or slice_.catalog.living(draft.records)
-    sources = records = encode(numbers)
     artifacts = list(dict.fromkeys(draft.artifacts))
-    if artifacts:
-        sources = union([records, inheritance.sources(slice_)])
+    sources = next_sources(primary, slice_, draft.key, encode(numbers), dict(artifacts))
     read = sum_of(np.asarray(versions, np.uint64))
     order = _order(draft, numbers, [key for key, _ in artifacts])
     writes = writes_of(old) if old else _writes_of(slice_, draft.key)
-    detail = ArtifactDetail(
-        draft.recipe, None if records == sources else records, artifacts, read, order, writes, meta=draft.meta
-    )
+    detail = ArtifactDetail(draft.recipe, None, artifacts, read, order, writes, meta=draft.meta)
     version = heads[draft.key].version if draft.key in heads else 0
     chunks: list[Chunk] = [draft.content] if draft.content else []
     head = Head(

@@ -4,7 +4,8 @@ import numpy as np
 
 from efface.base.items import Body, Item, artifact_detail
 from efface.engine.catalog import Catalog
-from efface.engine.lineage.encoding import Numbers, decode
+from efface.engine.lineage.encoding import Numbers
+from efface.engine.lineage.sources import parent_numbers
 from efface.shard import calls
 
 
@@ -20,7 +21,7 @@ def draft_of(catalog: Catalog, item: Item, body: Body) -> tuple[calls.ArtifactDr
     The numbers are those of its records.
     """
     detail = artifact_detail(body.detail)
-    numbers = decode(item.head.sources if detail.records is None else detail.records)
+    numbers = parent_numbers(item)
     artifacts = [
         (key, version) for key, version in detail.artifacts if key in catalog.heads and catalog.has_future(key)
     ]

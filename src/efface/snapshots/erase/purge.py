@@ -1,7 +1,7 @@
 """Takes the keys of erased and deleted items out of a slice's snapshots. Content is rewritten only when it is plain.
 
 A row goes when a tombstone names its key or one of its subjects; when its record was reached in a later version
-(reach.py); or when it is a version of an artifact with a source that has no row left, whoever that was about.
+(reach.py); or when it is a version of an artifact with an ancestor that has no row left, whoever that was about.
 Its `meta` goes likewise, unless the living artifact has the same.
 
 Nobody can tell whose rows are in a file whose index is lost, so the whole file goes, once a whole snapshot does without
@@ -13,6 +13,7 @@ import contextlib
 from collections import Counter
 from collections.abc import AsyncIterator, Container, Sequence
 from functools import cached_property, partial
+from graphlib import TopologicalSorter
 from itertools import chain, pairwise, repeat
 
 import numpy as np
@@ -22,6 +23,7 @@ from numpy.typing import NDArray
 from efface.bundle.copies import Damaged
 from efface.bundle.stores.objects import fetch
 from efface.engine.lineage.encoding import decode_many
+from efface.engine.lineage.sources import Ref
 from efface.snapshots import slices
 from efface.snapshots.bundle import KeyFile, View
 from efface.snapshots.erase.reach import Erased
@@ -45,6 +47,7 @@ async def purge(
     files = {file.name: file for file in before.files}
     search = _Search(erased) if erased.size < FEW_DIGESTS else await site.offload(partial(_Search, erased))
     damage: Damaged | None = None
+    artifacts: list[tuple[ContentFile, Index]] = []
     for file in before.records_first:
         try:
             index = await content.read_index(site.content, file)
@@ -57,8 +60,13 @@ async def purge(
             else:
                 raise
             continue
-        condemned = await site.search(file, partial(search.condemned, file, index))
-        files[file.name] = await _purge_file(site, file, index, condemned)
+        if file.artifacts:
+            artifacts.append((file, index))
+        else:
+            files[file.name] = await _purge_file(site, file, index, await search.rows_of(site, file, index))
+    await search.follow(site, artifacts)
+    for file, index in artifacts:
+        files[file.name] = await _purge_file(site, file, index, await search.rows_of(site, file, index))
     views = [_only(view, files) for view in before.views]
     if (after := KeyFile(list(files.values()), views)) != before:
         await section.stage(tenant, before, after)
@@ -102,10 +110,17 @@ async def _without_deleted(site: Site, keys: KeyFile) -> KeyFile:
     if not gone:
         return keys
     search = await site.offload(partial(_Search, Erased(frozenset(), dict.fromkeys(gone, ()), b"")))
-    async for file, index in _readable(site, files):
-        condemned = await site.search(file, partial(search.condemned, file, index))
-        if rows := [row for row in condemned if unshown[file.name][row]]:
+
+    async def thin(file: ContentFile, index: Index) -> None:
+        if rows := [row for row in await search.rows_of(site, file, index) if unshown[file.name][row]]:
             after[file.name] = await _purge_file(site, file, index, rows)
+
+    async for file, index in _readable(site, [file for file in files if not file.artifacts]):
+        await thin(file, index)
+    artifacts = [each async for each in _readable(site, [file for file in files if file.artifacts])]
+    await search.follow(site, artifacts)
+    for file, index in artifacts:
+        await thin(file, index)
     return KeyFile([after.get(file.name, file) for file in keys.files], keys.views)
 
 
@@ -154,15 +169,27 @@ class _Search:
         self._by_key |= {digest: [digest] for digest in erased.tombstones}
         self._by_key |= erased.records
         self._by_number: dict[int, tuple[bytes, ...]] = {}
+        self._by_lineage: dict[Ref, set[bytes]] = {}
         self._open = [np.zeros(0, np.uint64)]  # the numbers of each file's records that can be read
         self._keys = _Sieve(content.prefixes(b"".join(self._by_key)))
         self._subjects = _Sieve(content.prefixes(b"".join(erased.tombstones)))
 
+    async def rows_of(self, site: Site, file: ContentFile, index: Index) -> list[int]:
+        """Some may have lost their keys already. The files of records come first, and then `follow`."""
+        return await site.search(file, partial(self.condemned, file, index))
+
+    async def follow(self, site: Site, artifacts: list[tuple[ContentFile, Index]]) -> None:
+        """Finds the dead lineages in all files of artifacts, since a parent may lie in any of them."""
+        if artifacts:
+            largest = min((file for file, _ in artifacts), key=lambda file: file.is_small)
+            await site.search(largest, partial(self._follow, [index for _, index in artifacts]))
+
     def condemned(self, file: ContentFile, index: Index) -> list[int]:
-        """Some may have lost their keys already. It must be given the files of records first."""
         causes, is_open = self._named(index), _open_rows(file, index)
         if file.artifacts:
-            self._add_derived(file, index, causes)
+            for row, ref in index.made_from(file.tree.held(), self._kept_metas).items():
+                if ref in self._by_lineage:
+                    causes.setdefault(row, set()).update(self._by_lineage[ref])
         else:
             numbers = content.column(index.numbers)
             for number, tombstones in zip(numbers[list(causes)].tolist(), causes.values(), strict=True):
@@ -188,15 +215,21 @@ class _Search:
                 causes.setdefault(row, set()).add(subject)
         return causes
 
-    def _add_derived(self, file: ContentFile, index: Index, causes: dict[int, set[bytes]]) -> None:
-        is_held, metas = file.tree.held().tolist(), index.meta_digests()
-        rows = [row for row in index.sources if is_held[row] and metas.get(row) not in self._kept_metas]
-        for places, starts, sources in decode_many([index.sources[row] for row in rows]):
-            dead = self._living.lacking(sources)
-            taken_by = list(map(self._by_number.get, sources[dead].tolist(), repeat(())))
+    def _follow(self, indexes: list[Index]) -> None:
+        lineages, found = {ref: its for index in indexes for ref, its in index.lineages().items()}, self._by_lineage
+        refs = list(lineages)
+        for places, starts, records in decode_many([lineage.records for lineage in lineages.values()]):
+            dead = self._living.lacking(records)
+            taken_by = list(map(self._by_number.get, records[dead].tolist(), repeat(())))
             for place, (first, end) in zip(places, pairwise([*dead.searchsorted(starts).tolist(), None]), strict=True):
                 if tombstones := taken_by[first:end]:
-                    causes.setdefault(rows[place], set()).update(*tombstones)
+                    found[refs[place]] = set[bytes]().union(*tombstones)
+        cited = {ref: lineage.cited() for ref, lineage in lineages.items() if lineage.citations}
+        for ref in TopologicalSorter(cited).static_order():
+            if ref not in lineages:
+                found[ref] = set()
+            elif ref in cited and (inherited := [found[parent] for parent in cited[ref] if parent in found]):
+                found.setdefault(ref, set()).update(*inherited)
 
 
 class _Sieve:

@@ -4,13 +4,12 @@ Everything is read again from the stores, starting at the bundle's head: every r
 """
 
 from collections.abc import Awaitable, Callable, Iterable
-from functools import cached_property, partial
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
 from efface.bundle.stores.objects import OWN_NAME, ArchiveError, TakenOver
-from efface.engine.lineage.encoding import decode_many
 from efface.snapshots.bundle import (
     Catalog,
     KeyFile,
@@ -26,6 +25,7 @@ from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile, Index, NumberSet
 from efface.snapshots.section import Ticket
 from efface.snapshots.sites import Site, for_each
+from efface.snapshots.tracing import traceable
 
 BROWSER_FILES = ("/.DS_Store", "/Thumbs.db", "/desktop.ini")
 
@@ -85,9 +85,12 @@ async def _in_slice(site: Site, folder: str, ref: KeyFileRef | None, erased: Era
     found = len(set(listed).difference(keys.objects))
     if erased is None:
         return found + len(keys.files)
-    audit = _Audit(erased)
+    artifacts = {file.name: await content.read_index(site.content, file) for file in keys.files if file.artifacts}
+    audit = _Audit(erased, list(artifacts.values()))
     for file in keys.records_first:
-        index = await content.read_index(site.content, file)
+        index = artifacts.get(file.name) or await content.read_index(site.content, file)
+        if file.artifacts and not audit.is_traced:
+            await site.search(max(keys.files, key=lambda each: each.artifacts and not each.is_small), audit.trace)
         found += await site.search(file, partial(audit.readable, file, index))
         if file.plain and not file.tree.held().all():
             found += await site.offload(partial(_unzeroed, file, index, await content.read(site.content, file)))
@@ -101,9 +104,10 @@ def _unzeroed(file: ContentFile, index: Index, data: bytes) -> int:
 
 
 class _Audit:
-    """It must be given the files of records first. A source that is not known to live counts as erased."""
+    """It must be given the files of records first. An ancestor that is not known to live counts as erased."""
 
-    def __init__(self, erased: Erased) -> None:
+    def __init__(self, erased: Erased, artifacts: list[Index]) -> None:
+        self._artifacts, self._traceable, self.is_traced = artifacts, set[bytes](), False
         self._banned = erased.tombstones.union(erased.records, content.digests(erased.gone_artifacts))
         self._kept_metas = erased.kept_metas
         self._prefixes = np.sort(content.prefixes(b"".join(self._banned)))
@@ -116,11 +120,8 @@ class _Audit:
         is_erased[self._banned_places(index.keys)] = True
         is_erased[content.column(index.subject_ends).searchsorted(naming.astype(np.uint64), "right")] = True
         if file.artifacts:
-            current = {row for row, digest in index.meta_digests().items() if digest in self._kept_metas}
-            derived = np.fromiter(index.sources.keys() - current, np.intp)
-            rows = np.intersect1d(np.flatnonzero(held), derived, assume_unique=True)
-            for places, firsts, sources in decode_many([index.sources[row] for row in rows.tolist()]):
-                is_erased[rows[places][firsts.searchsorted(self._living.lacking(sources), "right") - 1]] = True
+            derived = index.made_from(held, self._kept_metas)
+            is_erased[[row for row, ref in derived.items() if ref not in self._traceable]] = True
         else:
             self._open.append(content.column(index.numbers)[held & (starts < ends)])
             self._dead.append(content.column(index.numbers)[is_erased])
@@ -128,10 +129,11 @@ class _Audit:
             return 0
         return int((is_erased & ((starts < ends) | ((index.subject_counts() > 0) & file.is_masked))).sum())
 
-    @cached_property
-    def _living(self) -> NumberSet:
+    def trace(self) -> None:
+        """Between the files of records and those of artifacts."""
         numbers = np.concatenate(self._open)
-        return NumberSet(numbers[~content.among(numbers, np.sort(np.concatenate(self._dead)))])
+        living = NumberSet(numbers[~content.among(numbers, np.sort(np.concatenate(self._dead)))])
+        self._traceable, self.is_traced = traceable(self._artifacts, living), True
 
     def _banned_places(self, digests: bytes) -> NDArray[np.intp]:
         places = np.flatnonzero(content.among(content.prefixes(digests), self._prefixes))

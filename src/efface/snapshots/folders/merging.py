@@ -14,6 +14,7 @@ from efface.base.digests import united
 from efface.base.items import Head, Item, Kind, record_detail
 from efface.cluster.control.model import Tenant
 from efface.engine.catalog import TERM_SHIFT
+from efface.engine.lineage.sources import retaining
 from efface.snapshots.folders.lives import Absences, is_former_life
 from efface.snapshots.folders.sources import Source
 
@@ -133,6 +134,10 @@ def _is_cut(item: Item) -> bool:
 def _offer(best: Choices, found: Choice) -> None:
     if (known := best.get(found.head.key)) is None or known.rank < found.rank:
         best[found.head.key] = found
+    if known and found.head.kind is Kind.ARTIFACT:  # each copy's children may cite the version that it has
+        chosen = best[found.head.key]
+        sources = retaining(chosen.head.sources, (known if chosen is found else found).head.sources)
+        best[found.head.key] = chosen.with_head(replace(chosen.head, sources=sources))
 
 
 def _outline(item: Item) -> Item:

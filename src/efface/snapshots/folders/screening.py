@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -12,7 +13,7 @@ from efface.cluster.control.redactions import Redaction
 from efface.cluster.control.state import ClusterState
 from efface.engine.catalog import Catalog
 from efface.engine.door import Door, artifact_stub, record_stub
-from efface.engine.lineage.encoding import Numbers, decode
+from efface.engine.lineage.encoding import Numbers
 from efface.engine.traces import Traces
 from efface.shard.refilling import as_owned
 from efface.snapshots.folders.merging import Choices
@@ -30,14 +31,15 @@ class MergedSlice:
         self.tenant, self.shard, self._door, self._chosen = tenant, shard, door, chosen
         self._known, self._position = state.tenants[tenant], state.position
         self._linked = state.links[tenant].pending if tenant in state.links else {}
-        self._catalog, self._traces = Catalog(), Traces(digests, tenant)
+        self._catalog, self._traces = Catalog(partial(door.redacted, tenant)), Traces(digests, tenant)
         self.dead_numbers, self.has_future = self._catalog.dead_numbers, self._catalog.has_future
+        self.lineage = self._catalog.lineage
 
     def holds_erased_address(self, id_: str, meta: bytes = b"") -> bool:
         return bool(self._door.logged.among(self._traces.contacts(id_, meta), self._position))
 
     def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
-        return self._door.redacted(self.tenant, self._catalog, numbers)
+        return self._door.redacted(self.tenant, self._catalog.heads, numbers)
 
     async def screen(self) -> None:
         """Records come first, and parents before their children, since the door judges an artifact by them."""
@@ -55,8 +57,7 @@ class MergedSlice:
         for key in self._catalog.parents_first(artifacts):
             [item] = self._door.screen(self, [self._chosen[key].outline])
             # No erasure could find one that was made from a record which is lost.
-            is_traceable = self._catalog.knows_all(decode(item.head.sources)) if item.head.sources else True
-            self._keep(item if is_traceable else artifact_stub(self, item))
+            self._keep(artifact_stub(self, item) if self.lineage.is_incomplete(key) else item)
 
     def _keep(self, outline: Item) -> None:
         self._catalog.enter(outline)

@@ -13,7 +13,7 @@ still has that very `meta`. The digest that tells this stands in the place of th
 
 import contextlib
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import count, takewhile
 from typing import Any, TypeVar
@@ -31,6 +31,7 @@ from efface.base.items import Body, Head, Item, Kind, artifact_detail, without_m
 from efface.bundle.copies import Damaged
 from efface.bundle.sealing import new_key, seal, unseal
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
+from efface.engine.lineage.sources import Lineage, Ref, by_ref, current_ref, for_stub
 from efface.snapshots.format.keytree import KeyTree
 
 T = TypeVar("T")
@@ -94,6 +95,7 @@ class Index(Struct, array_like=True, frozen=True):
     outlines: list[int]  # they follow their artifact's row
     deleted: list[int] = []  # the rows that stand for what a client has deleted
     metas: list[int] = []  # the rows with no content that hold an artifact's `meta`
+    other_sources: dict[int, bytes] = {}  # by row, for artifacts without content, which others may cite
 
     def frames(self) -> tuple[NDArray[np.uint64], NDArray[np.uint64]]:
         """Where each row's frame starts and ends. A row without a body has an empty one."""
@@ -103,6 +105,17 @@ class Index(Struct, array_like=True, frozen=True):
     def meta_digests(self) -> dict[int, bytes]:
         """By row."""
         return dict(zip(self.metas, digests(self.subjects), strict=True)) if self.metas else {}
+
+    def lineages(self) -> dict[Ref, Lineage]:
+        """Those of all rows, whether or not a row still has its key."""
+        keys, rows = digests(self.keys), self.sources | self.other_sources
+        return {ref: its for row, sources in rows.items() for ref, its in by_ref(keys[row], sources).items()}
+
+    def made_from(self, is_held: NDArray[np.bool_], kept_metas: Container[bytes]) -> dict[int, Ref]:
+        """The lineage of each held row with an artifact's content, or with `meta` that the artifact no longer has."""
+        keys, held, metas = digests(self.keys), is_held.tolist(), self.meta_digests()
+        rows = (row for row in self.sources if held[row] and metas.get(row, b"") not in kept_metas)
+        return {row: current_ref(keys[row], self.sources[row]) for row in rows}
 
     def subject_counts(self) -> NDArray[np.int64]:
         return np.diff(np.frombuffer(bytes(8) + self.subject_ends, "<i8"))
@@ -169,6 +182,7 @@ def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, by
         for row, key in zip(rows, tree.keys(), strict=True)
     ]
     heads = [row.head for row in rows]
+    listed = {*sources, *outlines}
     index = Index(
         keys=b"".join([head.key for head in heads]),
         unused=b"",
@@ -180,6 +194,7 @@ def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, by
         outlines=outlines,
         deleted=[row for row, head in enumerate(heads) if head.deleted],
         metas=metas,
+        other_sources={row: head.sources for row, head in enumerate(heads) if head.sources and row not in listed},
     )
     heads, index = [replace(head, subjects=b"") for head in heads], _with_masks_flipped(index, tree)
     sealed_heads, sealed_index = seal(index_key, f"heads of {name}", heads), seal(index_key, name, index)
@@ -278,7 +293,20 @@ def unpack(file: ContentFile, data: bytes, wanted: NDArray[np.bool_]) -> Iterato
             if outline := next(filter(None, map(body, takewhile(outlines.__contains__, count(row + 1)))), None):
                 yield to_rebuild(heads[row], _decode_body(outline))
             elif whole is not None:
-                yield Item(replace(heads[row], subjects=b"", sources=b"", job="", purged=True), None)
+                yield stub_of(heads[row])
+            elif heads[row].sources:
+                yield lineage_only(heads[row])
+
+
+def stub_of(head: Head) -> Item:
+    """Of a row without a key. An artifact's may have gone with a later version, so its children may live on."""
+    sources = for_stub(head.sources, is_erased=False) if head.sources else b""
+    return Item(replace(head, subjects=b"", sources=sources, job="", purged=True), None)
+
+
+def lineage_only(artifact: Head) -> Item:
+    """What the children of a lost artifact need of it. It has no seqno, so any copy of the artifact outranks it."""
+    return stub_of(replace(artifact, seqno=0, deleted=True))
 
 
 def to_rebuild(head: Head, body: Body) -> Item:

@@ -24,7 +24,8 @@ from efface.snapshots.bundle import LAST, KeyFile, View
 from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile, Inspection
 from efface.snapshots.section import Section
-from efface.snapshots.slices import files_in, inspect, pack_rows
+from efface.snapshots.slices import files_in, inspect, pack_rows, unpack_rows
+from efface.snapshots.take.citations import Citations
 
 FILE_BYTES = 16 << 20
 SMALL_FILES_MAX = 16
@@ -55,6 +56,7 @@ class Progress:
     unwritten: list[bytes] = field(default_factory=list)
     dependent: dict[bytes, None] = field(default_factory=dict)  # the keys of artifacts and watermarks, which come last
     rows: dict[str, bytes] = field(default_factory=dict)
+    citations: Citations = field(default_factory=Citations)
     layout: tuple[list[str], list[int]] = ([], [])  # of the key file, as the step left it
 
 
@@ -85,6 +87,7 @@ async def save(
         raise
     await step.flush()
     after = KeyFile([*before.files, *step.files], before.views)
+    await step.hide_superseded(after.files)
     if (is_done or step.files) and progress.rows != before.rows_in(number):
         earlier = (view for view in before.views if view.since < number)
         after = replace(after, views=[*earlier, View(number, dict(progress.rows))])
@@ -129,7 +132,7 @@ class _Step:
                 continue
             if not found or found.mended or found.damaged.any():
                 continue
-            if current := await site.offload(partial(_claim_current, file, found, progress.missing, self._live)):
+            if current := await site.offload(partial(_claim_current, file, found, progress, self._live)):
                 progress.rows[file.name] = current
             if file.name not in small and not self._may_go_on():
                 return False
@@ -158,23 +161,27 @@ class _Step:
     async def write_dependent(self) -> bool:
         """With all that they rely on, also if that has come since the listing, and so is not in it.
 
-        An artifact relies on its parents and its sources, and the watermark on the jobs for the records before it.
+        An artifact relies on its parents and its lineage, and the watermark on the jobs for the records before it.
         """
         listed, waiting, has_artifacts = self._progress.listed, self._progress.dependent, False
-        needed = list[bytes]()
+        needed, citations = list[bytes](), self._progress.citations
         while keys := needed or ([] if self._is_over else list(islice(waiting, KEYS_A_READ))):
             for key in keys:
                 waiting.pop(key, None)
             parents, needed = dict[bytes, int](), []
             async for items in self._live.items(keys):
                 for item in items:
+                    if (head := item.head).kind is Kind.ARTIFACT and not citations.admit(head):
+                        continue
                     await self._add(item)
-                    if (head := item.head).kind is Kind.ARTIFACT and item.body:
-                        has_artifacts = True
+                    has_artifacts |= bool(head.sources)
+                    if head.kind is Kind.ARTIFACT and item.body:
                         parents.update(artifact_detail(item.body.detail).artifacts)
                     elif head.kind is Kind.WATERMARK and head.seqno != seqno_in(listed[head.key]):
                         needed += self._late(await self._live.states())
-            needed += [key for key in parents if key in waiting] + self._late(parents)
+            cited = citations.take_lacking()
+            needed += [*cited, *filter(waiting.__contains__, parents), *self._late([*parents, *cited])]
+            needed = list(dict.fromkeys(needed))
         if has_artifacts:  # a source is there before its artifact, so a listing after the last artifact has them all
             async for items in self._live.items([key for key in await self._live.states() if key not in listed]):
                 for item in items:
@@ -192,6 +199,16 @@ class _Step:
         for draft in self._drafts.values():
             if draft.items:
                 await self._write(draft.take())
+
+    async def hide_superseded(self, files: list[ContentFile]) -> None:
+        """The snapshot shows only the last of the versions of an artifact that it has saved."""
+        rows, superseded = self._progress.rows, self._progress.citations.superseded
+        for file in files if superseded else ():
+            if file.artifacts and file.name in rows:
+                heads = await content.read_heads(self._site.content, file)
+                is_last = [(head.key, head.seqno) not in superseded for head in heads]
+                rows[file.name] = pack_rows(unpack_rows(rows[file.name], file) & is_last)
+        superseded.clear()
 
     async def _add(self, item: Item) -> None:
         if (draft := self._drafts[item.head.kind is Kind.ARTIFACT]).add(item) >= FILE_BYTES:
@@ -224,22 +241,26 @@ class _Draft:
         return items
 
 
-def _claim_current(file: ContentFile, found: Inspection, missing: dict[bytes, int], live: Live) -> bytes | None:
+def _claim_current(file: ContentFile, found: Inspection, progress: Progress, live: Live) -> bytes | None:
     """An item keeps its seqno when it dies, and when a refill leaves only its remote record. So that is not enough."""
     held, outlines = file.tree.held().tolist(), set(found.index.outlines)
     current = np.zeros(file.tree.rows, np.bool_)
     for row, head in enumerate(found.heads):
-        is_dead, state = head.purged or not held[row], missing.get(head.key)
+        is_dead, state = head.purged or not held[row], progress.missing.get(head.key)
         if head.kind is Kind.RECORD and not is_dead and not live.owns(head.key):
             return None  # erasures here wait for that record's shard for as long as the file is kept
         if row in outlines:
             current[row] = current[row - 1]
+        elif head.sources and row not in found.index.sources and row not in found.index.other_sources:
+            continue  # an earlier release left the lineage out of the index, where a purge would look for it
         elif state is not None:
             current[row] = seqno_in(state) == head.seqno and bool(state & _DEAD) == is_dead
     if 2 * current.sum() < len(current):
         return None
     for row in np.flatnonzero(current).tolist():
-        missing.pop(found.heads[row].key, None)
+        progress.missing.pop(found.heads[row].key, None)
+        if file.artifacts:
+            progress.citations.note_reused(found.heads[row])
     return pack_rows(current)
 
 
