@@ -1,7 +1,9 @@
 """A chain or a roll-up is away after an erasure only for as long as its builds take."""
 
 import asyncio
+from unittest import mock
 
+from efface.shard.replication.primary import Primary
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_inherited_lineage import extend_chain, groups_of_records, post, roll_up
@@ -61,3 +63,12 @@ async def test_a_rollup_whose_part_has_gained_records_comes_back_and_is_erased_w
         await shop.erase(person)
         assert await shop.text("top") is None
         assert await within(30, lambda: shop.text("top"))
+
+
+@simulated(builtin_workers=True)
+async def test_the_built_in_workers_do_not_wait_for_a_commit_after_each_link(shop):
+    [last] = await extend_chain(shop, await groups_of_records(shop, LINKS, 2), ())
+    with mock.patch.object(Primary, "committed", autospec=True, side_effect=Primary.committed) as waits:
+        await shop.erase("p0")
+        assert await within(86_400 / 8000, lambda: shop.text(last.artifact))
+    assert waits.call_count < LINKS / 4

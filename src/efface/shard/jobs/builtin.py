@@ -68,7 +68,10 @@ async def _work_batch(jobs: Jobs, recipe: str) -> int:
                 outputs.append(await _outputs(jobs.primary, work))
                 await asyncio.sleep(0)
         if tickets:
-            await jobs.primary.committed()
+            jobs.unawaited_results += BATCH if recipe == EMBED else len(tickets)
+            if jobs.unawaited_results >= BATCH:  # a chain's links come one at a time, and would each wait for the disks
+                jobs.unawaited_results = 0
+                await jobs.primary.committed()
             await Results(jobs, tickets[0].tenant, just_leased=True).complete(list(zip(tickets, outputs, strict=True)))
     finally:
         for ticket in tickets:

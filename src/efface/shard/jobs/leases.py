@@ -41,6 +41,7 @@ class Jobs:
         self.holders: dict[JobId, Lease] = {}
         self._count = 0
         self.parsing_us = 0  # of the results since the last wait for a commit
+        self.unawaited_results = 0  # of the built-in workers, since they last waited for a commit
         primary.on_job = self._changed
         for slice_ in primary.replica.slices():
             slice_.on_job = self._changed
