@@ -10,7 +10,7 @@ from efface.bench.workload import Workload
 from efface.client import AsyncClient
 
 Mode = Literal["vector", "keyword", "hybrid"]
-Transport = Literal["http", "stream"]
+Transport = Literal["http", "stream", "client"]
 
 K = 10
 CANDIDATES = 100
@@ -46,6 +46,7 @@ class Plan:
     parts: int = 1
     backlog: int = 0  # Records of one more tenant, which wait for their vectors when the burst begins.
     transport: Transport = "http"  # Of the searches.
+    sick: str = ""  # What ails the first node while the erasures arrive (chaos/sicknesses.py).
     least_busy: bool = False  # A search goes to the node with the fewest unanswered, and not to each in turn.
     tenant_has_left: bool = False  # In an earlier round.
     snapshot: bool = True  # The load stage ends with one.

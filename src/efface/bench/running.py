@@ -25,17 +25,20 @@ from efface.bench.victims import Victims
 from efface.bench.workload import RECORDS_PER_BLOCK, Stream, tenant_name
 from efface.client.access import find_nodes
 
-SEARCHES_PER_PROCESS_WITH_TLS_S = 4000
+SEARCHES_PER_PROCESS_WITH_TLS_S = 4000  # or through the whole client
 OTHER_PROCESSES = 2  # One erases, and one writes.
 LEAD_S = 2.0
+SICK_LEAD_S = 5.0
 OVERRUN_S = 2  # The other parts may see the end a poll later, and their last second must have the full load.
 BLOCKS_AUDITED = 100
 SUMMARIES_AUDITED = 25_000
 
+Sicken = Callable[[], contextlib.AbstractContextManager[None]]
+
 
 def search_processes(plan: Plan) -> int:
-    has_tls = any(node.tls for node in find_nodes(plan.client_toml, None, None, None))
-    each_s = min(profile_of(plan).searches_per_process_s, SEARCHES_PER_PROCESS_WITH_TLS_S if has_tls else math.inf)
+    is_dear = plan.transport == "client" or any(node.tls for node in find_nodes(plan.client_toml, None, None, None))
+    each_s = min(profile_of(plan).searches_per_process_s, SEARCHES_PER_PROCESS_WITH_TLS_S if is_dear else math.inf)
     return math.ceil(plan.rate / plan.parts / each_s)
 
 
@@ -61,7 +64,9 @@ async def _ask_for_routes(plan: Plan, tenants: list[int]) -> list[list[int]]:
     return list(routes.values())
 
 
-async def run(plan: Plan, victims: Victims, crew: Crew, when_to_start: Callable[[], float | None]) -> Run:
+async def run(
+    plan: Plan, victims: Victims, crew: Crew, when_to_start: Callable[[], float | None], sicken: Sicken
+) -> Run:
     """`when_to_start` is asked once this part is ready, and gives a UNIX time, or None for at once."""
     profile = profile_of(plan)
     await fit.check(plan)
@@ -79,7 +84,12 @@ async def run(plan: Plan, victims: Victims, crew: Crew, when_to_start: Callable[
             writes = crew.do(bystanders.carry_on, plan, victims, clock, stop)
             erasures = crew.do(erasing.erase, plan, aims, victims, clock, stop)
             tickets = asyncio.gather(*([crew.do(backlog.keep_writing, plan, clock, stop)] if plan.backlog else []))
-            marks = await _unless_failed(_follow(plan, clock, signalled), searches, writes, erasures, tickets)
+            sickness = asyncio.ensure_future(_sick_in_burst(plan, clock, sicken))
+            try:
+                following = _follow(plan, clock, signalled)
+                marks = await _unless_failed(following, searches, writes, erasures, tickets, sickness)
+            finally:
+                sickness.cancel()
     searched, written, erased = await searches, await writes, await erasures
     evidence = Evidence().absorb(written.evidence, erased.evidence, *(share.evidence for share in searched))
     evidence.absorb(*await tickets)
@@ -96,6 +106,13 @@ async def run(plan: Plan, victims: Victims, crew: Crew, when_to_start: Callable[
     }
     generator_cpu_s = sum(share.cpu_s for share in searched)
     return Run(seconds, erased.acknowledged_s, marks, cluster_nodes, generator_cpu_s, evidence, signalled.is_set())
+
+
+async def _sick_in_burst(plan: Plan, clock: Clock, sicken: Sicken) -> None:
+    """It begins a little before the first erasure, since the limits hold from 5 s after a node has fallen sick."""
+    await asyncio.sleep(clock.until(plan.burst_at_s - SICK_LEAD_S))
+    with sicken():
+        await asyncio.sleep(clock.until(plan.burst_at_s + plan.burst_s))
 
 
 @contextlib.contextmanager

@@ -15,6 +15,7 @@ from typing import Generic, TypeVar, cast
 import numpy as np
 from numpy.typing import NDArray
 
+from efface.bench.client_pool import ClientPool
 from efface.bench.connections import TIMED_OUT, Call, LeastBusyPool, Pool
 from efface.bench.crew import Stop
 from efface.bench.histogram import Histogram
@@ -71,7 +72,8 @@ class Searcher(ABC, Generic[Sample]):
         self.rng = plan.workload.random(Stream.QUERIES, plan.round, plan.part, share.index, share.repeats)
         self.result = Searched[Sample]()
         self._nodes = find_nodes(plan.client_toml, None, None, None)
-        kind = StreamPool if plan.transport == "stream" else LeastBusyPool if plan.least_busy else Pool
+        plain = LeastBusyPool if plan.least_busy else Pool
+        kind = plain if plan.transport == "http" else StreamPool if plan.transport == "stream" else ClientPool
         self._pool = kind(self._nodes, share.routes, self._settle)
         self._watch = Watch(victims, self.result.evidence)
         self._unsettled = 0
@@ -86,7 +88,7 @@ class Searcher(ABC, Generic[Sample]):
         """Sees the reply to each call that has something `asked`."""
 
     def request(self, tenant: int, body: bytes) -> bytes | Search:
-        if self.plan.transport == "stream":
+        if self.plan.transport != "http":
             return streamed(tenant_name(tenant).encode(), body)
         node = self._nodes[0]  # Its headers serve for all: the token is the same, and no node reads the host.
         head = (node.base_path, tenant_name(tenant).encode(), node.headers, len(body), body)

@@ -1,5 +1,6 @@
 """Runs the stages of one part of a benchmark against a cluster, and gathers what they saw."""
 
+import contextlib
 import dataclasses
 import time
 from collections.abc import Callable, Collection
@@ -22,6 +23,7 @@ async def perform(
     stages: Collection[str],
     when_to_start: Callable[[], float | None],
     say: Callable[[str], None],
+    sicken: running.Sicken = contextlib.nullcontext,
 ) -> Result:
     result, began = Result(2, _settings(plan), plan.part), time.monotonic()
 
@@ -40,7 +42,7 @@ async def perform(
             if plan.part == 0 and plan.snapshot and reached("load", "taking a snapshot"):
                 result.load.snapshot_s = await loading.take_snapshot(plan)
         if reached("run", f"{plan.rate:,.0f} searches a second: {plan.calm_s} s of calm, the burst, an audit"):
-            result.run = await running.run(plan, victims, crew, when_to_start)
+            result.run = await running.run(plan, victims, crew, when_to_start, sicken)
             if result.run.stopped:
                 return result
         if plan.part == 0 and reached("finish", f"erasing the rest of the people of round {plan.round}"):

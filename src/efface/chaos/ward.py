@@ -49,7 +49,8 @@ def open_ward(folder: Path, nodes: int, shards: int | None, settings: dict[str, 
             disk.format(folder / "disks" / f"{node}.image", DISK_BYTES)
             undo.callback(sandbox.run, "umount", "--lazy", disk.folder)
         addresses = [f"{sandbox.host(node)}:{sandbox.PORT}@zone{node % ZONES}" for node in range(nodes)]
-        layout.init_cluster(folder / "cluster", addresses, shards, {"tls": False, "builtin_workers": True} | settings)
+        usual = {"tls": False, "builtin_workers": True, "nightly_at": ""}
+        layout.init_cluster(folder / "cluster", addresses, shards, usual | settings)
         ward = Ward(folder / "cluster", box, disks)
         for node, config in enumerate(ward.configs):
             undo.callback(memory_path(config.cluster_id, config.me.name).unlink, missing_ok=True)

@@ -7,6 +7,7 @@ import sys
 import tempfile
 from collections.abc import Iterator
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -20,7 +21,10 @@ from efface.bench.judge import Report, judge
 from efface.bench.plan import Plan
 from efface.bench.profiles import PROFILES
 from efface.bench.results import Result
+from efface.bench.running import Sicken
 from efface.bench.victims import Victims
+from efface.chaos import ward
+from efface.chaos.sicknesses import SICKNESSES
 from efface.cli.cluster import split_settings
 from efface.client.access import find_nodes
 from efface.node.local import LocalCluster
@@ -50,9 +54,15 @@ _time = click.FloatRange(0, 1e10)
 @click.option("--mode", type=click.Choice(["vector", "keyword", "hybrid"]), default="vector")
 @click.option(
     "--transport",
-    type=click.Choice(["http", "stream"]),
-    default="http",
-    help="Send each search as a request of plain HTTP, or many at once on the Python client's streams.",
+    type=click.Choice(["http", "stream", "client"]),
+    show_default="http, or client with --sick",
+    help="Send each search as a request of plain HTTP, or many at once on the Python client's streams, or through the"
+    " whole client, which also hedges.",
+)
+@click.option(
+    "--sick",
+    type=click.Choice(list(SICKNESSES)),
+    help="Make the first node slow from 5 s before the first erasure until the last. It needs root.",
 )
 @click.option(
     "--least-busy",
@@ -127,14 +137,18 @@ def _measure(given: dict[str, Any]) -> Report:
         raise click.UsageError("--part, --round and leaving out the load stage all need --cluster")
     if given["client_toml"] and (given["pairs"] or given["workers"] or given["shards"]):
         raise click.UsageError("--set, --workers and --shards cannot change the cluster that --cluster names")
+    if given["sick"] and (given["client_toml"] or given["nodes"] < 3):
+        raise click.UsageError("--sick needs a cluster of three or more nodes that the benchmark starts itself")
+    if given["sick"] and (obstacle := ward.obstacle(given["sick"])):
+        raise click.UsageError(f"--sick {given['sick']} {obstacle}")
     has_start = given["start_at"] is not None or given["ask_start"]
     if plan.parts > 1 and ("finale" in chosen or ("run" in chosen and not has_start)):
         raise click.UsageError("--part needs either --stage load, or --stage run with --start-at or --ask-start")
     when_to_start = _ask_start if given["ask_start"] else lambda: given["start_at"]
-    with _cluster(given) as client_toml:
+    with _cluster(given) as (client_toml, sicken):
         plan = replace(plan, client_toml=client_toml)
         try:
-            result = uvloop.run(stages.perform(plan, victims, chosen, when_to_start, _progress))
+            result = uvloop.run(stages.perform(plan, victims, chosen, when_to_start, _progress, sicken))
         except Misfit as error:
             raise click.UsageError(str(error)) from error
     if given["output"]:
@@ -179,7 +193,8 @@ def _plan(given: dict[str, Any]) -> Plan:
         client_toml=Path(),
         rate=given["rate"] or max(100, round((profile.searches_per_s or SEARCHES_PER_CORE_S * CORES) * gently)),
         mode=given["mode"],
-        transport=given["transport"],
+        transport=given["transport"] or ("client" if given["sick"] else "http"),
+        sick=given["sick"] or "",
         chunk_writes_per_s=given["write_rate"] or round(profile.chunk_writes_per_s * gently),
         erasures=given["erasures"] or trickled or round(8000 * min(1.0, chunks / reference_chunks)),
         calm_s=given["calm_s"] or round(20 * gently),
@@ -199,17 +214,19 @@ def _plan(given: dict[str, Any]) -> Plan:
 
 
 @contextlib.contextmanager
-def _cluster(given: dict[str, Any]) -> Iterator[Path]:
+def _cluster(given: dict[str, Any]) -> Iterator[tuple[Path, Sicken]]:
     if given["client_toml"]:
-        yield given["client_toml"].absolute()
+        yield given["client_toml"].absolute(), contextlib.nullcontext
         return
     settings = split_settings(given["pairs"]) | ({"workers": given["workers"]} if given["workers"] else {})
-    with (
-        tempfile.TemporaryDirectory(prefix="efface-bench-") as scratch,
-        LocalCluster(Path(scratch, "cluster"), given["nodes"], given["shards"], **settings) as cluster,
-    ):
-        cluster.wait_healthy()
-        yield cluster.client_toml
+    with tempfile.TemporaryDirectory(prefix="efface-bench-") as scratch:
+        if given["sick"]:
+            with ward.open_ward(Path(scratch), given["nodes"], given["shards"], settings) as patients:
+                yield patients.client_toml, partial(patients.sick, 0, given["sick"])
+        else:
+            with LocalCluster(Path(scratch, "cluster"), given["nodes"], given["shards"], **settings) as cluster:
+                cluster.wait_healthy()
+                yield cluster.client_toml, contextlib.nullcontext
 
 
 def _merge(paths: tuple[Path, ...]) -> Report:
