@@ -1,6 +1,7 @@
 """A throw-away cluster for measurements, in which a node can be made sick. Each has its own network and disk."""
 
 import contextlib
+import signal
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -29,6 +30,12 @@ class Ward(NodeGroup):
 
     def prefix(self, node: int) -> list[str]:
         return self.sandbox.prefix(node)
+
+    def kill(self, node: int) -> None:
+        """It does not wait for the node's ports, which can never be bound from outside the node's own network."""
+        if node in self._processes:
+            self.signal(node, signal.SIGKILL)
+            self._processes.pop(node).wait()
 
     def sick(self, node: int, name: str) -> contextlib.AbstractContextManager[None]:
         supervisor = psutil.Process(self.pid(node))
