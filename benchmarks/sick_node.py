@@ -188,7 +188,8 @@ class Caller:
             with contextlib.suppress(TimeoutError, Unavailable):
                 cluster = await asyncio.wait_for(self.client.cluster(), SEARCH_DEADLINE_S)
                 # A problem begins with the node that it blames; other names in it only say who noticed.
-                blamed = {word for text in cluster.problems for word in re.findall(r"\w+", text.partition(":")[0])}
+                heads = (re.sub(r"the primary \w+ has lost|up with \w+|:.*", "", text) for text in cluster.problems)
+                blamed = {word for head in heads for word in re.findall(r"\w+", head)}
                 named = [node.name for node in cluster.nodes if node.state != "active" or node.name in blamed]
                 self.seen.looks.append((due, named, {node.name: node.replicas for node in cluster.nodes}))
                 for text in cluster.problems + cluster.changes:

@@ -3,7 +3,9 @@
     python benchmarks/sick_ward.py --nodes 3 --sickness late_link --sickness few_iops -- --rate 1000
     python benchmarks/sick_ward.py --balancer haproxy --sickness late_link
     python benchmarks/sick_ward.py --zones-ms 30 --sickness none
+    python benchmarks/sick_ward.py --sickness import --sickness giant_erasure --sickness leaving
 
+The last three are no sickness, but another tenant's heavy work (neighbour.py).
 What follows `--` goes to sick_node.py's run. The client is in the first node's zone.
 """
 
@@ -15,6 +17,8 @@ import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
+
+import neighbour
 
 from efface.chaos import sandbox
 from efface.chaos.shaper import Shape
@@ -80,11 +84,19 @@ def zones_apart(ward: Ward, round_trip_s: float) -> Iterator[None]:
         yield
 
 
+def trouble(ward: Ward, node: int, name: str, seconds: int) -> contextlib.AbstractContextManager[object]:
+    if name in neighbour.DEEDS:
+        return subprocess.Popen([sys.executable, neighbour.__file__, name, ward.client_toml, str(seconds)])
+    return contextlib.nullcontext() if name == "none" else ward.sick(node, name)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--node", type=int, default=1, help="the one that falls sick, counted from 1")
-    parser.add_argument("--sickness", action="append", choices=[*SICKNESSES, "none"], help="otherwise all")
+    parser.add_argument(
+        "--sickness", action="append", choices=[*SICKNESSES, *neighbour.DEEDS, "none"], help="otherwise all"
+    )
     parser.add_argument("--sick-s", type=int, default=20)
     parser.add_argument("--chunks", type=int, default=40_000)
     parser.add_argument("--tenants", type=int, default=30)
@@ -109,7 +121,7 @@ def main() -> None:
             times = [f"--start-at={start_at}", f"--seconds={end_s}", f"--fault={CALM_S}:{end_s}"]
             with subprocess.Popen([options.python, LOAD, "run", toml, *data, *times, *options.load_options]):
                 time.sleep(start_at + CALM_S - time.time())
-                with contextlib.nullcontext() if name == "none" else ward.sick(options.node - 1, name):
+                with trouble(ward, options.node - 1, name, options.sick_s):
                     time.sleep(options.sick_s + 1)
 
 
