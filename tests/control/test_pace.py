@@ -188,3 +188,37 @@ async def test_a_turn_of_the_loop_has_one_step_however_many_tasks_work_and_they_
         assert len(steps) <= before + 1
     assert sorted(steps[:5]) == list(range(5))
     assert [steps.count(number) for number in (0, 1, 3, 4)] == [10] * 4
+
+
+def test_work_rests_seldom_since_it_comes_back_to_cold_caches():
+    node, began_s = Node(0.5), []
+
+    async def work():
+        for _ in range(STEPS):
+            began_s.append(asyncio.get_running_loop().time())
+            node.cpu_s[0] += STEP_S
+            await asyncio.sleep(STEP_S)
+
+    async def all_work():
+        await asyncio.gather(node.paces[0].run(work()), *(node.paces[n].run(node.work(n)) for n in range(1, STORES)))
+
+    VirtualLoop().run(all_work(), MOST_TURNS)
+    assert 0 < sum(after - before > 2 * STEP_S for before, after in itertools.pairwise(began_s)) < STEPS / 10
+
+
+@pytest.mark.parametrize(("share", "thread_s", "took_s"), [(0.99, 0.005, 0.02), (0.99, 1.0, 1.06), (2, 0.005, 0.005)])
+def test_threads_take_turns_while_the_share_is_short_but_a_slow_one_holds_up_no_other(share, thread_s, took_s):
+    pace = Node(0.0).paces[0]
+    pace.share = lambda: share
+
+    async def work():
+        await asyncio.sleep(0)
+        await in_thread(lambda _: asyncio.ensure_future(asyncio.sleep(thread_s)), lambda: None)
+
+    async def all_work():
+        pace.charge(STEP_S * 2)
+        await asyncio.sleep(1)
+        await asyncio.gather(*(pace.run(work()) for _ in range(4)))
+
+    (loop := VirtualLoop()).run(all_work(), MOST_TURNS)
+    assert loop.time() - 1 == pytest.approx(took_s, rel=0.05)

@@ -20,12 +20,14 @@ from efface.base.tasks import now_s
 T = TypeVar("T")
 
 LEAST_SHARE = 1 / 8
-SPELL_S = 0.003  # of CPU between two rests
+SPELL_S = 0.003  # of CPU between two looks at what is owed
+SHORTEST_REST_S = 0.07  # The work comes back from each to cold caches.
 LONGEST_REST_S = 0.1  # once the work has begun, since it may hold a lock that a write needs
 MOST_OWED_S = 2.0  # so that a minute of training in one thread does not hold a purge up for seven
 AT_WORK_S = 0.25  # for how long after a spell a process counts as having such work
 GIVING_WAY_S, GIVING_WAY_SHARE = 0.05, 1 / 3  # to clients' writes: the longest at a time, and in the long run
 LOOK_AGAIN_S = 0.002
+THREADS_TURN_S = 0.02  # after which a thread is taken to wait for the disk, or to run without the interpreter
 PASS_GAP_S = 0.1  # between the purge of a shard and its verification
 _ENDLESS_S = 1e9
 
@@ -40,6 +42,8 @@ class Pace:
         self._paid_at_s = self._rest_until_s = 0.0
         self._unpaid_s = 0.0  # of CPU, in this spell
         self._is_in_step = False
+        self._is_short = False  # at the last look, its share was less than a core
+        self._thread: asyncio.Future[None] | None = None  # done once the latest thread has had its turn
         self._line: deque[asyncio.Future[None]] | None = None  # for the next turns of the loop, once this one is taken
         self._writes = self._purges = 0
         self._way_since_s, self._way_left_s = 0.0, GIVING_WAY_S
@@ -88,7 +92,9 @@ class Pace:
         if self._unpaid_s >= SPELL_S:
             now, cost_s = now_s(), self._unpaid_s / self.share()
             self._paid_at_s = min(max(self._paid_at_s, now - cost_s) + cost_s, now + MOST_OWED_S)
-            self._rest_until_s, self._unpaid_s = min(self._paid_at_s, now + LONGEST_REST_S), 0.0
+            if self._paid_at_s >= now + SHORTEST_REST_S:
+                self._rest_until_s = min(self._paid_at_s, now + LONGEST_REST_S)
+            self._is_short, self._unpaid_s = cost_s > self._unpaid_s, 0.0
             self._board.set_at_work_until_s(self._slot, self._paid_at_s + AT_WORK_S)
 
     async def run(self, work: Coroutine[Any, Any, T]) -> T:
@@ -126,7 +132,7 @@ class Pace:
         if self._line is None:
             self._line = deque()
             loop.call_soon(self._pass_turn, self._line)
-            if not self._gives_way():
+            if not (self._gives_way() or self._thread):
                 return None
         self._line.append(turn := loop.create_future())
         return turn
@@ -135,12 +141,30 @@ class Pace:
         loop = asyncio.get_running_loop()
         if not line:
             self._line = None
+        elif self._thread:
+            self._thread.add_done_callback(lambda _: self._pass_turn(line))
         elif self._gives_way():
             loop.call_later(LOOK_AGAIN_S, self._pass_turn, line)
         else:
             if not (turn := line.popleft()).done():
                 turn.set_result(None)
             loop.call_soon(self._pass_turn, line)
+
+    def give_turn_to(self, thread: asyncio.Future[Any]) -> None:
+        """Less than a core gains nothing from threads side by side, which would pay for the interpreter's lock after
+        each system call."""
+        if self._is_short and not self._thread:
+            loop = asyncio.get_running_loop()
+            self._thread = turn = loop.create_future()
+
+            def end(_: object = None) -> None:
+                timer.cancel()
+                if not turn.done():
+                    self._thread = None
+                    turn.set_result(None)
+
+            timer = loop.call_later(THREADS_TURN_S, end)
+            thread.add_done_callback(end)
 
     def _gives_way(self) -> bool:
         return bool(self._writes) and now_s() < self._way_since_s + self._way_left_s
@@ -182,7 +206,8 @@ async def in_thread(start: Callable[[Callable[[], T]], "asyncio.Future[T]"], wor
         finally:
             used_s = time.thread_time() - began_s
 
+    pace.give_turn_to(thread := start(measured))
     try:
-        return await start(measured)
+        return await thread
     finally:
         pace.charge(used_s)
