@@ -15,6 +15,7 @@ from efface.engine.heads import Keys, Rows, distinct, keys_in, spans
 
 _SEVERAL = 1 << 31
 _FEW_SUBJECTS = 8  # a scan for each of these is cheaper than one for all
+_FEW_LINKS = 32  # that are quicker to release one by one
 _LEAST_HOLES = 1024
 _MANY_USES = 255  # a subject that has had so many rows is never forgotten
 
@@ -42,7 +43,7 @@ class SubjectLinks:
         """Concatenated."""
         own = self._own[row]
         if own < _SEVERAL:
-            return bytes(self._subjects.entries[own * DIGEST_BYTES : (own + 1) * DIGEST_BYTES]) if own else b""
+            return self._digest(own) if own else b""
         at = own - _SEVERAL
         return self._subjects.digests(column(self._ids[at + 1 : at + 1 + self._rows[at]])).tobytes()
 
@@ -70,10 +71,7 @@ class SubjectLinks:
             self.set_all(np.array([row]), np.array([count]), keys_in(subjects))
             return
         if own:
-            self.count -= 1
-            self._uses[own] -= self._uses[own] < _MANY_USES
-            if not self._uses[own]:
-                self._subjects.remove(self.of(row))
+            self._release(own)
         if count <= 1:
             self._own[row] = self._use(subjects) if subjects else 0
         else:
@@ -88,9 +86,20 @@ class SubjectLinks:
         self.count += 1
         return own
 
+    def _release(self, own: int) -> None:
+        self.count -= 1
+        self._uses[own] -= self._uses[own] < _MANY_USES
+        if not self._uses[own]:
+            self._subjects.remove(self._digest(own))
+
+    def _digest(self, own: int) -> bytes:
+        return bytes(self._subjects.entries[own * DIGEST_BYTES : (own + 1) * DIGEST_BYTES])
+
     def _count_uses(self, ids: Rows, sign: int) -> None:
         """Forgets the subjects that no row has any more."""
-        if not len(ids):
+        if sign < 0 and len(ids) <= _FEW_LINKS:
+            for own in ids.tolist():
+                self._release(own)
             return
         self.count += sign * len(ids)
         lengthen(self._uses, self._subjects.end)
