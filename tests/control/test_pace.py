@@ -221,4 +221,4 @@ def test_threads_take_turns_while_the_share_is_short_but_a_slow_one_holds_up_no_
         await asyncio.gather(*(pace.run(work()) for _ in range(4)))
 
     (loop := VirtualLoop()).run(all_work(), MOST_TURNS)
-    assert loop.time() - 1 == pytest.approx(took_s, rel=0.05)
+    assert loop.time() - 1 == pytest.approx(took_s, abs=0.002)
