@@ -3,6 +3,7 @@
 import pickle
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -37,6 +38,18 @@ async def test_the_async_client_raises_too_but_not_for_a_repeat(cluster, desk):
         assert (repeat.status, repeat.erasure) == ("stale", first.erasure)
         with pytest.raises(NotRedacted):
             await client.put_records(desk, [redaction | {"revision": 7}])
+
+
+def test_a_search_that_overlaps_a_redaction_finds_the_record_once(client, desk):
+    def redact():
+        for revision in range(6, 66):
+            client.put_records(desk, [Record("t1", ["ann"], [Chunk("card")], revision=revision, redact=True)])
+
+    with ThreadPoolExecutor(1) as pool:
+        redacting = pool.submit(redact)
+        while not redacting.done():
+            assert sorted(hit.record for hit in client.search(desk, f"card {uuid.uuid4().hex}").hits) == ["t1", "t2"]
+        redacting.result()
 
 
 def test_an_import_redacts_by_a_column_and_fails_for_a_row_that_redacts_nothing(efface, client, desk):

@@ -88,6 +88,14 @@ async def test_it_needs_a_higher_revision_and_a_repeat_is_an_ordinary_write(shop
     assert len((await shop.ask("list_erasures", s.ErasureQuery())).erasures) == 1
 
 
+@pytest.mark.parametrize("redaction", [redacted("t"), s.Record("t", revision=2, deleted=True, redact=True)])
+@simulated(nodes=1)
+async def test_a_try_whose_reply_was_lost_passes_the_fence_again(shop, redaction):
+    seen = (await shop.put(first_version("t"))).seen
+    [first], [again] = [(await shop.put(redaction, seen=seen)).results for _ in range(2)]
+    assert first == again and again.erasure
+
+
 @layouts
 @simulated(shards=2)
 async def test_a_late_event_is_stale_and_gives_the_dropped_person_no_hold_on_the_record(shop, is_remote):

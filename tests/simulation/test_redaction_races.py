@@ -1,16 +1,19 @@
 """The traces of models/redactions.py that need a redaction to be stopped half-way. test_redaction.py has the rest."""
 
 import asyncio
+from functools import partial
 
+import apsw
 import pytest
 
 from efface.api import schemas as s
 from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.redactions import Redactions
 from tests.simulation.archive import words_in_snapshots
-from tests.simulation.bundling import Backup
+from tests.simulation.bundling import Backup, bundle_away
 from tests.simulation.folders import remains_on_disks, restore_folders
 from tests.simulation.plain import summary
 from tests.simulation.redactions import CARD, first_version, open_shop, redact, redacted, result_of, ticket
@@ -37,6 +40,8 @@ class Stopped:
 
         async def stopping(follower, *commands):
             kind = type(commands[0]) if commands else None
+            if kind is c.Redact:
+                self.lose_link = partial(propose, follower, commands[-1])
             await stop_at({c.LinkSubjects: "unlinked", c.Redact: "staged"}.get(kind))
             position = await propose(follower, *commands)
             await stop_at({c.LinkSubjects: "linked", c.Redact: "logged"}.get(kind))
@@ -143,6 +148,38 @@ async def test_the_next_primary_finishes_what_was_staged_and_never_loses_the_rec
     await shop.certificate(await redact(shop, name, CLEAN))
     await shop.serve()
     assert (await shop.found(CLEAN), remains_on_disks(shop, CARD)) == (sorted(["digest", name]), False)
+
+
+@simulated(shards=2)
+async def test_a_staged_version_whose_link_has_gone_is_abandoned_since_it_may_have_missed_an_erasure(shop):
+    name, stopped = await stop_half_way(shop, False, "staged")
+    await stopped.lose_link()
+    await shop.certificate(await shop.erase(record=name))
+    assert not remains_on_disks(shop, CARD, CLEAN)
+
+
+@simulated()
+async def test_no_reply_shows_a_redaction_that_the_bundle_lacks(shop):
+    await shop.store(first_version("t"))
+    with bundle_away(shop.world, *shop.world.machines):
+        for event in redacted("t"), redacted("t"), first_version("t"), ticket("t", "later", 2, "ann", "right"):
+            [result] = (await shop.put(event)).results
+            assert (result.status, result.erasure, await shop.found(CARD)) == ("unavailable", None, [])
+    await shop.certificate(await redact(shop, "t"))
+
+
+@pytest.mark.parametrize("revisions", [(2, 3), (3, 2), (2, 3, 2, 3)])
+def test_the_highest_revision_decides_in_whatever_order_a_log_has_the_redactions(revisions):
+    log, record = LocalLog(db := apsw.Connection("")), bytes(16)
+    keys = {revision: record[:8] + bytes([revision] * 8) for revision in revisions}
+    for position, revision in enumerate(revisions, 1):
+        new_keys = [c.NewKey(record, revision, keys[revision], False)]
+        command = c.Redact(b"tenant", b"", bytes([revision] * 16), b"\3", None, "token", new_keys=new_keys)
+        log.append([(entry := c.Entry(c.FORMAT, position, b"", 0, 0, [command]), c.encode(entry))])
+    index = Redactions(db)
+    assert index.latest([record], position)[record].key == keys[3]
+    assert index.retired([record, *keys.values()], position) == {record, keys[2]}
+    assert set(index.taken_by([bytes([2] * 16), bytes([3] * 16)], position).values()) == {record, keys[2]}
 
 
 @stages

@@ -330,12 +330,12 @@ class Slice:
             self.index.add(self._renewed(stored for stored, _ in due), frames)
             self.context.on_change(self)
 
-    def show_staged(self, keys: Iterable[bytes]) -> None:
-        """In the step in which the log has named them."""
-        if held := [self.catalog.staged[key] for key in keys if key in self.catalog.staged]:
+    def show_staged(self, former_keys: Mapping[bytes, bytes]) -> None:
+        """In the step in which the log has named these keys. The caller then erases those that each replaces."""
+        if held := [self.catalog.staged[key] for key in former_keys if key in self.catalog.staged]:
             self.require_open()
             frames = [frame if frame and self.are_current([frame])[0] else None for _, frame in held]
-            with self.closing_on_failure():
+            with self.closing_on_failure(), self.index.replacing(former_keys):
                 self._enter(self._renewed(stored for stored, _ in held), {}, frames=frames)
 
     def require_open(self) -> None:

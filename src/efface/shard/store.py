@@ -36,7 +36,7 @@ from efface.shard.replication.primary import WRITABLE_S, Primary
 from efface.shard.replication.steering import heirs
 from efface.shard.routing import moved
 from efface.shard.spread import deletions, describing, linking
-from efface.shard.writes import artifacts, markers, pending, records, subjects
+from efface.shard.writes import artifacts, markers, pending, records, redacting, subjects
 from efface.shard.writes.refusals import once_bundled
 
 T = TypeVar("T")
@@ -132,9 +132,9 @@ class Store:
                     logged, erasures = replica.context.door.logged, {command.tenant: command.digests}
                     debt = debt_of(self.state, logged, replica.number, self.state.position, erasures)
                     with suppress(Unavailable):  # the replica has closed, and its reload passes the door
-                        slice_.erase(unpack(debt.tombstones(command.tenant)))
                         if isinstance(command, c.Redact):
-                            slice_.show_staged(new.key for new in command.new_keys)
+                            redacting.show_new_versions(slice_, command, debt)
+                        slice_.erase(unpack(debt.tombstones(command.tenant)))
                     self._hiding.follow(slice_)
         elif isinstance(command, c.Restarted | c.LogSubjects) and self.state.losses.trusted_at == self.state.position:
             for replica in self.replicas.values():

@@ -4,7 +4,8 @@ A row is searchable when `add` returns, and no search that starts after `hide` r
 from a row that was hidden before it is left in the arena. No reader can hold the writer up for long, dead or alive.
 """
 
-from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from functools import partial
 from itertools import count, filterfalse
 
@@ -107,6 +108,7 @@ class SliceIndex:
     ) -> None:
         self._writer, self._arena, self._name, self._folder = writer, writer.arena, (shard, tenant), folder
         self._blocks = Blocks(writer.heap, scope_of(tenant))
+        self._former_keys: Mapping[bytes, bytes] = {}
         self._parts: list[Part] = []
         self._read = read
         self._more_tags, self._rowless, self.language = more_tags, Rowless(), language
@@ -159,6 +161,15 @@ class SliceIndex:
                 if item.body:
                     self._rowless.add(item.head.key, self._more_tags(item.head, item.body))
         self._upkeep.reclaim_some()
+
+    @contextmanager
+    def replacing(self, former_keys: Mapping[bytes, bytes]) -> Iterator[None]:
+        """An item that is added meanwhile also replaces these packed keys, so every search sees one of the versions."""
+        self._former_keys = former_keys
+        try:
+            yield
+        finally:
+            self._former_keys = {}
 
     def add_frames(self, framed: Framed) -> None:
         """Their text and fine vectors stay on disk."""
@@ -264,7 +275,10 @@ class SliceIndex:
 
     def _add(self, part: Part, batch: Batch, homes: Array | None = None, is_unread: bool = False) -> None:
         self._dim = batch.dim
-        if replaced := [(other, old) for other in self._parts if (old := other.rows.find(batch.keys))]:
+        keys = batch.keys
+        if self._former_keys:
+            keys = keys + b"".join(self._former_keys.get(key, b"") for key in unpack(keys))
+        if replaced := [(other, old) for other in self._parts if (old := other.rows.find(keys))]:
             part.expect_replacements()
         firsts = part.add_hidden(batch, homes, is_unread)
         if replaced:

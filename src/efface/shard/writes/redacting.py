@@ -15,13 +15,14 @@ from contextlib import contextmanager
 
 from msgspec.structs import replace
 
-from efface.base.digests import DIGEST_BYTES, PREFIX_BYTES, redaction_name
+from efface.base.digests import DIGEST_BYTES, PREFIX_BYTES, redaction_name, unpack
 from efface.base.items import Item, record_detail
 from efface.base.parts import in_parts
 from efface.cluster.control import commands as c
 from efface.engine.door import record_stub
 from efface.engine.slice import Slice
 from efface.gate.witness import Announcer
+from efface.proof.custody import Debt
 from efface.shard.replication.primary import Primary
 from efface.shard.writes.drafts import Draft
 from efface.shard.writes.subjects import COMMAND_BYTES
@@ -80,6 +81,13 @@ def _commands(primary: Primary, tenant: bytes, items: list[Item]) -> list[c.Comm
     subjects = {item.head.key: item.head.subjects for item in items}
     unlink = c.UnlinkSubjects(tenant, primary.state.position, list(subjects))
     return [*by_token.values(), c.LogSubjects(tenant, subjects), unlink]
+
+
+def show_new_versions(slice_: Slice, command: c.Redact, debt: Debt) -> None:
+    """On each replica, just before it erases the old ones. Other processes search the index meanwhile."""
+    pairs = zip(unpack(command.digests), command.new_keys, strict=True)
+    retired = {new.key: debt.struck.get(erasure, b"") for erasure, new in pairs}
+    slice_.show_staged({key: old for key, old in retired.items() if key not in unpack(old)})
 
 
 async def acknowledged(primary: Primary, erasures: list[bytes]) -> list[bytes]:
