@@ -44,7 +44,9 @@ async def forget_markers(primary: Primary) -> None:
         period = env.wall_ms() // max(1000 * min(env.settings.deleted_keep_s / 8, LONGEST_PAUSE_S), 1)
         if period != last_period and primary.is_writable:
             last_period = period
-            for slice_ in [each for each in primary.replica.slices() if each.catalog.markers]:
+            has_outside_rows = primary.state.outside.covers  # which the id's next record would bring back to life
+            slices = (each for each in primary.replica.slices() if each.catalog.markers)
+            for slice_ in [each for each in slices if not has_outside_rows(each.tenant)]:
                 await attempt(env.pace.run(_Forgetting(primary, slice_).run()))
 
     await keep_up(env, forgetting_markers=lambda: every(LOOK_S, step))
@@ -95,6 +97,7 @@ class _Forgetting:
         """Those that are still this shard's markers, and that the log does not name. It holds for this step."""
         state, slice_, catalog = self._state, self._slice, self._catalog
         logged, is_settled = slice_.context.door.logged, not (slice_.closed or slice_.is_hiding)
+        is_settled &= not state.outside.covers(slice_.tenant)
         if not heads or not is_settled or slice_.tenant in state.spreading or state.upgrade.is_running:
             return []
         staying = logged.last_logged([head.key for head in heads], state.position)
