@@ -40,7 +40,7 @@ def settle(state: ClusterState, weights: Sequence[float]) -> int:
     present, copies = plan.staying(state, ()), 0
     for _ in range(10_000):
         moves = plan.replace_replicas(state, (), (), weights) or balance.move_replicas(state, present, weights)
-        copies += len(moves)
+        copies += sum(len(set(want.nodes).difference(state.shards[want.shard].wanted)) for want in moves)
         if not (wants := moves or balance.even_primaries(state, set(present))):
             return copies
         carry_out(state, wants)

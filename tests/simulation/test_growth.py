@@ -21,7 +21,7 @@ from efface.cluster.control.commands import decode
 from efface.cluster.control.local_log import DATABASE, LocalLog
 from efface.cluster.control.state import ClusterState
 from efface.node import enrolment
-from efface.placement import balance, plan
+from efface.placement import balance, load, plan
 from efface.shard.spread import moving
 from tests.simulation import inspection
 from tests.simulation.clients import Clients
@@ -216,6 +216,7 @@ def test_searches_alone_move_other_shards_off_a_hot_shards_nodes_and_turn_new_te
 
     def count_few_searches() -> None:
         balance.FEW_SEARCHES_PER_S = 0.1
+        load.BUSY_SHARE = -1.0  # simulated searches take no time, so every node counts as busy
 
     assert simulate(1, script, Shape(nodes=6, shards=4), count_few_searches).failure is None
 

@@ -24,6 +24,7 @@ META_BYTES = 64 * KIB
 ARTIFACT_META_BYTES = 4 * KIB  # a purge reads it for the names of erased people
 META_DEPTH = 16
 DIMENSIONS = 4096
+EXPECTED_CHUNKS = 10**11
 VERSION = 2**63 - 1
 
 # Writes

@@ -133,10 +133,13 @@ class Liveness(Health):
 
 
 class TenantSettings(Request):
+    """`expected_chunks` places a new tenant where there is most room. It limits nothing."""
+
     shards: Annotated[int, Meta(ge=1, le=limits.SHARDS)] | None = None
     dim: Annotated[int, Meta(ge=1, le=limits.DIMENSIONS)] | None = None
     subject_match: SubjectMatch | None = None
     language: Annotated[str, Meta(description="A Snowball name, by which words are stemmed.")] | None = None
+    expected_chunks: Annotated[int, Meta(ge=1, le=limits.EXPECTED_CHUNKS)] | None = None
 
     def __post_init__(self) -> None:
         if self.language not in (None, *LANGUAGES):

@@ -1,5 +1,6 @@
 """All that the rules of one process may touch. Production and the simulation each make their own."""
 
+import math
 import secrets
 from collections import defaultdict
 from collections.abc import Callable, Mapping
@@ -44,6 +45,7 @@ class Environment:
     keeps_ending: str = ""  # the process that has ended this node's last few boots early, if any
     is_short_of_memory: Callable[[], bool] = lambda: False
     sensors: Sensors = field(default_factory=Sensors)
+    room_to_grow: Callable[[], float] = lambda: math.inf  # the memory that is left, as a multiple of the node's
     presence: Presence = field(default_factory=Presence)
     # All processes of this boot of the node have it, and it is on no disk.
     boot_secret: bytes = field(default_factory=secrets.token_bytes, repr=False)

@@ -18,6 +18,8 @@ FRESH_S, STALEST_S = 0.25, 2.0
 FASTEST_GROWTH_BYTES_S = 2 << 30
 PAUSE_A_LOOK = 50  # times what it took: finding the node's processes is slow where there are many others
 
+_UNMEASURABLE = OSError, ValueError, LookupError, psutil.Error
+
 
 class Headroom:
     """For a process that the node's supervisor has started."""
@@ -27,7 +29,7 @@ class Headroom:
 
     def is_short(self) -> bool:
         """Cheap enough to ask before every write. What cannot be measured is not short."""
-        with contextlib.suppress(OSError, ValueError, LookupError, psutil.Error):
+        with contextlib.suppress(*_UNMEASURABLE):
             if (now_s := time.monotonic()) >= self._due_s:
                 self._is_short, self._due_s = False, now_s + FRESH_S
                 self._is_short, pause_s = _look()
@@ -36,11 +38,26 @@ class Headroom:
         return False
 
 
+def room_to_grow() -> float:
+    """The memory that is left, as a multiple of what the node has. Endless unless the node is what fills it."""
+    room = math.inf
+    with contextlib.suppress(*_UNMEASURABLE):
+        for left_bytes, limit_bytes in resources.memory_left():
+            least_bytes = LEAST_OWN_SHARE * limit_bytes
+            if limit_bytes - left_bytes >= least_bytes and (own_bytes := _node_bytes()) >= least_bytes:
+                room = min(room, (left_bytes - _reserve_bytes(limit_bytes)) / own_bytes)
+    return room
+
+
+def _reserve_bytes(limit_bytes: int) -> float:
+    return min(RESERVE_SHARE * limit_bytes, MOST_RESERVE_BYTES)
+
+
 def _look() -> tuple[bool, float]:
     """Whether the node is short, and for how long it cannot become so."""
     pause_s = math.inf
     for left_bytes, limit_bytes in resources.memory_left():
-        spare_bytes = left_bytes - min(RESERVE_SHARE * limit_bytes, MOST_RESERVE_BYTES)
+        spare_bytes = left_bytes - _reserve_bytes(limit_bytes)
         if spare_bytes < 0 and _node_bytes() >= LEAST_OWN_SHARE * limit_bytes:
             return True, 0.0
         pause_s = min(pause_s, spare_bytes / FASTEST_GROWTH_BYTES_S)

@@ -108,7 +108,8 @@ async def create_tenants(plan: Plan, crew: Crew) -> float:
 
 async def _create(plan: Plan, tenants: range, shards: Ints, at_once: int) -> None:
     async def create(tenant: int) -> None:
-        await client.put_tenant(tenant_name(tenant), shards=int(shards[tenant]), dim=plan.workload.dim)
+        chunks, dim = int(plan.workload.sizes[tenant]) * CHUNKS_PER_RECORD, plan.workload.dim
+        await client.put_tenant(tenant_name(tenant), shards=int(shards[tenant]), dim=dim, expected_chunks=chunks)
 
     async with plan.patient_client() as client:
         await each(tenants, create, at_once)

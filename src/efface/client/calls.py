@@ -85,11 +85,11 @@ class AsyncClient:
         dim: int | None = None,
         subject_match: SubjectMatch | None = None,
         language: str | None = None,
+        expected_chunks: int | None = None,
     ) -> None:
         """Optional: sets what a tenant's first write or erasure would otherwise choose. Later, it can add shards."""
-        await self._session.call(
-            b"PUT", tenant_path(tenant), dict, encode(schemas.TenantSettings(shards, dim, subject_match, language))
-        )
+        settings = schemas.TenantSettings(shards, dim, subject_match, language, expected_chunks)
+        await self._session.call(b"PUT", tenant_path(tenant), dict, encode(settings))
 
     async def get_tenant(self, tenant: str) -> schemas.TenantInfo | None:
         """None if the tenant is unknown or erased."""

@@ -13,7 +13,7 @@ from efface.base.config.pki import expiry, public_context
 from efface.base.counters import SharedCounters
 from efface.base.disk import RealDisk
 from efface.base.environment import Environment, Reboot
-from efface.base.headroom import Headroom
+from efface.base.headroom import Headroom, room_to_grow
 from efface.base.net.tcp import open_network
 from efface.base.tasks import together
 from efface.cluster.control import local_log
@@ -61,6 +61,7 @@ async def run(context: Context) -> None:
         keeps_ending=context.keeps_ending,
         is_short_of_memory=Headroom().is_short,
         sensors=RealSensors(config.data),
+        room_to_grow=room_to_grow,
         presence=context.presence,
         boot_secret=context.boot_secret,
     )

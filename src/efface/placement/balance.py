@@ -1,7 +1,8 @@
 """Evens out the nodes, a few replicas at a time. Pure functions of the state and of a survey.
 
-A replica moves only to a zone that suits its shard at least as well, and only if that clearly narrows the gap between
-the two nodes. Each move thus lowers the zones' overlap or the sum of the squared loads, so moving comes to an end.
+Nodes that fall into cells pass on whole shards (cells.py). Otherwise a replica moves only to a zone that suits its
+shard at least as well, and only if that clearly narrows the gap between the two nodes. Each move thus lowers the zones'
+overlap or the sum of the squared loads, so moving comes to an end.
 """
 
 import math
@@ -10,14 +11,14 @@ from collections.abc import Callable, Collection, Sequence
 
 from efface.base.config.settings import Settings
 from efface.cluster.control import commands as c
+from efface.cluster.control.cells import further_shards
 from efface.cluster.control.model import Shard, without
 from efface.cluster.control.placement import REPLICAS, Pool, ranked
 from efface.cluster.control.state import ClusterState
-from efface.placement.load import Survey
+from efface.placement import cells
+from efface.placement.load import FEW_SEARCHES_PER_S, Survey
 
-# Below these, for each shard on average, size and searches count for less: there is nothing yet to even out.
-SMALL_CHUNKS = 20_000
-FEW_SEARCHES_PER_S = 100.0
+SMALL_CHUNKS = 20_000  # below this, for each shard on average, size counts for less: there is nothing yet to even out
 EMPTY_WEIGHT = 0.25  # of a shard with nothing in it; size and searches each add 1 to the average shard
 TOLERANCE = 0.1  # of the average node's load
 NOISE = 0.25  # of a shard's weight
@@ -30,9 +31,11 @@ FILL_AFTER_SPREAD = 0.75
 
 
 def weights(survey: Survey) -> list[float]:
+    """Searches count only if they keep a node busy. Till then, parting a large tenant's shards would only add hops."""
     loads = survey.shards
     chunks = max(sum(load.chunks for load in loads) / len(loads), SMALL_CHUNKS)
     searches = max(sum(load.searches_per_s for load in loads) / len(loads), FEW_SEARCHES_PER_S)
+    searches = searches if survey.is_busy else math.inf
     return [EMPTY_WEIGHT + load.chunks / chunks + load.searches_per_s / searches for load in loads]
 
 
@@ -95,26 +98,45 @@ def move_replicas(
     tolerance = TOLERANCE * REPLICAS * sum(weight) / max(len(present), 1)
     budget = max(COPIES_A_NODE, len(present) // NODES_A_COPY) - copies.total() // 2
     wants: dict[int, c.Want] = {}
+    margins = [max(tolerance, NOISE * its_weight) for its_weight in weight]
 
-    def offer(donor: str, number: int) -> tuple[int, float, int, str] | None:
-        """The shards of a zone that the move would part, and what it would take off the sum of squares."""
+    def fits(name: str, number: int) -> bool:
+        return has_room(name, number, ROOM_TO_MOVE)
+
+    if whole := cells.partition(state, list(dict.fromkeys([*present, *load]))):  # one that is away stays in its cell
+        settled = {number for numbers in movable.values() for number in numbers}
+        for want in cells.moves(state, whole, weight, margins, settled, fits):
+            shard = state.shards[want.shard]
+            takers = [name for name in want.nodes if name not in shard.wanted]
+            if budget <= 0:
+                break
+            if all(name in members and copies[name] < COPIES_A_NODE for name in (*takers, shard.primary)):
+                wants[want.shard], budget = want, budget - len(takers)
+                copies.update([*takers, *[shard.primary] * len(takers)])
+        return list(wants.values())
+    siblings = cells.Siblings(state)
+
+    def offer(donor: str, number: int) -> tuple[int, int, float, int, str] | None:
+        """A move's gain: in zones, in shards of a tenant that share a node, and in the sum of squares."""
         shard, its_weight = state.shards[number], weight[number]
         beside = [members[name] for name in shard.wanted if name != donor]
         if number in wants or copies[shard.primary] >= COPIES_A_NODE:
             return None
-        if (taker := pool.best(beside, lambda name: name == donor or has_room(name, number, ROOM_TO_MOVE))) is None:
+        if (taker := pool.best(beside, lambda name: name == donor or fits(name, number))) is None:
             return None
         zones = [member.zone for member in beside]
         parted = zones.count(members[donor].zone) - zones.count(taker.zone)
         narrowed = load[donor] - load[taker.name] - its_weight
-        worth_it = parted > 0 or (parted == 0 and narrowed > max(tolerance, NOISE * its_weight))
-        return (parted, its_weight * narrowed, number, taker.name) if worth_it else None
+        if parted < 0 or (parted == 0 and narrowed <= margins[number]):
+            return None
+        near = Counter(name for other in siblings.of(number) for name in state.shards[other].wanted)
+        return parted, near[taker.name] - near[donor], its_weight * narrowed, number, taker.name
 
     for donor in sorted(movable, key=lambda name: -load[name]):
         if len(wants) >= budget:
             break
         if offers := list(filter(None, (offer(donor, number) for number in movable[donor]))):
-            _, _, number, taker = max(offers)
+            *_, number, taker = max(offers)
             shard = state.shards[number]
             wants[number] = c.Want(number, (*(name for name in shard.wanted if name != donor), taker))
             for name, change in (donor, -weight[number]), (taker, weight[number]):
@@ -161,14 +183,16 @@ def spread_tenants(state: ClusterState, survey: Survey, settings: Settings) -> l
         hot = shard_rate > REPLICAS * settings.workers * HOT_SEARCHES_PER_S and 2 * load.searches_per_s > shard_rate
         if not (full or hot) or tenant.gone or key in state.spreading or key in spreads:
             continue
-        others = sorted(set(range(len(weight))).difference(tenant.shards), key=weight.__getitem__)
+        own = {name for shard in tenant.shards for name in state.shards[shard].wanted}
+        roomy = own | {name for name in state.members if survey.has_room(name, number)}
+        cramped = (other for other, shard in enumerate(state.shards) if not roomy.issuperset(shard.wanted))
+        others = further_shards(state.shards, tenant.shards, weight, {*shards_to_avoid(weight), *cramped})
         if full:
             needed = load.chunks * len(tenant.shards) / (FILL_AFTER_SPREAD * settings.spread_at_chunks)
             added = others[: math.ceil(needed) - len(tenant.shards)]
         else:
-            busy = {name for shard in tenant.shards for name in state.shards[shard].wanted}
             cool = (other for other in others if 2 * survey.shards[other].searches_per_s < shard_rate)
-            added = [other for other in cool if busy.isdisjoint(state.shards[other].wanted)][:1]
+            added = [other for other in cool if own.isdisjoint(state.shards[other].wanted)][:1]
         for other in added:
             weight[other] += weight[number] * len(tenant.shards) / (len(tenant.shards) + len(added))
         if added:

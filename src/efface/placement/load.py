@@ -22,6 +22,9 @@ K = TypeVar("K")
 
 REPORT_S = 5.0
 MEMORY_S = 120.0  # of the search rates; a short spike is not worth copying a shard for
+BUSY_SHARE = 0.6  # of the time of a node's serving processes
+BUSY_MEMORY_S = 3 * 86400.0  # so that shards do not move back every night, or over a weekend
+FEW_SEARCHES_PER_S = 100.0
 CALL_S = 2.0
 LARGE_SHARE = 8  # a slice is reported by name from this fraction of `spread_at_chunks`
 
@@ -45,6 +48,8 @@ class Report(Call[None]):
     large: list[tuple[SliceId, Load]]
     spare_bytes: int
     incoming_bytes: int = 0  # of those, what copies under way have yet to take
+    spare_chunks: float = math.inf  # that its memory would hold
+    is_busy: bool = False  # with searches
 
     def may_come_from(self, node: str) -> bool:
         return node == self.node
@@ -57,9 +62,14 @@ class Survey:
     shards: list[Load]
     large: dict[SliceId, Load]
     spare_bytes: dict[str, int] = field(default_factory=dict)  # by node
+    spare_chunks: dict[str, float] = field(default_factory=dict)
+    is_busy: bool = True  # searches have lately kept some node busy
 
     def has_room(self, node: str, shard: int, times: int = 1) -> bool:
-        return self.spare_bytes.get(node, math.inf) > times * self.shards[shard].nbytes
+        """On disk and in memory."""
+        load = self.shards[shard]
+        has_memory = self.spare_chunks.get(node, math.inf) >= times * load.chunks
+        return has_memory and self.spare_bytes.get(node, math.inf) > times * load.nbytes
 
 
 class Meter:
@@ -68,6 +78,7 @@ class Meter:
         self._shard_rates: dict[int, float] = {}
         self._slice_rates: dict[SliceId, float] = {}
         self._counted_s = self._reported_s = now_s()
+        self._busy_share, self._heard_busy_s = 0.0, -math.inf
         self._reports: dict[str, tuple[float, Report]] = {}
         self._env.net.handle(Report, self._hear)
 
@@ -91,7 +102,9 @@ class Meter:
             for n in sorted({*chunks, *self._shard_rates})
         }
         named = [(name, Load(count, self._slice_rates.get(name, 0))) for name, count in large.items()]
-        report = Report(env.node, position, shards, named, room_on(env.disk).spare_bytes, env.board.incoming_bytes())
+        disk = room_on(env.disk).spare_bytes, env.board.incoming_bytes()
+        spare_chunks = max(0.0, env.room_to_grow()) * held if (held := sum(chunks.values())) else math.inf
+        report = Report(env.node, position, shards, named, *disk, spare_chunks, self._busy_share > BUSY_SHARE)
         await env.net.call(Address(leader, "coordinator"), report, CALL_S)
 
     async def _update_rates(self, large: Collection[SliceId]) -> None:
@@ -100,6 +113,9 @@ class Meter:
         answers = await attempt_all(env.net.call(worker, CountSearches(), CALL_S) for worker in workers)
         counts = [count for answer in answers for count in answer or ()]
         elapsed_s, self._counted_s = now_s() - self._counted_s, now_s()
+        is_searched = sum(count for _, count in counts) > FEW_SEARCHES_PER_S * env.settings.workers * elapsed_s
+        busy_s = env.board.mean_busy() * elapsed_s if is_searched else 0.0  # an import keeps them busy too
+        self._busy_share = (self._busy_share * MEMORY_S + busy_s) / (MEMORY_S + elapsed_s)
         self._shard_rates = _blend(self._shard_rates, ((name[0], count) for name, count in counts), elapsed_s)
         self._slice_rates = _blend(self._slice_rates, (each for each in counts if each[0] in large), elapsed_s)
 
@@ -108,6 +124,8 @@ class Meter:
 
     def _hear(self, report: Report) -> None:
         self._reports[report.node] = now_s(), report
+        if report.is_busy:
+            self._heard_busy_s = now_s()
 
     @property
     def unclaimed_bytes(self) -> dict[str, int]:
@@ -128,7 +146,9 @@ class Meter:
         if len(shards) < len(state.shards):
             return None
         spare_bytes = {node: report.spare_bytes for node, (_, report) in self._reports.items()}
-        return Survey([shards[number] for number in range(len(shards))], large, spare_bytes)
+        spare_chunks = {node: report.spare_chunks for node, (_, report) in self._reports.items()}
+        is_busy = now_s() < self._heard_busy_s + BUSY_MEMORY_S
+        return Survey([shards[number] for number in range(len(shards))], large, spare_bytes, spare_chunks, is_busy)
 
 
 def _add(totals: dict[K, Load], loads: Iterable[tuple[K, Load]]) -> None:

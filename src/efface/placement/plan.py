@@ -4,11 +4,12 @@ from collections.abc import Collection, Sequence
 
 from efface.base.config.voters import voter_count
 from efface.cluster.control import commands as c
+from efface.cluster.control.cells import cell_of
 from efface.cluster.control.model import Node, Shard
 from efface.cluster.control.placement import REPLICAS, Pool, ranked
 from efface.cluster.control.refills import is_lost
 from efface.cluster.control.state import ClusterState
-from efface.placement.balance import node_loads
+from efface.placement.balance import TOLERANCE, node_loads
 
 LOST = "lost: no replica in sync is up. Bring one back, or see `efface cluster give-up`"
 TOO_FEW_DISKS = "no writes, until more nodes are up and have room for a replica"
@@ -27,7 +28,8 @@ def replace_replicas(
 ) -> list[c.Want]:
     """Takes lost and leaving nodes out of each shard's wanted ones, and fills up from the rest.
 
-    A leaving node that is up keeps its place while the node that would take it is away.
+    A leaving node that is up keeps its place while the node that would take it is away. A cell stays whole where it
+    can: its shards go to the node that was named to replace the one that is gone, or else to one that has room for all.
     """
     stay = {name: state.nodes[name].member for name in staying(state, lost)}
     enough = min(REPLICAS, len(stay))
@@ -39,14 +41,23 @@ def replace_replicas(
     if not short:
         return []
     weights = weights or [1.0] * len(state.shards)
-    pool = Pool((member for name, member in stay.items() if name not in away), node_loads(state, weights))
+    load, able = node_loads(state, weights), {name: member for name, member in stay.items() if name not in away}
+    pool, fair = Pool(able.values(), load), (1 + TOLERANCE) * REPLICAS * sum(weights) / max(1, len(stay))
+    successors = {state.nodes[name].replaces: member for name, member in able.items()}
+    thirds = {cell_of(shard) - {name}: able[name] for shard in state.shards for name in shard.wanted if name in able}
     wants = []
     for number, shard in short:
         wanted = [stay[name] for name in shard.wanted if name in stay]
         spares = [stay[name] for name in shard.members if name in stay and name not in away]
         while len(wanted) < enough and (lightest := pool.best(wanted)):
-            wanted.append(ranked([*spares, lightest], wanted, {})[0])  # a spare has nothing to copy
-            pool.burden(wanted[-1].name, weights[number])
+            pair = frozenset(member.name for member in wanted)
+            named = [successors[name] for name in shard.wanted if name in successors and name not in stay]
+            in_cell = [third] if (third := thirds.get(pair)) and load[third.name] + weights[number] <= fair else []
+            offered = [*named, *spares, *in_cell, lightest]  # a spare may have nothing left to copy
+            taker = thirds[pair] = ranked(offered, wanted, {})[0]
+            wanted.append(taker)
+            pool.burden(taker.name, weights[number])
+            load[taker.name] += weights[number]
         names = tuple(member.name for member in wanted)
         standing_in = [name for name in shard.wanted if name not in (*stay, *away, *lost) and state.usable(name)]
         names += tuple(standing_in[: max(0, enough - len(names))])

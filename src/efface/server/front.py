@@ -15,6 +15,7 @@ from efface.cluster.control.model import Tenant
 from efface.erasure.cursors import bad_cursor
 from efface.gate.witness import Announcer
 from efface.server.naming import DEFAULT_MATCH, Names
+from efface.server.new_tenants import NewTenants
 from efface.shard.routing import Readers
 
 T = TypeVar("T")
@@ -33,6 +34,7 @@ class Front:
         self.tombstones = local_log.Tombstones.of(self.env)
         self.tenant_key = lru_cache(65536)(self.digests.tenant)
         self._announcer = Announcer(self.env, self.state)
+        self.new_tenants = NewTenants(follower, self._announcer)
 
     def living(self, key: bytes) -> Tenant | None:
         """The tenant, if it may have anything to read."""
@@ -74,16 +76,18 @@ class Front:
         shards: int = 1,
         match: SubjectMatch | None = None,
         language: str = "",
+        expected_chunks: int = 0,
     ) -> Tenant:
         """Creates the tenant and fixes its `dim` if need be. Refuses another `dim` than the one that it has."""
         tenant = self.state.tenants.get(key)
         if tenant is None or (not tenant.gone and (not tenant.shards or (dim and not tenant.dim))):
             if not self.state.bundle.shared:  # a cluster that could acknowledge no erasure takes no data
                 await self.follower.bundled(self.state.position)
-            await self.follower.propose(c.PutTenant(key, sealed_name, shards, dim, match or DEFAULT_MATCH, language))
+            shape = shards, dim, match or DEFAULT_MATCH, language
+            command = c.PutTenant(key, sealed_name, *shape, by_cell=True, expected_chunks=expected_chunks)
+            await self.new_tenants.propose(command)
             tenant = self.state.tenants[key]
-        await self._announcer.announce(shaped_at := tenant.shaped_at)
-        await self.follower.published(shaped_at)  # or a rebuilt control store might not know where its records are
+        await self.new_tenants.published(tenant.shaped_at)  # or a rebuilt control store might not know its shards
         if dim and tenant.dim not in (0, dim):
             raise Refused(400, "bad_vector", f"a vector has {dim} dimensions where {tenant.dim} are expected")
         return tenant

@@ -59,12 +59,13 @@ class Writing(Erasing):
                 request.shards or 1,
                 request.subject_match,
                 request.language or "",
+                request.expected_chunks or 0,
             )
         finally:
             await self._check_settings(key, request)  # another caller may have come first
         if request.shards and request.shards > len(known.shards):
-            await self.decide(c.Spread(key, request.shards, ()))
-        await self.follower.bundled(known.shaped_at)  # or after a restore, its next write would choose its settings
+            await self.decide(c.Spread(key, request.shards, self.state.further_shards(known.shards)[: request.shards]))
+        await self.new_tenants.bundled(known.shaped_at)  # or after a restore, its next write would choose its settings
         return self.get_tenant(tenant)
 
     async def _check_settings(self, key: bytes, request: s.TenantSettings) -> None:

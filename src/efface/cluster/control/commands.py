@@ -48,6 +48,8 @@ class PutTenant(Base):
     dim: int  # 0 leaves it open
     subject_match: SubjectMatch = "exact"  # as in logs from before spellings were folded
     language: str = ""  # counts only in the command that gives the tenant its first shards
+    by_cell: bool = False  # as in logs from before a tenant's shards were kept together
+    expected_chunks: int = 0  # 0 if the caller has not said
 
 
 class ChangeModel(Base):

@@ -43,6 +43,7 @@ log = logging.getLogger(__name__)
 TIMER_S = 0.001  # the shortest wait that the event loop can keep
 WATCH_GRACE_S = 0.004  # a healthy watch delivers within this, which saves a read
 PEER_S = 0.5
+REPLY_BYTES = 16 << 10
 CHECKPOINT_S = 10.0
 PURGE_S, LONGEST_UNSYNCED_S, UNSYNCED_BYTES = 30.0, 120.0, 4 << 20  # how long a purge may put a checkpoint off
 RESCUED = "control/rescued"  # erasures that a forked control store has lost
@@ -335,7 +336,10 @@ class Log:
         if not (position := await self._queue(call.proposal, call.commands, size, deadline_s)):
             raise Unavailable("the control log cannot be written now")
         settled = position <= self._env.board.announced(), position <= self._env.board.bundled()
-        return calls.Appended(position, self.feed.page(call.after), self.feed.link(position), *settled)
+        page = self.feed.page(call.after)
+        if not erases(call.commands) and sum(map(len, page)) > REPLY_BYTES:
+            page = []  # each of a large entry's many proposers would get a copy, and the watch brings one anyway
+        return calls.Appended(position, page, self.feed.link(position), *settled)
 
     async def _append_queued(self) -> None:
         """All that waits goes into one entry."""

@@ -11,8 +11,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from efface.base.era import Era
+from efface.cluster.control import cells, joining, old_checkpoints, ranges, refills, regrouping, revocation, upgrade
 from efface.cluster.control import commands as c
-from efface.cluster.control import joining, old_checkpoints, ranges, refills, regrouping, revocation, upgrade
 from efface.cluster.control.absences import Absences
 from efface.cluster.control.admissions import CHANGES, Admissions
 from efface.cluster.control.bundle import BundleState
@@ -55,6 +55,7 @@ class ClusterState(Keyring, Struct):
     reembedding: dict[bytes, Reembedding] = {}  # by tenant
     upgrade: Upgrade = msgspec.field(default_factory=Upgrade)
     outside: Outside = msgspec.field(default_factory=Outside)
+    expected_chunks: list[int] = []  # by shard, of the tenants whose size was given in advance
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
@@ -302,9 +303,26 @@ class ClusterState(Keyring, Struct):
         tenant.shaped_at = self.position
         if not tenant.shards:
             count = min(command.shards, len(self.shards))
-            tenant.shards = tenant.owners = self._fill_up((), count)
+            tenant.shards = tenant.owners = self._first_shards(command, count)
             tenant.starts, tenant.language = ranges.even_starts(count), command.language
         tenant.dim = tenant.dim or command.dim
+
+    def _first_shards(self, command: c.PutTenant, count: int) -> tuple[int, ...]:
+        if not command.expected_chunks:
+            in_turn = self._fill_up((), count)
+            if not command.by_cell or count == 1 or len(set(map(cells.cell_of, self.shards))) == 1:
+                return in_turn
+            self.next_shard = in_turn[0] + 1  # or tenants of two shards would all begin in the same one of two cells
+            return in_turn[0], *self.further_shards(in_turn[:1])[: count - 1]
+        self.expected_chunks = self.expected_chunks or [0] * len(self.shards)
+        chosen = cells.lightest_shards(self.shards, count, self.expected_chunks, self.avoided_shards)
+        for number in chosen:
+            self.expected_chunks[number] += command.expected_chunks // count
+        return tuple(chosen)
+
+    def further_shards(self, held: tuple[int, ...]) -> tuple[int, ...]:
+        weights = self.expected_chunks or [0] * len(self.shards)
+        return tuple(cells.further_shards(self.shards, held, weights, self.avoided_shards))
 
     def _change_model(self, command: c.ChangeModel) -> None:
         tenant = self.tenants.get(command.tenant)
