@@ -61,7 +61,7 @@ async def test_a_snapshot_loses_a_record_that_gained_the_person_though_its_stub_
     await shop.store(record("a", "text", who="bob"))
     await shop.snapshot()
     await shop.store(s.Record("a", ["bob", "ada"], [s.Chunk("more")]))
-    debts, ArchiveCustodian.debts = ArchiveCustodian.debts, lambda *_: {}
+    debts, ArchiveCustodian.debts = ArchiveCustodian.debts, lambda *_, **__: {}
     try:
         erasure = await shop.erase("ada")
         await reach("the stubs to forget her", lambda: named(shop, "a") == {b""})
