@@ -1,13 +1,9 @@
 """What the cluster state knows of the recovery bundle."""
 
-from typing import TYPE_CHECKING
-
 from msgspec import Struct
 
 from efface.cluster.control import commands as c
-
-if TYPE_CHECKING:
-    from efface.cluster.control.state import ClusterState
+from efface.cluster.control.keyring import Keyring
 
 
 class BundleState(Struct):
@@ -35,7 +31,7 @@ class BundleState(Struct):
             self.irrevocable_at = position
 
 
-def sharers(state: "ClusterState") -> tuple[str, ...]:
+def sharers(state: Keyring) -> tuple[str, ...]:
     """The nodes that must see the bundle and the snapshots: the voters, or both nodes of two."""
     others = filter(state.usable, state.members if state.size <= 2 else ())
     return tuple(dict.fromkeys((*state.usable_voters, *others)))

@@ -7,19 +7,16 @@ holders stay custodians until they are revoked.
 """
 
 from collections.abc import Container
-from typing import TYPE_CHECKING
 
 from efface.cluster.control import commands as c
+from efface.cluster.control.fields import StateFields
 from efface.cluster.control.holders import Doubt
 from efface.cluster.control.model import merged_from, without
 from efface.cluster.control.regrouping import have_all_writes
 from efface.cluster.control.snapshots import Refill
 
-if TYPE_CHECKING:
-    from efface.cluster.control.state import ClusterState
 
-
-def is_emptied(state: "ClusterState", number: int) -> bool:
+def is_emptied(state: StateFields, number: int) -> bool:
     """Whether all its replicas have come back empty, old or damaged. A merge would pass for a repair."""
     shard = state.shards[number]
     if shard.trusted or not (lacking := set(shard.doubted(Doubt.LACKING))).issuperset(shard.in_sync):
@@ -33,7 +30,7 @@ def is_emptied(state: "ClusterState", number: int) -> bool:
     return any(number in tenant.shards and not tenant.gone for tenant in state.tenants.values())
 
 
-def is_lost(state: "ClusterState", number: int, away: Container[str]) -> bool:
+def is_lost(state: StateFields, number: int, away: Container[str]) -> bool:
     """Whether the members that are up cannot make the shard whole."""
     if (shard := state.shards[number]).trusted:
         return all(name in away for name in shard.trusted)
@@ -42,7 +39,7 @@ def is_lost(state: "ClusterState", number: int, away: Container[str]) -> bool:
     return any(name in away and state.usable(name) for name in merged_from(shard, state.min_disks))
 
 
-def give_up(state: "ClusterState", command: c.GiveUp) -> None:
+def give_up(state: StateFields, command: c.GiveUp) -> None:
     shard, snapshots = state.shards[command.shard], state.snapshots
     nodes = tuple(dict.fromkeys(command.nodes + command.copies))
     if shard.epoch != command.epoch or not all(map(state.usable, nodes)) or snapshots.restoring:
@@ -54,7 +51,7 @@ def give_up(state: "ClusterState", command: c.GiveUp) -> None:
     state.reload([command.shard])
 
 
-def advance(state: "ClusterState", command: c.Emptied | c.Refilled) -> None:
+def advance(state: StateFields, command: c.Emptied | c.Refilled) -> None:
     refills = state.snapshots.refills
     if (refill := refills.get(command.shard)) and refill.position == command.given_up_at:
         if isinstance(command, c.Emptied):

@@ -6,20 +6,17 @@ every later one. So while fewer than three are trusted, the state lists each set
 """
 
 from collections.abc import Container, Iterable
-from typing import TYPE_CHECKING
 
 from efface.cluster.control import commands as c
+from efface.cluster.control.fields import StateFields
 from efface.cluster.control.holders import Event
 from efface.cluster.control.model import Shard, without
-
-if TYPE_CHECKING:
-    from efface.cluster.control.state import ClusterState
 
 DISKS = 3  # where a write needs fewer, no replica is dropped that would leave too few trusted ones
 SINCE = 3  # the version; checkpoints of earlier ones have no sets, and a replay must give the same
 
 
-def note_members(state: "ClusterState", number: int, before: Shard) -> None:
+def note_members(state: StateFields, number: int, before: Shard) -> None:
     shard, write_sets = state.shards[number], state.losses.write_sets
     if len(shard.trusted) >= DISKS or state.min_disks < DISKS or state.version < SINCE:
         write_sets.pop(number, None)
@@ -29,19 +26,19 @@ def note_members(state: "ClusterState", number: int, before: Shard) -> None:
             sets.append(members)
 
 
-def strike(state: "ClusterState", node: str, shards: Iterable[int]) -> None:
+def strike(state: StateFields, node: str, shards: Iterable[int]) -> None:
     """The node may have lost what it was given of these shards."""
     write_sets = state.losses.write_sets
     for number in filter(write_sets.__contains__, shards):
         write_sets[number] = list(dict.fromkeys(without(nodes, node) for nodes in write_sets[number]))
 
 
-def have_all_writes(state: "ClusterState", number: int, nodes: Container[str]) -> bool:
+def have_all_writes(state: StateFields, number: int, nodes: Container[str]) -> bool:
     sets = state.losses.write_sets.get(number)
     return sets is not None and all(any(node in nodes for node in each) for each in sets)
 
 
-def regroup(state: "ClusterState", command: c.Regroup) -> None:
+def regroup(state: StateFields, command: c.Regroup) -> None:
     """The former primary can commit nothing more: one of its members is among these, and refuses its term."""
     number, shard, nodes = command.shard, state.shards[command.shard], command.nodes
     if shard.epoch == command.epoch and all(map(state.usable, nodes)) and have_all_writes(state, number, nodes):

@@ -1,18 +1,15 @@
 """When a node's key may be destroyed, and what that does to the node and its shards. Rules of the cluster state."""
 
 from collections.abc import Container
-from typing import TYPE_CHECKING
 
 from efface.cluster.control import commands as c
 from efface.cluster.control import regrouping
+from efface.cluster.control.fields import StateFields
 from efface.cluster.control.holders import Event
 from efface.cluster.control.model import Node, majority, owner_of, without
 
-if TYPE_CHECKING:
-    from efface.cluster.control.state import ClusterState
 
-
-def can_revoke(state: "ClusterState", name: str, absent: Container[str]) -> bool:
+def can_revoke(state: StateFields, name: str, absent: Container[str]) -> bool:
     """No key is destroyed while it may guard the last copies, or while the other keys need its keeper."""
     if not state.usable(name) or not state.can_spare_shares_of(name):
         return False
@@ -21,7 +18,7 @@ def can_revoke(state: "ClusterState", name: str, absent: Container[str]) -> bool
     return not state.nodes[name].shed_at and not guarded(state, name, absent)
 
 
-def guarded(state: "ClusterState", name: str, absent: Container[str]) -> list[int]:
+def guarded(state: StateFields, name: str, absent: Container[str]) -> list[int]:
     """The shards of which the node may hold one of the last copies."""
     needed = 1 if state.nodes[name].stray_key and state.size == 2 else min(2, state.min_disks)
     return [
@@ -31,7 +28,7 @@ def guarded(state: "ClusterState", name: str, absent: Container[str]) -> list[in
     ]
 
 
-def revoke(state: "ClusterState", command: c.Revoke) -> None:
+def revoke(state: StateFields, command: c.Revoke) -> None:
     name = command.node
     if not can_revoke(state, name, ()) or (node := state.nodes[name]).incarnation != command.incarnation:
         return
@@ -40,7 +37,7 @@ def revoke(state: "ClusterState", command: c.Revoke) -> None:
     _take_out(state, node)
 
 
-def revoke_replicas(state: "ClusterState", command: c.RevokeReplicas) -> None:
+def revoke_replicas(state: StateFields, command: c.RevokeReplicas) -> None:
     """The node stays a member, and begins a new incarnation that has only the replicas that are kept."""
     name, kept = command.node, command.kept
     if not state.usable(name) or (node := state.nodes[name]).incarnation != command.incarnation or node.shed_at:
@@ -51,7 +48,7 @@ def revoke_replicas(state: "ClusterState", command: c.RevokeReplicas) -> None:
         node.incarnation += 1
 
 
-def _take_out(state: "ClusterState", node: Node) -> None:
+def _take_out(state: StateFields, node: Node) -> None:
     name, term = node.member.name, state.next_term()
     regrouping.strike(state, name, (number for number in range(len(state.shards)) if number not in node.kept))
     for number, shard in enumerate(state.shards):
@@ -66,7 +63,7 @@ def _take_out(state: "ClusterState", node: Node) -> None:
     release_destroyed(state)
 
 
-def release_destroyed(state: "ClusterState") -> None:
+def release_destroyed(state: StateFields) -> None:
     """A revoked replica stops being a custodian only when no process has its key, and too few shares are left."""
     for name, node in state.nodes.items():
         if (node.revoked_at or node.shed_at) and state.is_destroyed(node.secret) and not node.has_lease:
@@ -81,7 +78,7 @@ def release_destroyed(state: "ClusterState") -> None:
                 node.worn_incarnation = 0
 
 
-def rejoin(state: "ClusterState", command: c.Rejoin) -> None:
+def rejoin(state: StateFields, command: c.Rejoin) -> None:
     node = state.nodes.get(command.node)
     if not node or node.leaving or not node.revoked_at or node.incarnation != command.incarnation:
         return

@@ -4,29 +4,21 @@
 old view can do no harm.
 """
 
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Container
 
 import msgspec
-from msgspec import Struct
 from msgspec.structs import replace
 
 from efface.base.era import Era
 from efface.cluster.control import cells, joining, old_checkpoints, ranges, refills, regrouping, revocation, upgrade
 from efface.cluster.control import commands as c
-from efface.cluster.control.absences import Absences
-from efface.cluster.control.admissions import CHANGES, Admissions
-from efface.cluster.control.bundle import BundleState
+from efface.cluster.control.admissions import CHANGES
+from efface.cluster.control.fields import StateFields
 from efface.cluster.control.holders import Event
-from efface.cluster.control.keyring import Keyring
-from efface.cluster.control.leases import Leases
 from efface.cluster.control.links import Links
-from efface.cluster.control.losses import Losses
 from efface.cluster.control.model import Node, Reembedding, Shard, Tenant, Token, is_last_admin, without
-from efface.cluster.control.outside import Outside
 from efface.cluster.control.placement import REPLICAS, first_placement
-from efface.cluster.control.settings import SharedSettings
-from efface.cluster.control.snapshots import CUSTODIAN, Snapshots
-from efface.cluster.control.upgrade import Upgrade
+from efface.cluster.control.snapshots import CUSTODIAN
 
 FOUNDING_TOKEN = "admin"
 TERMS_LOST_AT_MOST = 10_000  # between the last update of the recovery bundle and the loss of the cluster
@@ -34,29 +26,7 @@ TERMS_UNSEEN_AT_MOST = 1000  # by the bundle and by a bare majority with an old 
 _EVERYTHING = c.TARGET_KINDS.index("everything")
 
 
-class ClusterState(Keyring, Struct):
-    shards: list[Shard] = []
-    last_term: int = 0
-    tenants: dict[bytes, Tenant] = {}
-    next_shard: int = 0
-    avoided_shards: tuple[int, ...] = ()
-    spreading: dict[bytes, None] = {}  # the tenants that have ranges to move, or records to hand over
-    tokens: dict[bytes, Token] = {}  # by the hash of their text
-    removed_tokens: set[str] = set()
-    snapshots: Snapshots = msgspec.field(default_factory=Snapshots)
-    links: dict[bytes, Links] = {}  # by tenant
-    admissions: Admissions = msgspec.field(default_factory=Admissions)
-    settings: SharedSettings = msgspec.field(default_factory=SharedSettings)
-    bundle: BundleState = msgspec.field(default_factory=BundleState)
-    leases: Leases = msgspec.field(default_factory=Leases)
-    losses: Losses = msgspec.field(default_factory=Losses)
-    nights: dict[int, tuple[str, int]] = {}  # by shard, as in its last `NightsDone`
-    absences: Absences = msgspec.field(default_factory=Absences)
-    reembedding: dict[bytes, Reembedding] = {}  # by tenant
-    upgrade: Upgrade = msgspec.field(default_factory=Upgrade)
-    outside: Outside = msgspec.field(default_factory=Outside)
-    expected_chunks: list[int] = []  # by shard, of the tenants whose size was given in advance
-
+class ClusterState(StateFields):
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self)
 
@@ -66,15 +36,6 @@ class ClusterState(Keyring, Struct):
 
     def can_revoke(self, name: str, absent: Container[str] = ()) -> bool:
         return revocation.can_revoke(self, name, absent)
-
-    def note(self, shard: int, event: Event, nodes: Iterable[str]) -> None:
-        self.shards[shard] = self.shards[shard].after(event, nodes)
-
-    def reload(self, shards: Sequence[int]) -> None:
-        """These shards begin again from a snapshot."""
-        self.losses.reload(shards, self.position)
-        for number in shards:
-            self.note(number, Event.RELOAD, self.shards[number].replicas)
 
     def apply(self, command: c.Command) -> None:
         """Applies one command of the entry at `self.position`."""
@@ -413,10 +374,6 @@ class ClusterState(Keyring, Struct):
             tenant.shaped_at = self.position
             if not tenant.move:
                 self._reshaped(command.tenant)
-
-    def next_term(self) -> int:
-        self.last_term += 1
-        return self.last_term
 
     def _configure(self, command: c.Configure) -> None:
         shard, members = self.shards[command.shard], command.in_sync + command.joining

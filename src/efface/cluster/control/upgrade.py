@@ -1,35 +1,11 @@
 """What the cluster state knows of the one pass over earlier releases' data. The package `upgrade` does the work."""
 
-from typing import TYPE_CHECKING
-
-from msgspec import Struct
-
 from efface.cluster.control import commands as c
+from efface.cluster.control.fields import StateFields
 from efface.cluster.control.losses import TrustedStart
 
-if TYPE_CHECKING:
-    from efface.cluster.control.state import ClusterState
 
-
-class Upgrade(Struct):
-    began_at: int = 0  # a position. It stays 0 in a cluster that this release founded
-    began_ms: int = 0
-    ended_at: int = 0
-    unlogged_shards: list[int] = []  # whose records may have gained subjects that the log lacks
-    swapped: dict[str, int] = {}  # by node: the incarnation whose key also opens a disk that was taken out
-    waits_for_keys: bool = False  # no erasure completes while one of those keys lives
-    unpurged_shards: list[int] = []  # whose snapshots may hold records that the pass finds to be of erased people
-
-    @property
-    def is_running(self) -> bool:
-        return bool(self.began_at and not self.ended_at)
-
-    @property
-    def has_logged_subjects(self) -> bool:
-        return bool(self.began_at and not self.unlogged_shards)
-
-
-def exposed_nodes(state: "ClusterState") -> list[str]:
+def exposed_nodes(state: StateFields) -> list[str]:
     """Those whose key of a disk that was taken out has yet to be destroyed."""
     nodes = ((state.nodes[name], incarnation) for name, incarnation in state.upgrade.swapped.items())
     return [
@@ -39,12 +15,12 @@ def exposed_nodes(state: "ClusterState") -> list[str]:
     ]
 
 
-def awaited_keys(state: "ClusterState") -> list[str]:
+def awaited_keys(state: StateFields) -> list[str]:
     """The exposed nodes that erasures wait for."""
     return exposed_nodes(state) if state.upgrade.waits_for_keys else []
 
 
-def apply(state: "ClusterState", command: c.UpgradeCommand) -> None:
+def apply(state: StateFields, command: c.UpgradeCommand) -> None:
     upgrade = state.upgrade
     match command:
         case c.Upgraded() if not upgrade.began_at:
@@ -59,7 +35,7 @@ def apply(state: "ClusterState", command: c.UpgradeCommand) -> None:
             upgrade.ended_at, upgrade.waits_for_keys = state.position, False
 
 
-def _begin(state: "ClusterState", command: c.Upgraded) -> None:
+def _begin(state: StateFields, command: c.Upgraded) -> None:
     upgrade, losses = state.upgrade, state.losses
     upgrade.began_at, upgrade.began_ms = state.position, command.at_ms
     upgrade.unlogged_shards = list(range(len(state.shards))) if command.lacks_subjects else []
