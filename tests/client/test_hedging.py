@@ -96,6 +96,15 @@ def test_a_node_that_is_not_ready_is_used_only_if_none_is(node, connect):
     assert connect(urls=[unready.url, ready.url], token="t").search("t", "x").hits == []
 
 
+def test_a_node_that_has_failed_a_call_is_still_probed_once_it_answers_well(node, connect, even_turns, monkeypatch):
+    monkeypatch.setattr(latency, "LEAST_HEDGE_S", 0.3)  # so that no chance delay causes a probe
+    client, (sick, _) = cluster(node, connect)
+    sick.answer, probes = lambda _: problem(503), sick.probes
+    search_until(client, lambda: sick.probes > probes)
+    sick.answer, probes = lambda _: (200, HITS), sick.probes
+    search_until(client, lambda: sick.probes > probes + 2)
+
+
 def test_when_all_nodes_are_slow_few_reads_are_sent_twice(node, connect, monkeypatch):
     monkeypatch.setattr(attempts, "SAVED_TRIES", 4)
     monkeypatch.setattr(latency, "LONGEST_HEDGE_S", latency.LEAST_HEDGE_S)  # so that only the budget holds them back

@@ -18,6 +18,7 @@ from efface.client.transport import Transport
 SHUN_S = 5.0  # from a failed call to the next probe
 PROBE_GAP_S = 1.0  # from a probe that failed, or found the node not ready, to the next
 SUSPICION_GAP_S = 0.25  # between the probes that late calls cause
+WATCH_S, WATCH_GAP_S = 10.0, 0.5  # a node that has been late may find itself slow only some seconds afterwards
 STAGGER_S = 0.02
 POLL_S = 0.001
 SLOW_PATH = 3  # a distant node is given this many times as long as its last probe took
@@ -30,6 +31,7 @@ class Lookout:
         self._probe_at = dict.fromkeys(nodes, -math.inf)
         self._probe_s = dict.fromkeys(nodes, 0.0)
         self._probed_at = dict.fromkeys(nodes, -math.inf)
+        self._watched_until = dict.fromkeys(nodes, -math.inf)
         self._probing: set[Node] = set()
         self._gone: set[Node] = set()
         self._unready: set[Node] = set()
@@ -57,6 +59,7 @@ class Lookout:
 
     def suspect(self, node: Node) -> None:
         """A call is late, or has failed. The node gets no more until a probe has shown how it is."""
+        self._watched_until[node] = time.monotonic() + WATCH_S
         if time.monotonic() >= self._probed_at[node] + SUSPICION_GAP_S:
             self.probe(node)
         if node in self._probing:
@@ -67,6 +70,11 @@ class Lookout:
     def _set_overdue(self, node: Node, is_overdue: bool) -> None:
         self.reads.set_overdue(node, is_overdue)
         self.probes.set_overdue(node, is_overdue)
+
+    def keep_watching(self, node: Node) -> None:
+        """Probes a node whose turn has come, if it has lately left a call waiting."""
+        if self._probed_at[node] + WATCH_GAP_S <= time.monotonic() < self._watched_until[node]:
+            self.probe(node)
 
     def look_again(self, node: Node) -> None:
         """At one that is not ready."""

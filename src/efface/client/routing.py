@@ -57,6 +57,7 @@ class Router:
         """Only a call that will be hedged tries out a node that has been slow. For the others, a probe does."""
         lookout = self._lookout
         latencies = lookout.reads if is_hedged else lookout.probes
+        lookout.keep_watching(its_turn)
         if not lookout.is_ready(its_turn):
             lookout.look_again(its_turn)
         elif latencies.takes_turn(its_turn, filter(lookout.is_ready, nodes)):

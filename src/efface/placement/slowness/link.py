@@ -93,6 +93,12 @@ class Link:
     def trips_s(self) -> dict[str, float]:
         return {peer: max(path.trip_s, now_s() - path.asked_s) for peer, path in self._paths.items()}
 
+    @property
+    def was_down(self) -> bool:
+        """Whether no peer could be reached for a long while that has just ended."""
+        outages_s = [path.recent_outage_s for path in self._paths.values()]
+        return any(outages_s) and min(map(max, outages_s, self.trips_s().values())) >= LONG_S
+
     def is_doubtful(self) -> bool:
         paths = self._paths.values()
         is_late = any(path.trip_s > self.good_result or path.recent_outage_s for path in paths)
@@ -105,9 +111,8 @@ class Link:
     async def _worst_to_best_peer_s(self) -> float:
         if len(paths := dict(self._paths)) < LEAST_PEERS:
             return min((path.trip_s for path in paths.values()), default=0.0)
-        outages_s = [path.recent_outage_s for path in paths.values()]
-        if any(outages_s) and (outage_s := min(map(max, outages_s, self.trips_s().values()))) >= LONG_S:
-            return outage_s
+        if self.was_down:
+            return WORST_S
         best = sorted(paths, key=self.trips_s().__getitem__)[:LEAST_PEERS]
         tests = [asyncio.ensure_future(attempt(self._worst_trip_s(peer, paths[peer]))) for peer in best]
         try:

@@ -104,7 +104,8 @@ class Slowness:
         first_s = last_s = now_s()
         if not (own := await attempt(self._test(resource))) or own.value <= resource.good_result:
             return False
-        while last_s < first_s + LASTING_S:
+        lasting_s = 0.0 if resource is self._link and self._link.was_down else LASTING_S  # an outage has lasted already
+        while last_s <= first_s + lasting_s:
             await asyncio.sleep(RETEST_S)
             last_s = now_s()
             own, usual = await attempt_all([self._test(resource), self._test_peers(resource)])
