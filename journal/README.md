@@ -55,12 +55,14 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [The path of a search](search-path.md)
 - [One queue for searches](search-queue.md)
 - [The search stream](search-stream.md)
+- [Why searches failed at full size, and why they cost more there](search-balance.md)
 - [The index for large tenants](vector-index.md)
 - [Recall on data that the rule was not made for](recall.md)
 - [Alike vectors: an axis from twelve rows](alike-vectors.md)
 - [`meta` in the hit, one hit a record, and rows from disk](pages.md)
 - [The keyword index](keyword-index.md)
 - [Whole messages, filters and hidden rows](keyword-columns.md)
+- [Filtered vectors, and larger runs](filtered-vectors.md)
 - [One index in shared memory, read with no lock](shared-memory.md)
 - [Filters that are understood or refused](filters.md)
 - [The HTTP server](http-server.md)

@@ -42,7 +42,7 @@ _ROWS_A_HIT = 16
 _LEAST_ASTRAY_ROWS = 4096  # Where a query's own lists are thinned out, its neighbours may be in any other.
 _FEW_TERMS = 32
 _BRIEF_PAIRS, _ROWS_A_PAIR = 2_000_000, 64  # of a term and some rows, or of two terms, if there are more than a few
-_BRIEF_POSTINGS = 6_000_000  # about four milliseconds
+_BRIEF_POSTINGS = 6_000_000  # about seven milliseconds
 
 _REQUEST, _SOURCE = struct.Struct("10If2If2If2I"), struct.Struct("7Q2I")  # as in native/api.h
 _ALL_WORDS, _COLLAPSE, _WITH_META = map(int, (lib.ALL_WORDS, lib.COLLAPSE, lib.WITH_META))

@@ -260,7 +260,7 @@ static void match_run(Reader *reader, const View *view, Offset at) {
             offer_touched(reader, view, &run, at, later, some), above = low, least = least_match(work);
         }
     }
-    memset(sums, 0, 4 * run.documents), reader->budget -= size * (columns + 8) / 64;
+    memset(sums, 0, 4 * run.documents), reader->budget -= size * (2 * columns + 8) / 64;
 }
 
 void find_matches(Reader *reader, const View *view) {
