@@ -1,14 +1,31 @@
 """How copies share a node's time."""
 
+import asyncio
+from types import SimpleNamespace
+
 from efface.cluster.control import commands as c
 from efface.cluster.control.state import ClusterState
 from efface.placement.balance import is_repairing
-from efface.shard.replication.crowding import BATCHES_A_NODE, copies_a_turn
+from efface.shard.replication.crowding import BATCHES_A_NODE, FAVOUR, LEAST_SHARE, CopyPace, CountTurns, turns_at
 from tests.placement.model import apply, founded
 
 
 def copy(state: ClusterState, number: int, trusted: tuple[str, ...], receiver: str) -> None:
     apply(state, c.Configure(number, state.shards[number].epoch, trusted[0], trusted, (receiver,), ()))
+
+
+def copies_a_turn(state, number, receiver, busy=0.0, awaited=()):
+    ends = state.shards[number].primary, receiver
+    return max(turns_at(state, node, CountTurns(number, receiver), busy, awaited) for node in ends)
+
+
+def test_copies_give_way_to_searches_and_to_those_that_erasures_wait_for():
+    state = founded(9, 90)
+    for number in range(8):
+        copy(state, number, ("n0", "n1"), "n8")
+    assert [copies_a_turn(state, 0, "n8", busy) for busy in (0, 0.5, 1)] == [4, 16, 4 / LEAST_SHARE]
+    assert copies_a_turn(state, 0, "n8", awaited=[0]) == 1
+    assert copies_a_turn(state, 1, "n8", awaited=[0]) == (FAVOUR + 7) / BATCHES_A_NODE
 
 
 def test_copies_take_turns_at_their_busier_end():
@@ -28,7 +45,8 @@ def test_nothing_waits_for_a_turn_while_writes_wait_or_one_copy_is_left():
     for number in range(1, 9):
         copy(state, number, ("n0", "n1"), "n8")
     copy(state, 0, ("n0",), "n8")
-    assert copies_a_turn(state, 0, "n8") == copies_a_turn(state, 1, "n1") == 1
+    for number, receiver in (0, "n8"), (1, "n1"):
+        assert asyncio.run(CopyPace(SimpleNamespace(shard=state.shards[number], env=None), receiver).turns()) == 1
 
 
 def test_a_node_that_serves_nothing_is_filled_as_fast_as_its_senders_may():

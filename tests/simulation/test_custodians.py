@@ -26,6 +26,7 @@ from efface.erasure.custody import ReplicaCustodian
 from efface.server.cache import ResultCache
 from efface.server.cache_custodian import CacheCustodian
 from efface.shard.replica import Replica
+from efface.shard.replication import recruiting
 from efface.snapshots import worker
 from efface.snapshots.archive import Archive
 from efface.snapshots.erase import purge as archive_purge
@@ -162,7 +163,9 @@ def test_a_tenant_is_not_signed_for_without(step):
 
 
 @pytest.mark.parametrize("step", FORMER_REPLICA)
-def test_a_former_replica_is_not_released_without(step):
+def test_a_former_replica_is_not_released_without(step, monkeypatch):
+    monkeypatch.setattr(recruiting, "RESTART_S", 0)
+
     async def script(clients: Clients) -> None:
         world = clients.world
         await fill(world)

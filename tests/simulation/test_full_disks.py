@@ -11,6 +11,7 @@ from efface.base.tasks import insist
 from efface.cluster.control.placement import spare_order
 from efface.cluster.etcd.process import ROOM_BYTES
 from efface.shard.jobs import nightly
+from efface.shard.replication import recruiting
 from tests.set_up import need
 from tests.simulation.clients import vector_of
 from tests.simulation.plain import record
@@ -223,8 +224,9 @@ async def test_the_last_of_many_spares_takes_the_replica_if_it_alone_has_room(sh
         leave_room(shop, name, 400_000)
     going = min(members[1:], key=lambda name: name in control)
     (shop.lose if fault == "lost" else shop.nearly_fill)(going)
-    assert await within(120, lambda: taker in shop.shards[0].trusted)
+    assert await within(120, lambda: taker in shop.shards[0].members)
     assert await within(10, lambda: shop.is_stored(record("c", "text")))
+    assert await within(recruiting.RESTART_S + 10, lambda: taker in shop.shards[0].trusted)
 
 
 @simulated(nodes=5, evict_after_s=3600.0)

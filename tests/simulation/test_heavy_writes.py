@@ -20,7 +20,7 @@ from efface.shard.replication.primary import Primary
 from efface.shard.writes import budget
 from tests.simulation.plain import Plain, record, result_of, summary
 from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, scenario
-from tests.simulation.scripted import reach, simulated
+from tests.simulation.scripted import Tenant, reach, simulated
 from tests.simulation.steps import calls_by_step
 from tests.simulation.test_spellings import refusal
 
@@ -52,7 +52,8 @@ def count_parses(monkeypatch, loop):
 def test_no_step_parses_more_than_one_chunk_of_a_long_record(monkeypatch):
     @scenario(builtin_workers=False)
     async def script(clients):
-        plain, parses = Plain(clients), count_parses(monkeypatch, clients.world.loop)
+        plain = Tenant(clients).through("n1")  # another node's first try would be fenced, and sent again
+        parses = count_parses(monkeypatch, clients.world.loop)
         for texts in chinese("new"), chinese("updated"):
             await plain.store(record("long", *texts, embedded=False))
             assert [hit.text for hit in (await plain.ask("search", s.Search(text=texts[5][:9], k=1))).hits] == [

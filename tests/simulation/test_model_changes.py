@@ -59,9 +59,9 @@ async def complete(shop, model, jobs):
     return {one.status for one in (await shop.ask("complete_jobs", s.CompleteJobs(results))).results}
 
 
-async def search(shop, model, named=True):
+async def search(shop, model, named=True, k=1000):
     """What it finds, and whether it is partial."""
-    found = await shop.ask("search", s.Search(vector(model), k=1000, model=model if named else None))
+    found = await shop.ask("search", s.Search(vector(model), k=k, model=model if named else None))
     assert all(hit.score > LEAST_SCORE for hit in found.hits), "a vector of another model was scored"
     return {hit.record or hit.artifact for hit in found.hits}, found.partial
 
@@ -312,7 +312,7 @@ async def is_idle(shop, model):
 
 
 async def work_until(shop, model, artifact):
-    await search(shop, model)
+    await search(shop, model, k=999)  # or a later search might get this result from the cache, without the artifact
     if jobs := await lease(shop, model, 4):
         await complete(shop, model, jobs)
     return await shop.ask("get_artifact", id=artifact)

@@ -13,6 +13,7 @@ from efface.cluster.control.commands import ArchiveTrouble
 from efface.cluster.control.marks import Marks
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.segment_store import SegmentStore
+from efface.shard.replication import recruiting
 from efface.snapshots.worker import LOAD_S
 from tests.simulation.faults import Faults
 from tests.simulation.inspection import items_on
@@ -242,6 +243,7 @@ async def test_unsynced_writes_that_a_failed_fsync_loses_are_not_called_corrupti
 @scenario(nodes=5, shrunk=("SWEEP_S",))
 async def test_a_deletion_that_failed_is_not_finished_on_the_files_of_the_next_replica(clients):
     """The deletion fails in one tenant's files, and does not get to the other's."""
+    recruiting.RESTART_S = 0  # in this schedule's own process
     world, history, faults = clients.world, clients.history, Faults(clients)
     records = {tenant: history.word("r", tenant) for tenant in (TENANT, "another")}
     await clients.put_tenant("another", 1)

@@ -11,6 +11,7 @@ from efface.api import schemas as s
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
 from efface.cluster.control import commands as c
+from efface.shard.replication import recruiting
 from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, scenario, write
 from tests.simulation.settling import unwhole
 
@@ -208,7 +209,7 @@ async def test_a_spare_is_described_as_one(clients):
     away.freeze()
     await asyncio.sleep(5.0)
     (spare,) = world.etcd.state.shards[0].joining
-    assert f"filling the spare {spare} (shards 0)" in (await world.ask("cluster", node="n1")).changes
-    await asyncio.sleep(5.0)
+    assert f"the spare {spare} is not whole yet (shards 0)" in (await world.ask("cluster", node="n1")).changes
+    await asyncio.sleep(recruiting.RESTART_S + 5.0)
     assert f"{spare} stands in for {away.name} (shards 0)" in (await world.ask("cluster", node="n1")).changes
     away.thaw()

@@ -21,6 +21,7 @@ from efface.erasure.ledger import Ledger
 from efface.erasure.ledger_store import Batch
 from efface.proof.custody import Clean, Debt
 from efface.proof.receipt import Receipt, Signer
+from efface.shard.replication.steering import needed
 
 QUIET_S = 0.5
 TICK_S = 0.1
@@ -166,7 +167,8 @@ class NodeCustodian:
         patience_s = max(self._env.settings.evict_after_s, LEAST_OVERDUE_S) / 2
         for number in range(len(state.shards)):
             shard = state.shards[number]
-            is_awaited = me in shard.wanted and now_s() < self._shut_out_s.get(number, now_s()) + patience_s
+            is_needed = me in needed(shard, state.min_disks)
+            is_awaited = is_needed and now_s() < self._shut_out_s.get(number, now_s()) + patience_s
             unneeded = me not in shard.members and not is_awaited and len(shard.trusted) >= state.min_disks
             merged = me not in shard.unmerged
             if me in shard.holders and unneeded and merged and not state.nodes[me].stray_key:

@@ -64,7 +64,22 @@ class LostShards:
         if health.leads and self._follower.booted:
             gone = {name for name in self._down() if health.away_s[name] >= REGROUP_AFTER_S}
             await attempt_all(self._regroup(n) for n in state.losses.write_sets if is_lost(state, n, gone))
+            await attempt_all(
+                self._refill_without(n, refill.snapshot, gone)
+                for n, refill in state.snapshots.refills.items()
+                if is_lost(state, n, gone)
+            )
             await self._end_refills_from_nothing()
+
+    async def _refill_without(self, number: int, snapshot: str, gone: Collection[str]) -> None:
+        """A refill waits for each of its nodes. So it begins again without those gone, and merges them late."""
+        state, shard = self._state, self._state.shards[number]
+        left, keyless = tuple(name for name in shard.members if name in gone), await self._keyless(number)
+        if left and len(homes := self._homes(keyless)) >= state.min_disks:
+            copies = tuple(name for name in self._copies(number) if name not in keyless)
+            snapshot = snapshot if state.snapshots.is_ready(snapshot) else ""
+            command = c.GiveUp(number, shard.epoch, homes, snapshot, "cluster", copies)
+            await self._follower.propose(command, c.Uncompared(number, left + shard.unmerged))
 
     async def _end_refills_from_nothing(self) -> None:
         """Their snapshot has been abandoned since, and with no archive nobody would load it."""

@@ -22,6 +22,8 @@ from efface.placement import balance, plan, voters
 from efface.placement.absences import AbsenceNotes
 from efface.placement.health import ETCD_MEMBERS, Health
 from efface.placement.load import Meter, Survey
+from efface.shard.replication.crowding import CountTurns, turns_at
+from efface.shard.replication.recruiting import restart_s
 
 log = logging.getLogger(__name__)
 
@@ -53,6 +55,7 @@ class Overseer:
         self._moved_at = 0  # the position of the latest change to where replicas should be
         follower.on_command.append(self._on_command)
         self._env.net.handle(GetCluster, lambda _: self.describe())
+        self._env.net.handle(CountTurns, self._count_turns)
 
     async def run(self) -> None:
         await keep_up(
@@ -70,6 +73,8 @@ class Overseer:
             self._stirred_at = entry.position
         if isinstance(command, c.Want):
             self._moved_at = entry.position
+        if isinstance(command, c.Restarted) and command.stray_key:  # it may revoke itself before its first heartbeat
+            self._rejoin_by_s = now_s() + REJOIN_S
         if isinstance(command, c.Revoke) and not self._health.is_away(command.node):
             self._rejoin_by_s = now_s() + REJOIN_S
 
@@ -134,7 +139,8 @@ class Overseer:
         lost = set(filter(self._health.is_lost, away)) | self._overdue().difference(self._health.silent)
         commands: list[c.Command] = [*plan.replace_replicas(state, away, lost, self._weights)]
         long_gone = list(filter(self._health.is_long_gone, away))
-        for revoke in plan.revocations(state, away, lost, settings.encrypt, long_gone):
+        restarting = [name for name, away_s in away.items() if away_s < restart_s(settings.evict_after_s)]
+        for revoke in plan.revocations(state, away, lost, settings.encrypt, long_gone, restarting):
             log.warning("revoking %s", revoke.node)
             commands.append(revoke)
         self._tell_of_stuck_vote(lost)
@@ -147,8 +153,10 @@ class Overseer:
         if commands:
             await self._follower.propose(*commands)
         keyless = [name for name in lost if not state.nodes[name].leaving or name in long_gone]
-        for some in plan.replica_revocations(state, away, keyless) if settings.encrypt else ():
-            log.warning("revoking the replicas of %s, except those of lost shards", some.node)
+        for some in (
+            plan.replica_revocations(state, away, keyless, self._oldest_open()) if settings.encrypt and keyless else ()
+        ):
+            log.warning("revoking the replicas of %s, except those that may still be needed", some.node)
             await replica_keys.set_aside(self._vault, state.nodes[some.node], some.kept)
             await self._follower.propose(some)
 
@@ -224,6 +232,9 @@ class Overseer:
             for shard in self._state.tenants[tenant].shards:
                 oldest[shard] = min(oldest.get(shard, batches[0].position), batches[0].position)
         return oldest
+
+    def _count_turns(self, call: CountTurns) -> float:
+        return turns_at(self._state, self._env.node, call, self._env.board.mean_busy(), self._oldest_open())
 
     def _overdue(self) -> set[str]:
         """Nodes that have long owed a receipt that another holder of the same shard has given.

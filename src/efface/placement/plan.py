@@ -169,6 +169,8 @@ def problems(state: ClusterState, away: Collection[str], sick: Collection[str] =
 def _lack(name: str, shard: Shard) -> str:
     if name not in shard.members:
         return f"the primary {shard.primary} has lost touch with {name}, or waits until it stays well"
+    if name in shard.learners:
+        return f"{name} is slow, so no write waits for it"
     return f"{name} is catching up" + (f" with {shard.primary}" if name != shard.primary else "")
 
 
@@ -188,7 +190,7 @@ def changes(state: ClusterState, away: Collection[str] = ()) -> list[str]:
             found.setdefault(f"{doing} {name}", []).append(number)
         for name in (name for name in shard.holders if name not in shard.wanted and not state.nodes[name].has_lease):
             if name in shard.joining:
-                found.setdefault(f"filling the spare {name}", []).append(number)
+                found.setdefault(f"the spare {name} is not whole yet", []).append(number)
             elif name in shard.members and lacking:
                 found.setdefault(f"{name} stands in for {', '.join(lacking)}", []).append(number)
             else:

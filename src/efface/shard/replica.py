@@ -6,6 +6,7 @@ whatever it holds. It answers once they are synced.
 
 import asyncio
 import logging
+import math
 from collections.abc import Iterable, Sequence
 from typing import Any
 
@@ -62,7 +63,8 @@ class Replica:
         self._compared = 0
         self._is_caught_up = True  # false once it has loaded items, since files do not say which were committed
         self.changed = Signal()  # its members, or whether it is open or vouched for
-        self.heard = 0  # calls from its primary
+        self.heard, self.heard_s = 0, now_s()  # the calls from its primary, and the time of the last
+        self.short_since_s = math.inf  # since when the shard has had fewer whole copies than a write has disks
         self._broken: dict[bytes, bool] = {}  # by tenant: whether something that was synced may be lost
         self._unconfirmed: dict[Slice, None] = {}
         self._unreadable: set[bytes] = set()  # tenants whose last load failed
@@ -115,6 +117,8 @@ class Replica:
         """Tells the node's other processes whether this replica may answer."""
         if self.env.node not in self.shard.trusted:  # then the log has it compared
             self.uncompared = ()
+        is_short = len(self.shard.trusted) < self.state.min_disks
+        self.short_since_s = min(self.short_since_s, now_s()) if is_short else math.inf
         self.env.board.set_serving(self.number, self.phase.may_read)
         self.changed.notify()
 
@@ -345,7 +349,7 @@ class Replica:
         """Checks that the call is from the primary's newest link, and fences all earlier ones."""
         await self.follower.reach(call.position)
         self._check_link(call)
-        self.heard += 1
+        self.heard, self.heard_s = self.heard + 1, now_s()
         self._seen = max(self._seen, (call.term, call.link, batch))
 
     def _check_link(self, call: calls.FromPrimary[Any]) -> None:

@@ -10,7 +10,7 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from efface.base.environment import Environment
-from efface.base.net.rpc import Address
+from efface.base.net.rpc import Address, Call
 from efface.base.tasks import attempt, attempt_all, now_s, to_tick_s
 from efface.cluster.control import calls
 from efface.cluster.control.state import ClusterState
@@ -21,11 +21,20 @@ LOOK_S = 0.5
 LOOKS_PER_S = 250  # from all nodes together
 
 
+class PassOver(Call[None]):
+    """From a store that has found this node down, and is about to propose that it be dropped."""
+
+    own_node_only = True
+
+    node: str
+
+
 class LogAppenders:
     def __init__(self, env: Environment, state: ClusterState) -> None:
         self._env, self._state = env, state
         self._shunned: set[str] = set()
         self._ahead_s: dict[str, float] = {}  # how far at least each log appender's clock is ahead of ours
+        env.net.handle(PassOver, lambda call: self._shunned.add(call.node))
 
     def _before_me(self) -> tuple[list[str], bool]:
         """The control nodes that rank before this node, and whether it is one itself."""

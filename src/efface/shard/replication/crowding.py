@@ -1,25 +1,65 @@
 """How fast a replica may be copied, so that the copies of a lost zone leave every node time for its searches.
 
-The shard map shows every copy that is under way, so senders share out a node's time with no word between them.
+A copy rests between its batches. The coordinators at its two ends say for how long, from the copies that the shard map
+shows there, the load of their serving processes, and the shards that erasures wait for.
 """
 
-from collections import Counter
+import asyncio
+from collections.abc import Container
 
+from efface.base.net.rpc import Address, Call
+from efface.base.tasks import attempt_all, now_s
 from efface.cluster.control.state import ClusterState
+from efface.shard.replica import Replica
 
 BATCHES_A_NODE = 2  # on their way at once, in or out; each keeps one core busy at one end or the other
+LEAST_SHARE = 1 / 16  # of those, on a node whose serving processes have no time to spare
+FAVOUR = 16  # the turns of a shard with open erasures, for each turn of one without
+LONGEST_TURN_S = 0.5  # a batch that took longer was held up, and did not keep the nodes busy
+RECOUNT_S = 1.0
 
 
-def copies_a_turn(state: ClusterState, number: int, receiver: str) -> float:
-    """How many copies take turns at the busier end of this one. At 1 it need never rest."""
-    shard = state.shards[number]
-    if receiver in shard.trusted or len(shard.trusted) < 2:  # writes wait for it, or the last copy is at stake
+class CountTurns(Call[float]):
+    """Asks the coordinator at one end of a copy for `turns_at`."""
+
+    shard: int
+    receiver: str
+
+
+def turns_at(state: ClusterState, node: str, copy: CountTurns, busy: float, awaited: Container[int]) -> float:
+    """Of how many turns at this node the copy gets one. `awaited` are the shards that have open erasures."""
+    is_to_spare = copy.receiver not in state.shards[copy.shard].wanted
+    turns = held = lacked = 0
+    for number, shard in enumerate(state.shards):
+        receivers = [each for each in shard.joining + shard.suspect if is_to_spare or each in shard.wanted]
+        turns += (FAVOUR if number in awaited else 1) * (len(receivers) if node == shard.primary else node in receivers)
+        held, lacked = held + (node in shard.trusted), lacked + (node in receivers)
+    if node == copy.receiver and held < lacked and busy < 1 / 2:  # as a new node is, which has no searches to protect
         return 1.0
-    sending, receiving, held = Counter[str](), Counter[str](), Counter[str]()
-    for each in state.shards:
-        held.update(each.trusted)
-        receiving.update(each.joining + each.suspect)
-        sending[each.primary] += len(each.joining + each.suspect)
-    # A node that lacks most of its replicas gets few searches.
-    ends = [shard.primary, receiver] if held[receiver] >= receiving[receiver] else [shard.primary]
-    return max(1.0, *((sending[node] + receiving[node]) / BATCHES_A_NODE for node in ends))
+    batches = BATCHES_A_NODE * max(LEAST_SHARE, (1 - busy) ** 2)
+    return max(1.0, turns / (FAVOUR if copy.shard in awaited else 1) / batches)
+
+
+class CopyPace:
+    def __init__(self, replica: Replica, receiver: str) -> None:
+        self._replica, self._receiver = replica, receiver
+        self._turns, self._recount_s = 1.0, 0.0
+
+    async def turns(self) -> float:
+        """At 1 the copy need never rest."""
+        shard, env = self._replica.shard, self._replica.env
+        if self._receiver in shard.trusted or len(shard.trusted) < 2:  # writes wait, or the last copy is at stake
+            return 1.0
+        if now_s() >= self._recount_s:
+            call = CountTurns(self._replica.number, self._receiver)
+            ends = (Address(node, "coordinator") for node in (env.node, self._receiver))
+            counts = await attempt_all(env.net.call(end, call, RECOUNT_S) for end in ends)
+            self._turns, self._recount_s = max(filter(None, counts), default=self._turns), now_s() + RECOUNT_S
+        return self._turns
+
+    async def rest(self, busy_s: float) -> None:
+        """For as long as the others need for their turns. Their number may change meanwhile."""
+        unpaid_s = min(busy_s, LONGEST_TURN_S)
+        while unpaid_s > 0 and (others := await self.turns() - 1):
+            await asyncio.sleep(min(unpaid_s * others, RECOUNT_S))
+            unpaid_s -= RECOUNT_S / others

@@ -6,6 +6,7 @@ the stream with new writes and reads each item as it queues it, so a later chang
 """
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import AsyncIterator, Callable
 from contextlib import aclosing
@@ -24,18 +25,20 @@ from efface.engine.view import BATCH_BYTES
 from efface.shard import calls
 from efface.shard.replica import Replica
 from efface.shard.replication.comparison import cell_prints, cells_a_bucket, states_in
-from efface.shard.replication.crowding import copies_a_turn
+from efface.shard.replication.crowding import CopyPace
+from efface.shard.replication.second_offers import SecondOffers
 
 T = TypeVar("T")
 
 TICK_S = 0.25
 HEARTBEAT_S = 0.4
+DOUBT_S = 0.1  # after which a call without an answer has the member's machine looked at
 SILENT_S = 2.0
+TRAILING_S, TRAILING_BYTES = 6.0, 64 << 20  # the most that a learner may be behind, since purges wait for it
 PARSING_S = 4.0  # the most that a member is given on top of that, for a batch that takes long to parse
 REPLICATE_S = 10.0
 COMPARE_S = 30.0
-LONGEST_TURN_S = 0.5  # a batch that took longer was held up, and did not keep the nodes busy
-RECOUNT_S = 1.0
+KEYS_A_BATCH = 512
 FRAME_BYTES_A_BYTE = 4
 STATES_A_CALL = 100_000
 LEAST_PARCELLED_RECORDS = 64
@@ -50,10 +53,14 @@ class Follower:
         self._queue: deque[tuple[calls.Change, int, int]] = deque()  # with its size and its ticket
         self._stirred = Signal()
         self._drained = Signal()
-        self._pushed = self._sent = 0
+        self._pushed = self._sent = self._queued_bytes = 0
+        self._pushed_by_tick = deque([0], int(TRAILING_S / TICK_S))
+        self._asked_s = math.inf  # when the batch that is under way was first sent
         self._ticks_unanswered = 0
         self._took_s = 0.0  # the last call of the stream that was answered
-        self._crowd, self._recount_s = 1.0, 0.0
+        self._pace = CopyPace(replica, node)
+        self.is_down = False  # its machine has been found so since its last answer
+        self.is_due_a_copy = True  # false for a spare that takes only new writes
         self.synced = 0  # the last ticket that the member has synced
         self.confirmed = 0  # the last ticket whose new records it shows
         self.merged = False  # the primary has taken whatever this member had that was newer
@@ -61,24 +68,31 @@ class Follower:
         self.reconciled = False  # and it has been told so
         self.room: Room | None = None  # on its disk, as of its last answer
 
-    def tick(self) -> bool:
-        """Whether the member is silent. Counting ticks, not seconds, keeps our own pause from blaming it."""
+    def tick(self) -> None:
+        """Counting ticks, not seconds, keeps our own pause from blaming the member."""
         self._ticks_unanswered += 1
-        return self.is_silent
+        self._pushed_by_tick.append(self._pushed)
+
+    @property
+    def is_overdue(self) -> bool:
+        return now_s() > self._asked_s + DOUBT_S
 
     @property
     def is_silent(self) -> bool:
-        return self._ticks_unanswered * TICK_S > SILENT_S
+        if self.node in self._replica.shard.learners:
+            is_behind = self._sent < self._pushed_by_tick[0] or self._queued_bytes > TRAILING_BYTES
+            return is_behind or self._ticks_unanswered * TICK_S > TRAILING_S
+        return self.is_down or self._ticks_unanswered * TICK_S > SILENT_S
 
     @property
     def is_prompt(self) -> bool:
-        return self._ticks_unanswered * TICK_S < SILENT_S / 2
+        return not self.is_down and self._ticks_unanswered * TICK_S < SILENT_S / 2
 
     def push(self, change: calls.Change, size: int, ticket: int = 0) -> None:
         # Frames of a usual size ride free, so that a round trip carries as many items with them as without.
         frame_bytes = sum(map(size_of_frame, change.frames.values()))
         self._queue.append((change, max(size, frame_bytes // FRAME_BYTES_A_BYTE), ticket))
-        self._pushed += 1
+        self._pushed, self._queued_bytes = self._pushed + 1, self._queued_bytes + self._queue[-1][1]
         self._stirred.notify()
 
     async def _call(self, kind: Callable[..., Call[T]], *fields: Any, timeout_s: float = COMPARE_S) -> T:
@@ -97,7 +111,7 @@ class Follower:
                 change, more, its_ticket = self._queue.popleft()
                 changes.append(change)
                 size, ticket = size + more, max(ticket, its_ticket)
-            batch += 1
+            batch, self._asked_s, self._queued_bytes = batch + 1, now_s(), self._queued_bytes - size
             self._ticks_unanswered -= int(_parsing_s(changes) / TICK_S)
             patience_s = SILENT_S / 2
             while True:
@@ -109,6 +123,7 @@ class Follower:
                     patience_s = min(patience_s + now_s() - began_s, REPLICATE_S)
                     await asyncio.sleep(0.05)
             self._ticks_unanswered, self.synced, self._took_s = 0, ticket, now_s() - began_s
+            self._asked_s, self.is_down = math.inf, False
             if changes:
                 self._sent += len(changes)
                 self._drained.notify()
@@ -151,16 +166,18 @@ class Follower:
 
         Also each of which it has the same seqno, and has kept more.
         """
+        offers = SecondOffers(self._replica, adopt)
         async for tenant, ours, theirs in self._differences():
             newer = sorted(
                 (key for key, state in theirs.items() if _rank(state) > _rank(ours.get(key, 0))), key=theirs.__getitem__
             )
             while newer and not self._replica.state.tenants[tenant].gone:
-                items = await self._call(calls.Fetch, tenant, newer[:512])
+                items = await self._call(calls.Fetch, tenant, newer[:KEYS_A_BATCH])
                 if not items:
                     raise Unavailable("the member changed while it was compared")
-                adopt(tenant, items)
+                offers.offer(tenant, items)
                 del newer[: newer.index(items[-1].head.key) + 1]
+        await offers.finish()
         self.merged = True
 
     async def reconcile(self) -> int:
@@ -233,25 +250,21 @@ class Follower:
         return revived
 
     async def _send(self, tenant: bytes, keys: list[bytes]) -> None:
-        replica, at = self._replica, 0
+        """A member that has missed little gets it without a rest, since it will then take its share of the searches."""
+        replica, at, slice_ = self._replica, 0, self._replica.find(tenant)
+        is_little = slice_ and len(keys) <= min(KEYS_A_BATCH, LEAST_PARCELLED_SHARE * len(slice_.catalog.heads))
         while at < len(keys) and not replica.state.tenants[tenant].gone:
             began_s = now_s()
-            items, used = replica.peer_view(tenant).export(keys[at : at + 512])
+            items, used = replica.peer_view(tenant).export(keys[at : at + KEYS_A_BATCH])
             self.push(calls.Change(tenant, items, []), sum(map(size_of, items)))
             at += used
-            await self._take_turn(began_s)
+            await (self.drain(but=1) if is_little else self._take_turn(began_s))
 
     async def _take_turn(self, began_s: float) -> None:
-        await self.drain(but=0 if self._crowd > 1 else 1)  # alone, it reads the next batch while this one is stored
-        await self._give_way(now_s() - began_s)
-
-    async def _give_way(self, busy_s: float) -> None:
-        """Rests for as long as the other copies at either end need for their turns."""
-        if now_s() >= self._recount_s:
-            self._crowd = copies_a_turn(self._replica.state, self._replica.number, self.node)
-            self._recount_s = now_s() + RECOUNT_S
-        if self._crowd > 1:
-            await asyncio.sleep(min(busy_s, LONGEST_TURN_S) * (self._crowd - 1))
+        await self.drain(but=0 if await self._pace.turns() > 1 else 1)  # alone, it reads while the last is stored
+        await self._pace.rest(now_s() - began_s)
+        if not self.is_due_a_copy:
+            raise Unavailable(f"{self.node} needs no copy any more")
 
 
 def _parsing_s(changes: list[calls.Change]) -> float:

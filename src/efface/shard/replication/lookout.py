@@ -12,6 +12,7 @@ from efface.base.environment import Environment
 from efface.base.net.rpc import Address, Call
 from efface.base.notices import Knock
 from efface.base.tasks import attempt, attempt_all, now_s
+from efface.cluster.control.log_appenders import PassOver
 
 LEAST_PATIENCE_S = 0.3
 MOST_PATIENCE_S = 1.5
@@ -53,6 +54,7 @@ class Lookout:
         ours, *theirs = await attempt_all([self._answers(node), *asking])
         if is_down := not ours and False in theirs and True not in theirs:
             self._down_s[node] = now_s()
+            await attempt(env.net.call(Address(env.node, "log"), PassOver(node), FRESH_S))
         return is_down
 
     def was_just_down(self, node: str) -> bool:

@@ -18,8 +18,9 @@ from efface.base.items import Item, Kind
 from efface.base.probation import Probation
 from efface.base.read_index import ReadIndex
 from efface.base.room import Room, room_on, too_many_short
-from efface.base.tasks import Signal, every, insist, paced, together
+from efface.base.tasks import Signal, every, insist, paced, to_tick_s, together
 from efface.cluster.control import commands as c
+from efface.cluster.control.holders import Role
 from efface.cluster.control.model import merged_from
 from efface.cluster.control.regrouping import have_all_writes
 from efface.engine.catalog import TERM_SHIFT
@@ -33,7 +34,7 @@ from efface.shard.replica import Replica
 from efface.shard.replication import late_merge, recruiting
 from efface.shard.replication.follower import TICK_S, Follower
 from efface.shard.replication.lookout import Lookout
-from efface.shard.replication.steering import heirs, steer
+from efface.shard.replication.steering import Look, heirs, needed, steer
 from efface.shard.replication.turns import Publishing, Turns
 from efface.shard.spread.strays import retired, strays
 
@@ -72,7 +73,7 @@ class Primary:
         self._links: dict[str, tuple[Follower, asyncio.Task[None]]] = {}
         self._awaited: list[Follower] = []  # all but the learners
         self._link_count = 0
-        self._epoch, self._configured_at = -1, 0
+        self._epoch, self._configured_at, self._confirmable_at_epoch = -1, 0, 0
         self._read_index = carried(0)  # no call yet: built-in workers hand out nothing, and their results meet the door
         self._whole = False  # it has every write that was ever acknowledged
         self._is_tidy = False  # of what earlier terms have left: orphans, and writes that are half made
@@ -86,6 +87,7 @@ class Primary:
         self._unsynced: dict[Slice, bool] = {}
         self._written = Signal()
         self._progress = Signal()
+        self._members_due = Signal()
         self._tasks = asyncio.TaskGroup()
         self._ended = False
 
@@ -136,6 +138,7 @@ class Primary:
         if shard.epoch == self._epoch or not self.current:
             return
         self._epoch, self._configured_at = shard.epoch, self.state.position
+        self._confirmable_at_epoch = self._confirmable
         # A merge that is under way must not go on once writes have begun without its member.
         restarted = [link.node for link in self._awaited if link.node in shard.learners and not link.reconciled]
         for node in [node for node in self._links if node not in shard.members or node in restarted]:
@@ -144,13 +147,13 @@ class Primary:
             if node != self.env.node and node not in self._links:
                 self._link_count += 1
                 link = Follower(self.replica, self.term, self._link_count, node, self._advance)
-                link.synced = self._committed
+                link.synced, link.is_due_a_copy = self._committed, not self._is_spare(node)
                 for waiting in self._uncommitted:
                     link.push(*waiting)
                 self._links[node] = (
                     link,
                     self._tasks.create_task(
-                        together(link.stream(), self._reconcile(link), self._confirm(link.confirm))
+                        together(link.stream(), self._reconcile(link), self._confirm(partial(self._show_on, link)))
                     ),
                 )
         self._awaited = [link for node, (link, _) in self._links.items() if node in shard.writers]
@@ -256,15 +259,20 @@ class Primary:
         while not self.replica.is_compared:  # or an old copy might overwrite the member
             await self._progress.wait(1.0)
         if self._confirmable:  # it may have held a record back since before it was dropped
-            await insist(partial(link.confirm, self._confirmable))
+            await insist(partial(self._show_on, link, self._confirmable))
         while True:
-            self.env.metrics["efface_items_levelled_total"] += await insist(link.reconcile)
+            self.env.metrics["efface_items_levelled_total"] += await insist(partial(self._copy, link))
             self._progress.notify()
             # One that is not trusted yet becomes so in the command that drops the silent ones.
             await self._until_trusted_have_all(but_silent=link.node not in self.replica.shard.trusted)
             await insist(link.tell_caught_up)
             self._progress.notify()
             await asyncio.sleep(RECOMPARE_S)
+
+    async def _copy(self, link: Follower) -> int:
+        while not link.is_due_a_copy:
+            await asyncio.sleep(to_tick_s(TICK_S))
+        return await link.reconcile()
 
     def _adopt(self, tenant: bytes, items: list[Item]) -> None:
         self.check()
@@ -294,32 +302,64 @@ class Primary:
             await self.committed()
             await self.follower.propose(*(c.Merged(self.replica.number, self.term, node) for node in merged))
 
-    async def _steer(self) -> None:
-        async def step() -> None:
-            shard, links = self.replica.shard, [link for link, _ in self._links.values()]
-            silent = [link.node for link in links if link.tick()]
-            silent += [node for node in self._failing_disks() if node not in silent]
-            owed, answering = [*self._to_merge(), *self._unmerged()], len(shard.members) - len(silent)
-            available = await recruiting.available(self.replica, self._probations, owed, answering)
-            reconciled = [link.node for link in links if link.reconciled] + [self.env.node] * self._whole
-            me, unfit = self.env.node, self.env.notices.unfit
-            change = steer(
-                self.replica.number,
-                shard,
-                me,
-                self.state.min_disks,
-                silent,
-                reconciled,
-                available,
-                unfit,
-                self._unmerged(),
-            )
-            if heir := self._relief():
-                change = steer(self.replica.number, shard, heir, self.state.min_disks, [me], [], [])
-            if change and self.current and shard.epoch == self._epoch:
-                await self.follower.propose(replace(change, nbytes=self.replica.nbytes))
+    # Who its members are
 
-        await together(every(TICK_S, step), every(1.0, self._report_merged))
+    async def _steer(self) -> None:
+        await together(
+            every(TICK_S, self._tick),
+            every(TICK_S, self._change_members, self._members_due),
+            every(1.0, self._report_merged),
+            every(1.0, self._choose_copies, self.replica.changed),
+        )
+
+    async def _tick(self) -> None:
+        for link, _ in self._links.values():
+            link.tick()
+        for link in self._awaited:
+            if link.is_overdue and not link.is_silent:
+                self._tasks.create_task(self._look_at(link))
+
+    async def _look_at(self, link: Follower) -> None:
+        if await self._lookout.is_down(link.node, self.replica.number, self.replica.shard.writers) and link.is_overdue:
+            link.is_down = True
+            self._members_due.notify()
+
+    def _silent(self) -> list[str]:
+        return [*(node for node, (link, _) in self._links.items() if link.is_silent), *self._failing_disks()]
+
+    def _needed(self) -> list[str]:
+        return needed(self.replica.shard, self.state.min_disks, self._unmerged())
+
+    async def _change_members(self) -> None:
+        shard, notices, me, min_disks = self.replica.shard, self.env.notices, self.env.node, self.state.min_disks
+        hindered = {*self._silent(), *self._others(notices.slow)}
+        sound = [node for node in shard.members if node not in hindered]
+        down = list(filter(self._lookout.was_just_down, shard.holders))
+        available = await recruiting.available(self.replica, self._probations, self._needed(), sound, down)
+        if not self.current or shard.epoch != self._epoch:
+            return
+        has_all = (k for k in self._awaited if k.reconciled and (k.node in shard.in_sync or self._keeps_up(k)))
+        caught_up = [link.node for link in has_all] + [me] * self._whole
+        late = [link.node for link in self._awaited if not link.is_prompt]
+        look = Look(self._silent(), caught_up, available, notices.unfit, notices.slow, self._unmerged(), late)
+        change = steer(self.replica.number, shard, me, min_disks, look)
+        if heir := self._relief():
+            change = steer(self.replica.number, shard, heir, min_disks, Look(silent=[me]))
+        if change:
+            await self.follower.propose(replace(change, nbytes=self.replica.nbytes))
+
+    def _keeps_up(self, link: Follower) -> bool:
+        """False for a former learner, until it has the writes that were acknowledged without it and shows them."""
+        return link.synced >= self._committed and link.confirmed >= self._confirmable_at_epoch
+
+    def _is_spare(self, node: str) -> bool:
+        return self.replica.shard.holder(node).role is Role.JOINING and node not in self._needed()
+
+    async def _choose_copies(self) -> None:
+        has_spares = any(map(self._is_spare, self.replica.shard.joining))
+        due = await recruiting.spares_to_fill(self.replica, self._silent()) if has_spares else []
+        for node, (link, _) in self._links.items():
+            link.is_due_a_copy = node in due or not self._is_spare(node)
 
     def _relief(self) -> str | None:
         """Who should take over because this disk alone holds up the commits, if the shard can do without it."""
@@ -490,6 +530,12 @@ class Primary:
                 await self._newly_committed.wait()
             await insist(partial(show, ticket := self._confirmable))
             self._progress.notify()
+
+    async def _show_on(self, link: Follower, ticket: int) -> None:
+        """A learner may not have the records yet, and would hold them back for good if it were told too early."""
+        if link.synced < self._committed:
+            await link.drain()
+        await link.confirm(ticket)
 
     async def _show(self, ticket: int) -> None:
         await self.replica.show((self.term, ticket))

@@ -1,32 +1,47 @@
-"""Which nodes a primary could take on as members now."""
+"""Which nodes a primary could take on as members now, and when a spare among them gets a whole copy.
 
-from collections.abc import Iterable
+A spare syncs every new write from the start, so each is on as many disks as ever. The older writes are on the disk
+of the replica that is away, and between them the two have all (cluster/control/regrouping.py). So the copy can wait for
+about as long as a restart takes.
+"""
+
+import asyncio
+from collections.abc import Collection
 
 from efface.base.probation import Probation
-from efface.base.tasks import attempt_all
+from efface.base.tasks import attempt, attempt_all, now_s
 from efface.cluster.control.placement import ranked, spare_order
 from efface.shard import calls
 from efface.shard.replica import Replica
+from efface.shard.replication.startup_comparison import ASK_S, WillCompare
 
 PROBE_S = 0.4
+BETTER_S = 0.05  # that writes wait for a better node, once enough have answered
 FEW = 4
+RESTART_S = 120.0
+LOADING_S = 900.0
+
+
+def restart_s(evict_after_s: float) -> float:
+    """For how long a node that is away is taken to be restarting. Its eviction will have to wait for the copies."""
+    return min(RESTART_S, evict_after_s / 2)
 
 
 async def available(
-    replica: Replica, probations: dict[str, Probation], owed: Iterable[str], answering: int
+    replica: Replica, probations: dict[str, Probation], needed: list[str], sound: list[str], down: Collection[str]
 ) -> list[str]:
-    """Nodes that should join and answer a probe: those wanted or `owed` a merge, and spares if disks are too few."""
+    """Nodes that should join and answer a probe: those `needed`, and spares if too few members are `sound`."""
     state, shard, nodes = replica.state, replica.shard, replica.state.nodes
-    needed = dict.fromkeys([*shard.wanted, *owed])
-    considered = nodes if answering < state.min_disks else needed
-    outside = [n for n in considered if n not in shard.members and state.usable(n) and not nodes[n].stopping]
+    lacking = state.min_disks - len(sound)
+    considered = (name for name in (nodes if lacking > 0 else needed) if name not in (*shard.members, *down))
+    outside = [name for name in considered if state.usable(name) and not nodes[name].stopping]
     candidates = [name for name in needed if name in outside]
     rest: list[str] = []
-    if answering < state.min_disks:
-        best, rest = _spares(replica, [name for name in outside if name not in candidates])
+    if lacking > 0:
+        best, rest = _spares(replica, [name for name in outside if name not in candidates], sound)
         candidates += best
-    found = await probed(replica, candidates, replica.nbytes) if candidates else []
-    if rest and answering + len(found) < state.min_disks:  # not sooner, since each that agrees sets room aside
+    found = await probed(replica, candidates, replica.nbytes, lacking) if candidates else []
+    if rest and len(found) < lacking:  # not sooner, since each that agrees sets room aside
         found += await probed(replica, rest, replica.nbytes)
         candidates += rest
     for node in probations.keys() & candidates:
@@ -34,21 +49,44 @@ async def available(
     # Those that keep dropping out are left out, unless the shard cannot do without them.
     held_back = [node for node in found if node in probations and probations[node].is_running]
     steady = [node for node in found if node not in held_back]
-    return steady + held_back if len(steady) < state.min_disks - answering or not replica.shard.trusted else steady
+    return steady + held_back if len(steady) < lacking or not replica.shard.trusted else steady
 
 
-async def probed(replica: Replica, nodes: list[str], nbytes: int = 0) -> list[str]:
+async def probed(replica: Replica, nodes: list[str], nbytes: int = 0, enough: int = 0) -> list[str]:
     """Those that could join at once, and take a copy of this size."""
+    found = set()
 
-    async def probe(node: str) -> str:
+    async def probe(node: str) -> None:
         call = calls.Probe(replica.number, replica.state.position, nbytes)
         await replica.env.net.call(replica.env.store_of(node, replica.number), call, PROBE_S)
-        return node
+        found.add(node)
 
-    return [node for node in await attempt_all(map(probe, nodes)) if node] if nodes else []
+    waiting = {asyncio.ensure_future(attempt(probe(node))) for node in nodes}
+    while waiting and not 0 < enough <= len(found):
+        _, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
+    if waiting:
+        await asyncio.wait(waiting, timeout=BETTER_S)
+    return [node for node in nodes if node in found]
 
 
-def _spares(replica: Replica, outside: list[str]) -> tuple[list[str], list[str]]:
+async def spares_to_fill(replica: Replica, silent: Collection[str]) -> list[str]:
+    """As many as the shard lacks, once those are not expected back. Writes wait for a second whole copy."""
+    shard, env = replica.shard, replica.env
+    answering = [node for node in shard.writers if node not in silent]
+    spares = [node for node in answering if node in shard.joining and node not in shard.wanted]
+    coming = len(answering) - len(spares)
+    if not spares or sum(node in shard.trusted for node in answering) < 2:
+        return spares
+    if (waited_s := now_s() - replica.short_since_s) < restart_s(env.settings.evict_after_s):
+        return []
+    if waited_s < LOADING_S:
+        call = WillCompare(replica.number, replica.state.position)
+        missing = (env.store_of(node, replica.number) for node in shard.wanted if node not in shard.members)
+        coming += sum(map(bool, await attempt_all(env.net.call(store, call, ASK_S) for store in missing)))
+    return spares[: max(0, replica.state.min_disks - coming)]
+
+
+def _spares(replica: Replica, outside: list[str], sound: list[str]) -> tuple[list[str], list[str]]:
     """The best few of each zone, and the rest."""
     state, shard, nodes = replica.state, replica.shard, replica.state.nodes
     order = spare_order(replica.number, outside)
@@ -57,7 +95,7 @@ def _spares(replica: Replica, outside: list[str]) -> tuple[list[str], list[str]]
     order |= dict.fromkeys(shard.holders, -1)  # they have the least to copy
     spares = [nodes[name].member for name in outside if not nodes[name].leaving]
     by_zone: dict[str, list[str]] = {}
-    for member in ranked(spares, [nodes[name].member for name in shard.members], order):
+    for member in ranked(spares, [nodes[name].member for name in sound], order):
         by_zone.setdefault(member.zone, []).append(member.name)
     zones = by_zone.values()
     return [name for names in zones for name in names[:FEW]], [name for names in zones for name in names[FEW:]]

@@ -1,62 +1,83 @@
 """Who should be a member of a shard next. Pure rules; the caller proposes the answer as a compare-and-swap."""
 
 from collections.abc import Collection, Sequence
+from typing import NamedTuple
 
 from efface.cluster.control.commands import Configure
-from efface.cluster.control.model import Shard, merged_from
+from efface.cluster.control.model import Shard, merged_from, without
+from efface.cluster.control.placement import REPLICAS
 
 
-def steer(
-    number: int,
-    shard: Shard,
-    me: str,
-    min_disks: int,
-    silent: Collection[str],
-    reconciled: Collection[str],
-    available: Sequence[str],
-    unfit: Collection[str] = (),
-    unmerged: Collection[str] = (),
-) -> Configure | None:
-    """The members that `me` wants as the primary, or None for no change.
+class Look(NamedTuple):
+    """What a primary, or an heir, knows besides the log."""
 
-    `silent` members do not answer. `reconciled` ones, `me` among them, are known to have every acknowledged write.
-    `available` nodes are not members and could be, the best first. `unfit` ones are not handed the lead.
-    `unmerged` ones may have writes that the members lack, and join until those are taken, wanted or not.
+    silent: Collection[str] = ()  # members that do not answer
+    caught_up: Collection[str] = ()  # members known to have every acknowledged write, the primary among them
+    available: Sequence[str] = ()  # nodes that are not members and could be, the best first
+    unfit: Collection[str] = ()  # nodes that are not handed the lead
+    slow: Collection[str] = ()  # nor are these, and no write waits for one of them if others will do
+    unmerged: Collection[str] = ()  # holders that may have writes which the members lack
+    late: Collection[str] = ()  # members that may soon be silent
+
+
+def needed(shard: Shard, min_disks: int, unmerged: Collection[str] = ()) -> list[str]:
+    """The nodes that are taken on even if there are enough disks for a write.
+
+    Where two disks are enough for that, a replica that is on its way to another node is still the third copy.
     """
-    caught_up = [node for node in shard.joining if node in reconciled and node not in silent]
-    joining = [node for node in shard.joining if node not in reconciled and node not in silent]
-    suspect = [node for node in shard.suspect if node not in reconciled]
-    trusted = [node for node in (*shard.in_sync, *caught_up) if node not in suspect]
+    is_short = min_disks < REPLICAS and len(shard.trusted) < len(shard.wanted)
+    donors = shard.holders if is_short else ()
+    return list(dict.fromkeys([*shard.wanted, *merged_from(shard, min_disks), *unmerged, *donors]))
+
+
+def steer(number: int, shard: Shard, me: str, min_disks: int, look: Look) -> Configure | None:
+    """The members that `me` wants as the primary, or None for no change."""
+    silent, keeps = look.silent, needed(shard, min_disks, look.unmerged)
+    # Writes go on without a learner until the log says that it is one no more. Only then can it have them all.
+    whole = [node for node in look.caught_up if node not in (*silent, *shard.learners)]
+    joining = [node for node in shard.joining if node not in (*whole, *silent)]
+    suspect = [node for node in shard.suspect if node not in look.caught_up]
+    trusted = [node for node in shard.members if node in (*shard.in_sync, *whole) and node not in suspect]
 
     # Writes wait rather than rest on one whole copy, whose loss would leave no replica that may lead.
-    for node in silent:
-        if node in trusted and len(trusted) > min(2, min_disks):
-            trusted.remove(node)
-        elif node in suspect and trusted:
-            suspect.remove(node)
+    # And a primary that no backup answers in time may itself be the cause.
+    can_spare = sum(node not in (*silent, *look.late) for node in trusted) >= min(2, min_disks)
+    trusted = [node for node in trusted if not (can_spare and node in silent)]
+    suspect = [node for node in suspect if not (trusted and node in silent)]
 
-    joining += [node for node in available if node in (*shard.wanted, *merged_from(shard, min_disks), *unmerged)]
-    for node in available:
-        answering = sum(member not in silent for member in (*trusted, *suspect, *joining))
-        if answering < min_disks and node not in joining:
-            joining.append(node)
+    def has_disks(but: Collection[str]) -> bool:
+        return sum(node not in (*silent, *but) for node in (*trusted, *suspect, *joining)) >= min_disks
 
-    primary, first = me, shard.wanted[0]
-    if all(node in trusted and node in reconciled and node not in silent for node in shard.wanted):
-        if len(shard.wanted) >= min_disks and not any(node in unmerged for node in (*trusted, *suspect, *joining)):
-            trusted, suspect, joining = list(shard.wanted), [], []
-            primary = min(shard.wanted, key=lambda node: (node in unfit, node not in (first, me)))
-    elif first in shard.trusted and first in reconciled and first not in silent and first not in unfit:
+    joining += [node for node in look.available if node in keeps]
+    for passed_over in look.slow, ():  # a slow spare is better than none
+        for node in look.available:
+            if not has_disks(passed_over) and node not in (*joining, *passed_over):
+                joining.append(node)
+
+    learners: list[str] = []
+    for node in (each for each in (*joining, *suspect, *trusted) if each in look.slow and each != me):
+        if has_disks(out := [*learners, node]) and sum(other not in (*silent, *out) for other in trusted) >= 2:
+            is_idle_spare = node in joining and node not in (*keeps, *shard.learners)
+            trusted, suspect, joining = (list(without(tuple(some), node)) for some in (trusted, suspect, joining))
+            learners += [] if is_idle_spare else [node]
+
+    primary, first, shunned = me, shard.wanted[0], (*look.unfit, *look.slow)
+    if all(node in trusted and node in whole for node in shard.wanted):
+        others = (*trusted, *suspect, *joining, *learners)
+        if len(shard.wanted) >= min_disks and not any(node in look.unmerged for node in others):
+            trusted, suspect, joining, learners = list(shard.wanted), [], [], []
+            primary = min(shard.wanted, key=lambda node: (node in shunned, node not in (first, me)))
+    elif first in shard.trusted and first in whole and first not in shunned:
         primary = first
 
-    in_sync = (*trusted, *suspect)
-    unchanged = (shard.primary, set(shard.in_sync), set(shard.joining), set(shard.suspect))
-    if (primary, set(in_sync), set(joining), set(suspect)) == unchanged:
+    in_sync, joining = (*trusted, *suspect), joining + learners
+    before = map(set, (shard.in_sync, shard.joining, shard.suspect, shard.learners))
+    if primary == shard.primary and [*before] == [set(in_sync), set(joining), set(suspect), set(learners)]:
         return None
-    return Configure(number, shard.epoch, primary, in_sync, tuple(joining), tuple(suspect))
+    return Configure(number, shard.epoch, primary, in_sync, tuple(joining), tuple(suspect), tuple(learners))
 
 
-def heirs(shard: Shard) -> list[str]:
-    """Who may take over from a silent primary, in the order in which they try."""
-    able = shard.trusted or shard.in_sync
-    return sorted((node for node in able if node != shard.primary), key=lambda node: node not in shard.wanted)
+def heirs(shard: Shard, shunned: Collection[str] = ()) -> list[str]:
+    """Who may take over from the primary, in the order in which they try."""
+    able = without(shard.trusted or shard.in_sync, shard.primary)
+    return sorted(able, key=lambda node: (node in shunned, node not in shard.wanted))

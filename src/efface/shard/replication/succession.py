@@ -3,18 +3,19 @@
 import asyncio
 
 from efface.base.probation import Probation
-from efface.base.tasks import attempt, to_tick_s
+from efface.base.tasks import attempt, now_s, to_tick_s
 from efface.cluster.control.model import Shard
 from efface.cluster.control.state import ClusterState
 from efface.shard import calls
 from efface.shard.replica import Replica
 from efface.shard.replication import recruiting
-from efface.shard.replication.follower import SILENT_S, TICK_S
-from efface.shard.replication.lookout import Lookout
-from efface.shard.replication.steering import heirs, steer
+from efface.shard.replication.follower import HEARTBEAT_S, SILENT_S, TICK_S
+from efface.shard.replication.lookout import FRESH_S, Lookout
+from efface.shard.replication.steering import Look, heirs, steer
 
 HEIR_DELAY_S = 0.75
 SLOW_LOOKS = 2
+OVERDUE_S = HEARTBEAT_S + 0.05
 
 
 class IsFollowed(calls.ToShard[bool]):
@@ -24,9 +25,23 @@ class IsFollowed(calls.ToShard[bool]):
 async def stand_by(replica: Replica, lookout: Lookout) -> None:
     """Until the shard's members change, or the replica closes."""
     async with asyncio.TaskGroup() as group:
-        looking = group.create_task(_relieve_if_slow(replica))
+        looking = group.create_task(_relieve_if_slow(replica)), group.create_task(_relieve_if_down(replica, lookout))
         await _relieve_if_silent(replica)
-        looking.cancel()
+        for task in looking:
+            task.cancel()
+
+
+async def _relieve_if_down(replica: Replica, lookout: Lookout) -> None:
+    """Only the first heir looks. The others are its witnesses, and take over from a silent primary in any case."""
+    shard = replica.shard
+    if replica.env.node in heirs(shard)[:1]:
+        await asyncio.sleep(OVERDUE_S)
+        while True:
+            heard, is_overdue = replica.heard, now_s() >= replica.heard_s + OVERDUE_S
+            is_down = is_overdue and await lookout.is_down(shard.primary, replica.number, shard.writers)
+            if is_down and replica.heard == heard:
+                await _take_over(replica, shard, is_silent=True)
+            await asyncio.sleep(FRESH_S if is_overdue else replica.heard_s + OVERDUE_S - now_s() + 0.001)
 
 
 async def _relieve_if_slow(replica: Replica) -> None:
@@ -59,25 +74,25 @@ async def _is_followed(replica: Replica, timeout_s: float) -> bool | None:
 
 async def _take_over(replica: Replica, shard: Shard, is_silent: bool) -> None:
     me, silent = replica.env.node, [shard.primary] * is_silent
-    claim = steer(replica.number, shard, me, replica.state.min_disks, silent, [], [])
+    claim = steer(replica.number, shard, me, replica.state.min_disks, Look(silent, slow=replica.env.notices.slow))
     replica.env.metrics["efface_failovers_total"] += 1
     await attempt(replica.follower.propose(*filter(None, [claim])))
 
 
 async def _relieve_if_silent(replica: Replica) -> None:
-    """Or if it is unfit. Ticks are counted, so that our own pause does not blame it.
+    """Or if it is unfit or slow. Ticks are counted, so that our own pause does not blame it.
 
     An heir that hears nothing may itself be the one that cannot be dialled. So it first asks the primary, and leaves
     one that others follow the time to drop it.
     """
     shard = replica.shard
-    delay_s = HEIR_DELAY_S * heirs(shard).index(replica.env.node)
     heard, silent_s, unfit_s = replica.heard, 0.0, 0.0
     followed: asyncio.Future[bool | None] | None = None
     while True:
         await replica.changed.wait(to_tick_s(TICK_S))
         if not replica.open or replica.shard is not shard:
             return
+        delay_s = HEIR_DELAY_S * heirs(shard, replica.env.notices.slow).index(replica.env.node)
         heard, silent_s = replica.heard, (silent_s + TICK_S if replica.heard == heard else 0.0)
         unfit_s = unfit_s + TICK_S if _should_relieve(replica) else 0.0
         if not silent_s:
@@ -92,7 +107,7 @@ async def _relieve_if_silent(replica: Replica) -> None:
 
 def _should_relieve(replica: Replica) -> bool:
     """A primary that half works is still better than replicas that could not take a write without it."""
-    unfit, shard = replica.env.notices.unfit, replica.shard
+    unfit, shard = (*replica.env.notices.unfit, *replica.env.notices.slow), replica.shard
     if shard.primary not in unfit or replica.env.node in unfit:
         return False
     return sum(node not in unfit for node in shard.trusted) >= 2

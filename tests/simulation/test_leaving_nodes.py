@@ -1,14 +1,12 @@
-"""A disk has no room for a replica that it should take."""
+"""A node that hands its replicas over keeps them until they have been copied."""
 
 import asyncio
 
-from tests.known_bugs.marks import known_bug
 from tests.set_up import need
 from tests.simulation.scripted import simulated
 from tests.simulation.test_full_disks import leave_room, store_a_megabyte
 
 
-@known_bug("leaving_node_deletes_before_the_copy")
 @simulated(nodes=4)
 async def test_a_leaving_node_that_restarts_keeps_its_replica_until_that_is_copied(shop):
     await store_a_megabyte(shop)
