@@ -103,7 +103,29 @@ range, so after a spread an id could even get a version that it had had. The not
 Keeping markers for ever would have needed no rule, but a marker holds an id and its people. Logging each forgotten key would
 have worked across losses too, at 16 bytes on every node for each deletion, for ever.
 
-The rules do not reach across a loss, such as a `give-up`, because a record that is absent afterwards may have been lost and must
-then come back. For the same reason, a cluster that has ever had a loss or a restore keeps an old folder's remote record. If its
-id was used again, the former person's erasure then still takes the new summaries, which errs on the side of erasing.
-`tests/known_bugs/test_folders_after_losses.py` has both cases.
+## Deletions and losses
+
+Those rules did not reach across a loss, such as a `give-up`, because a record that is absent afterwards may have been lost and must
+then come back. So a folder from before a `give-up` brought back deleted records. And a cluster that had ever had a loss or a restore kept an old
+folder's remote record, so that the erasure of a reused id's former person took the new person's summaries.
+
+A record that only a folder from before the loss has can have had four fates. It was forgotten before the loss, or after it, or it was lost, or it was
+lost, sent again by its client, deleted and forgotten. Only the third must come back.
+
+| Option | Verdict |
+| --- | --- |
+| Note the highest record number of each term that survived the loss | Not built. A snapshot is not one instant, and a move or a rewrite renumbers a record, so it could drop acknowledged writes |
+| Keep a blank marker for ever for each record that is older than the last loss | Not built. It is bounded, but misses the fourth fate, which is the usual one once clients have sent their writes again |
+| Log every forgotten key in every cluster | Exact and the least code, but no cluster's disks would ever level off |
+| **Log forgotten keys only once the cluster has had a loss, and keep a watermark for the time before** | Chosen |
+
+The watermark is only written while nothing has been lost. A whole copy that has it therefore descends from a state which had every older record.
+Its key names the tenant's ranges at that time, since a record can arrive from another shard with a low version. Folders from before a restore are
+refused, so a restore ends the logging, except for the remote records that it loaded: those may stand for records that the snapshot lacked.
+
+The wrong guess was that a restore is one loss. Each shard then logs a `Salvage` as it merges its loaded replicas, and the first version took those for
+later losses, and would have logged for ever after any restore.
+
+The cost is about 25 bytes of log on every node for each record that is forgotten after a loss, and twice that if it had a remote record. The restore replays the log once more.
+One case cannot be decided: a record that was forgotten before a loss which left no whole copy or snapshot of its shard. Nothing then tells it
+from a lost record, so it comes back. `tests/simulation/test_folders_after_losses.py` has the four fates.

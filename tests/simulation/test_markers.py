@@ -63,7 +63,7 @@ async def test_the_disks_keep_nothing_of_forgotten_records(shop):
     def left() -> int:
         return max(len(inspection.items_on(machine, 0, tenant)) for machine in shop.world.machines.values())
 
-    assert await within(200, lambda: left() == 1, 5)  # the watermark
+    assert await within(200, lambda: left() == 2, 5)  # the watermarks
     await shop.certificate(await shop.erase("somebody"))
     counted = [env.metrics for machine in shop.world.machines.values() for env in machine.envs.values()]
     assert sum(metrics["efface_markers_forgotten_total"] for metrics in counted) == len(names)

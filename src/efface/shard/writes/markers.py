@@ -5,6 +5,9 @@
 Afterwards the id is free for other people, so nothing may be left that ties it to those whom it had: no artifact, no
 remote record, no logged subject, and no snapshot or absent replica with an earlier version. Each step can be repeated.
 A write of the record voids its stamp, and so does any loss.
+
+A restore from old data folders must not bring these records back (snapshots/folders/lives.py). Two watermarks tell it
+enough until the cluster has a loss. From then on an absent record may also be a lost one, so each key is logged.
 """
 
 from collections.abc import Callable
@@ -15,7 +18,8 @@ from msgspec.structs import replace
 from efface.base.duties import keep_up
 from efface.base.items import Body, Head, Item, Kind, RecordDetail, encode_detail
 from efface.base.tasks import attempt, every, paced, paced_by
-from efface.engine.catalog import FORGOTTEN_KEY, Marker
+from efface.cluster.control import commands as c
+from efface.engine.catalog import FORGOTTEN_KEY, TERM_SHIFT, Marker, unlogged_key
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
 from efface.shard import calls
 from efface.shard.jobs import changes
@@ -63,6 +67,7 @@ class _Forgetting:
 
     def __init__(self, primary: Primary, slice_: Slice) -> None:
         self._primary, self._state, self._slice, self._catalog = primary, primary.state, slice_, slice_.catalog
+        self._tenant = slice_.tenant
 
     async def run(self) -> None:
         async for keys in paced(list(self._catalog.markers), KEYS_A_CALL):
@@ -124,14 +129,19 @@ class _Forgetting:
         await primary.committed()
 
     async def _forget(self, heads: list[Head]) -> None:
+        if self._state.losses.any_since_restore:  # a later loss voids their stamps
+            await _log(self._primary, c.LogForgotten(self._tenant, {head.key: head.version for head in heads}))
         async for some in paced_by(heads, STEP_BYTES, _weight_of):
             if unchanged := [head for head in self._unchanged(some) if self._is_due(self._catalog.markers[head.key])]:
                 self._drop(unchanged)
         await self._primary.committed()
 
     def _drop(self, heads: list[Head]) -> None:
-        """The watermark goes first, so that no version is given out again."""
-        raise_mark(self._primary, self._slice, FORGOTTEN_KEY, max(head.version for head in heads))
+        """The watermarks go first, so that no version is given out again."""
+        highest, tenant = max(head.version for head in heads), self._state.tenants[self._tenant]
+        raise_mark(self._primary, self._slice, FORGOTTEN_KEY, highest)
+        if not self._state.losses.any_since_restore:
+            raise_mark(self._primary, self._slice, unlogged_key(tenant.flipped_at), highest)
         changes.store(self._primary, self._slice, [_blank(head, self._catalog.markers[head.key]) for head in heads])
         self._primary.drop(self._slice, [head.key for head in heads])
         self._primary.env.metrics["efface_markers_forgotten_total"] += len(heads)
@@ -147,18 +157,41 @@ def _blank(head: Head, marker: Marker) -> Item:
     return Item(replace(head, subjects=b""), Body("", "chunk", [], encode_detail(detail)))
 
 
+async def _log(primary: Primary, command: c.LogForgotten) -> None:
+    await primary.follower.bundled(await primary.follower.propose(command))
+    await primary.writable()
+
+
 async def release_sources(primary: Primary, call: ReleaseSources) -> list[bytes]:
     await primary.writable()
-    released: list[bytes] = []
+    state, slice_ = primary.state, primary.slice(call.tenant)
+    unused, released = list[bytes](), list[bytes]()
     async for keys in paced(call.versions if _has_no_absent_copy(primary) else (), STEP_ITEMS):
+        unused += _unused(slice_, keys, call.versions)
+    if doubtful := {
+        head.key: call.versions[head.key]
+        for head in _remote_records(slice_, unused)
+        if state.losses.any_since_restore or state.losses.is_before_restore(head.number >> TERM_SHIFT)
+    }:
+        await _log(primary, c.LogForgotten(call.tenant, doubtful, only_remote=True))
+    async for keys in paced(unused if _has_no_absent_copy(primary) else (), STEP_ITEMS):
         slice_ = primary.slice(call.tenant)
-        released += (free := [key for key in keys if _is_unused(slice_, key, call.versions[key])])
-        remote = [key for key in free if (head := slice_.catalog.heads.get(key)) and head.kind is Kind.REMOTE_RECORD]
-        if remote:  # a crash may undo the drop, and must then bring back no subject
+        released += (free := _unused(slice_, keys, call.versions))
+        # A crash may undo the drop, and must then bring back no subject.
+        if remote := [head.key for head in _remote_records(slice_, free)]:
             changes.store(primary, slice_, [Item(Head(key, Kind.REMOTE_RECORD), None) for key in remote])
             primary.drop(slice_, remote)
     await primary.committed()
     return released
+
+
+def _remote_records(slice_: Slice, keys: list[bytes]) -> list[Head]:
+    heads = slice_.catalog.heads
+    return [head for head in map(heads.get, keys if heads.sources else ()) if head and head.kind is Kind.REMOTE_RECORD]
+
+
+def _unused(slice_: Slice, keys: list[bytes], versions: dict[bytes, int]) -> list[bytes]:
+    return [key for key in keys if _is_unused(slice_, key, versions[key])]
 
 
 def _is_unused(slice_: Slice, key: bytes, version: int) -> bool:

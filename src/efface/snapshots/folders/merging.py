@@ -15,7 +15,7 @@ from efface.base.items import Head, Item, Kind, record_detail
 from efface.cluster.control.model import Tenant
 from efface.engine.catalog import TERM_SHIFT
 from efface.engine.lineage.sources import retaining
-from efface.snapshots.folders.lives import Absences, is_former_life
+from efface.snapshots.folders.lives import Lives
 from efface.snapshots.folders.sources import Source
 
 
@@ -36,30 +36,30 @@ class Choice(NamedTuple):
     def with_head(self, head: Head) -> "Choice":
         return self._replace(outline=Item(head, self.outline.body))
 
-    def came_before(self, other: "Choice") -> bool:
-        """Whether it was deleted and forgotten before the other got its id."""
-        return not self.is_cut and is_former_life(self.head, self.source, other.head, other.source)
-
 
 Choices = dict[bytes, Choice]
 
 
-async def merge(tenant: Tenant, sources: Sequence[Source], fresh: Iterator[int]) -> dict[int, Choices]:
+async def merge(tenant: Tenant, sources: Sequence[Source], lives: Lives, fresh: Iterator[int]) -> dict[int, Choices]:
     """By shard. `fresh` gives the seqnos, and so the numbers, of records that change their shard."""
+
+    def came_before(one: Choice, other: Choice) -> bool:
+        """Whether it was deleted and forgotten before the other got its id."""
+        return not one.is_cut and lives.is_former_life(one.head, one.source, other.head, other.source)
+
     histories = defaultdict[tuple[int, int | None], _History](_History)
-    absences = Absences()
     for source in sorted(sources, key=lambda source: -source.term):
         if source.shard in tenant.shards:
-            absences.note(source, await histories[source.shard, source.lost_at].read(source))
+            lives.note(source, await histories[source.shard, source.lost_at].read(source))
     chosen, newest = {shard: Choices() for shard in tenant.shards}, Choices()
     first = chosen[tenant.shards[0]] if tenant.shards else Choices()
     for (shard, _), history in histories.items():
-        history.leave_out(lambda found: absences.has_ended(found.head, found.source))
+        history.leave_out(lambda found: lives.has_ended(found.head, found.source))
         for found in history.items.values():
             _offer(chosen[shard], found)
     for (shard, lost_at), history in histories.items():
         for key, found in history.records.items():
-            if key in first and found.came_before(first[key]):
+            if key in first and came_before(found, first[key]):
                 if chosen[shard].get(key) is found:
                     del chosen[shard][key]
                 continue
@@ -73,7 +73,7 @@ async def merge(tenant: Tenant, sources: Sequence[Source], fresh: Iterator[int])
             number = next(fresh)
             record = record.with_head(replace(record.head, seqno=number, number=number))
         chosen[owner][key] = record
-        if owner != tenant.shards[0] and (remote := first.pop(key, None)) and not remote.came_before(record):
+        if owner != tenant.shards[0] and (remote := first.pop(key, None)) and not came_before(remote, record):
             first[key] = _following(remote, record.head)
     return chosen
 
