@@ -15,6 +15,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Subjects and erased ids after a restore](restored-lineage.md)
 - [A write that adds a person is made whole or not at all](whole-writes.md)
 - [Revisions, patches and deletions](following-a-source.md)
+- [Redaction](redaction.md)
 - [Tokens and the audit trail](audit-trail.md)
 - [Who a node is, and who signs](identity.md)
 
