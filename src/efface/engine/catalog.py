@@ -13,7 +13,9 @@ from msgspec.structs import replace
 
 from efface.base.digests import meta_digest
 from efface.base.items import SET_ASIDE, Head, Item, Kind, artifact_detail, record_detail
+from efface.base.row_keys import packed_birth
 from efface.cluster.control.model import Move
+from efface.engine.births import Births
 from efface.engine.heads import Heads, Rows, keys_in
 from efface.engine.lineage.edges import Edges
 from efface.engine.lineage.encoding import Numbers
@@ -105,6 +107,7 @@ class Catalog:
         self.pending: dict[bytes, None] = {}  # living records that hold the first half of a write
         self.staged: dict[bytes, Held] = {}  # redacted versions that nothing sees until the log names their keys
         self.markers: dict[bytes, Marker] = {}  # deleted records and remote records that no erasure has reached
+        self.births: Births | None = None  # until a record has one
         self.last_numbers: dict[int, int] = {}  # by term
         self.last_number = 0
         self.encoded_sources_bytes = 0
@@ -224,6 +227,7 @@ class Catalog:
             or self.pending
             or self.staged
             or self.markers
+            or self.births
         ):
             self._forget_work(key)
         if head.kind is Kind.ARTIFACT:
@@ -275,6 +279,15 @@ class Catalog:
         self.pending.pop(key, None)
         self.staged.pop(key, None)
         self.markers.pop(key, None)
+        if self.births:
+            self.births.discard(key)
+
+    def note_birth(self, key: bytes, position: int) -> None:
+        self.births = self.births or Births()
+        self.births.set(key, position)
+
+    def birth_of(self, key: bytes) -> bytes:
+        return self.births.of(key) if self.births else packed_birth(0)
 
     def _enter_artifact(self, item: Item) -> bytes:
         head, size = item.head, len(item.head.sources)

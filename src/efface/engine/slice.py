@@ -443,6 +443,8 @@ class Slice:
     def _note_detail(self, key: bytes, detail: RecordDetail) -> None:
         if detail.suggest:
             self.phrases.add(key, detail.suggest)
+        if detail.birth:
+            self.catalog.note_birth(key, detail.birth)
         if detail.pending:
             self.catalog.pending[key] = None
         if detail.unreported:

@@ -4,13 +4,18 @@ import asyncio
 from collections.abc import AsyncGenerator, Iterator
 from contextlib import aclosing, suppress
 
+import numpy as np
+
 from efface.base.errors import Unavailable
-from efface.base.items import Body, Item, record_detail
+from efface.base.items import Body, Item, Kind, record_detail
+from efface.engine.births import ROW_KEY
+from efface.engine.heads import DELETED, Mask
 from efface.engine.opened import Opened
 from efface.engine.phrases import Phrases
 from efface.engine.slice import STEP_ITEMS, Slice
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.parcels import Parcel as Parcel
+from efface.engine.table_rows import NOT_ALIVE
 from efface.engine.traces import near_tag
 
 BATCH_BYTES = 1 << 20
@@ -69,6 +74,15 @@ class View(PeerView):
 
     def get(self, key: bytes) -> Item | None:
         return self._slice.stored(key) if self.catalog.readable(key) else None
+
+    def allows(self, row_keys: bytes) -> Mask:
+        """For each of these concatenated keys of outside rows, whether it is that of a living record."""
+        keys, heads, births = np.frombuffer(row_keys, ROW_KEY), self.catalog.heads, self.catalog.births
+        rows = heads.find(item_keys := keys["key"].copy())
+        is_record = heads.column("kind", rows) == int(Kind.RECORD)
+        is_living = heads.column("flags", rows) & (NOT_ALIVE | DELETED) == 0
+        allowed: Mask = is_record & is_living & (keys["birth"] == (births.of_all(item_keys) if births else 0))
+        return allowed
 
     def current_keys(self, digests: list[bytes]) -> list[bytes]:
         return self.context.door.current_keys(self.tenant, digests)

@@ -4,6 +4,7 @@ import asyncio
 import inspect
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import nullcontext, suppress
+from functools import partial
 from typing import Any, NoReturn, TypeVar
 
 from efface.base.digests import unpack
@@ -24,7 +25,7 @@ from efface.engine.storage.cipher import Cipher
 from efface.engine.view import View
 from efface.gate.gate import carried
 from efface.gate.witness import Announcer
-from efface.shard import calls, previews, reads, refilling, scanning
+from efface.shard import calls, key_checks, previews, reads, refilling, scanning
 from efface.shard.hiding import Hiding
 from efface.shard.intake import Intake
 from efface.shard.regaining import regain_subjects
@@ -101,6 +102,11 @@ class Store:
         self.as_primary(calls.WriteArtifacts, once_bundled(artifacts.write_artifacts))
         self.as_primary(calls.SettleLinks, linking.settle_links)
         self.as_primary(deletions.NoteDeletions, deletions.note_deletions)
+        self.as_primary(key_checks.FindErased, key_checks.find_erased)
+        allow_keys = self.as_reader(key_checks.AllowKeys, key_checks.allow_keys, key_checks.allow_none)
+        self.env.detours.handle(
+            key_checks.AllowKeysOfTenants, partial(key_checks.allow_each, self.follower, allow_keys)
+        )
         self.as_reader(calls.GetRecord, reads.get_record, lambda _: None)
         self.as_reader(scanning.ScanRange, scanning.scan_range, scanning.nothing_scanned)
         self.as_reader(scanning.CountRecords, scanning.count_records, lambda _: (0, 0))
@@ -246,7 +252,9 @@ class Store:
 
         self.env.detours.handle(kind, handle)
 
-    def as_reader(self, kind: type[Read], read: Callable[[View, Read], Any], empty: Callable[[Read], Any]) -> None:
+    def as_reader(
+        self, kind: type[Read], read: Callable[[View, Read], Any], empty: Callable[[Read], Any]
+    ) -> Callable[[Read], Any]:
         """A read that need not wait is answered at once, so the network sees its bytes before it takes the next."""
 
         def begin(call: Read) -> Any:
@@ -269,4 +277,5 @@ class Store:
             must_wait = self.state.position < call.position or self._hiding.has(call.shard, call.tenant)
             return later(call) if must_wait else finish(call, begin(call))
 
-        self.env.detours.handle(kind, later if inspect.iscoroutinefunction(read) else at_once)
+        self.env.detours.handle(kind, handle := later if inspect.iscoroutinefunction(read) else at_once)
+        return handle

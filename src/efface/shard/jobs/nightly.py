@@ -57,6 +57,8 @@ async def condense(primary: Primary, tenant: bytes, request: str = "", budget_s:
         return True
     slice_, known = primary.slice(tenant), primary.state.tenants[tenant]
     catalog, seen = slice_.catalog, 0
+    if not catalog.chunks and primary.state.outside.covers(tenant):  # it holds only lineage
+        return True
     async with slice_.condensing:
         lost_at = primary.state.losses.latest_at
         rechecks = mark_of(slice_, RECHECKED_KEY) < lost_at

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from efface.api.limits import SUBJECTS_IN_ALL
 from efface.base.digests import DIGEST_BYTES, PREFIX_BYTES, united, unpack
 from efface.base.items import Head, Item, record_detail
+from efface.base.row_keys import key_text, packed_birth
 from efface.cluster.control.links import Links
 from efface.engine.catalog import SUMMARISED, WATERMARK_KEY
 from efface.engine.coverage import covers
@@ -73,6 +74,7 @@ class Plan:
         self._accepted: dict[bytes, list[Item]] = {}  # the same of those that change a stored record
         self._narrowed: dict[bytes, tuple[Item, Item]] = {}  # stored records, whole and with the subjects in play
         self._relisted: dict[bytes, None] = {}
+        self._registered: list[Head] = []  # records that had all of a registration's subjects
         self._staged = {key[:PREFIX_BYTES]: key for key in catalog.staged}  # by earlier redactions
         self._summarised = 0  # how many of this plan's redactions are of records that the nightly job has taken
         self._dropped: dict[bytes, bytes] = {}  # by new key: the digest of its id, and the subjects that it drops
@@ -96,6 +98,13 @@ class Plan:
         """For each draft, the item key that its record has in the end."""
         return [self.rekeyed.get(key, key) for key in self._keys] if self.rekeyed else self._keys
 
+    def row_keys(self) -> list[str]:
+        """For each draft, what the rows of outside stores carry. It must be asked for before the plan is stored."""
+        catalog, new = self.slice.catalog, packed_birth(self._reviser.birth)
+        if not self._reviser.birth:
+            return [key_text(key, new) for key in self.keys]
+        return [key_text(key, catalog.birth_of(key) if key in catalog.heads else new) for key in self.keys]
+
     def items(self) -> list[Item]:
         """What is to be stored now."""
         halves = {
@@ -113,7 +122,8 @@ class Plan:
     def shared(self) -> list[bytes]:
         """The stored records with several subjects, of which an earlier write may have added one just now."""
         taken = (key for key, outcome in zip(self._keys, self.outcomes, strict=True) if is_taken(outcome))
-        return [k for k in taken if k in self._narrowed and len(self._narrowed[k][0].head.subjects) > DIGEST_BYTES]
+        heads = [self._narrowed[key][0].head for key in taken if key in self._narrowed] + self._registered
+        return [head.key for head in heads if len(head.subjects) > DIGEST_BYTES]
 
     @property
     def deletions(self) -> list[bytes]:
@@ -159,12 +169,15 @@ class Plan:
             return "merged" if terms.merge and is_covered else "erased", None
         if self._stuck and (head.key in self._stuck or self._staged.get(head.key[:PREFIX_BYTES]) in self._stuck):
             return "unavailable", None
+        revision, last = body_of(sent.item).revision, self.redacted.get(head.key)
+        is_redacted = last is not None and (revision is None or revision < last.revision)
+        if terms.register:
+            return self._register(sent, known, is_redacted, bool(is_covered))
         old = self.changed.get(head.key) or (self._stored(head.key) if known else None)
         draft, is_living = completed(old, sent) if old else sent.item, old and not old.head.deleted
         if old and self._fence.refuses(known) and not self._undoes_nothing(old, draft, terms.mark):
             return self._fence.refusal(self._id_digest(head.key), writes_of(old), terms.mark)
-        revision, last = body_of(sent.item).revision, self.redacted.get(head.key)
-        if last and (revision is None or revision < last.revision):
+        if is_redacted:
             return "stale", old.head.version if old else None
         if is_covered:
             return "merged" if terms.merge else "has_erased_subject" if is_living else "erased", None
@@ -183,6 +196,24 @@ class Plan:
         if old and terms.patch and outgrows_meta(old, sent.item, draft):
             return "too_large", None
         return self._accept(old, draft, sent)
+
+    def _register(self, sent: Draft, known: Head | None, is_redacted: bool, is_covered: bool) -> calls.Outcome:
+        """It can undo no write, so the fence lets it pass. One that adds no subject reads and stores nothing."""
+        head = sent.item.head
+        known = changed.head if (changed := self.changed.get(head.key)) else known
+        if is_redacted:
+            return "stale", known.version if known else None
+        if is_covered:
+            return "has_erased_subject" if known and not known.deleted else "erased", None
+        if not known:
+            return self._accept(None, Item(head, replace(body_of(sent.item), revision=None)), sent)
+        if known.deleted:
+            return "unknown", None
+        if head.subjects == known.subjects or united(known.subjects, head.subjects) == known.subjects:
+            self._registered.append(known)
+            return "stored", known.version
+        old = changed or self._stored(head.key)
+        return self._accept(old, only_subjects(old, sent.item), sent)
 
     def _id_digest(self, key: bytes) -> bytes:
         return self.redacted[key].record if key in self.redacted else key
@@ -232,9 +263,9 @@ class Plan:
     def _relists(self, old: Item | None, listed: bytes, subjects: bytes, sent: Draft) -> bool:
         """Whether the log needs the record's `subjects`, since a write with another list may be sent again alone.
 
-        A deletion or a patch cannot make a record with content, so it counts only if it adds a subject.
+        A deletion, patch or registration cannot make a record with content, so it counts only if it adds a subject.
         """
-        if sent.terms.patch or sent.item.head.deleted:
+        if sent.terms.patch or sent.terms.register or sent.item.head.deleted:
             return old is not None and not set(unpack(listed)).issubset(unpack(old.head.subjects))
         is_narrowed = old is not None and self._unlisted_bytes(old.head.key) > 0
         return is_narrowed or _differ(listed, subjects, old.head.subjects if old else listed)

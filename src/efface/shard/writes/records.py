@@ -14,7 +14,7 @@ from enum import Enum, auto
 
 from msgspec.structs import replace
 
-from efface.base.errors import Overloaded
+from efface.base.errors import Overloaded, Unavailable
 from efface.base.items import Head, Item, Kind
 from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
@@ -100,6 +100,7 @@ class _Write:
         self._outcomes: list[calls.Outcome | None] = []
         self._linked: dict[int, calls.Outcome | None] = {}  # by place: as planned when its record was linked
         self._deletions: list[bytes] = []
+        self._row_keys: list[str] | None = [] if self._state.outside.covers(call.tenant) else None
         self._framed = {
             frame.key: (frame, draft) for frame, draft in zip(call.frames, call.drafts, strict=True) if frame
         }
@@ -175,6 +176,8 @@ class _Write:
             await (self._finish(plan.unfinished) if plan.unfinished else self._link_keys(plan.unlinked_keys))
 
     def _put(self, plan: Plan) -> None:
+        if self._row_keys is not None:
+            self._row_keys += plan.row_keys()
         items, framed = plan.items(), self._framed
         frames = (refitted(*framed[item.head.key], item) for item in items if item.head.key in framed)
         self._fitted = {frame.key: frame for frame in frames if frame}
@@ -240,7 +243,16 @@ class _Write:
                 if is_taken(outcome) and keys[at] in doubted:
                     outcomes[at] = "unavailable", None
         redactions = await self._acknowledge_redactions() if self._redactions else []
-        return replace(self._fence.reply(outcomes), redactions=redactions)
+        if self._row_keys:
+            await self._await_births()
+        return replace(self._fence.reply(outcomes), redactions=redactions, row_keys=self._row_keys or [])
+
+    async def _await_births(self) -> None:
+        """A restored log that lacked the custodian or the last loss could give the same keys to other records."""
+        try:
+            await self._primary.follower.bundled(self._state.outside.keys_since(self._tenant))
+        except Unavailable:
+            self._outcomes[:] = [("unavailable", None) if is_taken(each) else each for each in self._outcomes]
 
     async def _acknowledge_redactions(self) -> list[bytes]:
         decided = {at: redact for at, redact in self._redactions.items() if at < len(self._outcomes)}
