@@ -307,7 +307,7 @@ def test_bad_settings_name_their_cause(arguments, message):
 
 def test_both_clients_have_the_same_calls():
     def calls(client):
-        return {name for name in vars(client) if not name.startswith("_")}
+        return {name for name in dir(client) if not name.startswith("_")}
 
     assert calls(Client) == calls(AsyncClient)
 

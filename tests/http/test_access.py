@@ -27,16 +27,17 @@ FOLLOWING = {
     "remains",
 }
 LOOKUPS = {"look_up_record", "look_up_artifact", "look_up_phrases"}
+CUSTODIANS = {"list_custodians", "get_custodian"}
 ALLOWED = {
-    "read": ANYONE | {"get_tenant", "get_record", "get_artifact", "search", "suggest", "scan"} | LOOKUPS,
+    "read": ANYONE | {"get_tenant", "get_record", "get_artifact", "search", "suggest", "scan", "gate"} | LOOKUPS,
     "write": ANYONE | {"get_tenant", "put_tenant", "write_records", "write_artifacts", "condense", "reembed"},
     "erase": ANYONE | FOLLOWING | {"near", "erase"},
     "worker": ANYONE | {"lease_jobs", "complete_jobs", "extend_leases", "fail_jobs", "backlogs"},
-    "audit": ANYONE | FOLLOWING | {"events", "audit", "proof_head", "proof_consistency", "backlogs"},
+    "audit": ANYONE | FOLLOWING | {"events", "audit", "proof_head", "proof_consistency", "backlogs"} | CUSTODIANS,
     "metrics": OPEN | {"metrics"},
     "admin": {route.name for route in ROUTES},
 }
-CLUSTER_PATHS = ("/v1/settings", "/v1/snapshots", "/v1/operations", "/v1/cluster", "/metrics")
+CLUSTER_PATHS = ("/v1/settings", "/v1/snapshots", "/v1/operations", "/v1/cluster", "/v1/custodians", "/metrics")
 BODIES = {
     "write_records": {"records": []},
     "write_artifacts": {"artifacts": []},
@@ -45,6 +46,9 @@ BODIES = {
     "extend_leases": {"tokens": []},
     "fail_jobs": {"tokens": []},
     "search": {"text": "x"},
+    "gate": {"keys": []},
+    "put_custodian": {"tenants": None},
+    "custodian_receipts": {"results": []},
     "look_up_record": {"id": "x"},
     "look_up_artifact": {"id": "x"},
     "look_up_lineage": {"subject": "u"},
@@ -82,6 +86,19 @@ async def test_each_role_on_each_route(site, role):
     assert await reached(site, role, "own") == ALLOWED[role]
     assert await reached(site, "scoped", "own") == own
     assert await reached(site, "scoped", "Own") == own - {route.name for route in ROUTES if "{tenant}" in route.path}
+
+
+async def test_a_custodians_token_reaches_only_its_own_work_and_lineage(site):
+    site.service.grants |= {name.encode(): Grant(name, "custodian", None, name) for name in "xy"}
+    site.service.covers = lambda custodian, tenant: tenant == "own"
+    of_tenant = {"get_tenant", "write_records", "gate"}
+    assert await reached(site, "x", "other") == OPEN | {"get_custodian", "custodian_work", "custodian_receipts"}
+    assert await reached(site, "y", "own") == OPEN | of_tenant
+    for fields, status in ({"register": True}, 200), ({}, 403), ({"deleted": True}, 403):
+        body = {"records": [{"id": "a", "subjects": ["u"], "register": True}, {"id": "b", "subjects": ["u"]} | fields]}
+        assert (
+            await (await site.connect()).ask(request("POST", "/v1/tenants/own/records", body, "x"))
+        ).status == status
 
 
 @pytest.mark.parametrize(

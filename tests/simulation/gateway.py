@@ -75,7 +75,7 @@ class Gateway:
                 return _decoded(route, await streamed.ask(search))
         answered = asyncio.get_running_loop().create_future()
         url = route.path.format(tenant=quote(tenant, safe=""), id=quote(id, safe=""))
-        if route.query and request is not None:
+        if route.query and not route.body and request is not None:
             given = {name: value for name, value in msgspec.to_builtins(request).items() if value is not None}
             url += "?" + urlencode({name: str(v).lower() if isinstance(v, bool) else v for name, v in given.items()})
         body = msgspec.json.encode(request) if route.body and request is not None else b""

@@ -93,7 +93,7 @@ class Work(Reply):
     sweep: str | None
 
 
-class Receipt(Request):
+class Attestation(Request):
     """`remaining` is how many rows a fresh look still found. Only 0 confirms the task or the sweep."""
 
     token: Annotated[str, Meta(min_length=1, max_length=limits.CURSOR_BYTES)]
@@ -102,7 +102,7 @@ class Receipt(Request):
 
 
 class Receipts(Request):
-    results: Annotated[list[Receipt], Meta(max_length=limits.TASKS + 1)]
+    results: Annotated[list[Attestation], Meta(max_length=limits.TASKS + 1)]
 
 
 class ReceiptOutcome(Reply):

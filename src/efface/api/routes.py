@@ -8,7 +8,7 @@ from typing import Any, get_args
 
 from msgspec import Struct
 
-from efface.api import limits, recovery
+from efface.api import limits, outside, recovery
 from efface.api import schemas as s
 from efface.api.service import Grant, Service
 from efface.base.errors import Refused, Unavailable
@@ -46,7 +46,7 @@ class Route:
     name: str
     line: str  # the method and the path
     summary: str
-    roles: tuple[s.Role, ...] | None  # besides admin; None: no token is needed
+    roles: tuple[s.GrantedRole, ...] | None  # besides admin; None: no token is needed
     act: Callable[[Service, Call], Any]
     reply: Any
     body: type[s.Request | s.Settings] | None = None
@@ -74,6 +74,8 @@ class Route:
         object.__setattr__(self, "overwrites", self.overwrites or (self.cluster_wide and not self.reads_only))
         if self.looks_up:
             object.__setattr__(self, "act", partial(_look_up, self.name, self.act))
+        if "custodian" in (self.roles or ()):
+            object.__setattr__(self, "act", partial(_within_custody, self.act))
         if not self.fresh and self.roles is not None:
             object.__setattr__(self, "act", partial(_unless_revoked, self.act))
 
@@ -116,6 +118,16 @@ def _unless_revoked(act: Callable[[Service, Call], Any], service: Service, call:
         return await answer if inspect.isawaitable(answer := act(service, call)) else answer
 
     return act(service, call) if call.fresh else ask_first()
+
+
+def _within_custody(act: Callable[[Service, Call], Any], service: Service, call: Call) -> Any:
+    """A custodian's token reaches that custodian and its tenants, where it can change nothing but lineage."""
+    if custodian := call.grant.custodian:
+        if not (service.covers(custodian, call.tenant) if call.tenant else call.id == custodian):
+            raise _forbidden("this token reaches only its own custodian and that one's tenants")
+        if not all(record.register for record in getattr(call.request, "records", ())):
+            raise _forbidden("a custodian's token may write records only with `register`")
+    return act(service, call)
 
 
 def _unauthorized() -> Refused:
@@ -176,9 +188,9 @@ SECTIONS: dict[str, list[Route]] = {
         Route("put_tenant", "PUT /v1/tenants/{tenant}", "Create a tenant, or set its shards and vector size",
               ("write",), lambda v, c: v.put_tenant(c.grant, c.tenant, c.request), s.TenantInfo, s.TenantSettings),
         Route("get_tenant", "GET /v1/tenants/{tenant}", "A tenant's settings and the nodes that hold it",
-              ("read", "write"), lambda v, c: v.get_tenant(c.tenant), s.TenantInfo),
+              ("read", "write", "custodian"), lambda v, c: v.get_tenant(c.tenant), s.TenantInfo),
         Route("write_records", "POST /v1/tenants/{tenant}/records", "Store or replace records",
-              ("write",), lambda v, c: v.write_records(c.grant, c.tenant, c.request), s.WriteResults,
+              ("write", "custodian"), lambda v, c: v.write_records(c.grant, c.tenant, c.request), s.WriteResults,
               s.WriteRecords, body_bytes=_BATCH, overwrites=True),
         Route("get_record", "GET /v1/tenants/{tenant}/records/{id}", "A record; unknown and erased look alike",
               ("read",), lambda v, c: v.get_record(c.tenant, c.id, c.at), s.StoredRecord),
@@ -258,6 +270,27 @@ SECTIONS: dict[str, list[Route]] = {
               _OFFICERS, lambda v, c: v.report(c.grant, c.id, c.at), str, media=HTML),
         Route("remains", "GET /v1/erasures/{id}/remains", "Other records and artifacts that hold the person's address",
               _OFFICERS, lambda v, c: v.remains(c.grant, c.id, c.at), s.Remains),
+    ],
+    "Stores outside the cluster": [
+        Route("gate", "POST /v1/tenants/{tenant}/gate", "Which keys of outside rows may be shown",
+              ("read", "custodian"), lambda v, c: v.gate(c.tenant, c.request, c.at), outside.Verdicts, outside.RowKeys,
+              reads_only=True),
+        Route("list_custodians", "GET /v1/custodians", "The custodians of outside stores, and what each owes",
+              ("audit",), lambda v, c: v.list_custodians(), outside.Custodians, cluster_wide=True),
+        Route("put_custodian", "PUT /v1/custodians/{id}", "Add a custodian or set its tenants, and make it a token",
+              (), lambda v, c: v.put_custodian(c.grant, c.id, c.request), outside.IssuedCustodian, outside.Coverage,
+              query=outside.Abandon, cluster_wide=True),
+        Route("get_custodian", "GET /v1/custodians/{id}", "One custodian",
+              ("audit", "custodian"), lambda v, c: v.get_custodian(c.id), outside.Custodian, cluster_wide=True),
+        Route("retire_custodian", "DELETE /v1/custodians/{id}", "Retire a custodian whose rows are gone",
+              (), lambda v, c: v.retire_custodian(c.grant, c.id, c.request), s.Empty, query=outside.Abandon,
+              cluster_wide=True),
+        Route("custodian_work", "POST /v1/custodians/{id}/work", "The keys that its store must lose, and its sweep",
+              ("custodian",), lambda v, c: v.custodian_work(c.id, c.request), outside.Work, outside.AskForWork,
+              cluster_wide=True, reads_only=True),
+        Route("custodian_receipts", "POST /v1/custodians/{id}/receipts", "Say how many rows a fresh look has found",
+              ("custodian",), lambda v, c: v.custodian_receipts(c.id, c.request), outside.ReceiptOutcomes,
+              outside.Receipts, body_bytes=4 * limits.MIB, cluster_wide=True),
     ],
     "Audit": [
         Route("events", "GET /v1/events", "A resumable feed of erasure state changes",

@@ -20,6 +20,7 @@ from efface.base.mentions import holds_contact
 from efface.base.spellings import SubjectMatch
 
 Role = Literal["read", "write", "erase", "worker", "audit", "metrics", "admin"]
+GrantedRole = Literal[Role, "custodian"]  # the last comes only with a custodian
 State = Literal["blocked", "purging", "verifying", "complete"]
 TargetKind = Literal["subject", "record", "everything", "redaction"]
 
@@ -72,9 +73,9 @@ def _check_one_of(**fields: object) -> None:
         raise ValueError(f"give exactly one of {', '.join(f'`{name}`' for name in fields)}")
 
 
-def _check_none_of(**fields: object) -> None:
+def _check_none_of(flag: str = "deleted", /, **fields: object) -> None:
     if given := [name for name, value in fields.items() if value]:
-        raise ValueError(f"`deleted` takes no `{given[0]}`")
+        raise ValueError(f"`{flag}` takes no `{given[0]}`")
 
 
 def _check_meta(meta: dict[str, Any], most_bytes: int = limits.META_BYTES) -> None:
@@ -183,7 +184,9 @@ class Record(Request):
     `deleted`: remove the record. `patch`: keep the fields that are left out, and merge `meta` by key, where null
     removes one. Only these two need no `subjects`.
 
-    `redact`: erase all earlier versions, their subjects included. It needs a `revision` above any that is stored."""
+    `redact`: erase all earlier versions, their subjects included. It needs a `revision` above any that is stored.
+
+    `register`: only add the subjects, and create the record empty if it is absent."""
 
     id: Id
     subjects: Annotated[list[Id], Meta(max_length=limits.SUBJECTS_IN_ALL)] = []
@@ -197,8 +200,15 @@ class Record(Request):
     deleted: bool = False
     patch: bool = False
     redact: bool = False
+    register: bool = False
 
     def __post_init__(self) -> None:
+        if self.register:
+            _check_none_of(
+                "register", chunks=self.chunks, suggest=self.suggest, meta=self.meta, deleted=self.deleted,
+                patch=self.patch, redact=self.redact, merge=self.merge, if_related=self.if_related,
+                if_version=self.if_version is not None,
+            )  # fmt: skip
         if self.redact and self.revision is None:
             raise ValueError("`redact` needs a `revision`, by which late writes of the old text are refused")
         if self.redact and (self.patch or self.merge):
@@ -253,6 +263,7 @@ class WriteResult(Reply):
     version: int | None = None
     erasure: str | None = None
     doubt: Literal["unanswered", "replaced"] | UnsetType = UNSET
+    key: Annotated[str, Meta(description="Of a stored record, in a tenant that has a custodian.")] | UnsetType = UNSET
 
 
 class WriteResults(Reply):
@@ -883,6 +894,14 @@ class Step(Reply):
     at: Time
 
 
+class OutsideStore(Reply):
+    """As the certificate lists it. An `abandoned` one has no `level`."""
+
+    name: str
+    outcome: str
+    level: str | None
+
+
 class Erasure(Reply):
     """`reference` is that of the first request, and `references` those of all.
 
@@ -906,6 +925,7 @@ class Erasure(Reply):
     found: bool | None = None
     records: int | None = None
     at_least: bool = False
+    outside: list[OutsideStore] | UnsetType = UNSET
 
 
 class Remains(Reply, omit_defaults=True):
@@ -1078,11 +1098,12 @@ class IssuedToken(Reply):
 
 
 class Grant(Reply):
-    """What a token may do. With a `tenant`, it reaches that tenant alone."""
+    """What a token may do. With a `tenant`, it reaches that tenant alone, and with a `custodian`, that one's."""
 
     id: str
-    role: Role
+    role: GrantedRole
     tenant: str | None
+    custodian: str | UnsetType = UNSET
 
 
 class Tokens(Reply):

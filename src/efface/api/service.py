@@ -9,7 +9,7 @@ from asyncio import Future
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Protocol, TypeAlias, TypeVar
 
-from efface.api import recovery
+from efface.api import outside, recovery
 from efface.api import schemas as s
 from efface.api.schemas import Grant
 from efface.base.read_index import ReadIndex
@@ -132,6 +132,24 @@ class Service(Protocol):
     def proof_head(self) -> Answer[dict[str, Any]]: ...
 
     def proof_consistency(self, request: s.ConsistencyQuery) -> Answer[s.Consistency]: ...
+
+    # Stores outside the cluster
+
+    def gate(self, tenant: str, request: outside.RowKeys, at: ReadIndex) -> Answer[outside.Verdicts]: ...
+
+    def covers(self, custodian: str, tenant: str) -> bool: ...
+
+    def list_custodians(self) -> Answer[outside.Custodians]: ...
+
+    def put_custodian(self, grant: Grant, name: str, request: outside.Coverage) -> Answer[outside.IssuedCustodian]: ...
+
+    def get_custodian(self, name: str) -> Answer[outside.Custodian]: ...
+
+    def retire_custodian(self, grant: Grant, name: str, request: outside.Abandon) -> Answer[s.Empty]: ...
+
+    def custodian_work(self, name: str, request: outside.AskForWork) -> Answer[outside.Work]: ...
+
+    def custodian_receipts(self, name: str, request: outside.Receipts) -> Answer[outside.ReceiptOutcomes]: ...
 
     # Operations
 

@@ -19,6 +19,7 @@ COMMANDS = {
     "restore": "efface.cli.restore:restore",
     "verify": "efface.cli.verify:verify",
     "cluster": "efface.cli.membership:cluster",
+    "custodian": "efface.cli.custodians:custodian",
     "demo": "efface.cli.demo:demo",
     "import": "efface.cli.importing:import_file",
     "export": "efface.cli.exporting:export",

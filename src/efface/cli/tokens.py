@@ -78,6 +78,8 @@ def rotate(client: Client, token_id: str | None, keep_old: bool, yes: bool, as_j
     old = own if token_id is None else next((grant for grant in client.tokens() if grant.id == token_id), None)
     if old is None:
         raise Stop(Exit.FAILED, f"no token has the id {token_id}; see `efface token list`")
+    if old.role == "custodian":
+        raise Stop(Exit.BAD_INPUT, "that is a custodian's token; revoke it, and run `efface custodian add` again")
     if not yes and not keep_old:
         confirm(f"Whatever uses the token {old.id} stops working until it gets the new one. Rotate?")
     issued = client.create_token(old.role, old.tenant)

@@ -1,7 +1,7 @@
 """The client without asyncio: AsyncClient's own coroutines, run over a transport that blocks and never suspends."""
 
 import functools
-from collections.abc import AsyncGenerator, Callable, Coroutine, Iterator, Sequence
+from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable, Iterator, Sequence
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from efface.api.schemas import Erasure, Target
@@ -14,7 +14,7 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 
-def _finish(coroutine: Coroutine[Any, Any, T]) -> T:
+def finish(coroutine: Coroutine[Any, Any, T]) -> T:
     try:
         coroutine.send(None)
     except StopIteration as finished:
@@ -27,7 +27,7 @@ def _call(
     method: Callable[Concatenate[AsyncClient, P], Coroutine[Any, Any, T]],
 ) -> Callable[Concatenate["Client", P], T]:
     def call(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return _finish(method(self._calls, *args, **kwargs))
+        return finish(method(self.calls, *args, **kwargs))
 
     functools.update_wrapper(call, method)
     return call
@@ -37,14 +37,14 @@ def _iterate(
     method: Callable[Concatenate[AsyncClient, P], AsyncGenerator[T, None]],
 ) -> Callable[Concatenate["Client", P], Iterator[T]]:
     def iterate(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> Iterator[T]:
-        items = method(self._calls, *args, **kwargs)
+        items = method(self.calls, *args, **kwargs)
         try:
             while True:
-                yield _finish(anext(items))
+                yield finish(anext(items))
         except StopAsyncIteration:
             return
         finally:
-            _finish(items.aclose())
+            finish(items.aclose())
 
     functools.update_wrapper(iterate, method)
     return iterate
@@ -59,7 +59,7 @@ class Erasing:
 
     def wait(self, timeout_s: float | None = None, progress: Progress | None = None) -> list[Erasure]:
         """Returns the erasures once all are complete, or raises TimeoutError. See `AsyncErasing.wait`."""
-        return _finish(self._erasing.wait(timeout_s, progress))
+        return finish(self._erasing.wait(timeout_s, progress))
 
 
 class Client:
@@ -78,7 +78,7 @@ class Client:
         ca: StrPath | None = None,
         retry_s: float = RETRY_S,
     ) -> None:
-        self._calls = AsyncClient(config, urls=urls, token=token, ca=ca, retry_s=retry_s, transport=BlockingTransport())
+        self.calls = AsyncClient(config, urls=urls, token=token, ca=ca, retry_s=retry_s, transport=BlockingTransport())
 
     def __enter__(self) -> Self:
         return self
@@ -98,10 +98,21 @@ class Client:
 
         If stored ids are spelled almost like a target, HasNearIds is raised afterwards. See `AsyncClient.erase`.
         """
-        erasing = self._calls.erase(
+        erasing = self.calls.erase(
             tenant, *targets, reference=reference, allow_unknown_tenant=allow_unknown_tenant, near=near
         )
-        return Erasing(_finish(erasing))
+        return Erasing(finish(erasing))
+
+    def allowed(
+        self,
+        tenant: str,
+        fetch: Callable[[int], Iterable[T]],
+        *,
+        keys: Callable[[T], Sequence[str] | None],
+        k: int = 10,
+    ) -> list[T]:
+        """The first `k` rows of an outside store that the gate allows. See `AsyncClient.allowed`."""
+        return finish(self.calls.allowed(tenant, fetch, keys=keys, k=k))
 
     close = _call(AsyncClient.close)
     put_tenant = _call(AsyncClient.put_tenant)
@@ -160,3 +171,12 @@ class Client:
     tokens = _call(AsyncClient.tokens)
     revoke_token = _call(AsyncClient.revoke_token)
     whoami = _call(AsyncClient.whoami)
+    publish = _call(AsyncClient.publish)
+    register = _call(AsyncClient.register)
+    gate = _call(AsyncClient.gate)
+    put_custodian = _call(AsyncClient.put_custodian)
+    retire_custodian = _call(AsyncClient.retire_custodian)
+    custodian = _call(AsyncClient.custodian)
+    custodians = _call(AsyncClient.custodians)
+    custodian_work = _call(AsyncClient.custodian_work)
+    custodian_receipts = _call(AsyncClient.custodian_receipts)

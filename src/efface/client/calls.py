@@ -24,6 +24,7 @@ from efface.client.erasing import AsyncErasing, Near
 from efface.client.expiring import Expired, deletions
 from efface.client.halving import change_in_parts, send_in_parts
 from efface.client.merging import HasErasedSubject
+from efface.client.outside import OutsideCalls
 from efface.client.redacting import Redactions
 from efface.client.searches import make_search
 from efface.client.session import Session
@@ -46,7 +47,7 @@ _is_partial = attrgetter("partial")
 _losses_in = attrgetter("shared_records", "lost_artifacts", "lost_shared_artifacts")
 
 
-class AsyncClient:
+class AsyncClient(OutsideCalls):
     """A cluster, from asyncio. Give the path of a client.toml (or of its folder), or `urls`, `token` and `ca`.
 
     A call raises Refused if it is wrong, and Unavailable if no node could answer it for `retry_s` seconds.

@@ -1,7 +1,7 @@
 """Answers about erasures, from the book."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import suppress
 from inspect import isawaitable
 from typing import Any, NamedTuple, TypeVar
@@ -25,8 +25,8 @@ from efface.erasure.notary import Notary
 from efface.erasure.periods import within
 from efface.gate.witness import Announcer
 from efface.proof import certificate
-from efface.proof.completion import Completion
-from efface.proof.documents import rfc3339, was_found
+from efface.proof.completion import Completion, Custodian
+from efface.proof.documents import OUTSIDE, rfc3339, was_found
 from efface.proof.receipt import Signer
 
 Asked = TypeVar("Asked", bound=calls.ToLedger[Any])
@@ -130,6 +130,7 @@ class StatusQueries:
         batches += [batch for proven in self._ledger.tally.proven for batch in proven.batches]
         # A time in the future came from a wrong clock, and must not keep the alerts quiet.
         ages_ms = [(abs(self._env.wall_ms() - batch.blocked_ms), len(batch.kinds)) for batch in batches]
+        ages_ms += [(abs(self._env.wall_ms() - at_ms), count) for at_ms, count in self._ledger.outside.held_since()]
         return {
             "efface_erasures_total": self._ledger.book.size,
             "efface_erasures_open": sum(count for _, count in ages_ms),
@@ -209,11 +210,21 @@ class StatusQueries:
             found=self._found(row),
             records=row.records or (0 if is_complete and not row.counts["records"] else None),
             at_least=bool(row.at_least),
+            outside=self._outside_stores(row) or UNSET,
         )
+
+    def _proof(self, row: Row) -> tuple[list[int], list[Custodian]]:
+        return decode_proof(self._db.execute("SELECT shards_and_custodians FROM proofs WHERE id = ?", (row.proof,)).get)
+
+    def _outside_stores(self, row: Row) -> list[s.OutsideStore]:
+        listed = self._proof(row)[1] if row.proof and self._state.outside.changes else ()
+        return [s.OutsideStore(one.name, one.outcome, one.level or None) for one in listed if one.kind == OUTSIDE]
 
     def _waiting_on(self, row: Row) -> list[s.Waiting]:
         if row.state == COMPLETE:
             return []
+        if (awaited := self._ledger.outside.awaited(row.tenant, row.position)) is not None:
+            return self._waiting_outside(row.tenant, awaited, "has yet to delete the rows; see that its purger runs")
         owed: dict[str, list[int]] = {}
         for name, shard in self._ledger.custodians_of(row.tenant):
             if self._ledger.signed_through(name, shard) < row.position:
@@ -221,7 +232,18 @@ class StatusQueries:
         if any(batch.id == row.batch for proven in self._ledger.tally.proven for batch in proven.batches):
             return [s.Waiting(CUSTODIAN, CUSTODIAN, "the receipts have yet to reach the recovery bundle")]
         swapped = [s.Waiting(name, "node", AWAITS_KEY) for name in awaited_keys(self._state) if name not in owed]
-        return [self._explain(name, shards) for name, shards in owed.items()] + swapped
+        outside = self._waiting_outside(
+            row.tenant, self._state.outside.custodians, "follows once the nodes have signed"
+        )
+        return [self._explain(name, shards) for name, shards in owed.items()] + swapped + outside
+
+    def _waiting_outside(self, tenant: bytes, awaited: Container[str], reason: str) -> list[s.Waiting]:
+        sweeps = {name: self._state.outside.custodians[name].sweep_at for name in self._state.outside.of(tenant)}
+        return [
+            s.Waiting(name, OUTSIDE, "has yet to sweep its store; see that its purger runs" if sweep_at else reason)
+            for name, sweep_at in sweeps.items()
+            if sweep_at or name in awaited
+        ]
 
     def _explain(self, name: str, shards: list[int]) -> s.Waiting:
         node = self._state.nodes.get(name)
@@ -257,8 +279,7 @@ class StatusQueries:
         row = self._find(call.erasure, call.tenant)
         if row.complete_ms is None or row.first_leaf is None:
             raise Refused(409, "not_complete", f"the erasure is {STATES[row.state]}; it has no certificate yet")
-        proof = self._db.execute("SELECT shards_and_custodians FROM proofs WHERE id = ?", (row.proof,)).get
-        shards, custodians = decode_proof(proof)
+        shards, custodians = self._proof(row)
         completion = Completion(
             self._env.config.cluster_id, row.digest, c.TARGET_KINDS[row.kind], row.position, row.blocked_ms,
             row.complete_ms, row.reference, shards, row.counts, custodians,

@@ -6,6 +6,8 @@ import secrets
 from collections import Counter
 from typing import cast
 
+from msgspec import UNSET
+
 from efface.api import limits, recovery
 from efface.api import schemas as s
 from efface.base.config import recovery_key
@@ -38,7 +40,7 @@ class Access(Front):
             if self._by_id[command.id][0] not in tokens:
                 del self._of_tenant[self._by_id.pop(command.id)[1].sealed_tenant][command.id]
                 self._grants.clear()
-        elif isinstance(command, c.Found | c.Restored):
+        elif isinstance(command, c.Found | c.Restored) or (isinstance(command, c.SetCustodian) and not command.tenants):
             self._grants, self._by_id, self._of_tenant = {}, {}, {}
             self._index(tokens)
 
@@ -62,7 +64,7 @@ class Access(Front):
 
     def _describe(self, token: Token) -> s.Grant:
         tenant = self.sealer.open_name(token.sealed_tenant) if token.sealed_tenant else None
-        return s.Grant(token.id, cast(s.Role, token.role), tenant)
+        return s.Grant(token.id, cast(s.GrantedRole, token.role), tenant, token.custodian or UNSET)
 
     async def create_token(self, grant: s.Grant, request: s.NewToken) -> s.IssuedToken:
         await self.refuse_if_erased(grant)

@@ -61,7 +61,11 @@ class RecordDrafts:
                 self.items.append(draft := self._draft(record, await self._subjects(record.subjects)))
                 mark, patch = self._mark(record), _patch(record)
                 redact = calls.Redact(token_id, self._redaction_id(record)) if record.redact else None
-                self.terms.append(calls.Terms(record.if_version, record.merge, mark, record.if_related, patch, redact))
+                self.terms.append(
+                    calls.Terms(
+                        record.if_version, record.merge, mark, record.if_related, patch, redact, record.register
+                    )
+                )
                 self.sizes.append(encoded_size(draft))
         if sum(self.sizes) > WRITTEN_BYTES:
             problem = f"the records take more than {WRITTEN_BYTES} bytes with their numbers written out"

@@ -15,7 +15,9 @@ from efface.gate.rounds import Rounds
 from efface.server import metrics
 from efface.server.access import Access
 from efface.server.backlog import Backlog
+from efface.server.custodians import Custodians
 from efface.server.evidence import Evidence
+from efface.server.key_gate import KeyGate
 from efface.server.listing import Listing
 from efface.server.operating import Operating
 from efface.server.reading import Reading
@@ -29,12 +31,14 @@ READY_ROUND_S = 1.0
 HAND_OVER_S = 2.0
 
 
-class NodeService(Access, Writing, Reading, Listing, Working, Backlog, Evidence, Operating, Configuring, Snapshotting):
+class NodeService(
+    Access, Writing, Reading, Listing, Working, Backlog, Evidence, Operating, Configuring, Snapshotting, Custodians
+):
     def __init__(self, follower: StateFollower, index: LocalIndex) -> None:
         super().__init__(follower)
         self.rounds, self.searcher = Rounds(follower), Searcher(self, index)
         self.when_fresh, self.search = self.rounds.when_fresh, self.searcher.search
-        self.search_many = self.searcher.search_many
+        self.search_many, self.gate = self.searcher.search_many, KeyGate(self).gate
         self._caught_up = self._stopping = False
 
     async def run(self) -> None:

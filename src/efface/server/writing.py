@@ -143,7 +143,12 @@ class Writing(Erasing):
             await self.follower.bundled(known.erased_at)
             return s.WriteResults([s.WriteResult(record.id, "erased") for record in records], request.seen or "")
         frames = await frames_of_batch(self.digests, key, drafts, known.language)
-        redactions: set[bytes] = set()
+        redactions, row_keys = set[bytes](), dict[int, str]()
+
+        def note(places: list[int], reply: calls.Written) -> None:
+            redactions.update(reply.redactions)
+            row_keys.update(zip(places, reply.row_keys, strict=False))
+
         outcomes = await self._send(
             key,
             seen,
@@ -155,10 +160,12 @@ class Writing(Erasing):
             made.terms,
             frames,
             sizes=list(map(add, made.sizes, map(size_of_frame, frames))),
-            on_reply=lambda reply: redactions.update(reply.redactions),
+            on_reply=note,
         )
         _require_model(known, (chunk for draft in drafts for chunk in body_of(draft).chunks))
         results = list(map(_result, (record.id for record in records), outcomes))
+        for at, row_key in row_keys.items():
+            results[at].key = row_key if results[at].status == "stored" else UNSET
         for result, terms in zip(results, made.terms, strict=True) if redactions else ():
             if terms.redact and terms.redact.erasure in redactions and result.status not in ("unavailable", "erased"):
                 result.erasure = terms.redact.erasure.hex()
@@ -187,7 +194,7 @@ class Writing(Erasing):
         keys: list[bytes],
         *columns: Sequence[Any],
         sizes: Sequence[int] = (),
-        on_reply: Callable[[calls.Written], None] = lambda _: None,
+        on_reply: Callable[[list[int], calls.Written], None] = lambda *_: None,
     ) -> list[Outcome]:
         """Gives each item to its shard's primary, and brings `seen` up to date. A column has a value for each item.
 
@@ -227,7 +234,7 @@ class Writing(Erasing):
             reply = await ask_primary(self.follower, shard, kind, *fields, on_retry=lambda: retried.append(None))
             seen[shard] = self._seen.setdefault(key, {})[shard] = reply.seen
             earlier.own = reply.own
-            on_reply(reply)
+            on_reply(places, reply)
             answers = list(zip(places, reply.outcomes, strict=False))
             earlier.fenced += [keys[at] for at, answer in answers if answer == calls.FENCED]
             earlier.unanswered += [keys[at] for at, answer in answers if answer == UNANSWERED]

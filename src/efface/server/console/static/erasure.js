@@ -19,6 +19,7 @@ export function erasurePage({ parameters: { id = "" }, watch }) {
       erasure.found === false && notice("warn", `Nothing was found, so nothing was erased. ${NO_MATCH}`),
       el("div", { class: "columns" }, card("Request", facts(erasure)), card("Timeline", timeline(erasure))),
       complete ? card("Proof", proof(path, erasure)) : card("Waiting for", waiting(erasure)),
+      erasure.outside && card("Outside stores", outsideStores(erasure)),
       left instanceof Error && notice("warn", `Other records could not be searched for the address. ${left.message}`),
       left.mentions_count + left.named_artifacts_count > 0 && card("What is left", remains(left)),
     );
@@ -54,6 +55,24 @@ function timeline(erasure) {
 function waiting({ waiting_on }) {
   if (!waiting_on.length) return el("p", {}, "Nothing: it is about to move on.");
   return table(["Holder", "Kind", "Why"], waiting_on.map(({ name, kind, reason }) => [name, kind, reason]));
+}
+
+const LEVELS = {
+  logical: "No query returns the rows. They may still lie in the store's files, write-ahead logs, replicas and backups.",
+  physical: "The store's files were rewritten without the rows. Its write-ahead logs, replicas and backups may keep them.",
+};
+
+function outsideStores({ outside }) {
+  const rows = outside.map((store) => [
+    store.name,
+    badge(store.outcome, store.level ? "good" : "warn"),
+    store.level ?? "–",
+    LEVELS[store.level] ?? "Erasures do not reach it, and it may still hold the rows.",
+  ]);
+  return [
+    table(["Store", "Outcome", "Level", "Meaning"], rows),
+    el("p", {}, "What is attested rests on the word of the store's purger. The cluster has not inspected the store."),
+  ];
 }
 
 function proof(path, { id }) {

@@ -1,0 +1,162 @@
+"""The calls about outside stores, and the two helpers through which an application writes and reads rows."""
+
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from inspect import isawaitable
+from itertools import islice
+from typing import Any, TypeVar, cast
+
+import msgspec
+
+from efface.api import limits
+from efface.api import outside as o
+from efface.api.schemas import Record, WriteResult
+from efface.base.errors import Refused, Unavailable
+from efface.client.attempts import READ_PATIENCE_S
+from efface.client.encoding import encode, segment, tenant_path, with_query
+from efface.client.session import Session
+from efface.client.writing import Writer
+
+T = TypeVar("T")
+Records = Iterable[Record | Mapping[str, Any]]
+
+MOST_FETCHED = 10_000
+
+
+async def _result(value: T | Awaitable[T]) -> T:
+    return cast(T, await value if isawaitable(value) else value)
+
+
+def _path(name: str, rest: str = "", abandon: bool = False) -> str:
+    return with_query(f"/v1/custodians/{segment(name)}{rest}", abandon="true" if abandon else None)
+
+
+class OutsideCalls:
+    """A part of AsyncClient. With that client, the functions that the helpers are given may be coroutine functions."""
+
+    _session: Session
+    _writer: Writer
+
+    async def publish(
+        self, tenant: str, records: Records, *, write: Callable[[list[str]], object], delete: Callable[[], object]
+    ) -> bool:
+        """Stores rows that are made from these records, unless one is erased, deleted or out of date.
+
+        It writes or registers the records, calls `write` with their keys, and asks the gate. `write` must commit.
+        Unless every key is then allowed it calls `delete`, and returns False, or raises Unavailable if the gate could
+        not tell.
+        """
+        results = await self._write(tenant, records)
+        if not results:
+            raise ValueError("a row must be made from at least one record")
+        if any(result.status != "stored" for result in results):
+            return False
+        if len(keys := [result.key for result in results if result.key]) < len(results):
+            raise Refused(
+                409, "no_custodian", "the tenant has no custodian, so its records have no keys; add one first"
+            )
+        await _result(write(keys))
+        is_allowed = False
+        try:
+            verdicts = await self.gate(tenant, keys, with_erased=False)
+            is_allowed = all(verdicts.allow)
+        finally:
+            if not is_allowed:
+                await _result(delete())
+        if verdicts.partial:
+            raise Unavailable("the gate could not judge the row's keys, so it was deleted; publish it again")
+        return is_allowed
+
+    async def allowed(
+        self,
+        tenant: str,
+        fetch: Callable[[int], Iterable[T] | Awaitable[Iterable[T]]],
+        *,
+        keys: Callable[[T], Sequence[str] | None],
+        k: int = 10,
+    ) -> list[T]:
+        """The first `k` rows that the gate allows. `fetch(n)` gives the best n rows, and `keys(row)` a row's keys.
+
+        It fetches more until it has k, the store has no more, or it has asked for 10,000. A row with no key is omitted,
+        and so is one that the gate cannot judge.
+        """
+        if k < 1:
+            raise ValueError("`k` must be at least 1")
+        wanted, judged = k + k // 4, dict[str, bool]()
+        while True:
+            rows = [(row, keys(row) or ()) for row in await _result(fetch(wanted))]
+            if any(isinstance(own, str | bytes) for _, own in rows):
+                raise TypeError("`keys` must give a list of a row's keys")
+            fresh = list(dict.fromkeys(key for _, own in rows for key in own if key not in judged))
+            judged.update(zip(fresh, (await self.gate(tenant, fresh, with_erased=False)).allow, strict=True))
+            shown = list(islice((row for row, own in rows if own and all(map(judged.__getitem__, own))), k))
+            if len(shown) == k or len(rows) < wanted or wanted >= MOST_FETCHED:
+                return shown
+            wanted = min(4 * wanted, MOST_FETCHED)
+
+    async def register(self, tenant: str, records: Records) -> list[WriteResult]:
+        """Gets the keys of records by their `id`, `subjects` and `revision`. It changes no content."""
+        flagged = (
+            msgspec.structs.replace(each, register=True) if isinstance(each, Record) else {**each, "register": True}
+            for each in records
+        )
+        return await self._write(tenant, flagged)
+
+    async def _write(self, tenant: str, records: Records) -> list[WriteResult]:
+        return await self._writer.write(tenant_path(tenant, "/records"), b"records", records, WriteResult, tenant)
+
+    async def gate(self, tenant: str, keys: Sequence[str], *, with_erased: bool = True) -> o.Verdicts:
+        """Whether each of any number of keys may be shown now, and the indexes of those that never will be again."""
+        if isinstance(keys, str):
+            raise TypeError("give a list of keys")
+        verdicts = o.Verdicts([], [])
+        for first in range(0, len(keys), limits.GATE_KEYS):
+            part = await self._session.call(
+                b"POST",
+                tenant_path(tenant, "/gate"),
+                o.Verdicts,
+                msgspec.json.encode(o.RowKeys(list(keys[first : first + limits.GATE_KEYS]), with_erased)),
+                tenant=tenant,
+                patience_s=READ_PATIENCE_S,
+                is_partial=lambda found: found.partial,
+                lane="read",
+            )
+            verdicts.allow += part.allow
+            verdicts.erased += [first + at for at in part.erased]
+            verdicts.partial |= part.partial
+        return verdicts
+
+    async def put_custodian(
+        self, name: str, tenants: Sequence[str] | None, *, abandon: bool = False
+    ) -> o.IssuedCustodian:
+        """Adds a custodian, or changes its tenants. None stands for all. Each call issues another token."""
+        body = encode({"tenants": tenants})
+        return await self._session.call(b"PUT", _path(name, "", abandon), o.IssuedCustodian, body)
+
+    async def retire_custodian(self, name: str, *, abandon: bool = False) -> None:
+        """On your word that its rows are gone. With `abandon` they need not be, and all later certificates say so."""
+        await self.custodian(name)
+        try:
+            await self._session.call(b"DELETE", _path(name, "", abandon), dict)
+        except Refused as refusal:
+            if refusal.code != "unknown_custodian":  # after a lost reply
+                raise
+
+    async def custodian(self, name: str) -> o.Custodian:
+        """A custodian's tenants, and what it owes."""
+        return await self._session.call(b"GET", _path(name), o.Custodian)
+
+    async def custodians(self) -> list[o.Custodian]:
+        """Every custodian of an outside store."""
+        return (await self._session.call(b"GET", "/v1/custodians", o.Custodians)).custodians
+
+    async def custodian_work(self, name: str, *, most: int = 1000) -> o.Work:
+        """The custodian's oldest tasks, and its sweep. Each is offered until it is confirmed."""
+        return await self._session.call(b"POST", _path(name, "/work"), o.Work, encode({"max": most}), is_read=True)
+
+    async def custodian_receipts(
+        self, name: str, receipts: Iterable[o.Attestation | Mapping[str, Any]]
+    ) -> list[o.ReceiptStatus]:
+        """Says how many rows a fresh look has found for each task or sweep."""
+        path, body = _path(name, "/receipts"), encode({"results": list(receipts)})
+        reply = await self._session.call(b"POST", path, o.ReceiptOutcomes, body, may_overlap=True)
+        return [outcome.status for outcome in reply.results]

@@ -1,0 +1,148 @@
+"""The tests that every adapter must pass. They need a store, and no cluster.
+
+Subclass `Conformance` in a pytest module, and give it a fixture `rig` that yields a `Rig` on an empty store.
+"""
+
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
+
+from efface.outside.store import Fields, Row, Store, StoreError, Wanted
+
+FIELDS = Fields(tenant_field="tenant", record="ticket", subjects=("people",), revision="revision")
+
+
+class Rig(NamedTuple):
+    """`put` writes rows by name as an application would, each with the fields of FIELDS, and perhaps with keys."""
+
+    open: Callable[[Fields], Store]  # each call gives another connection to the same rows
+    put: Callable[[dict[str, dict[str, Any]]], object]
+    unreachable: Callable[[Fields], Store]
+    page_rows: int
+
+
+def key(number: int) -> str:
+    return f"{number:040x}"
+
+
+def entry(ticket: str, *keys: str, tenant: str = "acme") -> dict[str, Any]:
+    values = {"tenant": tenant, "ticket": ticket, "people": ["ann", "bob"], "revision": 3}
+    return values | {FIELDS.keys: list(keys)} if keys else values
+
+
+def _filled(rig: Rig, *entries: dict[str, Any]) -> Store:
+    (store := rig.open(FIELDS)).prepare()
+    rig.put({each["ticket"]: each for each in entries})
+    return store
+
+
+def _rows(store: Store, wanted: Wanted | None = None) -> dict[str, Row]:
+    return {row.sources[0]["id"]: row for rows in store.pages(wanted) for row in rows}
+
+
+def _error_of(work: Callable[[], object]) -> str:
+    try:
+        work()
+    except StoreError as error:
+        return str(error)
+    return ""
+
+
+class Conformance:
+    def test_rows_from_before_the_take_over_come_with_their_lineage_and_no_keys(self, rig: Rig) -> None:
+        rig.put({"a": entry("a")})
+        store = rig.open(FIELDS)
+        store.prepare()
+        store.prepare()
+        [row] = _rows(store).values()
+        [source] = row.sources
+        assert (row.tenant, row.keys, source["subjects"], int(source["revision"])) == ("acme", [], ["ann", "bob"], 3)
+
+    def test_a_pass_is_resumed_on_another_connection_and_misses_no_row_while_rows_change(self, rig: Rig) -> None:
+        names = {f"t{number}" for number in range(3 * rig.page_rows + 1)}
+        _filled(rig, *map(entry, names))
+        seen, cursor, pages = set[str](), None, 0
+        while not pages or cursor:
+            store = rig.open(FIELDS)
+            rows, cursor = store.page(cursor)
+            seen.update(row.sources[0]["id"] for row in rows)
+            if fresh := [row for row in rows if not row.keys]:
+                store.label([replace(row, keys=[key(1)]) for row in fresh])
+                store.delete(store.reread(fresh[:1]))
+            store.close()
+            pages += 1
+        assert seen == names and pages > 1
+
+    def test_wanted_rows_are_found_at_once_by_any_key_by_tenant_and_by_having_no_key(self, rig: Rig) -> None:
+        keyed = entry("a", key(1)), entry("b", key(2), key(3)), entry("c", key(4), tenant="other")
+        store = _filled(rig, *keyed, entry("d"), entry("e", tenant="other"))
+        assert set(_rows(store, Wanted())) == set()
+        assert set(_rows(store, Wanted(frozenset(map(key, range(3, 70_000)))))) == {"b", "c"}
+        assert set(_rows(store, Wanted(frozenset([key(1)]), frozenset(["other"])))) == {"a", "c", "e"}
+        assert set(_rows(store, Wanted(unkeyed=frozenset(["acme"])))) == {"d"}
+        assert set(_rows(store, Wanted(unkeyed=None))) == {"d", "e"}
+        whole = rig.open(replace(FIELDS, tenant="all", tenant_field=None))
+        assert len(_rows(whole, Wanted(tenants=frozenset(["all"])))) == 5
+        assert set(_rows(whole, Wanted(frozenset([key(1)]), frozenset(["acme"]), None))) == {"a", "d", "e"}
+
+    def test_a_fresh_look_shows_labels_and_deletions_and_no_other_row_has_changed(self, rig: Rig) -> None:
+        store = _filled(rig, entry("a"), entry("b", key(1), key(2)), entry("c", key(3)))
+        before = _rows(store)
+        assert store.label([replace(before["b"], keys=[key(9)])]) == 1
+        assert store.delete([before["a"]]) == 1
+        assert {name: row.keys for name, row in _rows(rig.open(FIELDS)).items()} == {"b": [key(9)], "c": [key(3)]}
+        assert sorted(row.keys for row in store.reread(list(before.values()))) == [[key(3)], [key(9)]]
+
+    def test_a_row_that_was_replaced_since_it_was_read_is_neither_labelled_nor_deleted(self, rig: Rig) -> None:
+        store = _filled(rig, entry("a", key(1)))
+        [old] = _rows(store).values()
+        rig.put({"a": entry("a", key(2))})
+        assert store.label([replace(old, keys=[key(9)])]) == 0
+        assert store.delete([old]) == 0
+        assert [row.keys for row in store.reread([old])] == [[key(2)]]
+
+    def test_a_label_does_not_bring_a_deleted_row_back(self, rig: Rig) -> None:
+        store = _filled(rig, entry("a"))
+        [old] = _rows(store).values()
+        assert [store.delete([old]), store.delete([old])] == [1, 0]
+        assert store.label([replace(old, keys=[key(1)])]) == 0
+        assert not any(store.pages())
+
+    def test_users_text_stays_text(self, rig: Rig) -> None:
+        names = ["'; DROP TABLE t; --", '"{a}" %s $1 \\', "*?[x]", "../é 日本", "[1]"]
+        store = _filled(rig, *(entry(name, tenant=name) for name in names))
+        store.label([replace(row, keys=[key(1)]) for row in _rows(store).values()])
+        for name in names:
+            [row] = _rows(store, Wanted(tenants=frozenset([name]))).values()
+            assert (row.tenant, row.sources[0]["id"], row.keys, store.delete([row])) == (name, name, [key(1)], 1)
+
+    def test_a_store_that_says_it_bars_keys_refuses_them_and_no_others(self, rig: Rig) -> None:
+        store = _filled(rig, entry("a", key(1)))
+        if store.bar(frozenset([key(2)])) and store.bar(frozenset([key(2)])):
+            with suppress(Exception):  # each store refuses in its own way
+                rig.put({"b": entry("b", key(1), key(2))})
+            rig.put({"c": entry("c", key(3))})
+            assert set(_rows(store)) == {"a", "c"}
+
+    def test_the_note_is_kept_in_the_store_and_is_no_row(self, rig: Rig) -> None:
+        store = _filled(rig, entry("a"))
+        assert store.load_note() is None
+        store.save_note("first")
+        store.save_note('{"second": "é"}')
+        assert rig.open(FIELDS).load_note() == '{"second": "é"}'
+        assert set(_rows(store)) == {"a"}
+
+    def test_a_wrong_field_is_named_in_the_error_and_nothing_changes(self, rig: Rig) -> None:
+        store = _filled(rig, entry("a", key(1)))
+        before = _rows(store)
+        for wrong in {"record": "typo"}, {"subjects": ("people", "typo")}, {"tenant_field": "typo"}:
+            assert "typo" in _error_of(rig.open(replace(FIELDS, **wrong)).check)
+        assert _rows(store) == before
+
+    def test_an_unreachable_store_raises_and_never_passes_for_empty(self, rig: Rig) -> None:
+        [row] = _rows(_filled(rig, entry("a"))).values()
+        store = rig.unreachable(FIELDS)
+        assert _error_of(store.check) and _error_of(store.load_note) and _error_of(lambda: store.page(None))
+        assert _error_of(lambda: store.reread([row])) and _error_of(lambda: store.delete([row]))

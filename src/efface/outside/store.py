@@ -1,0 +1,167 @@
+"""What a purger needs of a store. An adapter implements `Store`, and must pass conformance.py."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from typing import Any, NamedTuple
+
+from msgspec import Struct
+
+
+class StoreError(Exception):
+    """The store cannot be reached, or is not as it was described."""
+
+
+@contextmanager
+def failing_as(store: str, *errors: type[Exception]) -> Iterator[None]:
+    """Turns the errors of a store's client library into StoreError. It also serves as a decorator."""
+    try:
+        yield
+    except errors as error:
+        raise StoreError(f"{store}: {str(error).strip().partition(chr(10))[0]}") from error
+
+
+class Row(Struct, gc=False):
+    """A row as it was read, without its content. Its `sources` have not been checked."""
+
+    id: str
+    stamp: Any  # changes whenever the row's tenant, sources or keys do
+    tenant: str | None
+    sources: Any  # a list with the `id`, `subjects` and `revision` of each record that the row was made from
+    keys: list[str]
+
+
+class Fields(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    """Which columns or fields of a row say where it came from.
+
+    All rows belong to one `tenant`, or each names its own in `tenant_field`. A row that is made from one record has
+    `record`, `subjects` and perhaps `revision`. One that is made from several has `sources`, a JSON list of objects
+    with `id`, `subjects` and `revision`.
+    """
+
+    tenant: str | None = None
+    tenant_field: str | None = None
+    record: str | None = None
+    subjects: tuple[str, ...] = ()
+    revision: str | None = None
+    sources: str | None = None
+    keys: str = "efface_keys"
+
+    def __post_init__(self) -> None:
+        if bool(self.tenant) == bool(self.tenant_field):
+            raise ValueError("give either one `tenant` for all rows, or the `tenant_field` that names each row's")
+        if isinstance(self.subjects, str):
+            raise TypeError("`subjects` is a list of field names")
+        if (self.record or self.subjects or self.revision) if self.sources else not (self.record and self.subjects):
+            raise ValueError("name the fields `record` and `subjects`, or only the field `sources`")
+        if self.keys in self.lineage:
+            raise ValueError(f"the field {self.keys!r} would be overwritten with the keys; choose another for those")
+
+    @property
+    def lineage(self) -> list[str]:
+        """The fields that the application fills."""
+        named = self.tenant_field, self.record, *self.subjects, self.revision, self.sources
+        return list(dict.fromkeys(filter(None, named)))
+
+    def row(self, id_: str, stamp: Any, values: Mapping[str, Any]) -> Row:
+        """`values` are by field, as JSON would give them. A whole number counts as its digits."""
+        if self.sources:
+            sources = values.get(self.sources)
+        else:
+            subjects = [_text(each) for name in self.subjects for each in _listed(values.get(name))]
+            revision = values.get(self.revision or "")
+            sources = [{"id": _text(values.get(self.record or "")), "subjects": subjects, "revision": revision}]
+        tenant = self.tenant or _text(values.get(self.tenant_field or ""))
+        keys = list(map(str, _listed(values.get(self.keys))))
+        return Row(id_, stamp, tenant if isinstance(tenant, str) else None, sources, keys)
+
+
+def _text(value: Any) -> Any:
+    return str(value) if type(value) is int else value
+
+
+def _listed(value: Any) -> list[Any]:
+    if type(value) is not list:
+        return [] if value in (None, "") else [value]
+    return [each for each in value if each not in (None, "")]
+
+
+class Wanted(NamedTuple):
+    """Rows with any of the `keys`, all rows of the `tenants`, and rows with no key in the tenants `unkeyed`.
+
+    There, None stands for all tenants, and a row that names no tenant may be of any.
+    """
+
+    keys: frozenset[str] = frozenset()
+    tenants: frozenset[str] = frozenset()
+    unkeyed: frozenset[str] | None = frozenset()
+
+    def is_erased(self, row: Row) -> bool:
+        return row.tenant in self.tenants or not self.keys.isdisjoint(row.keys)
+
+    def covers(self, row: Row) -> bool:
+        lacks_keys = not row.keys and (
+            self.unkeyed is None or bool(row.tenant in self.unkeyed if row.tenant else self.unkeyed)
+        )
+        return lacks_keys or self.is_erased(row)
+
+
+class Page(NamedTuple):
+    rows: list[Row]
+    next: str | None
+
+
+class Store(ABC):
+    """One table, index or range of keys. Every method raises StoreError unless it has done all of its work."""
+
+    fields: Fields
+
+    @abstractmethod
+    def check(self) -> None:
+        """Raises unless the store can be reached and has the fields that say where a row came from."""
+
+    @abstractmethod
+    def page(self, cursor: str | None, wanted: Wanted | None = None) -> Page:
+        """A row that is there throughout a pass comes at least once. Rows not `wanted` may be left out."""
+
+    @abstractmethod
+    def reread(self, rows: Sequence[Row]) -> list[Row]:
+        """Those of the rows that are still there, as they are now."""
+
+    @abstractmethod
+    def label(self, rows: Sequence[Row]) -> int:
+        """Stores each row's `keys`, unless the row has changed or gone since it was read. Returns how many it did."""
+
+    @abstractmethod
+    def delete(self, rows: Sequence[Row]) -> int:
+        """Deletes each row, unless it has changed since it was read. Returns how many went."""
+
+    @abstractmethod
+    def load_note(self) -> str | None:
+        """What `save_note` was last given. It is kept in the store, so that a restore takes it back with the rows."""
+
+    @abstractmethod
+    def save_note(self, note: str) -> None: ...
+
+    @abstractmethod
+    def close(self) -> None: ...
+
+    def prepare(self) -> None:
+        """Adds what the store needs to hold keys. It is safe to repeat."""
+        self.check()
+
+    def bar(self, keys: frozenset[str]) -> bool:
+        """Makes the store refuse every later row with one of these keys. Returns False if it cannot do that."""
+        return False
+
+    def reclaim(self) -> bool:
+        """Rewrites the store's files. Returns True only after a check that no deleted row is in them."""
+        return False
+
+    def pages(self, wanted: Wanted | None = None) -> Iterator[list[Row]]:
+        cursor = None
+        while True:
+            rows, cursor = self.page(cursor, wanted)
+            yield list(filter(wanted.covers, rows)) if wanted else rows
+            if cursor is None:
+                return

@@ -1,0 +1,167 @@
+"""The hashes under one prefix in a Valkey or Redis server that is used as a cache. It needs the extra `valkey`.
+
+A cache may evict any key, so an index of ours could go before its entries do. Each purge therefore scans the prefix.
+"""
+
+import json
+import re
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import valkey
+
+from efface.outside.store import Fields, Page, Row, Store, StoreError, Wanted, failing_as
+
+PAGE_ROWS = 1000
+TIMEOUT_S = 30
+
+_failing = failing_as("Valkey", valkey.ValkeyError)
+
+# ARGV[1] lists the fields, and the last of them holds the keys. An entry's stamp is a digest of their values.
+_READ = """
+local fields = cjson.decode(ARGV[1])
+local function read(name)
+    if redis.call('TYPE', name).ok ~= 'hash' then return false end
+    local values = redis.call('HMGET', name, unpack(fields))
+    return {redis.sha1hex(cjson.encode(values)), values}
+end
+"""
+_READ_EACH = _READ + "local found = {} for at, name in ipairs(KEYS) do found[at] = read(name) end return found"
+_CHANGE_EACH = _READ + """
+local changed = 0
+for at, name in ipairs(KEYS) do
+    local found, stamp, keys = read(name), ARGV[2 * at], ARGV[2 * at + 1]
+    if found and found[1] == stamp then
+        changed = changed + 1
+        if keys == '' then redis.call('DEL', name) else redis.call('HSET', name, fields[#fields], keys) end
+    end
+end
+return changed
+"""  # fmt: skip
+_PUT = """
+for _, key in ipairs(cjson.decode(ARGV[1])) do
+    if redis.call('SISMEMBER', KEYS[2], key) == 1 then return 0 end
+end
+redis.call('DEL', KEYS[1])
+redis.call('HSET', KEYS[1], unpack(ARGV, 3))
+if ARGV[2] ~= '0' then redis.call('PEXPIRE', KEYS[1], ARGV[2]) end
+return 1
+"""
+
+
+class ValkeyCache(Store):
+    """The keys and the sources of an entry are JSON lists. A field of subjects holds one subject, or a JSON list."""
+
+    def __init__(self, url: str, prefix: str, fields: Fields) -> None:
+        with failing_as("Valkey", ValueError):
+            self._db: Any = valkey.Valkey.from_url(url, socket_timeout=TIMEOUT_S, socket_connect_timeout=TIMEOUT_S)
+        self.fields, self._prefix, self._names = fields, prefix, [*fields.lineage, fields.keys]
+        self._note, self._erased = f"efface:note:{prefix}", f"efface:erased:{prefix}"
+
+    @_failing
+    def put(self, name: str, entry: Mapping[str, Any], keys: Sequence[str], ttl_s: float | None = None) -> bool:
+        """Replaces the entry `prefix + name`, unless a key is erased. Lists and dicts are stored as JSON."""
+        if missing := [field for field in self.fields.lineage if field not in entry]:
+            raise ValueError(f"the entry lacks the field {missing[0]!r}, which says where it came from")
+        values = {**entry, self.fields.keys: list(keys)}
+        flat = [json.dumps(each) if isinstance(each, list | dict) else each for pair in values.items() for each in pair]
+        ttl_ms = 0 if ttl_s is None else max(1, round(1000 * ttl_s))
+        return bool(self._db.eval(_PUT, 2, self._prefix + name, self._erased, json.dumps(list(keys)), ttl_ms, *flat))
+
+    @_failing
+    def check(self) -> None:
+        """A cache has no schema, so the fields are looked for in its first entries."""
+        self._server()
+        cursor, names = self._scan(0)
+        while cursor and not names:
+            cursor, names = self._scan(cursor)
+        entries = [found[1] for found in self._read(names) if found]
+        for at, field in enumerate(self.fields.lineage if entries else ()):
+            if all(values[at] is None for values in entries):
+                raise StoreError(f"Valkey: none of the first entries under {self._prefix!r} has the field {field!r}")
+
+    def _server(self) -> str:
+        """The id of this run of the server, for which alone a cursor of SCAN means something."""
+        about = self._db.info()
+        if about.get("cluster_enabled") or about["role"] != "master":
+            raise StoreError("Valkey: give the address of a primary that is not in cluster mode, which has all entries")
+        return str(about["run_id"])
+
+    def _scan(self, cursor: int) -> tuple[int, list[bytes]]:
+        pattern = re.sub(r"[\\*?\[\]]", r"\\\g<0>", self._prefix) + "*"
+        cursor, names = self._db.scan(cursor, pattern, PAGE_ROWS)
+        return cursor, [name for name in names if not name.startswith((b"efface:note:", b"efface:erased:"))]
+
+    def _read(self, names: Sequence[bytes]) -> list[Any]:
+        return list(self._db.eval(_READ_EACH, len(names), *names, json.dumps(self._names)))
+
+    @_failing
+    def page(self, cursor: str | None, wanted: Wanted | None = None) -> Page:
+        """After a restart or a failover of the server, the scan begins again."""
+        server, _, place = (cursor or f"{self._server()} 0").partition(" ")
+        following, names = self._scan(int(place))
+        rows = self._rows(names)
+        if (now := self._server()) != server:
+            return Page(rows, f"{now} 0")
+        return Page(rows, f"{server} {following}" if following else None)
+
+    def _rows(self, names: Sequence[bytes]) -> list[Row]:
+        """What is no hash cannot say whose it is, and comes as a row with no fields."""
+        rows = []
+        for name, found in zip(names, self._read(names), strict=True):
+            if found or self._db.type(name) not in (b"none", b"hash"):
+                stamp, values = found or (b"", [])
+                parsed = {
+                    field: self._parsed(field, raw) for field, raw in zip(self._names, values, strict=False) if raw
+                }
+                rows.append(self.fields.row(name.decode(errors="surrogateescape"), stamp, parsed))
+        return rows
+
+    def _parsed(self, field: str, raw: bytes) -> Any:
+        """A value that cannot be read stays bytes, which the sweep reports as the row's fault."""
+        fields = self.fields
+        try:
+            is_json = field in (fields.keys, fields.sources) or (field in fields.subjects and raw.startswith(b"["))
+            return json.loads(raw) if is_json else raw.decode()
+        except ValueError:
+            return raw
+
+    @_failing
+    def reread(self, rows: Sequence[Row]) -> list[Row]:
+        return self._rows(_names_of(rows))
+
+    def label(self, rows: Sequence[Row]) -> int:
+        return self._change(rows, [json.dumps(row.keys) for row in rows])
+
+    def delete(self, rows: Sequence[Row]) -> int:
+        return self._change(rows, [""] * len(rows))
+
+    @_failing
+    def _change(self, rows: Sequence[Row], keys: list[str]) -> int:
+        pairs = [each for row, its in zip(rows, keys, strict=True) for each in (row.stamp, its)]
+        return int(self._db.eval(_CHANGE_EACH, len(rows), *_names_of(rows), json.dumps(self._names), *pairs))
+
+    @_failing
+    def bar(self, keys: frozenset[str]) -> bool:
+        """It binds those who write with `put`."""
+        if keys:
+            try:
+                self._db.sadd(self._erased, *keys)
+            except valkey.exceptions.OutOfMemoryError:  # a full server still deletes
+                return False
+        return True
+
+    @_failing
+    def load_note(self) -> str | None:
+        return note.decode() if (note := self._db.get(self._note)) else None
+
+    @_failing
+    def save_note(self, note: str) -> None:
+        self._db.set(self._note, note)
+
+    def close(self) -> None:
+        self._db.close()
+
+
+def _names_of(rows: Sequence[Row]) -> list[bytes]:
+    return [row.id.encode(errors="surrogateescape") for row in rows]

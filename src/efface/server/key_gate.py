@@ -1,0 +1,81 @@
+"""The gate for the rows of outside stores. It allows only living records' keys, and refuses what it cannot decide."""
+
+import asyncio
+from contextlib import suppress
+from functools import partial
+
+import numpy as np
+
+from efface.api import outside as o
+from efface.base.digests import DIGEST_BYTES
+from efface.base.errors import Unavailable
+from efface.base.read_index import ReadIndex
+from efface.base.row_keys import KEY_BYTES, pack_keys
+from efface.base.tasks import attempt_all_for_client
+from efface.cluster.control.model import Tenant
+from efface.engine.births import ROW_KEY
+from efface.server.front import Front
+from efface.shard.key_checks import FindErased, KeyBatches
+from efface.shard.routing import across_moves, ask_primary, by_shard, owners_of
+
+ERASED_S = 1.0  # the longest that a reply waits to learn which of its refusals are for good
+KNOWN_ERASED = 1 << 16
+
+
+class KeyGate:
+    def __init__(self, front: Front) -> None:
+        self._front, self._follower, self._state = front, front.follower, front.state
+        self._batches = KeyBatches(front.readers)
+        self._known_erased: set[bytes] = set()  # item keys, each after its tenant
+
+    async def gate(self, tenant: str, request: o.RowKeys, at: ReadIndex) -> o.Verdicts:
+        key, count = self._front.tenant_key(tenant), len(request.keys)
+        known = self._state.tenants.get(key)
+        if known and known.gone:
+            await self._follower.bundled(known.erased_at)
+            return o.Verdicts([False] * count, list(range(count)))
+        if not (known and known.shards and count and self._state.outside.covers(key)):
+            return o.Verdicts([False] * count, [])
+        keys = pack_keys(request.keys)
+        allowed, is_partial = await across_moves(self._follower, known, partial(self._allowed, key, known, keys, at))
+        verdicts = o.Verdicts(np.frombuffer(allowed, bool).tolist(), [], is_partial)
+        if request.with_erased and 0 in allowed:
+            places = [place for place, is_allowed in enumerate(allowed) if not is_allowed]
+            refused = [keys[place * KEY_BYTES : place * KEY_BYTES + DIGEST_BYTES] for place in places]
+            erased, is_partial = await self._erased(key, known, refused)
+            verdicts.erased = [place for place, each in zip(places, refused, strict=True) if each in erased]
+            verdicts.partial |= is_partial
+        return verdicts
+
+    async def _allowed(self, key: bytes, known: Tenant, keys: bytes, at: ReadIndex) -> tuple[bytes, bool]:
+        """A byte for each key, and whether a shard has not answered."""
+        if len(known.shards) == 1:
+            return await self._batches.ask(at, known.shards[0], key, keys), False
+        rows = np.frombuffer(keys, ROW_KEY)
+        owners = owners_of(known, rows["key"].tobytes())
+        places = {shard: own for shard in known.shards if len(own := np.flatnonzero(owners == shard))}
+        asked = [self._batches.ask(at, shard, key, rows[own].tobytes()) for shard, own in places.items()]
+        if not any(answers := await attempt_all_for_client(asked)):
+            raise Unavailable("no replica of this tenant may answer now")
+        allowed = np.zeros(len(rows), bool)
+        for own, answer in zip(places.values(), answers, strict=True):
+            allowed[own] = np.frombuffer(answer, bool) if answer else False
+        return allowed.tobytes(), None in answers
+
+    async def _erased(self, key: bytes, known: Tenant, keys: list[bytes]) -> tuple[set[bytes], bool]:
+        erased = {each for each in keys if key + each in self._known_erased}
+        if not (unknown := [each for each in dict.fromkeys(keys) if each not in erased]):
+            return erased, False
+        unanswered = by_shard(known, unknown)
+
+        async def ask(shard: int) -> None:
+            erased.update(await ask_primary(self._follower, shard, FindErased, key, b"".join(unanswered[shard])))
+            del unanswered[shard]
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(ERASED_S):
+                await attempt_all_for_client(map(ask, list(unanswered)))
+        if len(self._known_erased) > KNOWN_ERASED:
+            self._known_erased.clear()
+        self._known_erased.update(key + each for each in erased)
+        return erased, bool(unanswered)

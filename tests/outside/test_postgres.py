@@ -1,0 +1,177 @@
+"""The adapter for PostgreSQL, on a real server with pgvector."""
+
+import secrets
+import subprocess
+import sys
+import time
+from contextlib import closing
+from operator import itemgetter
+from pathlib import Path
+
+import psycopg
+import pytest
+from msgspec.structs import replace
+
+from efface.outside import Fields, StoreError, Wanted, postgres
+from efface.outside.conformance import FIELDS, Conformance, entry, key
+from tests.http.live import PATIENCE_S
+from tests.outside import rigs, servers
+from tests.outside.journeys import LINEAGE, Journeys, tickets_in
+
+
+@pytest.fixture(scope="module")
+def server():
+    with servers.postgres() as running:
+        yield running
+
+
+@pytest.fixture
+def database(server):
+    with rigs.new_database(server) as made:
+        yield made
+
+
+@pytest.fixture
+def rig(database):
+    with rigs.table_rig(*database) as made:
+        yield made
+
+
+class TestConformance(Conformance):
+    pass
+
+
+@pytest.fixture
+def where(database):
+    return "--postgres", database[0], "--table", "chunks"
+
+
+def files_holding(server, db, text):
+    db.execute("CHECKPOINT")
+    [(oid,)] = db.execute("SELECT oid FROM pg_database WHERE datname = current_database()")
+    return [path for path in (server.folder / "base" / str(oid)).iterdir() if text.encode() in path.read_bytes()]
+
+
+class TestJourneys(Journeys):
+    def test_physical_means_that_no_file_of_the_database_holds_the_rows(self, operator, server, database, rig, where):
+        db = database[1]
+        for name in "ann", "bob", "cy":
+            own = {"people": [f"{name}@secret"], "body": f"{name}'s secret {secrets.token_hex(8000) * (name != 'cy')}"}
+            rig.put({f"{name}{number}": entry(f"{name}{number}", tenant=operator.name) | own for number in range(3)})
+        db.execute("CREATE INDEX ON chunks (people); ANALYZE chunks")
+        operator.add(*where, *LINEAGE, "--yes")
+        assert operator.erase("ann@secret") == ("attested", "logical")
+        assert files_holding(server, db, "ann's secret")
+        assert operator.erase("bob@secret", "--physical") == ("attested", "physical")
+        assert not files_holding(server, db, "bob's secret") + files_holding(server, db, "bob@secret")
+        assert files_holding(server, db, "cy's secret")
+
+    def test_a_table_that_is_restored_from_a_backup_shows_nothing_erased(self, operator, database, rig, where):
+        db = database[1]
+        rig.put({name: entry(name, tenant=operator.name) | {"people": [name]} for name in ("ann", "bob")})
+        operator.add(*where, *LINEAGE, "--yes")
+        db.execute("CREATE TABLE backup AS TABLE chunks")
+        operator.erase("ann")
+        db.execute("TRUNCATE chunks, efface_erased_keys; INSERT INTO chunks TABLE backup")
+        rows = db.execute("SELECT ticket, efface_keys FROM chunks").fetchall()
+        assert [name for name, _ in operator.client.allowed(operator.name, lambda _: rows, keys=itemgetter(1))] == [
+            "bob"
+        ]
+        assert "deleted 1 row" in operator("run", operator.name, "--once", "--check")
+        assert tickets_in(rig) == ["bob"]
+
+    def test_a_delete_that_the_table_ignores_is_not_confirmed(self, operator, database, rig, where):
+        rig.put({"a": entry("a", tenant=operator.name)})
+        operator.add(*where, *LINEAGE, "--yes")
+        database[1].execute("CREATE RULE keep AS ON DELETE TO chunks DO INSTEAD NOTHING")
+        erasing, deadline = operator.client.erase(operator.name, "ann"), time.monotonic() + PATIENCE_S
+        while not operator.client.custodian_work(operator.name).tasks:
+            assert time.monotonic() < deadline
+            time.sleep(0.1)
+        assert "still found 1 erased row" in operator("run", operator.name, "--once", code=5)
+        assert [each.name for each in operator.client.erasure(erasing.ids[0]).waiting_on] == [operator.name]
+        assert "owes_work" in operator("remove", operator.name, "--yes", code=1)
+        operator("remove", operator.name, "--yes", "--abandon")
+        assert [store.outcome for store in erasing.wait(PATIENCE_S)[0].outside] == ["abandoned"]
+
+
+def test_files_are_not_called_reclaimed_while_an_old_snapshot_can_see_the_rows(database, rig, monkeypatch):
+    (store := rig.open(FIELDS)).prepare()
+    rig.put({name: entry(name) for name in "ab"})
+    with psycopg.connect(database[0]) as reader, monkeypatch.context() as patched:
+        reader.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        store.delete(store.page(None).rows[:1])
+        patched.setattr(postgres, "_OLD_READERS", "SELECT 0 * length($1)")  # as for a standby, which is not listed
+        assert not store.reclaim()
+    assert store.reclaim()
+
+
+def test_a_purge_waits_for_a_transaction_that_has_passed_the_trigger(database, rig, monkeypatch):
+    (store := rig.open(FIELDS)).prepare()
+    with psycopg.connect(database[0]) as writer, monkeypatch.context() as patched:
+        writer.execute("INSERT INTO chunks (name, efface_keys) VALUES ('late', %s)", [[key(7)]])
+        patched.setattr(postgres, "WAIT_S", 0)
+        with pytest.raises(StoreError, match="has stayed open"):
+            store.bar(frozenset([key(7)]))
+    assert store.bar(frozenset([key(7)]))
+
+
+def test_a_role_that_sees_only_some_rows_or_does_not_own_the_table_proves_nothing(database, rig):
+    url, db, role = *database, f"r{secrets.token_hex(4)}"
+    rig.open(FIELDS).prepare()
+    rig.put({"a": entry("a")})
+    db.execute(f"CREATE ROLE {role} LOGIN; GRANT SELECT, UPDATE, DELETE ON chunks TO {role}")
+    with closing(postgres.PostgresTable(url.replace("app@", f"{role}@"), "chunks", FIELDS)) as store:
+        assert not store.reclaim()
+        db.execute("ALTER TABLE chunks ENABLE ROW LEVEL SECURITY")
+        with pytest.raises(StoreError, match="row-level security"):
+            store.page(None)
+
+
+def test_a_partitioned_table_with_odd_names_and_rows_of_several_sources(database):
+    url, db = database
+    db.execute("""
+        CREATE SCHEMA "My %s"; CREATE TABLE "My %s"."a {b}" (
+            key uuid DEFAULT gen_random_uuid(), at timestamptz DEFAULT now(), "made ""from" jsonb, PRIMARY KEY (at, key)
+        ) PARTITION BY HASH (key);
+        CREATE TABLE even PARTITION OF "My %s"."a {b}" FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+        CREATE TABLE odd PARTITION OF "My %s"."a {b}" FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+        INSERT INTO "My %s"."a {b}" ("made ""from") SELECT '[{"id": "r", "subjects": ["ann"]}]'
+        FROM generate_series(1, 64)
+    """)
+    with closing(postgres.PostgresTable(url, '"My %s"."a {b}"', Fields(tenant="t", sources='made "from'))) as store:
+        store.prepare()
+        rows = store.page(None).rows
+        assert rows[0].sources == [{"id": "r", "subjects": ["ann"]}]
+        store.label([replace(row, keys=[key(number)]) for number, row in enumerate(rows)])
+        assert sum(map(store.delete, store.pages(Wanted(frozenset(map(key, range(5))))))) == 5
+        assert len(store.page(rows[9].id).rows) == 54
+        assert store.reclaim()
+
+
+@pytest.mark.parametrize(
+    ("table", "cause"),
+    [
+        ("absent", "no table"),
+        ("keyless", "no primary key"),
+        ("clashing", "need text"),
+        ("a; DROP TABLE b", "no table|syntax"),
+    ],
+)
+def test_an_unfit_table_is_refused_with_the_cause(database, table, cause):
+    url, db = database
+    db.execute("CREATE TABLE keyless (a text); CREATE TABLE clashing (a text PRIMARY KEY, efface_keys int)")
+    with pytest.raises(StoreError, match=cause):
+        postgres.PostgresTable(url, table, Fields(tenant="t", record="a", subjects=("a",))).prepare()
+
+
+def test_the_example_goes_from_a_table_to_a_certificate(database):
+    script = Path(__file__).parents[2] / "examples/pgvector_erasure.py"
+    printed = subprocess.run(
+        [sys.executable, script, database[0]], stdout=subprocess.PIPE, text=True, check=True
+    ).stdout
+    before, after = printed.split("erased ada@example.com")
+    assert "nearest: I was charged twice. | My card ends in 4242." in before
+    assert "nearest: Please refund the fee. | The invoice is missing." in after
+    for line in "T-5 is refused", "left in the table: T-2 T-3 T-4", "valid: erasure", "tickets-db attested (physical)":
+        assert line in after
