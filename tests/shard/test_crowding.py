@@ -6,8 +6,10 @@ from types import SimpleNamespace
 from efface.cluster.control import commands as c
 from efface.cluster.control.state import ClusterState
 from efface.placement.balance import is_repairing
-from efface.shard.replication.crowding import BATCHES_A_NODE, FAVOUR, LEAST_SHARE, CopyPace, CountTurns, turns_at
+from efface.shard.replication.crowding import FAVOUR, LEAST_SHARE, CopyPace, CountTurns, batches_at_once, turns_at
 from tests.placement.model import apply, founded
+
+BATCHES_A_NODE = 2  # with one store
 
 
 def copy(state: ClusterState, number: int, trusted: tuple[str, ...], receiver: str) -> None:
@@ -16,7 +18,7 @@ def copy(state: ClusterState, number: int, trusted: tuple[str, ...], receiver: s
 
 def copies_a_turn(state, number, receiver, busy=0.0, awaited=()):
     ends = state.shards[number].primary, receiver
-    return max(turns_at(state, node, CountTurns(number, receiver), busy, awaited) for node in ends)
+    return max(turns_at(state, node, CountTurns(number, receiver), batches_at_once(1, busy), awaited) for node in ends)
 
 
 def test_copies_give_way_to_searches_and_to_those_that_erasures_wait_for():

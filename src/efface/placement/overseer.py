@@ -22,7 +22,7 @@ from efface.placement import balance, plan, voters
 from efface.placement.absences import AbsenceNotes
 from efface.placement.health import ETCD_MEMBERS, Health
 from efface.placement.load import Meter, Survey
-from efface.shard.replication.crowding import CountTurns, turns_at
+from efface.shard.replication.crowding import CountTurns, batches_at_once, turns_at
 from efface.shard.replication.recruiting import restart_s
 
 log = logging.getLogger(__name__)
@@ -234,7 +234,8 @@ class Overseer:
         return oldest
 
     def _count_turns(self, call: CountTurns) -> float:
-        return turns_at(self._state, self._env.node, call, self._env.board.mean_busy(), self._oldest_open())
+        batches = batches_at_once(self._env.settings.stores, self._env.board.mean_busy())
+        return turns_at(self._state, self._env.node, call, batches, self._oldest_open())
 
     def _overdue(self) -> set[str]:
         """Nodes that have long owed a receipt that another holder of the same shard has given.

@@ -12,8 +12,7 @@ from efface.base.tasks import attempt_all, now_s
 from efface.cluster.control.state import ClusterState
 from efface.shard.replica import Replica
 
-BATCHES_A_NODE = 2  # on their way at once, in or out; each keeps one core busy at one end or the other
-LEAST_SHARE = 1 / 16  # of those, on a node whose serving processes have no time to spare
+LEAST_SHARE = 1 / 16  # of its batches, on a node whose serving processes have no time to spare
 FAVOUR = 16  # the turns of a shard with open erasures, for each turn of one without
 LONGEST_TURN_S = 0.5  # a batch that took longer was held up, and did not keep the nodes busy
 RECOUNT_S = 1.0
@@ -26,7 +25,12 @@ class CountTurns(Call[float]):
     receiver: str
 
 
-def turns_at(state: ClusterState, node: str, copy: CountTurns, busy: float, awaited: Container[int]) -> float:
+def batches_at_once(stores: int, busy: float) -> float:
+    """On their way to or from one node. Each keeps a core busy at one end or the other."""
+    return (stores + 1) * max(LEAST_SHARE, (1 - busy) ** 2)
+
+
+def turns_at(state: ClusterState, node: str, copy: CountTurns, batches: float, awaited: Container[int]) -> float:
     """Of how many turns at this node the copy gets one. `awaited` are the shards that have open erasures."""
     is_to_spare = copy.receiver not in state.shards[copy.shard].wanted
     turns = held = lacked = 0
@@ -34,9 +38,8 @@ def turns_at(state: ClusterState, node: str, copy: CountTurns, busy: float, awai
         receivers = [each for each in shard.joining + shard.suspect if is_to_spare or each in shard.wanted]
         turns += (FAVOUR if number in awaited else 1) * (len(receivers) if node == shard.primary else node in receivers)
         held, lacked = held + (node in shard.trusted), lacked + (node in receivers)
-    if node == copy.receiver and held < lacked and busy < 1 / 2:  # as a new node is, which has no searches to protect
+    if node == copy.receiver and held < lacked and batches >= 1:  # a new node, which has no searches to protect
         return 1.0
-    batches = BATCHES_A_NODE * max(LEAST_SHARE, (1 - busy) ** 2)
     return max(1.0, turns / (FAVOUR if copy.shard in awaited else 1) / batches)
 
 
