@@ -21,7 +21,7 @@ def test_children_follow_parents_through_every_change():
             catalog.enter(Item(Head(child, Kind.ARTIFACT, seqno), Body("", "", [], detail)))
         links = {(parent, one) for one, theirs in parents.items() for parent in theirs}
         assert {(parent, one) for parent, some in catalog.children.items() for one in some} == links
-        assert catalog.parent_links == len(links) and all(catalog.children.values())
+        assert catalog.declared.count == len(links) and all(catalog.children.values())
 
 
 def test_records_are_listed_by_number_across_terms_whatever_order_they_came_in():
