@@ -40,6 +40,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 ## Writes and replicas
 
 - [Replication by state, not by log](replication.md)
+- [One state machine for a replica](replica-states.md)
 - [What a write costs, and what it waits for](write-path.md)
 - [Late writes](late-writes.md)
 - [A write lands once](writes-land-once.md)

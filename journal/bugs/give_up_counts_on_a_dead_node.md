@@ -10,5 +10,6 @@
 - **Test.** `test_a_give_up_counts_on_no_node_that_has_just_died`
 - **Cost.** A node with a cut link to a living home refuses the give-up, and names that home.
 
-**What is left.** If a node dies after the give-up and before the refill ends, the shard is `lost` until that node returns or the operator
-gives it up again. Not tried: going on unasked would discard that node's copy. `test_a_refill_goes_on_without_a_node_that_dies` shows it.
+**A node that dies during the refill.** The shard used to stay `lost` until that node returned, since going on unasked would have discarded its
+copy. After 10 s the cluster now begins the refill again without it, and notes that its copy is to be merged on its return.
+`tests/simulation/test_refill_faults.py` has both cases.
