@@ -17,10 +17,11 @@ from tests.simulation.scripted import reach, simulated, within
 RECORDS = [record(f"r{n}", "text", who="ada" if n else "ben") for n in range(40)]
 
 
-@simulated(nodes=4, shards=4)
+@simulated(nodes=4, shards=2)
 async def test_a_spread_to_a_full_disk_does_not_stop_writes(shop):
     await shop.store(*RECORDS)
     [outsider] = shop.world.machines.keys() - set(shop.shards[0].members)
+    assert outsider in shop.world.etcd.state.shards[1].members
     shop.nearly_fill(outsider)
     await asyncio.sleep(2)
     with contextlib.suppress(Refused):
