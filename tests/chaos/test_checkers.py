@@ -7,7 +7,7 @@ from collections.abc import Callable
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from efface.chaos import canaries, models, probes, requests, source
+from efface.chaos import canaries, models, outside, probes, requests, source
 from efface.chaos.checks import proof
 from efface.chaos.history import BEFORE_SNAPSHOTS
 from efface.chaos.judge import HISTORY_CHECKERS, REPLY_CHECKERS, Verdict, too_idle
@@ -938,6 +938,45 @@ def redacted_text_is_found(story, bad):
 def an_answer_that_quotes_redacted_text_is_stored(story, bad):
     redaction(story, 2)
     story.call(source.post(T, TICKET, 1), {"results": [{"status": "stored" if bad else "stale_parent"}]})
+
+
+def outside_call(story: Story, op: str, reply: object, about: str = "", sent: dict | None = None) -> None:
+    story.call(requests.call(op, "POST /", sent, T, about), reply)
+
+
+def outside_gate(story: Story, is_erased: bool, **reply: object) -> None:
+    outside_call(story, outside.WRITE, {"results": [{"id": "ann", "key": "k"}]})
+    if is_erased:
+        outside_call(story, outside.ERASE, {}, "ann")
+    outside_call(story, outside.GATE, {"erased": []} | reply, sent={"keys": ["k"]})
+
+
+@breaks("the_gate_judges_keys")
+def an_erased_key_is_allowed(story, bad):
+    outside_gate(story, True, allow=[bad])
+
+
+@breaks("the_gate_judges_keys")
+def a_living_key_is_refused(story, bad):
+    outside_gate(story, False, allow=[False], partial=not bad)
+
+
+@breaks("the_gate_judges_keys")
+def an_undecided_key_is_called_erased(story, bad):
+    outside_gate(story, not bad, allow=[False], erased=[0], partial=True)
+
+
+@breaks("outside_rows_go_with_their_person")
+def an_outside_row_outlasts_its_certificate(story, bad):
+    outside_call(story, outside.PUBLISHED, None, "ann")
+    outside_call(story, outside.ERASE, {}, "ann")
+    outside_call(story, outside.ROWS, ["ann"] * bad, "ann")
+
+
+@breaks("outside_rows_go_with_their_person")
+def a_bystanders_outside_row_is_deleted(story, bad):
+    outside_call(story, outside.PUBLISHED, None, "bob")
+    outside_call(story, outside.ROWS, ["bob"] * (not bad), "ann")
 
 
 @pytest.mark.parametrize("bad", [True, False], ids=["bad", "good"])

@@ -10,9 +10,10 @@ from dataclasses import dataclass, field
 import msgspec
 
 from efface.chaos import canaries, models, source
-from efface.chaos.checks import erased, kept, lasting, proof, running, scans, sources, status, writes
+from efface.chaos.checks import erased, kept, lasting, outside, proof, running, scans, sources, status, writes
 from efface.chaos.facts import NEVER, Facts
 from efface.chaos.history import BULK, CALLS, FROM_FOLDERS, UNDECIDED, Block, Call, History
+from efface.chaos.outside import ROWS
 
 REPLY_CHECKERS: list[Callable[[Facts, Call], Iterator[str]]] = [
     erased.no_leak_after_blocked,
@@ -37,6 +38,8 @@ HISTORY_CHECKERS: list[Callable[[Facts], Iterator[str]]] = [
     kept.stale_parents_are_refused,
     scans.scans_are_whole,
     sources.sources_are_followed,
+    outside.the_gate_judges_keys,
+    outside.outside_rows_go_with_their_person,
     sources.redacted_text_stays_gone,
     writes.no_late_write_lands,
     writes.refusals_are_truthful,
@@ -159,6 +162,7 @@ def _evidence(facts: Facts) -> Counter[str]:
                 for write in facts.stored(record)
                 for subject in write.item["subjects"]
             ),
+            "outside erasures": len(facts.by_op[ROWS]),
             "scans finished": len(scans.finished_scans(facts)),
             "stale events": sum(b'"stale"' in call.reply for call in facts.answered(source.EVENT)),
             "redactions": len(facts.blocked.keys() & facts.redactions.keys()),

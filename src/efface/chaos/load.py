@@ -17,7 +17,7 @@ from typing import Self
 import uvloop
 
 from efface.base.errors import Unavailable
-from efface.chaos import canaries, requests, worker
+from efface.chaos import canaries, outside, requests, worker
 from efface.chaos.history import Recorder
 from efface.chaos.models import ModelChanger
 from efface.chaos.probes import Probes
@@ -40,7 +40,7 @@ class Load:
 
     def __init__(self, target: Target, history: Path, seed: int, clients: int, rate_per_s: float) -> None:
         self.tenants: list[Tenant] = []
-        self._source_tenant = ""
+        self._source_tenant = self.outside_tenant = ""
         self.flooded = _FORK.RawValue("i", NO_NODE)
         self._stopping = _FORK.RawValue("b", False)
         self._successor = _FORK.Array(ctypes.c_char, _PATH_BYTES)
@@ -77,6 +77,8 @@ class Load:
                 self.tenants.append(await worker.open_tenant(nodes, name, shards))
             self._source_tenant = f"chaos-{run}-source"
             await nodes.insist(requests.put_tenant(self._source_tenant, _TENANT_SHARDS[1]))
+            self.outside_tenant = f"chaos-{run}-outside"
+            await outside.add_custodian(nodes, self.outside_tenant)
             self.probes = await Probes.open(nodes, f"chaos-{run}-probes")
             self._models = await ModelChanger.open(nodes, f"chaos-{run}-models")
 
@@ -135,7 +137,10 @@ class Load:
                 with contextlib.suppress(Unavailable):  # a cluster that stays down is the judge's to report
                     await writer.replace_own_tenant()
 
+            store = outside.OutsideStore(self.outside_tenant, nodes, recorder, rng)
+            pauses_s = {store.publish: 0.1, store.erase: 2, store.read: 0.3, store.purge: 0.5, store.follow: 0.5}
             await asyncio.gather(
+                *(self._repeat(step, pause_s) for step, pause_s in pauses_s.items() if number == 0),
                 *(self._repeat(writer.step, 0.05) for _ in range(_WRITERS)),
                 watch(nodes.all),
                 follow_a_restore(),

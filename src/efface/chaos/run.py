@@ -44,7 +44,7 @@ def on_running_cluster(plan: Plan, client_toml: Path, key: Path, evict_after_s: 
     history.create(plan.history, _setup(plan, target, key, False, evict_after_s))
     with plan.load(target) as load:
         _sleep_unless_terminated(plan.seconds)
-    uvloop.run(sweep(target, plan.history, load.tenants, None))
+    uvloop.run(sweep(target, plan.history, load.tenants, None, load.outside_tenant))
 
 
 def _sleep_unless_terminated(seconds: float) -> None:
@@ -90,7 +90,7 @@ def on_own_cluster(plan: Plan, lab: Lab, faults: list[str], say: Callable[[str],
         with plan.load(target) as load:
             harmer = uvloop.run(harm(load, recorder))
         say("The faults are over. Reading everything back.")
-        uvloop.run(sweep(lab.target(), plan.history, load.tenants, harmer.up))
+        uvloop.run(sweep(lab.target(), plan.history, load.tenants, harmer.up, load.outside_tenant))
         harmer.note_exits()
         harmer.note_unhandled_errors()
         uvloop.run(harmer.scan())

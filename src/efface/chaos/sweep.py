@@ -12,7 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from efface.base.errors import Unavailable
-from efface.chaos import canaries, requests, worker
+from efface.chaos import canaries, outside, requests, worker
 from efface.chaos.checks import kept, proof
 from efface.chaos.facts import NEVER, SEARCHABLE_S, Facts
 from efface.chaos.history import Call, History, Recorder
@@ -51,7 +51,9 @@ async def wait_until(nodes: Nodes, recorder: Recorder, state: str, expected: lis
         await asyncio.sleep(0.1)
 
 
-async def sweep(target: Target, history: Path, tenants: list[Tenant], expected: list[int] | None) -> None:
+async def sweep(
+    target: Target, history: Path, tenants: list[Tenant], expected: list[int] | None, outside_tenant: str
+) -> None:
     rng = random.Random(0)
     with (
         contextlib.closing(Recorder(history, keep_all=True)) as recorder,
@@ -73,6 +75,7 @@ async def sweep(target: Target, history: Path, tenants: list[Tenant], expected: 
         working = asyncio.create_task(_work(nodes, served))
         await asyncio.gather(
             _erasures(nodes, facts, up, patience * PATIENCE_S),
+            _outside_erasures(unrecorded, recorder, outside_tenant, patience * PATIENCE_S),
             _spreads(nodes, recorder, tenants, up[0], patience * PATIENCE_S),
             *(_records(nodes, facts, node, patience * SEARCHABLE_S) for node in up),
         )
@@ -121,6 +124,11 @@ async def _spreads(nodes: Nodes, recorder: Recorder, tenants: list[Tenant], node
     await _until(nodes, node, [requests.get_tenant(tenant.name) for tenant in tenants], is_met, limit_s)
     if moving:
         recorder.note_now("stuck", "spread", [], f"the records of {sorted(moving)} are still moving")
+
+
+async def _outside_erasures(nodes: Nodes, recorder: Recorder, tenant: str, limit_s: float) -> None:
+    if limit_s and not await outside.retire_custodian(nodes, tenant, limit_s):
+        recorder.note_now("stuck", "custodian", [], f"the erasures of {tenant} do not complete")
 
 
 async def _erasures(nodes: Nodes, facts: Facts, up: list[int], limit_s: float) -> None:
