@@ -23,6 +23,7 @@ from efface.bench.writes import as_requests
 from efface.client import AsyncClient, Client
 from efface.client.worker import Content, Worker
 from efface.node.local import LocalCluster
+from efface.shard.jobs.nightly import RECORDS_A_SUMMARY
 
 TENANT = tenant_name(0)
 
@@ -39,7 +40,7 @@ def cpu_s_by_process(nodes: LocalCluster) -> dict[int, float]:
     return used
 
 
-async def run(nodes: LocalCluster, workload: Workload, shards: int, outside: bool) -> None:
+async def run(nodes: LocalCluster, workload: Workload, shards: int, outside: bool, nightly: bool) -> None:
     roster, worker = Roster(workload, 0), Worker(Client(nodes.client_toml))
     worker.recipe("summary")(lambda parents: Content(" ".join(one.text[:8] for one in parents), parents[0].vector))
 
@@ -82,6 +83,13 @@ async def run(nodes: LocalCluster, workload: Workload, shards: int, outside: boo
         await client.put_tenant(TENANT, shards=shards, dim=workload.dim)
         await each(range(workload.block_count(0)), write, 4)
         await asyncio.sleep(10)
+        if nightly:
+            await timed("condense and build", workload.records // RECORDS_A_SUMMARY, client.condense(TENANT))
+            samples = await meters.read(nodes.client_toml)
+            for place in "memory", "disk":
+                total = meters.total(samples, f'efface_lineage_bytes{{where="{place}"}}')
+                print(f"lineage, {place}: {total / len(nodes.configs) / workload.chunks:.1f} bytes a chunk")
+            return
         everything, turn = range(len(roster.summaries)), len(roster.summaries) // workload.summaries_per_record
         await timed("post with text, parents new", turn, post_all(everything[:turn], text="a summary"))
         await timed("post with text, parents known", 3 * turn, post_all(everything[turn:], text="a summary"))
@@ -96,12 +104,13 @@ async def run(nodes: LocalCluster, workload: Workload, shards: int, outside: boo
 @click.option("--shards", default=8)
 @click.option("--dim", default=64)
 @click.option("--outside", is_flag=True, help="Build with a Python worker over HTTP. Its own CPU is not counted.")
-def main(chunks: int, shards: int, dim: int, outside: bool) -> None:
+@click.option("--nightly", is_flag=True, help="Have the nightly job make the summaries, and weigh their lineage.")
+def main(chunks: int, shards: int, dim: int, outside: bool, nightly: bool) -> None:
     with (
         tempfile.TemporaryDirectory() as folder,
         LocalCluster(Path(folder), shards=shards, workers=1, stores=shards, builtin_workers=not outside) as nodes,
     ):
-        asyncio.run(run(nodes, Workload(chunks, tenants=1, dim=dim), shards, outside))
+        asyncio.run(run(nodes, Workload(chunks, tenants=1, dim=dim), shards, outside, nightly))
 
 
 main()

@@ -8,13 +8,19 @@ from unittest.mock import AsyncMock, patch
 from msgspec.structs import replace
 
 from efface.cluster.control import commands as c
+from efface.cluster.control import model
 from efface.cluster.control.log import Log
+from efface.shard.spread import linking
 from efface.upgrade import passes
 from tests.simulation.scripted import Tenant, reach, simulated
 
 _LEFT_OUT = {1: (c.LogSubjects, c.LogReached), 2: (), 3: ()}
 _FLAGS = {1: ("stray_key", "unvouched", "trusted"), 2: ("trusted",), 3: ()}
 _acting = contextlib.ExitStack()
+
+
+def _only_on_the_first_shard(tenant: model.Tenant, shard: int, _: bytes) -> bool:
+    return shard == tenant.shards[0]
 
 
 def founded_by(format: int, **shape: Any) -> Callable[[Callable[..., Any]], Callable[..., None]]:
@@ -36,6 +42,8 @@ def founded_by(format: int, **shape: Any) -> Callable[[Callable[..., Any]], Call
             with _acting:
                 _acting.enter_context(patch.object(Log, "next_entry", earlier_entry))
                 _acting.enter_context(patch.object(passes, "begin", AsyncMock()))
+                _acting.enter_context(patch.object(model.Tenant, "keeps_remote_record", _only_on_the_first_shard))
+                _acting.enter_context(patch.object(linking, "_tell_former_owners", AsyncMock()))
                 run(**parameters)
 
         test.__signature__ = run.__signature__

@@ -10,7 +10,9 @@ from efface.engine.lineage import encoding
 from efface.shard.writes import citing
 from efface.snapshots.take import saving
 from tests.set_up import need
+from tests.simulation.bundling import Backup
 from tests.simulation.faults import Faults
+from tests.simulation.folders import restore_folders
 from tests.simulation.plain import summary
 from tests.simulation.redactions import CARD, first_version, redact
 from tests.simulation.scripted import reach, simulated
@@ -85,7 +87,7 @@ async def answer(shop, name, parent):
     await shop.store(replace(summary(name, [], "text", parent), recipe=None))
 
 
-@pytest.mark.parametrize("upset", ["none", "power cut", "restore"])
+@pytest.mark.parametrize("upset", ["none", "power cut", "restore", "old folders"])
 @pytest.mark.parametrize("fate", ["replaced", "deleted", "erased in a later version", "full"])
 @simulated()
 async def test_a_child_goes_by_the_version_that_it_read_whatever_becomes_of_its_parent(shop, monkeypatch, fate, upset):
@@ -94,7 +96,7 @@ async def test_a_child_goes_by_the_version_that_it_read_whatever_becomes_of_its_
     await groups_of_records(shop, 1, 4)
     for n in range(3):
         await answer(shop, f"answer{n}", await post(shop, "parent", [], [await post(shop, "grandparent", [f"r{n}"])]))
-    snapshot = await shop.snapshot()
+    snapshot, backup = await shop.snapshot(), Backup(shop.world)
     if fate == "deleted":
         await shop.store(s.Artifact("parent", deleted=True), s.Artifact("grandparent", deleted=True))
     else:
@@ -103,6 +105,8 @@ async def test_a_child_goes_by_the_version_that_it_read_whatever_becomes_of_its_
     await shop.certificate(await shop.erase("p0"))
     if upset == "restore":
         await shop.restore(snapshot)
+    elif upset == "old folders":
+        await restore_folders(shop, backup)
     elif upset == "power cut":
         await asyncio.gather(*map(Faults(shop.clients).lose_power, shop.world.machines.values()))
         await shop.settle()

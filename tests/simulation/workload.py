@@ -9,7 +9,7 @@ from typing import Any
 
 from efface.api import schemas as s
 from efface.base.tasks import attempt, attempt_all
-from tests.simulation.clients import Clients
+from tests.simulation.clients import COMMON, Clients
 from tests.simulation.tokens import Tokens
 
 OUTSIDE_RECIPE = "digest"
@@ -146,7 +146,13 @@ class Workload:
         await self._clients.complete(job)
 
     async def _condense(self, tenant: Tenant) -> None:
+        """Then it has every second summary handed over, by a post that is refused for a wrong version."""
         await self._clients.read("condense", tenant.name)
+        hits = (await self._clients.read("search", tenant.name, s.Search(text=COMMON, k=100))).hits
+        nightly = [hit.artifact for hit in hits if hit.artifact and hit.artifact.startswith("nightly/")]
+        if parents := [s.Parent(artifact=name, version=1 << 52) for name in nightly[::2]]:
+            digest = s.Artifact("digest", "digest", parents, text="never stored")
+            await self._clients.read("write_artifacts", tenant.name, s.WriteArtifacts([digest]))
 
     async def _embed_again(self, tenant: Tenant) -> None:
         await self._clients.read("reembed", tenant.name, s.Reembed(rebuild=self._random.random() < 0.5))

@@ -51,6 +51,7 @@ from efface.server.probe import Probe
 from efface.server.service import NodeService
 from efface.shard import upkeep
 from efface.shard.jobs.service import JobService
+from efface.shard.spread.handover import Handovers
 from efface.shard.spread.moving import Mover
 from efface.shard.store import Store
 from efface.snapshots.leader import SnapshotLeader
@@ -177,6 +178,7 @@ async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[by
     jobs = JobService(store, env.pace.would_slow_a_purge)
     SnapshotService(store)
     Mover(store)
+    Handovers(store)
     replicas.take_part(store)
     _report(env, lambda: upkeep.gauges(store), jobs.gauges)
     chores = keep_up(

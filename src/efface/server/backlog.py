@@ -10,7 +10,7 @@ from typing import TypeVar
 from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Call
-from efface.base.tasks import attempt_for_client, now_s
+from efface.base.tasks import attempt_all_for_client, attempt_for_client, now_s
 from efface.cluster.control import commands as c
 from efface.erasure.cursors import bad_cursor
 from efface.server.front import Front, not_found
@@ -68,22 +68,22 @@ class Backlog(Front):
         return s.Queued(sum(await self._ask_shards(request.tenant, calls.RetryJobs, keys, request_id(request))))
 
     async def condense(self, tenant: str, request: s.Condense) -> s.Condensed:
-        """The first shard counts the summaries and rebuilds that any shard calls for, since it holds them."""
+        """All shards work side by side, and each counts what is queued there. The cursor skips those that are done."""
         key, name = self.tenant_key(tenant), request_id(request)
         if not _CONDENSE_CURSOR.fullmatch(cursor := request.cursor or "0"):
             raise bad_cursor()
         if (known := self.living(key)) is None:
             return s.Condensed(0, None)
-        shards = *known.shards[1:], known.shards[0]
-        done, ends_s, is_whole = int(cursor), now_s() + CONDENSE_BUDGET_S, True
-        while done < len(shards) and not (request.paged and now_s() > ends_s):
-            asking = ask_primary(self.follower, shards[done], calls.Condense, key, name, CONDENSE_BUDGET_S)
-            is_whole &= (is_done := await attempt_for_client(asking)) is not None
-            done += is_done is not False
+        left, ends_s, is_whole = list(known.shards[int(cursor) :]), now_s() + CONDENSE_BUDGET_S, True
+        while left and not (request.paged and now_s() > ends_s):
+            asking = (ask_primary(self.follower, shard, calls.Condense, key, name, CONDENSE_BUDGET_S) for shard in left)
+            are_done = await attempt_all_for_client(asking)
+            is_whole &= None not in are_done
+            left = [shard for shard, is_done in zip(left, are_done, strict=True) if is_done is False]
         if not is_whole:
             raise Unavailable("not all of the tenant's records are condensed yet; ask again to go on")
-        queued = await ask_primary(self.follower, known.shards[0], calls.CountQueued, key, name)
-        return s.Condensed(queued, str(done) if done < len(shards) else None)
+        queued = sum(await self._ask_shards(tenant, calls.CountQueued, name))
+        return s.Condensed(queued, str(known.shards.index(left[0])) if left else None)
 
     def _shards_of(self, tenant: str | None) -> tuple[bytes, tuple[int, ...]]:
         if tenant is None:

@@ -17,6 +17,7 @@ from efface.server.front import Front, not_found
 from efface.shard import calls
 from efface.shard.reads import stored_record
 from efface.shard.routing import across_moves
+from efface.shard.spread.homes import home_of
 from efface.shard.writes.updates import body_of
 
 SUGGEST_DEPTH = 16_384  # the most phrases asked of one shard
@@ -41,8 +42,11 @@ class Reading(Front):
     async def get_artifact(self, tenant: str, artifact: str, at: ReadIndex) -> s.StoredArtifact:
         key = self.tenant_key(tenant)
         known, digest = self.living(key), self.names.digest(key, "artifact", artifact)
-        found = await self.readers.read(at, known.shards[0], calls.GetArtifact, key, digest) if known else None
-        if not found:
+        # A summary reaches the first shard before its home gives it up, so in this order none is missed.
+        for shard in dict.fromkeys([home_of(known, artifact), known.shards[0]]) if known else ():
+            if found := await self.readers.read(at, shard, calls.GetArtifact, key, digest):
+                break
+        else:
             raise not_found("artifact")
         body = body_of(found.item)
         parents = [s.Parent(record=name) for name in found.records]

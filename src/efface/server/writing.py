@@ -26,6 +26,7 @@ from efface.server.record_drafts import STEP_WEIGHT, Chunker, RecordDrafts, chec
 from efface.server.vectors import check_model, dimensions, units
 from efface.shard import calls
 from efface.shard.routing import MOVED_S, ask_primary
+from efface.shard.spread.handover import gather_on_first_shard
 from efface.shard.writes.updates import body_of
 
 CALL_BYTES = 4 << 20  # of records, and the rest of the last one's writes
@@ -293,6 +294,8 @@ class Writing(Erasing):
             return s.WriteResults([s.WriteResult(artifact.id, "erased") for artifact in artifacts], request.seen or "")
         drafts = [self._artifact_draft(key, each, chunker, mark(each)) async for [each] in paced(artifacts, 1)]
         keys = [draft.key for draft in drafts]
+        named = (name for each in artifacts for name in (each.id, *(parent.artifact or "" for parent in each.parents)))
+        await gather_on_first_shard(self.follower, key, named)
         outcomes = await self._send(
             key, seen, request.seen is None, calls.WriteArtifacts, lambda _: known.shards[0], keys, drafts
         )

@@ -18,7 +18,7 @@ def as_owned(tenant: Tenant, shard: int, items: list[Item]) -> list[Item]:
     """A record that has since moved to another shard leaves only the remote record that it left then."""
 
     def remote_record(item: Item) -> Item:
-        if tenant.shards[0] != shard:
+        if not tenant.keeps_remote_record(shard, item.head.key):
             return Item(Head(item.head.key, Kind.REMOTE_RECORD, item.head.seqno), None)
         return Item(replace(item.head, kind=Kind.REMOTE_RECORD, chunks=0, job=""), item.body and remote_body(item))
 

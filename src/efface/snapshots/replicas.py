@@ -3,7 +3,7 @@
 import asyncio
 
 from efface.base.digests import DIGEST_BYTES, unpack
-from efface.base.items import Item
+from efface.base.items import Head, Item
 from efface.base.tasks import paced
 from efface.engine.catalog import BUCKETS, bucket_of
 from efface.engine.slice import Slice, steps
@@ -111,12 +111,17 @@ def _dead_gainers(view: View, subjects: list[bytes]) -> dict[bytes, list[bytes]]
     return found
 
 
+def _lives_on(view: View, stub: Head) -> bool:
+    """Whether it stands for an artifact that a restore has lost, or that has been handed over to the first shard."""
+    return not stub.seqno or (stub.deleted and view.shard != view.context.state.tenants[view.tenant].shards[0])
+
+
 async def _list_gone_artifacts(view: View, call: calls.ListGoneArtifacts) -> calls.GoneArtifacts:
     catalog, gone, metas = view.catalog, list[bytes](), list[bytes]()
     end = _page_end(call.first_bucket, len(catalog.artifact_keys))
     async for keys in paced(list(catalog.artifact_keys), SCAN_HEADS):
         page = [key for key in keys if call.first_bucket <= bucket_of(key) < end]
         metas += filter(None, map(catalog.meta_digests.get, page))
-        heads = (head for head in map(catalog.heads.get, page) if head and head.seqno)  # or it was lost, not erased
+        heads = (head for head in map(catalog.heads.get, page) if head and not _lives_on(view, head))
         gone += [head.key for head in heads if head.purged and not catalog.has_future(head.key)]
     return calls.GoneArtifacts(b"".join(gone), b"".join(metas), end % BUCKETS)

@@ -182,7 +182,7 @@ class Move(Struct, array_like=True, frozen=True):
 
 class Tenant(Struct, array_like=True, gc=False):
     sealed_name: bytes
-    shards: tuple[int, ...] = ()  # none until its first write; the first one holds all its artifacts
+    shards: tuple[int, ...] = ()  # none until its first write; the first one holds the artifacts that clients post
     starts: tuple[int, ...] = ()  # the first slot of each range of record keys
     owners: tuple[int, ...] = ()  # the shard of each range
     dim: int = 0
@@ -200,6 +200,7 @@ class Tenant(Struct, array_like=True, gc=False):
     has_embedder: bool = False  # a worker has leased one of its `embed` jobs since `model_at`
     language: str = ""  # by which its words are stemmed; fixed with its first shards
     redacted_at: int = 0  # the position of its latest redaction
+    former_ranges: tuple[tuple[int, int, int], ...] = ()  # the first slot, end and shard of each that has moved on
 
     def shard_of(self, record: bytes) -> int:
         return self.owners[bisect_right(self.starts, slot_of(record)) - 1]
@@ -212,6 +213,13 @@ class Tenant(Struct, array_like=True, gc=False):
     def host_of(self, move: Move) -> int:
         """The shard that may hold the records of the move that is under way, and does not own them."""
         return move.source if self.has_flipped else move.target
+
+    def keeps_remote_record(self, shard: int, record: bytes) -> bool:
+        """Whether the shard may have artifacts that were made from the record, though it does not own that."""
+        slot = slot_of(record)
+        return shard == self.shards[0] or any(
+            first <= slot < end and shard == its for first, end, its in self.former_ranges
+        )
 
     def is_moving(self, record: bytes) -> bool:
         return self.move is not None and self.move.covers(record)

@@ -47,6 +47,15 @@ def after_move(tenant: Tenant, move: Move) -> tuple[tuple[int, ...], tuple[int, 
     return tuple(starts), tuple(owners)
 
 
+def former_ranges(tenant: Tenant, move: Move) -> tuple[tuple[int, int, int], ...]:
+    """After the move, with neighbours joined. Those of the first shard are left out: it may cite any record."""
+    if move.source == tenant.shards[0]:
+        return tenant.former_ranges
+    others = {(first, shard): end for first, end, shard in tenant.former_ranges}
+    end = max(others.pop((move.end, move.source), move.end), others.pop((move.first, move.source), 0))
+    return *((first, end, shard) for (first, shard), end in others.items()), (move.first, end, move.source)
+
+
 def former_owners(tenant: Tenant, shard: int, starts: tuple[int, ...], owners: tuple[int, ...]) -> list[int]:
     """The other shards that had, under these earlier ranges, slots which are this one's now."""
     own = [(first, end) for first, end, owner in _ranges(tenant) if owner == shard]

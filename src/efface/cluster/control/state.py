@@ -336,6 +336,7 @@ class ClusterState(StateFields):
             elif isinstance(command, c.FlipMove) and command.move == tenant.move and not tenant.has_flipped:
                 may_lack_copies = 0 < command.seen < self.losses.latest_at
                 if not may_lack_copies:
+                    tenant.former_ranges = ranges.former_ranges(tenant, tenant.move)
                     self._set_ranges(command.tenant, *ranges.after_move(tenant, tenant.move))
 
     def _set_ranges(self, key: bytes, starts: tuple[int, ...], owners: tuple[int, ...]) -> None:

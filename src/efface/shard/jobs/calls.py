@@ -66,7 +66,7 @@ class ExtendLeases(ToPrimary[list[LeaseStatus]]):
 
 
 class FindSummarised(ToPrimary[list[bytes]]):
-    """To the tenant's first shard. The reply is those of the records that are in a nightly summary."""
+    """The reply is those of the records that are in one of this shard's nightly summaries."""
 
     records: list[bytes]
 
@@ -79,13 +79,13 @@ class Condense(ToPrimary[bool]):
 
 
 class CountQueued(ToPrimary[int]):
-    """To the tenant's first shard: how many summaries and rebuilds all tries of a request have queued."""
+    """How many summaries and rebuilds all tries of a request have queued on this shard."""
 
     request: str
 
 
 class QueueRefresh(ToPrimary[None]):
-    """To the tenant's first shard: these records have changed."""
+    """To a shard that may cite these records: they have changed."""
 
     records: list[bytes]
     retried: list[bytes]  # those of them with an embedding that was set aside, which no version shows

@@ -1,7 +1,9 @@
 """Condenses the records that a shard has gained into summaries. A watermark remembers how far it has come.
 
-Summaries lie on the tenant's first shard, so a loss may take them and leave a watermark, or the other way round. Once
-the cluster has had one, that shard is asked which records it has summarised, and after each loss about all of them.
+A summary lies beside its records, so the work and the lineage of a large tenant are spread over all its shards. But
+records move, and so do summaries (spread/handover.py), so a loss may take a summary and leave a watermark, or the other
+way round. Once the cluster has had one, the shards are asked which records they have summarised, and after each loss
+about all of them.
 """
 
 import asyncio
@@ -27,10 +29,11 @@ from efface.shard.jobs.recipes import SUMMARY
 from efface.shard.jobs.watermarks import mark_of, raise_mark
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
+from efface.shard.spread.citers import ask_each, citers
+from efface.shard.spread.homes import NIGHTLY, nightly_id
 
 RECORDS_A_SUMMARY = 200
 READS_A_STEP = 8
-PREFIX = "nightly/"
 DAY_MS = 86_400_000
 CHECK_S = 5.0
 
@@ -55,8 +58,8 @@ async def condense(primary: Primary, tenant: bytes, request: str = "", budget_s:
     await primary.writable()
     if not primary.replica.find(tenant) or primary.state.tenants[tenant].gone:
         return True
-    slice_, known = primary.slice(tenant), primary.state.tenants[tenant]
-    catalog, seen = slice_.catalog, 0
+    slice_ = primary.slice(tenant)
+    catalog, seen = slice_.catalog, dict[int, int]()
     if not catalog.chunks and primary.state.outside.covers(tenant):  # it holds only lineage
         return True
     async with slice_.condensing:
@@ -66,13 +69,14 @@ async def condense(primary: Primary, tenant: bytes, request: str = "", budget_s:
         keys = catalog.numbered_after(0 if rechecks else mark_of(slice_, WATERMARK_KEY), summarised_too=rechecks)
         records = (head for head in map(catalog.readable, keys) if head and head.kind is Kind.RECORD)
         async for group in _groups(primary, tenant, records):
-            name = f"{PREFIX}{primary.replica.number}/{group[0].number}"
+            name = nightly_id(slice_.shard, group[0].number)
             key = primary.env.digests.of(tenant, "artifact", name)
+            shard = await _shard_for(primary, tenant, key, group)
             while alive := [head.key for head in group if catalog.readable(head.key)]:
                 draft = calls.ArtifactDraft(key, name, SUMMARY, SUMMARY, alive, [], None)
-                fields = tenant, seen, calls.Earlier(), [draft]
-                reply = await ask_primary(primary.follower, known.shards[0], calls.WriteArtifacts, *fields, request)
-                [outcome], seen = reply.outcomes, reply.seen
+                fields = tenant, seen.get(shard, 0), calls.Earlier(), [draft]
+                reply = await ask_primary(primary.follower, shard, calls.WriteArtifacts, *fields, request)
+                [outcome], seen[shard] = reply.outcomes, reply.seen
                 status = outcome and outcome[0]
                 if status == "fenced":
                     continue
@@ -90,13 +94,24 @@ async def condense(primary: Primary, tenant: bytes, request: str = "", budget_s:
     return True
 
 
+async def _shard_for(primary: Primary, tenant: bytes, summary: bytes, records: list[Head]) -> int:
+    """This one, unless one of the records is being moved, or the first shard has something under the summary's id."""
+    known, here = primary.state.tenants[tenant], primary.replica.number
+    if (first := known.shards[0]) == here or any(known.writer_of(head.key) != here for head in records):
+        return first
+    return first if await ask_primary(primary.follower, first, calls.FindSources, tenant, [summary]) else here
+
+
 async def _groups(primary: Primary, tenant: bytes, records: Iterator[Head]) -> AsyncIterator[list[Head]]:
     """The records that are in no summary, as many at a time as make one."""
     group: list[Head] = []
     while some := list(islice(records, RECORDS_A_SUMMARY)):
         if primary.state.losses.latest_at:
-            first, keys = primary.state.tenants[tenant].shards[0], [head.key for head in some]
-            done = set(await ask_primary(primary.follower, first, FindSummarised, tenant, keys))
+            shares = citers(primary.state.tenants[tenant], [head.key for head in some])
+            found = await ask_each(
+                shares, lambda n, keys: ask_primary(primary.follower, n, FindSummarised, tenant, keys)
+            )
+            done = set[bytes]().union(*found)
             some = [head for head in some if head.key not in done]
         if len(group := group + some) >= RECORDS_A_SUMMARY:
             yield group[:RECORDS_A_SUMMARY]
@@ -115,7 +130,7 @@ async def find_summarised(primary: Primary, call: FindSummarised) -> list[bytes]
         async for keys in paced(sorted(catalog.lineage.reached(numbers)), READS_A_STEP):
             for key in keys:
                 item = slice_.stored(key) if catalog.recipes.get(key) == SUMMARY else None
-                if item and item.body and item.body.id.startswith(PREFIX):
+                if item and item.body and item.body.id.startswith(NIGHTLY):
                     found += catalog.keys_of(numbers[np.isin(numbers, parent_numbers(item))])
     await primary.committed()
     return found

@@ -1,11 +1,11 @@
 """Has artifacts with a recipe rebuilt when text that they descend from has been changed or dropped, or when
 an embedding that they went on without has been taken back.
 
-    the update marks its record -> the tenant's first shard queues the artifacts -> the mark is cleared
+    the update marks its record -> each shard that may cite it queues its artifacts -> the mark is cleared
 
 Each step is stored before the next and may be repeated, so any primary goes on from what it finds. Marks are reported
 only now and then, by all shards at the same moments, so that many edits cost an artifact one rebuild.
-A first shard that begins again from a snapshot has lost the reports since that was begun, so it goes over all records.
+A shard that begins again from a snapshot has lost the reports since that was begun, so it goes over all records.
 """
 
 import asyncio
@@ -25,6 +25,7 @@ from efface.shard.jobs.leases import Jobs
 from efface.shard.jobs.watermarks import mark_of, raise_mark
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
+from efface.shard.spread.citers import ask_each, citers
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.artifacts import sum_of
 from efface.shard.writes.parents import parents_of
@@ -61,13 +62,21 @@ async def report(primary: Primary, tenant: bytes, request: str = "") -> Literal[
         versions = dict(zip(records, catalog.living(records)[0].tolist(), strict=True))
         retried = {key: seqno for key in records if (seqno := catalog.unreported.get(key))}
         await primary.committed()
-        first = primary.state.tenants[tenant].shards[0]
-        await ask_primary(primary.follower, first, calls.QueueRefresh, tenant, records, list(retried), request)
+        await ask_each(
+            citers(primary.state.tenants[tenant], records), partial(_tell, primary, tenant, retried, request)
+        )
         await changes.change_all(primary, tenant, records, partial(_reported, versions, retried))
     if slice_ and (reloaded_at := _unchecked_reload(slice_)):
         await _report_all(primary, tenant, request)
         raise_mark(primary, primary.slice(tenant), REFRESHED_KEY, reloaded_at)
     return True
+
+
+async def _tell(
+    primary: Primary, tenant: bytes, retried: dict[bytes, int], request: str, shard: int, records: list[bytes]
+) -> None:
+    fields = tenant, records, list(filter(retried.__contains__, records)), request
+    await ask_primary(primary.follower, shard, calls.QueueRefresh, *fields)
 
 
 def _unchecked_reload(slice_: Slice) -> int:
@@ -79,7 +88,7 @@ def _unchecked_reload(slice_: Slice) -> int:
 
 
 async def _report_all(primary: Primary, tenant: bytes, request: str) -> None:
-    """At the tenant's first shard: the records and remote records whose text was ever changed or dropped."""
+    """Reports the records and remote records whose text was ever changed or dropped."""
     slice_ = primary.slice(tenant)
 
     def weight_of(key: bytes) -> int:
@@ -108,7 +117,6 @@ def _reported(versions: dict[bytes, int], retried: dict[bytes, int], _: Slice, r
 
 
 async def queue_refresh(jobs: Jobs, call: calls.QueueRefresh) -> None:
-    """At the tenant's first shard."""
     primary = jobs.primary
     await primary.writable()
     catalog = primary.slice(call.tenant).catalog

@@ -16,6 +16,7 @@ from efface.engine.view import View
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary, by_shard
+from efface.shard.spread.citers import ask_each, citers
 from efface.shard.spread.remote_parents import DESCRIBE_KEYS, RemoteParents
 
 TELL_S = 0.25
@@ -71,19 +72,23 @@ class OtherShards:
 
 
 class NoteDeletions(calls.ToPrimary[bool]):
-    """To the tenant's first shard."""
-
     is_deleted: dict[bytes, bool]  # by record
 
 
 async def tell_deletions(primary: Primary, tenant: bytes, records: list[bytes]) -> None:
-    """Tells the first shard whether these committed records are deleted, unless it is slow to answer."""
-    slice_, first = primary.replica.find(tenant), primary.state.tenants[tenant].shards[0]
-    if records and slice_ and slice_.shard != first:
-        is_deleted = {key: key in slice_.catalog.markers for key in records}
-        with suppress(TimeoutError):
-            async with asyncio.timeout(TELL_S):
-                await attempt_for_client(ask_primary(primary.follower, first, NoteDeletions, tenant, is_deleted))
+    """Tells the other shards that may cite these committed records whether they are deleted, unless they are slow."""
+    slice_, others = primary.replica.find(tenant), citers(primary.state.tenants[tenant], records)
+    others.pop(primary.replica.number, None)
+    if not others or not slice_:
+        return
+
+    async def tell(shard: int, keys: list[bytes]) -> None:
+        is_deleted = {key: key in slice_.catalog.markers for key in keys}
+        await attempt_for_client(ask_primary(primary.follower, shard, NoteDeletions, tenant, is_deleted))
+
+    with suppress(TimeoutError):
+        async with asyncio.timeout(TELL_S):
+            await ask_each(others, tell)
 
 
 async def note_deletions(primary: Primary, call: NoteDeletions) -> bool:

@@ -28,7 +28,7 @@ from efface.shard import calls
 from efface.shard.jobs.watermarks import mark_of
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary, by_shard
-from efface.shard.spread import taking
+from efface.shard.spread import linking, taking
 from efface.shard.spread.describing import as_remote_record
 from efface.shard.spread.strays import misplaced
 from efface.shard.store import Store
@@ -47,6 +47,7 @@ class Mover:
         store.duties.append(lambda primary: keep_up(store.env, moving=lambda: self._move_ranges(primary)))
         store.follower.on_command.append(self._on_command)
         store.as_primary(calls.TakeRecords, taking.take_records)
+        store.as_primary(linking.FollowSubjects, linking.follow_subjects)
         store.as_primary(taking.TakeMoved, taking.take_moved)
         store.as_primary(taking.TakeStrays, taking.take_strays)
 
@@ -165,8 +166,8 @@ async def log_erased(primary: Primary, slice_: Slice, records: list[bytes]) -> N
 
 
 async def _leave_remote_records(primary: Primary, slice_: Slice, records: list[bytes]) -> None:
-    """On the first shard a remote record keeps the record's number and subjects, which its artifacts' lineage needs."""
-    with_lineage = primary.state.tenants[slice_.tenant].shards[0] == slice_.shard
+    """Where there may be artifacts, a remote record keeps the number and the subjects that their lineage needs."""
+    with_lineage = primary.state.tenants[slice_.tenant].shards[0] == slice_.shard or slice_.catalog.artifact_keys
     async for keys in paced(records, STEP_ITEMS):
         await primary.writable()
         await slice_.hide_rest()

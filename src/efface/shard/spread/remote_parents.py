@@ -1,4 +1,4 @@
-"""What a tenant's first shard knows of its other shards' records: a remote record each, whose subjects only grow.
+"""What a shard knows of the other shards' records that it cites: a remote record each, whose subjects only grow.
 
 A shard is told the version that each remote record has, and speaks only of the records that differ. A version stands
 for its subjects too, so a parent that is known already costs one look-up on each side.

@@ -1,4 +1,4 @@
-"""Publishing artifacts, at the primary of the tenant's first shard, which holds them all.
+"""Publishing artifacts, at the primary of the tenant's first shard, or for a nightly summary of its records' shard.
 
 An artifact's lineage lists its parent records, and cites those of its parent artifacts at the versions that were read
 (citing.py). Records of other shards take part through remote records, whose subjects only grow.
@@ -21,6 +21,7 @@ from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.jobs import changes, deleting, states, tallies
 from efface.shard.replication.primary import Primary
+from efface.shard.spread.homes import own_version
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.budget import WriteBudget
 from efface.shard.writes.citing import next_sources
@@ -236,11 +237,14 @@ def derive(
     detail = ArtifactDetail(draft.recipe, None, artifacts, read, order, writes, meta=draft.meta)
     version = heads[draft.key].version if draft.key in heads else 0
     chunks: list[Chunk] = [draft.content] if draft.content else []
+    if chunks:
+        known = primary.state.tenants[slice_.tenant]
+        version = own_version(known, slice_.shard, draft.id, primary.next_version(slice_.tenant, version))
     head = Head(
         draft.key,
         Kind.ARTIFACT,
         primary.last_seqno(slice_) + 1,
-        primary.next_version(slice_.tenant, version) if chunks else version,
+        version,
         sources=sources,
         chunks=len(chunks),
         job="" if chunks else draft.recipe,

@@ -1,6 +1,6 @@
 """Forgets the markers of deleted records, so that their memory and disk are used again (models/markers.py).
 
-    the first shard drops its remote record -> the marker is stamped -> older snapshots go -> the marker is dropped
+    other shards drop their remote records -> the marker is stamped -> older snapshots go -> the marker is dropped
 
 Afterwards the id is free for other people, so nothing may be left that ties it to those whom it had: no artifact, no
 remote record, no logged subject, and no snapshot or absent replica with an earlier version. Each step can be repeated.
@@ -26,6 +26,7 @@ from efface.shard.jobs import changes
 from efface.shard.jobs.watermarks import raise_mark
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
+from efface.shard.spread.citers import ask_each, citers
 from efface.shard.writes.updates import with_detail
 
 LOOK_S = 1.0
@@ -34,7 +35,7 @@ KEYS_A_CALL = 1024
 
 
 class ReleaseSources(calls.ToPrimary[list[bytes]]):
-    """To the tenant's first shard. The reply is those of the markers of which it keeps nothing any more."""
+    """To a shard that may cite them. The reply is those of the markers of which it keeps nothing any more."""
 
     versions: dict[bytes, int]  # by key
 
@@ -73,7 +74,7 @@ class _Forgetting:
         async for keys in paced(list(self._catalog.markers), KEYS_A_CALL):
             if unstamped := await self._released(keys, lambda marker: not self._is_stamped(marker)):
                 await self._stamp(unstamped)
-            # The first shard is asked again, since a late answer about the living record may have reached it.
+            # They are asked again, since a late answer about the living record may have reached another shard.
             if due := await self._released(keys, self._is_due):
                 await self._forget(due)
 
@@ -86,7 +87,7 @@ class _Forgetting:
         return is_old and self._is_stamped(marker) and (oldest is None or oldest > marker.stamp[1])
 
     async def _released(self, keys: list[bytes], is_wanted: Callable[[Marker], bool]) -> list[Head]:
-        """Those of the wanted markers of which the first shard keeps nothing, as they were before it was asked."""
+        """Those of the wanted markers of which no shard keeps anything, as they were before the shards were asked."""
         slice_ = self._slice
         catalog, tenant = slice_.catalog, slice_.tenant
         wanted = [key for key in keys if (marker := catalog.markers.get(key)) and is_wanted(marker)]
@@ -94,8 +95,13 @@ class _Forgetting:
             return []
         await self._primary.writable()
         await self._primary.committed()
-        first, versions = self._state.tenants[tenant].shards[0], {head.key: head.version for head in heads}
-        released = set(await ask_primary(self._primary.follower, first, ReleaseSources, tenant, versions))
+        versions = {head.key: head.version for head in heads}
+
+        async def kept_by(shard: int, keys: list[bytes]) -> set[bytes]:
+            asked = {key: versions[key] for key in keys}
+            return asked.keys() - await ask_primary(self._primary.follower, shard, ReleaseSources, tenant, asked)
+
+        released = set(versions).difference(*await ask_each(citers(self._state.tenants[tenant], [*versions]), kept_by))
         return [head for head in heads if head.key in released and is_wanted(catalog.markers.get(head.key, Marker()))]
 
     def _unchanged(self, heads: list[Head]) -> list[Head]:

@@ -9,12 +9,13 @@ from collections.abc import Container, Iterable, Iterator, Mapping
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.errors import Unavailable
-from efface.base.items import Head
+from efface.base.items import Head, Kind
 from efface.cluster.control import commands as c
 from efface.engine.coverage import covers
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
+from efface.shard.spread.citers import ask_each, citers
 
 COMMAND_BYTES = 64 << 10
 
@@ -90,9 +91,9 @@ def in_commands(subjects: dict[bytes, bytes]) -> Iterator[dict[bytes, bytes]]:
 
 
 async def outlived(primary: Primary, tenant: bytes, records: list[bytes]) -> set[bytes]:
-    """Those of the records that are not here, though the tenant's first shard has a source for them.
+    """Those of the records that are not here, though another shard has a remote record for them.
 
-    That shard is saved last, so a snapshot may hold what was made from a record, and not the record.
+    The first shard is saved last, so a snapshot may hold what was made from a record, and not the record.
     The shard that lost it may be another, whose range has moved here since.
     """
     first, *others = primary.state.tenants[tenant].shards
@@ -100,9 +101,15 @@ async def outlived(primary: Primary, tenant: bytes, records: list[bytes]) -> set
         return set()
     heads = primary.slice(tenant).catalog.heads
     absent = [record for record in records if record not in heads]
-    return set(await ask_primary(primary.follower, first, calls.FindSources, tenant, absent)) if absent else set()
+    shares = citers(primary.state.tenants[tenant], absent)
+    shares.pop(primary.replica.number, None)
+    found = await ask_each(shares, lambda n, keys: ask_primary(primary.follower, n, calls.FindSources, tenant, keys))
+    return set[bytes]().union(*found)
 
 
 async def find_sources(primary: Primary, call: calls.FindSources) -> list[bytes]:
     await primary.writable()
-    return list(filter(primary.slice(call.tenant).catalog.heads.__contains__, call.records))
+    heads = filter(None, map(primary.slice(call.tenant).catalog.heads.get, call.records))
+    if found := [head.key for head in heads if head.number or head.kind is Kind.ARTIFACT]:
+        await primary.committed()
+    return found

@@ -73,8 +73,10 @@ async def merge(tenant: Tenant, sources: Sequence[Source], lives: Lives, fresh: 
             number = next(fresh)
             record = record.with_head(replace(record.head, seqno=number, number=number))
         chosen[owner][key] = record
-        if owner != tenant.shards[0] and (remote := first.pop(key, None)) and not came_before(remote, record):
-            first[key] = _following(remote, record.head)
+        for shard, its in chosen.items():
+            is_remote = key in its and shard != owner and tenant.keeps_remote_record(shard, key)
+            if is_remote and not came_before(remote := its.pop(key), record):
+                its[key] = _following(remote, record.head) if remote.head.number else remote
     return chosen
 
 
@@ -83,7 +85,7 @@ def _precedence(record: Choice, owner: int) -> tuple[int, bool, bool, int]:
 
 
 def _following(remote: Choice, record: Head) -> Choice:
-    """The first shard keeps the old number, by which its artifacts name the record. An erasure must reach them too."""
+    """Another shard keeps the old number, by which its artifacts name the record. An erasure must reach them too."""
     if remote.head.purged:
         return remote
     subjects = record.subjects if record.purged else united(remote.head.subjects, record.subjects)
