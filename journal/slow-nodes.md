@@ -25,10 +25,13 @@ That attempt's wrong guesses shaped this one.
 - **Light probes do not find everything.** The clients leave a bad node within milliseconds. A link of 10 Mbit/s was then never named, and a node beside 16 busy loops was cleared after 5 s.
 - **Waiting for a core does not show a starved node.** A sound node was named for 80 s under its own background work. Each result now carries the node's own load on the resource, and a node that works it hard is excused.
 
-Wrong guesses of this attempt, both found in the simulation:
+Wrong guesses of this attempt:
 
-- **That four times the peers' result is enough when all links lose packets.** TCP doubles its wait with each loss, so an unlucky node was named. A link's result is now capped at 0.75 s.
+- **That four times the peers' result is enough when all links lose packets.** TCP doubles its wait with each loss, so an unlucky node was named. A link's result is now capped at four times a good one, and so is that of the cores.
 - **That a probe could wait 5 s for its answer.** One that was lost in an outage of 3 s then missed the 3 s in which the link was up, and the node was not named before the next outage. A probe now asks again after 1 s.
+- **That a node's wait for a core is a rare reason for doubt.** Three idle nodes on two cores always wait for each other, because their timers fire together. Their tests cost each 24 ms of CPU a second. A node now remembers for 30 s at which wait it passed.
+- **That a peer's test would show an outage that all had shared.** The first node to be back asked peers whose probes were still under way, and was named in 15 of 16 simulated runs. Such a peer now answers that its own link is bad, and no node was named in 40 runs.
+- **That four to six probes a second find a loss of 20% in time.** In 4 of 40 simulated runs the verdict took 5 to 9 s. The kernel's count of resent packets now raises a doubt too.
 
 One outage of over a second names a node. That is on purpose: otherwise its roles would return just before the next outage.
 

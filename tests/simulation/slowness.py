@@ -25,8 +25,10 @@ def slow_link(
     """What it sends is late or lost, and its bandwidth is capped each way."""
     wires = machine.world.wires
     wires.slow_links.append(link := SlowLink(machine.name, delay_s, loss, bytes_per_s))
+    machine.sensors.loss += loss
     yield
     wires.slow_links.remove(link)
+    machine.sensors.loss -= loss
 
 
 @contextlib.contextmanager

@@ -70,7 +70,9 @@ def test_a_slow_node_is_named_for_as_long_as_it_is_slow(name, nodes):
     scenario(nodes=nodes, shards=2)(script)()
 
 
-@pytest.mark.parametrize("name", ["few_iops", "late_link", "lossy_link", "starved_cpu", "throttled_cpu"])
+@pytest.mark.parametrize(
+    "name", ["few_iops", "late_link", "lossy_link", "flapping_link", "starved_cpu", "throttled_cpu"]
+)
 def test_what_slows_every_node_blames_none(name):
     async def script(clients):
         with contextlib.ExitStack() as everywhere:
@@ -100,6 +102,17 @@ async def test_a_slow_node_is_ready_again_when_the_cluster_cannot_do_without_it(
         world.machines["n2"].kill()
         await world.until(lambda: not world.machines["n1"].services[0][1].ready(), 15)
     world.machines["n2"].start()
+
+
+@pytest.mark.parametrize(("core_wait_s", "most_tests"), [(0.0, 0), (0.3, 2)])
+def test_a_sound_node_takes_few_tests_though_its_processes_wait_for_each_other(core_wait_s, most_tests):
+    async def script(clients):
+        (machine := clients.world.machines["n1"]).sensors.rates = Totals(0.1, core_wait_s)
+        await never_slow(clients.world, 45)
+        metrics = machine.envs[Address("n1", "coordinator")].metrics
+        assert sum(count for name, count in metrics.items() if "slowness_tests" in name) == most_tests
+
+    scenario()(script)()
 
 
 @pytest.mark.parametrize("stalled", [1, 2, 3])

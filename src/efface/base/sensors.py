@@ -10,6 +10,8 @@ class Totals(NamedTuple):
     core_wait_s: float = 0.0  # ready to run, with no core to run on
     stored_bytes: float = 0.0  # written to the disk
     sent_bytes: float = 0.0  # written to any file or socket
+    sent_packets: float = 0.0  # of TCP, by all that share the node's network
+    resent_packets: float = 0.0
 
 
 class Sensors:

@@ -12,6 +12,7 @@ from typing import IO
 from efface.base.sensors import Sensors, Totals
 from efface.base.threads import Threads
 
+_NETWORK = Path("/proc/net/snmp")
 _PAGE_BYTES = 4096
 # A sound disk writes the pieces side by side. One of 100 IOPS needs 80 ms for them, and one of 1 MiB/s 250 ms.
 _PIECES, _PIECE_BYTES = 8, 32 << 10
@@ -32,6 +33,9 @@ class RealSensors(Sensors):
             for pid in self._siblings.read_text().split():
                 self._by_process[pid] = now = _totals_of(pid)
                 self._totals = Totals(*map(add, self._totals, map(sub, now, before.get(pid, now))))
+            names, values = (line.split() for line in _NETWORK.read_bytes().splitlines() if line.startswith(b"Tcp:"))
+            sent, resent = (int(values[names.index(name)]) for name in (b"OutSegs", b"RetransSegs"))
+            self._totals = self._totals._replace(sent_packets=sent, resent_packets=resent)
         return self._totals
 
     def process_cpu_s(self) -> float:

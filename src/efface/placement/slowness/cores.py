@@ -11,13 +11,15 @@ from efface.placement.slowness.resource import PROBE_S
 from efface.placement.slowness.stalls import Stalls
 
 DOUBTFUL_RATIO, DOUBTFUL_STALLS_S = 1.0, 0.05
+KNOWN_S = 30.0  # for so long after a good test, the waits that the node had then raise no doubt
+WORST_RATIO = 8.0  # among nodes that are all stopped now and then, a higher one is only worse luck
 SPINS, SPIN_S, REST_S = 4, 0.01, 0.03  # a test is longer than a quota's period, and never holds the event loop for long
 
 
 class _Sample(NamedTuple):
     at_s: float
     totals: Totals
-    stalled_s: float
+    stalled_s: float  # less the CPU time of the process, whose own long steps are stalls too
 
 
 class Cores:
@@ -27,6 +29,7 @@ class Cores:
     def __init__(self, sensors: Sensors, stalls: Stalls) -> None:
         self._sensors, self._stalls = sensors, stalls
         self._samples = deque([self._sample()], maxlen=3)
+        self._known_ratio, self._known_until_s = 0.0, 0.0
 
     async def run(self) -> None:
         await every(PROBE_S, self._probe)
@@ -35,7 +38,7 @@ class Cores:
         self._samples.append(self._sample())
 
     def _sample(self) -> _Sample:
-        return _Sample(now_s(), self._sensors.totals(), self._stalls.total_s)
+        return _Sample(now_s(), self._sensors.totals(), self._stalls.total_s - self._sensors.process_cpu_s())
 
     @property
     def rates(self) -> Totals:
@@ -51,20 +54,28 @@ class Cores:
         return rates.core_wait_s / max(rates.cpu_s, SPIN_S)
 
     def is_doubtful(self) -> bool:
-        """The kernel counts no wait while a process, or the whole machine, is stopped."""
-        stalled_s = self._stalls.total_s - self._samples[0].stalled_s
-        return stalled_s > DOUBTFUL_STALLS_S or self.wait_ratio > DOUBTFUL_RATIO
+        """The kernel counts no wait while a process, or the whole machine, is stopped.
+
+        On few cores, a node's processes always wait for each other, since they wake together.
+        """
+        stalled_s = self._samples[-1].stalled_s - self._samples[0].stalled_s
+        known_ratio = self._known_ratio if now_s() < self._known_until_s else 0.0
+        return stalled_s > DOUBTFUL_STALLS_S or self.wait_ratio > DOUBTFUL_RATIO + 1.5 * known_ratio
 
     async def test(self) -> float:
         """The wait for each second of work. A rest that ends late for the process's own work is no wait."""
-        sensors, waited_s = self._sensors, 0.0
+        sensors, waited_s, ratio = self._sensors, 0.0, self.wait_ratio
         for _ in range(SPINS):
             waited_s += sensors.spin(SPIN_S)
             await asyncio.sleep(0)  # which sets the loop's clock
             began_s, used_s = now_s(), sensors.process_cpu_s()
             await asyncio.sleep(REST_S)
             waited_s += max(0.0, now_s() - began_s - REST_S - (sensors.process_cpu_s() - used_s))
-        return waited_s / (SPINS * SPIN_S)
+            if waited_s >= WORST_RATIO * SPINS * SPIN_S:
+                break
+        if (result := waited_s / (SPINS * SPIN_S)) <= self.good_result:
+            self._known_ratio, self._known_until_s = ratio, now_s() + KNOWN_S
+        return min(result, WORST_RATIO)
 
     def load(self, totals: Totals) -> float:
         return totals.cpu_s

@@ -17,9 +17,10 @@ from efface.placement.slowness.resource import PROBE_S
 from efface.placement.slowness.stalls import LONG_S, Awake, Stalls
 
 LEAST_PEERS = 2  # with one, either end may be the slow one
-PROBE_PING_S, PING_S = 1.0, 5.0
-WORST_S = 0.75  # among lossy links, a longer round trip is only worse luck
+PROBE_PING_S = 1.0
+WORST_S = 0.4  # among lossy links, a longer round trip is only worse luck
 QUEUED_S = 0.02  # a narrow link delays a probe only a little, once the clients have left it
+RESENT_SHARE = 0.03  # the few probes may miss the losses for seconds
 OUTAGE_MEMORY_S = 4.0
 TEST_PINGS, TEST_S = 48, 0.2
 BALLAST_BYTES = 128 << 10  # there and back, a link of 10 Mbit/s needs 0.2 s for them
@@ -56,8 +57,10 @@ class Link:
     notice = Notice("slow_network", "it is slow: its link to the other nodes is late, lossy or unsteady", True)
     good_result, heavy_load, times_peers_load = 0.1, 8e6, 2.0
 
-    def __init__(self, env: Environment, stalls: Stalls, peers: Callable[[], list[str]]) -> None:
-        self._env, self._stalls, self._peers = env, stalls, peers
+    def __init__(
+        self, env: Environment, stalls: Stalls, peers: Callable[[], list[str]], rates: Callable[[], Totals]
+    ) -> None:
+        self._env, self._stalls, self._peers, self._rates = env, stalls, peers, rates
         self._paths: dict[str, _Path] = {}
         env.net.handle(Ping, self._pong)
 
@@ -93,16 +96,24 @@ class Link:
     def trips_s(self) -> dict[str, float]:
         return {peer: max(path.trip_s, now_s() - path.asked_s) for peer, path in self._paths.items()}
 
+    def _silences(self) -> list[bool]:
+        """For each peer, whether it is or has just been silent for long. It may only have stood still."""
+        return [max(self._paths[peer].recent_outage_s, trip_s) >= LONG_S for peer, trip_s in self.trips_s().items()]
+
+    @property
+    def seems_down(self) -> bool:
+        return 2 * sum(self._silences()) > len(self._paths)
+
     @property
     def was_down(self) -> bool:
-        """Whether no peer could be reached for a long while that has just ended."""
-        outages_s = [path.recent_outage_s for path in self._paths.values()]
-        return any(outages_s) and min(map(max, outages_s, self.trips_s().values())) >= LONG_S
+        return all(self._silences()) and any(path.recent_outage_s for path in self._paths.values())
 
     def is_doubtful(self) -> bool:
-        paths = self._paths.values()
+        paths, rates = self._paths.values(), self._rates()
+        if rates.resent_packets > RESENT_SHARE * rates.sent_packets:
+            return True
         is_late = any(path.trip_s > self.good_result or path.recent_outage_s for path in paths)
-        return is_late or all(path.trip_s > path.least_s + QUEUED_S for path in paths)
+        return is_late or min((path.trip_s - path.least_s for path in paths), default=0.0) > QUEUED_S
 
     async def test(self) -> float:
         """The seconds of the worst round trip to the best peer."""
@@ -130,20 +141,28 @@ class Link:
         return min(results)
 
     async def _worst_trip_s(self, peer: str, path: _Path) -> float:
-        await self._trip_s(peer)  # from now on, the peer notices its short stalls
+        if await self._trip_s(peer) == WORST_S:  # only from this ping on does the peer notice its short stalls
+            return WORST_S
         ends_s, worst_s = now_s() + TEST_S, 0.0
         for _ in range(TEST_PINGS):
             if (worst_s := max(worst_s, await self._trip_s(peer))) > self.good_result:
                 return worst_s
             if now_s() > ends_s:
                 break
-        return max(worst_s, await self._trip_s(peer, bytes(BALLAST_BYTES)) - BALLAST_TRIPS * path.least_s)
+        least_s = min(path.least_s, self.good_result)
+        return max(worst_s, await self._trip_s(peer, bytes(BALLAST_BYTES), least_s) - BALLAST_TRIPS * least_s)
 
-    async def _trip_s(self, peer: str, ballast: bytes = b"") -> float:
+    async def _trip_s(self, peer: str, ballast: bytes = b"", least_s: float = 0.0) -> float:
         """It is zero if either end has stood still meanwhile."""
         self._stalls.be_alert()
         began_s = now_s()
-        pong = await self._env.net.call(Address(peer, "coordinator"), Ping(True, ballast), PING_S)
+        patience_s = WORST_S + (BALLAST_TRIPS * least_s if ballast else 0.0)
+        try:
+            pong = await self._env.net.call(Address(peer, "coordinator"), Ping(True, ballast), patience_s)
+        except Unavailable:
+            if (waited_s := now_s() - began_s) < patience_s / 2 or not self._stalls.awake().covers(waited_s):
+                raise
+            return patience_s  # a peer that has stood still says so when it is asked for its own result
         return trip_s if self._were_both_awake(pong, trip_s := now_s() - began_s) else 0.0
 
     def load(self, totals: Totals) -> float:

@@ -6,7 +6,6 @@ blames nobody, and a slow node accuses no sound one. Without its load a slow nod
 
 import asyncio
 import logging
-import statistics
 from collections.abc import Callable
 from typing import NoReturn
 
@@ -20,7 +19,7 @@ from efface.base.probation import Probation
 from efface.base.tasks import Signal, attempt, attempt_all, every, now_s, together
 from efface.placement.slowness.cores import Cores
 from efface.placement.slowness.disk import Disk
-from efface.placement.slowness.link import LEAST_PEERS, Link
+from efface.placement.slowness.link import LEAST_PEERS, WORST_S, Link
 from efface.placement.slowness.resource import Resource
 from efface.placement.slowness.stalls import Stalls
 
@@ -34,6 +33,7 @@ RETEST_S = 0.1
 LEAST_REST_S, LONGEST_REST_S = 0.25, 2.0  # after a doubt that has come to nothing
 WELL_S = 4.0  # for so long, and for its probation, a slow node must pass every test
 WELL_RETEST_S = 1.0
+JUST_STALLED_S = 1.0
 PEERS_TEST_S = 5.0
 PEERS_BELIEVED_S = 10.0  # by a node that is slow already, so that it does not keep its peers busy
 
@@ -52,18 +52,15 @@ class Slowness:
         """`peers` gives a few nodes that are neither unfit nor slow."""
         self._env, self._peers, self._on_change = env, peers, on_change
         self._stalls = stalls = Stalls()
-        self._disk, self._cores, self._link = (
-            Disk(env.sensors, stalls),
-            Cores(env.sensors, stalls),
-            Link(env, stalls, peers),
-        )
+        self._disk, self._cores = Disk(env.sensors, stalls), Cores(env.sensors, stalls)
+        self._link = Link(env, stalls, peers, lambda: self._cores.rates)
         resources: list[Resource] = [self._disk, self._cores, self._link]
         self._resources = {resource.notice.name: resource for resource in resources}
         self._doubts = {resource: Signal() for resource in resources}
         self._tests: dict[Resource, asyncio.Task[Result | None]] = {}
-        self._usual: dict[Resource, tuple[float, Result]] = {}  # the peers' median, and when it was found
+        self._usual: dict[Resource, tuple[float, Result]] = {}  # the worse of two peers' results, and when it was found
         self._found: set[Notice] = set()
-        env.net.handle(TakeTest, lambda call: self._test(self._resources[call.name]))
+        env.net.handle(TakeTest, self._test_for_peer)
 
     @property
     def notice(self) -> Notice | None:
@@ -102,7 +99,7 @@ class Slowness:
     async def _keeps_failing(self, resource: Resource) -> bool:
         """The peers are spared the first test, which settles most doubts."""
         first_s = last_s = now_s()
-        if not (own := await attempt(self._test(resource))) or own.value <= resource.good_result:
+        if not await self._fails_alone(resource):
             return False
         lasting_s = 0.0 if resource is self._link and self._link.was_down else LASTING_S  # an outage has lasted already
         while last_s <= first_s + lasting_s:
@@ -111,7 +108,12 @@ class Slowness:
             own, usual = await attempt_all([self._test(resource), self._test_peers(resource)])
             if not (own and usual and _stands_out(resource, own, usual)):
                 return False
-        return True
+        # A stopped node asks its peers late, so they may have taken their tests after the end of what stopped them all.
+        return resource is not self._cores or await self._fails_alone(resource)
+
+    async def _fails_alone(self, resource: Resource) -> bool:
+        own = await attempt(self._test(resource))
+        return own is not None and own.value > resource.good_result
 
     async def _until_well(self, resource: Resource, probation: Probation) -> None:
         """With too few peers left, the cluster needs this node as it is."""
@@ -141,17 +143,29 @@ class Slowness:
             raise Unavailable("the test has shown nothing")
         return result
 
+    async def _test_for_peer(self, call: TakeTest) -> Result:
+        """The asker may only be the first to be back from an outage of all, or may have waited for this process."""
+        has_stalled = self._stalls.awake().roughly_s < JUST_STALLED_S
+        if (resource := self._resources[call.name]) is self._link and (self._link.seems_down or has_stalled):
+            return Result(WORST_S, 0.0)
+        return await self._test(resource)
+
     async def _measure(self, resource: Resource) -> Result:
         self._env.metrics[f'efface_slowness_tests_total{{reason="{resource.notice.name}"}}'] += 1
         return Result(await resource.test(), resource.load(self._cores.rates))
 
     async def _test_peers(self, resource: Resource) -> Result:
         call = TakeTest(resource.notice.name)
-        asked = (self._env.net.call(Address(peer, "coordinator"), call, PEERS_TEST_S) for peer in self._peers())
-        if not (results := [result for result in await attempt_all(asked) if result]):
+        calls = [self._env.net.call(Address(peer, "coordinator"), call, PEERS_TEST_S) for peer in self._peers()]
+        results: list[Result] = []
+        for answer in asyncio.as_completed([asyncio.ensure_future(attempt(each)) for each in calls]):
+            results += filter(None, [await answer])
+            if len(results) == LEAST_PEERS:
+                break
+        if not results:
             raise Unavailable("no peer has taken the test")
         values, loads = [each.value for each in results], [each.load for each in results]
-        self._usual[resource] = now_s(), Result(statistics.median_high(values), statistics.median_low(loads))
+        self._usual[resource] = now_s(), Result(max(values), min(loads))
         return self._usual[resource][1]
 
     def _declare(self, found: set[Notice]) -> None:
