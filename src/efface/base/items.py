@@ -27,7 +27,7 @@ class Head(Struct, array_like=True, frozen=True, gc=False):
     version: int = 0  # what clients see; 0 for an artifact that has never been built
     number: int = 0  # how lineage names a record or source; never used again for this tenant and shard
     subjects: bytes = b""  # concatenated digests
-    sources: bytes = b""  # an artifact's flattened lineage: encoded numbers
+    sources: bytes = b""  # an artifact's lineage (engine/lineage/sources.py)
     chunks: int = 0  # how many the item has, or had when it was purged
     job: str = ""  # the recipe of the job that this item waits for
     purged: bool = False  # an erasure took the content; the head stays so that the id cannot be reused unseen
@@ -91,7 +91,7 @@ class RemoteDetail(Struct, array_like=True, frozen=True, gc=False):
 
 class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
     recipe: str
-    records: bytes | None  # encoded numbers of the parent records; None when they are exactly the head's sources
+    records: bytes | None  # encoded numbers of the parent records; None when its lineage lists exactly those
     artifacts: list[tuple[bytes, int]]  # the key and version of each parent artifact
     read: int = 0  # the sum of the parent records' versions. They only rise, so it differs once any has changed
     order: bytes = b""  # the declared order, as 16-bit places in the records by number and then the artifacts

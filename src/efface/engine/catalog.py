@@ -98,7 +98,7 @@ class Catalog:
         self.artifact_keys: dict[bytes, bytes] = {}  # each to itself, so that all that names it shares one object
         self.recipes: dict[bytes, str] = {}
         self.meta_digests: dict[bytes, bytes] = {}  # of the artifacts whose `meta` a rebuild would keep
-        self.lineage = self.ancestry = LineageGraph(self.heads, redacted, self.meta_digests)
+        self.lineage = LineageGraph(self.heads, redacted, self.meta_digests)
         self.declared = Edges[bytes]()  # the parents that artifacts name among artifacts, whichever version was read
         self.parents, self.children = self.declared.parents, self.declared.children
         self.waiting = Waiting(self.heads)

@@ -99,7 +99,7 @@ class View(PeerView):
         """
         keys = self._slice.unconfirmed.put_in(self.context.state.shards[self.shard].term)
         numbers = self.catalog.living(keys)[1]
-        return [] if not keys or any(self.catalog.ancestry.reached(numbers[numbers != 0])) else keys
+        return [] if not keys or any(self.catalog.lineage.reached(numbers[numbers != 0])) else keys
 
     async def export_committed(self, keys: list[bytes]) -> tuple[list[Item], int]:
         """As `export`. A new record is waited for and not left out, since other items may rely on it."""

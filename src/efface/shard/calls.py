@@ -211,7 +211,7 @@ class SettleLinks(ToPrimary[int]):
 
 
 class FindSources(ToPrimary[list[bytes]]):
-    """To the tenant's first shard. The reply is those of the records that it has a remote record for."""
+    """The reply is those of the keys under which the shard has a remote record or an artifact."""
 
     records: list[bytes]
 

@@ -1,6 +1,6 @@
-"""The reverse of lineage: from record numbers to the artifacts that were made from them. Exact at every moment.
+"""The reverse of lineage: from record numbers to the lineages that list them. Exact at every moment.
 
-An artifact gets a 16-bit tag, and each record number lists the tags of its artifacts, so a link costs one or two bytes.
+A lineage gets a 16-bit tag, and each record number lists the tags of its lineages, so a link costs one or two bytes.
 The lists are kept in pages of consecutive numbers. No call rewrites more than a few pages, however large the tenant.
 A set of more than `LARGE` sources goes to `SharedBlocks` instead.
 """

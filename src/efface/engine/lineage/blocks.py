@@ -1,7 +1,7 @@
 """The large sets of sources, cut into blocks that equal parts share.
 
-A set is large because it was inherited, so it is nearly the same as its parent's and its siblings'. Each
-then takes memory only for the blocks in which it differs. The sets stay flattened: no parent is followed to answer.
+Earlier releases listed all of an artifact's ancestors, so a large set is mostly the same as its parent's and its
+siblings'. Each then takes memory only for the blocks in which it differs.
 """
 
 import sys
