@@ -97,4 +97,6 @@ class RunPlan(msgspec.Struct, frozen=True):
             "chunks tenants dim words summaries_per_record erasures write_rate calm_s burst_s processes shard_chunks"
         )
         options = [f"--{name.replace('_', '-')}={getattr(self, name)}" for name in names.split()]
+        options += ["--least-text"] * (self.words == 0)
+        options += [f"--nightly-above={self.shard_chunks}"] * (self.summaries_per_record > 0)
         return [*options, "--least-busy", *([] if self.snapshot else ["--no-snapshot"])]

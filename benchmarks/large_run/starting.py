@@ -39,7 +39,7 @@ def start(machine: Machine) -> None:
             founding.allow(machine.node)
         start_node(machine)
     if machine.role == "judge":
-        until(lambda: is_healthy(machine), WITHIN_S, "a healthy cluster")
+        until(lambda: is_healthy(machine), 2 * WITHIN_S, "a healthy cluster")
     (machine.results / "machine.txt").write_text(facts + "\n")
     click.echo(f"{machine.role} {machine.rank}: up after {time.monotonic() - began:.0f} s; {facts}")
 

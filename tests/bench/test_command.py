@@ -59,6 +59,14 @@ async def test_a_real_cluster_keeps_every_promise():
     assert report["snapshot_s"] > 0 and {"serve", "store", "etcd"} <= report["burst_cpu_s_by_kind"].keys()
 
 
+async def test_a_real_cluster_keeps_them_with_the_options_of_a_large_run():
+    large = "--least-text", "--least-busy", "--no-snapshot", "--shard-chunks", 4000, "--nightly-above", 4000
+    stages = "--stage=tenants", "--stage=load", "--stage=run"
+    report = await run(*SMALL, *large, *stages, "--nodes", 1, "--shards", 2, "--set", "purge_interval_s=0.5")
+    assert report["broken"] == []
+    assert min(report["tenants_created_s"], report["nightly_summaries_audited"]) > 0
+
+
 async def test_a_real_cluster_gives_a_help_desk_the_exact_answers():
     desk = "--profile", "helpdesk", "--chunks", 4000, "--tenants", 12, "--dim", 32, "--write-rate", 100, "--burst-s", 4
     desk += "--transport", "stream"

@@ -11,6 +11,7 @@ from efface.base.config import trust
 from efface.base.errors import Refused
 from efface.bench.crew import each
 from efface.bench.loading import built
+from efface.bench.nightly import Found
 from efface.bench.people import Roster, overview_id, summary_id
 from efface.bench.plan import Plan
 from efface.bench.results import Evidence, Fault
@@ -54,11 +55,12 @@ async def records(
     return evidence
 
 
-async def summaries(plan: Plan, victims: Victims, tenants: list[int], stride: int) -> Evidence:
-    """Reads one in `stride` of these tenants' summaries and overviews."""
+async def summaries(plan: Plan, victims: Victims, tenants: list[int], stride: int, nightly: list[Found]) -> Evidence:
+    """Reads one in `stride` of these tenants' summaries and overviews, and the `nightly` ones."""
     evidence, deadline = Evidence(), time.monotonic() + REBUILT_WITHIN_S
 
     def rows() -> Iterable[tuple[int, str, Ints, bool]]:
+        yield from ((*found, True) for found in nightly)
         for tenant in tenants:
             roster = Roster(plan.workload, tenant)
             for index in range(tenant % stride, len(roster.summaries), stride):
@@ -76,7 +78,9 @@ async def summaries(plan: Plan, victims: Victims, tenants: list[int], stride: in
         left = sources[~victims.doomed(sources)]
         found = await built(client, tenant, name, deadline if left.size else 0.0)
         evidence.count("summaries audited")
-        if left.size and np.isin(victims.owners_of(sources), victims.people[victims.earlier :]).any():
+        if tenant < plan.workload.nightly_tenants:
+            evidence.count("nightly summaries audited")
+        elif left.size and np.isin(victims.owners_of(sources), victims.people[victims.earlier :]).any():
             evidence.count("summaries reached", stride)
         if fault := summary_fault(found, left, whole):
             evidence.fault(fault)

@@ -84,7 +84,8 @@ class _Bystanders:
         workload, clock = self._plan.workload, self._clock
         rng = workload.random(Stream.SAMPLES, self._plan.round, reader, 0)
         tenant = int(workload.query_tenants(rng, 1)[0])
-        summaries = Roster(workload, tenant).summaries
+        if not (summaries := Roster(workload, tenant).summaries):
+            return
         index = int(rng.integers(len(summaries)))
         if self._victims.doomed(summaries[index]).all():
             return

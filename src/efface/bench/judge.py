@@ -144,6 +144,9 @@ def _judge_run(report: Report, runs: Sequence[Run]) -> None:
     figures["last_rebuild_s"] = marks.rebuilt.at_s - marks.burst.at_s
     figures["summaries_invalidated"] = counts.get("summaries reached", 0)
     figures["rebuilds_per_summary"] = ratio(grown("summaries_rebuilt"), counts.get("summaries reached", 0))
+    if settings.get("nightly_above"):  # How many of those the burst reached is not known.
+        figures["summaries_invalidated"] = figures["rebuilds_per_summary"] = None
+        figures["nightly_summaries_audited"] = counts.get("nightly summaries audited", 0)
     figures["bytes_sent_to_workers"] = grown("job_input_bytes")
     figures["summary_missing_p50_s"] = _quantile(evidence, "summary missing", 0.5)
     figures["summary_missing_max_s"] = _quantile(evidence, "summary missing", 1)

@@ -5,9 +5,10 @@ import time
 
 import numpy as np
 
+from efface.api import limits
 from efface.api.schemas import Artifact, Parent, Settings, StoredArtifact
 from efface.base.errors import Unavailable
-from efface.bench import meters
+from efface.bench import meters, nightly
 from efface.bench.bookmark import Bookmark
 from efface.bench.crew import Crew, each
 from efface.bench.people import overview_counts, overview_id, roster_of, summary_id
@@ -21,6 +22,7 @@ CALLS_AT_ONCE = 6
 POLLS_AT_ONCE = 8
 POLL_S = 0.25
 BLOCKS_PER_SAMPLE = 10
+WIDEST_IN_LARGE_CALLS = 64
 MOST_SAMPLES = 200  # Of each loader.
 TENANTS_IN_ORDER = 40
 TENANTS_AT_ONCE = 128
@@ -41,7 +43,8 @@ async def load(plan: Plan, crew: Crew) -> Load:
     began = time.monotonic()
     evidence = Evidence().absorb(*await asyncio.gather(*(crew.do(_write_records, *share) for share in shares)))
     written = time.monotonic()
-    await asyncio.gather(*(crew.do(_have_summaries_built, *share) for share in shares))
+    await asyncio.gather(nightly.condense(plan), *(crew.do(_have_summaries_built, *share) for share in shares))
+    await nightly.condense(plan)  # The other parts may not have written all their records by the first time.
     summaries_s = time.monotonic() - written
     settled = plan.part > 0 or await settle(plan)  # If every part read the meters, that alone would keep nodes busy.
     ingest_s = max(evidence.timings["ingest ended"]) - began
@@ -117,7 +120,7 @@ async def _create(plan: Plan, tenants: range, shards: Ints, at_once: int) -> Non
 
 async def _shard_counts(plan: Plan) -> Ints:
     """Of each tenant."""
-    async with plan.client() as client:
+    async with plan.patient_client() as client:
         shards = (await client.cluster()).shards
     fits = plan.shard_chunks or max(LEAST_SHARD_CHUNKS, plan.workload.chunks / shards)
     counts: Ints = np.ceil(plan.workload.sizes * CHUNKS_PER_RECORD / fits).astype(np.int64)
@@ -134,15 +137,20 @@ async def _spread_large_tenants(plan: Plan) -> None:
 
 async def _write_records(plan: Plan, loader: int, loaders: int) -> Evidence:
     workload, evidence = plan.workload, Evidence(counts={"chunks": 0})
-    blocks = _share(workload, -(-workload.sizes // RECORDS_PER_BLOCK), loader, loaders)
+    # A call is cut up among the tenant's shards, and each should get about a block.
+    most_blocks = limits.BATCH // RECORDS_PER_BLOCK if workload.dim <= WIDEST_IN_LARGE_CALLS else 1
+    blocks_a_call = (await _shard_counts(plan)).clip(max=most_blocks)
+    calls = _share(workload, -(-workload.sizes // (RECORDS_PER_BLOCK * blocks_a_call)), loader, loaders)
     bookmark = Bookmark(plan.progress and plan.progress / f"loader-{loader}-of-{loaders}")
-    sample_every = max(BLOCKS_PER_SAMPLE, len(blocks) // MOST_SAMPLES)
+    sample_every = max(BLOCKS_PER_SAMPLE, len(calls) // MOST_SAMPLES)
     samples: list[asyncio.Task[None]] = []
 
     async def write(turn: int) -> None:
-        tenant, index = blocks[turn]
-        block = workload.block(tenant, index)
-        records = as_requests(block, roster_of(workload, tenant).owners_of(block.numbers))
+        (tenant, call), records = calls[turn], []
+        count = int(blocks_a_call[tenant])
+        for index in range(workload.block_count(tenant))[call * count : (call + 1) * count]:
+            block = workload.block(tenant, index)
+            records += as_requests(block, roster_of(workload, tenant).owners_of(block.numbers))
         if any(result.status != "stored" for result in await client.put_records(tenant_name(tenant), records)):
             raise Unavailable("a record was refused; loading needs a cluster that has erased none of this workload")
         bookmark.note_done(turn)
@@ -151,7 +159,7 @@ async def _write_records(plan: Plan, loader: int, loaders: int) -> Evidence:
             samples.append(asyncio.create_task(time_until_searchable(client, tenant, records[-1], evidence)))
 
     async with plan.patient_client() as client:
-        await each(range(bookmark.first_undone, len(blocks)), write, CALLS_AT_ONCE)
+        await each(range(bookmark.first_undone, len(calls)), write, CALLS_AT_ONCE)
         evidence.time("ingest ended", time.monotonic())
         await asyncio.gather(*samples)
     return evidence

@@ -137,7 +137,9 @@ class Roster:
 
 @cache
 def _summaries_per_turn(workload: Workload) -> Ints:
-    return np.maximum(1, np.rint(workload.sizes / RECORDS_PER_SUMMARY)).astype(np.int64)
+    counts: Ints = np.maximum(1, np.rint(workload.sizes / RECORDS_PER_SUMMARY)).astype(np.int64)
+    counts[: workload.nightly_tenants] = 0
+    return counts
 
 
 def overview_counts(workload: Workload) -> Ints:

@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable, Iterator
 import numpy as np
 
 from efface.base.errors import Unavailable
-from efface.bench import audit, backlog, bystanders, erasing, fit, meters, searching
+from efface.bench import audit, backlog, bystanders, erasing, fit, meters, nightly, searching
 from efface.bench.counting import count_erasures
 from efface.bench.crew import Crew, each, stop_at_exit
 from efface.bench.history import History
@@ -71,6 +71,7 @@ async def run(
     profile = profile_of(plan)
     await fit.check(plan)
     routes, aims = await asyncio.gather(find_routes(plan, crew), erasing.take_aim(plan, victims, crew))
+    nightly_summaries = await nightly.look_up(plan, aims)
     if plan.backlog:
         await backlog.pile_up(plan)
     if (start_at := when_to_start()) is not None and start_at < time.time():
@@ -98,7 +99,7 @@ async def run(
         times = {aim.victim: (aim.due_s, erased.acknowledged_s.get(aim.victim, math.inf)) for aim in aims}
         history = History(written.writes, times)
         audits = [profile.judge_samples(crew, victims, samples, history)]
-        audits += _audits(plan, victims, crew, history.last_calls(plan.workload), erased.ids)
+        audits += _audits(plan, victims, crew, history.last_calls(plan.workload), erased.ids, nightly_summaries)
         evidence.absorb(*await asyncio.gather(*audits, *([backlog.audit(plan)] if plan.backlog else [])))
     seconds = {
         at_s: Tally.total([share.seconds[at_s] for share in searched if at_s in share.seconds])
@@ -183,7 +184,9 @@ async def _unless_failed(following: Awaitable[Marks], *jobs: Awaitable[object]) 
     return marks.result()
 
 
-def _audits(plan: Plan, victims: Victims, crew: Crew, calls: list[int], ids: list[str]) -> list[Awaitable[Evidence]]:
+def _audits(
+    plan: Plan, victims: Victims, crew: Crew, calls: list[int], ids: list[str], found: list[nightly.Found]
+) -> list[Awaitable[Evidence]]:
     workload, shares = plan.workload, plan.processes
     picks = workload.random(Stream.SAMPLES, plan.round, plan.part).integers(workload.records, size=BLOCKS_AUDITED)
     tenants = workload.tenant_of(picks)
@@ -197,7 +200,7 @@ def _audits(plan: Plan, victims: Victims, crew: Crew, calls: list[int], ids: lis
         job
         for first in range(shares)
         for job in (
-            crew.do(audit.summaries, plan, victims, own_tenants[first::shares], stride),
+            crew.do(audit.summaries, plan, victims, own_tenants[first::shares], stride, found[first::shares]),
             crew.do(audit.records, plan, victims, blocks[first::shares], calls[first::shares], updated),
             crew.do(audit.certificates, plan, ids[first::shares]),
         )

@@ -76,6 +76,8 @@ class Workload:
     seed: int = 1
     words: int = 16  # In each chunk, after the record's id: 121 bytes in all.
     summaries_per_record: int = 4
+    least_text: bool = False  # Only the first chunk of a record has any.
+    nightly_above: int = 0  # Tenants with more chunks get no posted summaries (nightly.py). 0: there are none such.
 
     profile: ClassVar[str] = "reference"
     records_per_person: ClassVar[float] = 12.5
@@ -113,6 +115,11 @@ class Workload:
         """How many tenants count as large: the fewest that hold half of the data."""
         return int(np.searchsorted(self.starts, self.records / 2))
 
+    @cached_property
+    def nightly_tenants(self) -> int:
+        """How many. They are the first."""
+        return self.nightly_above and int(np.count_nonzero(self.sizes * CHUNKS_PER_RECORD > self.nightly_above))
+
     def tenant_of(self, numbers: Ints) -> Ints:
         """A new record goes to the tenant of a loaded one, so tenants are written to in proportion to their size."""
         if (are_new := numbers >= self.records).any():
@@ -142,6 +149,8 @@ class Workload:
         points += self._noise(rng, len(points), CHUNK_SPREAD)
         marks = np.repeat(record_ids(numbers), CHUNKS_PER_RECORD, axis=0)
         texts = np.hstack([marks, self._words(rng, len(points), self.words, skip=0)])
+        if self.least_text:
+            texts[np.arange(len(texts)) % CHUNKS_PER_RECORD > 0] = ord(" ")
         return Records(tenant, numbers, self._embed(points), texts)
 
     def numbers_written(self, call: int) -> Ints:
@@ -212,7 +221,7 @@ class Workload:
 
 
 @cache
-def _shared(kind: type[Workload], *fields: int) -> Workload:
+def _shared(kind: type[Workload], *fields: Any) -> Workload:
     return kind(*fields)
 
 

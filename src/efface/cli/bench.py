@@ -49,7 +49,14 @@ _time = click.FloatRange(0, 1e10)
 @click.option(
     "--words", type=click.IntRange(0, 1000), show_default="16, or 144", help="In a chunk, after its record's id."
 )
+@click.option("--least-text", is_flag=True, help="Give text only to the first chunk of each record, to save room.")
 @click.option("--summaries-per-record", type=click.IntRange(0, 100), show_default="4, or 0")
+@click.option(
+    "--nightly-above",
+    type=_count,
+    metavar="CHUNKS",
+    help="The nightly job summarises larger tenants, on all their shards. Posted summaries lie on a tenant's first.",
+)
 @click.option("--rate", type=_rate, show_default=f"{SEARCHES_PER_CORE_S} a core, or 3,000", help="Searches a second.")
 @click.option("--mode", type=click.Choice(["vector", "keyword", "hybrid"]), default="vector")
 @click.option(
@@ -180,9 +187,14 @@ def _plan(given: dict[str, Any]) -> Plan:
             "--profile helpdesk has its own mix of searches, and is judged by the writes of one process; "
             "leave out --mode, --part and --round"
         )
+    if usual.profile == "helpdesk" and (given["least_text"] or given["nightly_above"]):
+        raise ValueError(
+            "--profile helpdesk has long texts and no summaries; leave out --least-text and --nightly-above"
+        )
     shrink = min(1.0, scale)
     gently = max(0.1, math.sqrt(shrink))  # Rates and durations shrink less than sizes, or nothing could be timed.
-    shape = {name: given[name] for name in ("dim", "seed", "words", "summaries_per_record") if given[name] is not None}
+    shaping = "dim", "seed", "words", "summaries_per_record", "least_text", "nightly_above"
+    shape = {name: given[name] for name in shaping if given[name] is not None}
     reference_chunks = usual.chunks // (2 if shape.get("dim", 0) > usual.dim and usual.profile == "reference" else 1)
     chunks = given["chunks"] or max(1000, round(reference_chunks * scale))
     tenants = given["tenants"] or max(4, round(usual.tenants * shrink))
