@@ -20,7 +20,8 @@ from efface.engine.heads import Mask, spans
 from efface.engine.storage.cipher import NONCE_BYTES, Cipher
 from efface.engine.storage.frames import Locators
 
-LEAST_FRAMED_DIM = 64  # With narrower vectors, index frames would nearly double the files.
+LEAST_FRAMED_DIM = 64  # A frame repeats the words, so with long texts and narrower vectors it would double the files.
+LARGE_SLICE_ITEMS = 200
 NO_TRAINING = 0
 
 # List numbers are sealed four at a time, as one block of the slots' cipher. A block names its own place, so that no two
@@ -63,12 +64,18 @@ _decode = msgspec.msgpack.Decoder(IndexFrame).decode
 _decode_all = msgspec.msgpack.Decoder(list[IndexFrame]).decode
 
 
-def wants_index_frame(item: Item) -> bool:
-    """Only a living record does, and only once all its chunks have their vectors, and those are wide."""
+def wants_index_frame(item: Item, items_in_slice: int = 0) -> bool:
+    """Only a living record does, once all its chunks have their vectors.
+
+    Those must be wide, or else outweigh the text in a slice that is large enough for its start to take time.
+    """
     head, body = item.head, item.body
     if head.kind is not Kind.RECORD or head.job or head.purged or head.deleted or not (body and body.chunks):
         return False
-    return head.chunks == len(body.chunks) and all(len(c.vector or b"") >= 4 * LEAST_FRAMED_DIM for c in body.chunks)
+    return head.chunks == len(body.chunks) and (
+        all(len(c.vector or b"") >= 4 * LEAST_FRAMED_DIM for c in body.chunks)
+        or (items_in_slice >= LARGE_SLICE_ITEMS and all(c.vector and len(c.vector) >= len(c.text) for c in body.chunks))
+    )
 
 
 def most_bytes(frame: IndexFrame, chunks: int) -> int:
