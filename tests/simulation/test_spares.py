@@ -8,6 +8,7 @@ import pytest
 from efface.cluster.control import commands as c
 from efface.shard.replica import Replica
 from efface.shard.replication.recruiting import RESTART_S
+from tests.simulation.inspection import items_on
 from tests.simulation.scenarios import NEVER_S, delay, is_a, scenario, summarise, write
 from tests.simulation.settling import unwhole
 from tests.simulation.test_lost_shards import a_tenant_on_each_shard, bare, erase, found, outcomes, switch_off
@@ -70,6 +71,7 @@ async def test_a_spare_is_filled_at_once_when_a_second_replica_goes(clients):
 def test_a_replica_that_was_left_out_and_its_unfilled_spare_make_the_shard_whole(third):
     async def script(clients):
         world, old = clients.world, await write(clients)
+        parent = await summarise(clients, [old])
         *destroyed, left_out = world.etcd.state.shards[0].in_sync
         with known_slow(left_out):
             await asyncio.sleep(2.0)
@@ -77,7 +79,8 @@ def test_a_replica_that_was_left_out_and_its_unfilled_spare_make_the_shard_whole
             if third == "away":
                 world.machines[left_out].freeze()
                 await asyncio.sleep(10.0)
-            summary = await summarise(clients, [old, new := await write(clients)])
+            summary = await summarise(clients, [old, new := await write(clients)], parent)
+            summary = await summarise(clients, [new], summary)
             assert not holders_of(world, old) & holders_of(world, new) - set(destroyed)
             for name in destroyed:
                 world.machines[name].kill(power=True)
@@ -133,3 +136,17 @@ async def test_a_node_returns_after_some_of_its_replicas_were_revoked(clients):
     await world.until(lambda: unwhole(world), 120)
     for number in first, *rest:
         assert await found(world, tenants[number]) == ["bob's"]
+
+
+@bare(nodes=6, shards=6, evict_after_s=20.0)
+async def test_a_sick_node_that_is_up_drops_the_replicas_that_are_revoked(clients):
+    world = clients.world
+    tenants, sick = await a_tenant_on_each_shard(world), world.machines["n6"]
+    first, *rest = [number for number, shard in enumerate(world.etcd.state.shards) if sick.name in shard.holders]
+    delay(clients, NEVER_S, lambda _, __, call: is_a(call, "Buckets") and call.shard in rest)
+    delay(clients, NEVER_S, lambda sender, to, _: sender.node != to.node == sick.name and to.role == "store")
+    await asyncio.sleep(10.0)
+    assert (await outcomes(world, await erase(world, tenants[first], "ann")))[sick.name] == "revoked"
+    assert logged(world, c.RevokeReplicas) and not items_on(sick, first, world.digests.tenant(tenants[first]))
+    world.wires.taps.clear()
+    await world.until(lambda: unwhole(world), 120)
