@@ -44,10 +44,13 @@ would have been simpler, and would have cost every restored summary its `meta` a
 | --- | --- | --- | --- | --- |
 | 1,000,000 | 20 | 0 | 23 ms | 39 ms |
 | 1,000,000 | 133 | 0 | 71 ms | 306 ms |
+| 20,000, on two crowded cores | 10 | 0 | 45 ms | 127 ms |
+| 20,000, on two crowded cores | 10 | 50 | 64 ms | 110 ms |
 
 A redaction takes two entries of the log and a commit, and a batch shares them. When erasures or redactions overlap, entries are 25 ms apart.
 
-Function calls in all processes of three simulated nodes, after 500 erasures or 500 redactions:
+CPU time was too noisy to show what other calls pay. A write took 9% more after the first two runs, and 15% more in a control with no redaction.
+So these are the function calls in all processes of three simulated nodes, after 500 erasures or 500 redactions:
 
 | | Before | With erasures | With redactions |
 | --- | --- | --- | --- |
