@@ -105,3 +105,15 @@ async def test_opened_parents_keep_to_their_budget(shop):
         jobs = (await lease(shop)).jobs
     assert [one.text for job in jobs for one in job.inputs] == [f"text of {name}" for name in names]
     assert 50 <= len(texts_in(keep.call_args.args[0])) <= 200
+
+
+@simulated(nodes=1)
+async def test_parents_stay_opened_while_a_tenants_builds_wait_for_their_turn(shop):
+    await post_builds(shop, 8)
+    with spy(Slice, "stored_body") as get, spy(Opened, "keep") as keep:
+        for _ in range(2):
+            await shop.complete(*(await shop.ask("lease_jobs", s.Lease(["own"], 3))).jobs)
+            await asyncio.sleep(4 * opened.IDLE_S)
+    assert get.call_count <= len(NAMES)
+    await asyncio.sleep(opened.AWAITED_S)
+    assert not texts_in(keep.call_args.args[0])

@@ -67,11 +67,8 @@ class Heads:
     @classmethod
     def of(cls, heads: Sequence[Head]) -> "Heads":
         fields = [
-            (
-                *(head.key, head.seqno, head.version, head.number, head.chunks),
-                *(len(head.subjects) // DIGEST_BYTES, head.kind, flags_of(head)),
-            )
-            for head in heads
+            (h.key, h.seqno, h.version, h.number, h.chunks, len(h.subjects) // DIGEST_BYTES, h.kind, flags_of(h))
+            for h in heads
         ]
         jobs = {at: head.job for at, head in enumerate(heads) if head.job and head.job != EMBED}
         return cls(np.array(fields, HEAD), keys_in(b"".join([head.subjects for head in heads])), jobs)

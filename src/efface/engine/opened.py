@@ -5,15 +5,16 @@ its slice discards an entry in the step in which the record changes or is hidden
 """
 
 import asyncio
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from msgspec import Struct
 
 from efface.base.tasks import now_s
 
-BUDGET_BYTES = 64 << 20  # for all slices of a store process
+BUDGET_BYTES = 64 << 20  # for all slices of a replica
 LARGEST_BYTES = 256 << 10
 IDLE_S = 10.0
+AWAITED_S = 120.0  # while more builds are queued. A tenant may wait that long for its next turn
 _ENTRY_BYTES = 400  # apart from its text and vector
 
 
@@ -56,16 +57,17 @@ class OpenedBudget:
 
     def _empty_idle(self) -> None:
         self._timer = None
-        for cache in [cache for cache, used_s in self.used_s.items() if used_s + IDLE_S <= now_s()]:
-            cache.clear()
+        for cache, used_s in list(self.used_s.items()):
+            if used_s + (AWAITED_S if cache.is_awaited() else IDLE_S) <= now_s():
+                cache.clear()
         self._watch()
 
 
 class Opened:
     """Of one slice, by the keys of readable records."""
 
-    def __init__(self, budget: OpenedBudget) -> None:
-        self._budget = budget
+    def __init__(self, budget: OpenedBudget, is_awaited: Callable[[], object]) -> None:
+        self._budget, self.is_awaited = budget, is_awaited
         self._entries: dict[bytes, Input] = {}
 
     def __iter__(self) -> Iterator[bytes]:

@@ -15,8 +15,14 @@ from efface.cluster.control.model import Tenant
 def renewed(item: Item, tenant: Tenant) -> Item:
     """The same object, if it has nothing of an earlier model."""
     body, model = item.body, tenant.model_at
-    if body is None or all(chunk.model == model for chunk in body.chunks):
-        return item
+    for chunk in body.chunks if body else ():  # every item comes here twice, and a generator would double its cost
+        if chunk.model != model and body:
+            return _renew(item, body, tenant)
+    return item
+
+
+def _renew(item: Item, body: Body, tenant: Tenant) -> Item:
+    model = tenant.model_at
     chunks = [renewed_chunk(chunk, model) for chunk in body.chunks]
     if item.head.kind is Kind.ARTIFACT:
         return with_job(Item(item.head, replace(body, chunks=chunks)), _artifact_job(item, body, tenant))

@@ -1,11 +1,12 @@
 """One tenant's items on one replica: in its segment store, its catalog, its search index and its suggest list."""
 
 import asyncio
+from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractAsyncContextManager, contextmanager
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import chain, compress, filterfalse, islice, zip_longest
+from itertools import accumulate, chain, compress, filterfalse, zip_longest
 from operator import attrgetter
 from typing import NamedTuple, TypeVar
 
@@ -49,6 +50,8 @@ STEP_ITEMS = 64
 STEP_BYTES = 256 << 10
 HIDDEN_AT_ONCE = 8192
 STEP_HIDDEN = 512  # of the rest. Another tenant's write takes dozens of turns, and each may have a few such steps
+_PARSED_ITEMS = 4 * STEP_ITEMS
+_LEAST_AS_COLUMNS = 100  # fewer records enter sooner one by one
 _SHOWN_CHUNKS = 1024  # of records that are parsed already
 
 T = TypeVar("T")
@@ -65,10 +68,10 @@ def size_of(item: Item) -> int:
 
 
 def cost_us(item: Item, frame: IndexFrame | None = None, parsing: int | None = None) -> int:
-    """A step has room for STEP_ITEMS, or for STEP_BYTES of what needs no parsing. Coded vectors count half."""
-    size = size_of(item) // 2 if frame else size_of(item)
+    """A step has room for STEP_ITEMS, or for STEP_BYTES of what needs no parsing. With frames, four times as much."""
+    size = size_of(item) // 4 if frame else size_of(item)
     parsing = parsing_us(item, frame) if parsing is None else parsing
-    return max(STEP_US // STEP_ITEMS, size * STEP_US // STEP_BYTES + parsing)
+    return max(STEP_US // (_PARSED_ITEMS if frame else STEP_ITEMS), size * STEP_US // STEP_BYTES + parsing)
 
 
 def steps(items: Sequence[Item], frames: Mapping[bytes, IndexFrame] = {}) -> Iterator[slice]:
@@ -144,7 +147,7 @@ class Slice:
         self.index = context.heap.open(shard, tenant, self.folder, self.traces.tags, context.language_of(tenant), read)
         self.phrases = Phrases()
         self.untagged = Untagged()
-        self.opened = Opened(context.opened)
+        self.opened = Opened(context.opened, lambda: len(self.catalog.waiting.by_key) > 1)
         self.unconfirmed = Unconfirmed()
         self.dead_numbers, self.has_future = self.catalog.dead_numbers, self.catalog.has_future
         self.lineage = self.catalog.lineage
@@ -260,10 +263,24 @@ class Slice:
         try:
             frames = self._frames_of(screened, {} if known is None else known)
             filed = [frame if wants_index_frame(item) else None for item, frame in zip(screened, frames, strict=True)]
-            self._enter(list(zip(screened, self.segment_store.put(screened, filed), strict=True)), {}, new, frames)
+            if new and (heads := self._as_new_columns(screened, frames, new)):
+                rows, locators = self.segment_store.put_new(screened, filed, heads.keys)
+                self.catalog.enter_new_records(heads, rows)
+                self.unconfirmed.add_unknown(heads.keys.tolist(), new, zip(screened, locators, strict=True), frames)
+            else:
+                self._enter(list(zip(screened, self.segment_store.put(screened, filed), strict=True)), {}, new, frames)
         except Exception as error:
             raise self._fail(error) from error
         return screened
+
+    def _as_new_columns(self, items: list[Item], frames: list[IndexFrame | None], new: New) -> Heads | None:
+        """Of a step of an import: many new records, of which the catalog needs nothing but their heads."""
+        if len(items) < _LEAST_AS_COLUMNS or self.catalog.withheld or not all(f and not f.detail for f in frames):
+            return None
+        if len(new.keys() & [item.head.key for item in items]) < len(items):
+            return None
+        heads = Heads.of([item.head for item in items])
+        return None if heads.fields["flags"].any() or self.catalog.heads.find(heads.keys).any() else heads
 
     def _frames_of(self, items: Sequence[Item], known: Frames) -> list[IndexFrame | None]:
         """None is made if their words take long to find, and nobody has found them ahead."""
@@ -311,16 +328,20 @@ class Slice:
         """Shows the new records that are committed."""
         async with self._confirming:
             while due := self._due(through):
-                async with self.context.parsing(self.tenant, (item for (item, _), frame in due if not frame)):
-                    if due := self._due(through):  # an erasure or an update may have come meanwhile
-                        self._show(due)
+                if unparsed := [item for (item, _), frame in due if not frame]:
+                    async with self.context.parsing(self.tenant, unparsed):
+                        if due := self._due(through):  # an erasure or an update may have come meanwhile
+                            self._show(due)
+                else:
+                    self._show(due)
                 if self.unconfirmed:
                     await asyncio.sleep(0)
 
     def _due(self, through: Put) -> list[Held]:
-        due = [] if self.closed or self._failed else list(islice(self.unconfirmed.due(through), STEP_ITEMS))
-        is_light = all(frame for _, frame in due) and sum(item.head.chunks for (item, _), _ in due) <= _SHOWN_CHUNKS
-        return due if is_light else due[next(steps([item for (item, _), _ in due]))]
+        due = [] if self.closed or self._failed else self.unconfirmed.due(through, _PARSED_ITEMS)
+        if not all(frame for _, frame in due):
+            return due[next(steps([item for (item, _), _ in due]))]
+        return due[: bisect_left(list(accumulate([item.head.chunks for (item, _), _ in due])), _SHOWN_CHUNKS) + 1]
 
     def _show(self, due: list[Held]) -> None:
         with self.closing_on_failure():

@@ -4,8 +4,8 @@ If it were shown and then lost, its id could be written again without its subjec
 then descend from a record that their erasure does not reach.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
-from itertools import takewhile
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import islice
 
 from efface.base.items import Item
 from efface.engine.storage.index_frames import IndexFrame
@@ -32,6 +32,12 @@ class Unconfirmed:
             del self._held[key]
         self._held[key] = put, stored, frame
 
+    def add_unknown(
+        self, keys: list[bytes], new: New, stored: Iterable[Stored], frames: Iterable[IndexFrame | None]
+    ) -> None:
+        """As `add`, for keys that the slice does not have."""
+        self._held.update(zip(keys, zip(map(new.__getitem__, keys), stored, frames, strict=True), strict=True))
+
     def replace(self, stored: Stored, frame: IndexFrame | None) -> None:
         """A later version waits only as long as the first."""
         self.add(self._held[stored[0].head.key][0], stored, frame)
@@ -43,5 +49,10 @@ class Unconfirmed:
     def put_in(self, term: int) -> list[bytes]:
         return [key for key, (put, _, _) in self._held.items() if put[0] == term]
 
-    def due(self, through: Put) -> Iterator[Held]:
-        return ((stored, frame) for _, stored, frame in takewhile(lambda held: held[0] <= through, self._held.values()))
+    def due(self, through: Put, most: int) -> list[Held]:
+        due = []
+        for put, stored, frame in islice(self._held.values(), most):
+            if put > through:
+                break
+            due.append((stored, frame))
+        return due

@@ -31,7 +31,7 @@ from efface.engine.storage.segment import Range, Segment, coalesce
 from efface.engine.storage.shredding import DeadPlaces, Shredder, by_segment
 from efface.engine.storage.survey import Survey, origins_of
 from efface.engine.table import Table
-from efface.engine.table_rows import Place
+from efface.engine.table_rows import PLACE, Place
 
 _PAGE_BYTES = 4096
 _FEW = 64  # items, which the loop reads in one step even off a cold disk
@@ -216,11 +216,20 @@ class SegmentStore:
                 self._dead.replaced.append(self._files.retire(old))
         return locators
 
+    def put_new(
+        self, items: Sequence[Item], index_frames: Sequence[IndexFrame | None], keys: Keys
+    ) -> tuple[Rows, list[Locators]]:
+        """As `put`, for many items with these distinct keys, which it does not have. Returns their rows too."""
+        places, locators = (plan := self._files.plan(len(self) + len(items))).add(items, index_frames)
+        self._files.append(plan.appends)
+        self._table.set_places(rows := self._table.add_new(keys), np.array(places, PLACE))
+        return rows, locators
+
     def put_parcel(self, parcel: Parcel, kept: Mask, keys: Keys) -> tuple[Rows, Whereabouts]:
         """As `put`, for the records that are `kept`. They have these keys, which it does not have."""
         places = add_parcel(plan := self._files.plan(len(self) + len(keys)), parcel, kept, self._cipher)
         self._files.append(plan.appends)
-        self._table.set_places(rows := self._table.add(keys), places)
+        self._table.set_places(rows := self._table.add_new(keys), places)
         for segment in map(self._files.segments.__getitem__, dict.fromkeys(places["segment"].tolist())):
             if segment not in self.unchecked[:-1][:1]:  # the last is perhaps being read now
                 self.unchecked.insert(0, segment)
