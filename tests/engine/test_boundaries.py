@@ -42,6 +42,8 @@ ONLY = {
         "engine/purge:_empty_sparse_files",
     },
     "segment_store.put": {"engine/slice:admit"},
+    "segment_store.put_new": {"engine/slice:admit"},
+    "Contents": {"engine/slice:__init__"},
     "segment_store.put_parcel": {"engine/slice:admit_parcel"},
     "admit_parcel": {"shard/replica:replicate"},
     "enter_framed": {"engine/slice:admit_parcel", "engine/loading:_enter_framed"},

@@ -61,7 +61,7 @@ async def test_a_step_leaves_what_its_records_would_one_by_one(odd_one, earlier)
     with patch.object(Catalog, "enter_new_records", autospec=True, side_effect=Catalog.enter_new_records) as columns:
         together = await outcome_of([items], earlier)
     assert together == await outcome_of([[item] for item in items], earlier)
-    assert columns.call_count == (odd_one == "none" and not earlier)
+    assert columns.call_count == (odd_one == "none")
 
 
 async def test_a_batch_of_small_records_that_are_parsed_already_is_one_step():

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractAsyncContextManager, contextmanager
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import accumulate, chain, compress, filterfalse, zip_longest
+from itertools import accumulate, chain, compress
 from operator import attrgetter
 from typing import NamedTuple, TypeVar
 
@@ -15,13 +15,14 @@ import numpy as np
 from efface.base.environment import Environment
 from efface.base.errors import Refused, Unavailable
 from efface.base.failures import failure_of
-from efface.base.items import Body, Head, Item, Kind, RecordDetail, record_detail
+from efface.base.items import Body, Head, Item, Kind, record_detail
 from efface.base.tasks import paced
 from efface.cluster.control.model import Move, Tenant
 from efface.cluster.control.redactions import Redaction
 from efface.cluster.control.state import ClusterState
 from efface.cluster.keys.replica_keys import manifest_of
 from efface.engine.catalog import Catalog
+from efface.engine.contents import Contents
 from efface.engine.cost import STEP_US, parsing_us
 from efface.engine.door import Door, artifact_stub, record_stub
 from efface.engine.heads import Heads, Mask
@@ -31,7 +32,6 @@ from efface.engine.lineage.encoding import Numbers
 from efface.engine.lineage.sources import cited_in, key_of
 from efface.engine.opened import Opened, OpenedBudget
 from efface.engine.parsing import Frames
-from efface.engine.phrases import Phrases
 from efface.engine.renewal import renewed
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
@@ -42,8 +42,8 @@ from efface.engine.storage.reader import ChunkReader
 from efface.engine.storage.segment_store import SegmentStore
 from efface.engine.storage.survey import Framed
 from efface.engine.traces import UNPARSED, Traces
-from efface.engine.unconfirmed import Held, New, Put, Stored, Unconfirmed
-from efface.engine.untagged import Addresses, Untagged
+from efface.engine.unconfirmed import Held, New, Put, Stored
+from efface.engine.untagged import Addresses
 
 # How much is done between turns of the event loop, which tombstones wait for.
 STEP_ITEMS = 64
@@ -83,6 +83,11 @@ def steps(items: Sequence[Item], frames: Mapping[bytes, IndexFrame] = {}) -> Ite
             first, effort = at, 0
         effort += cost_us(item, frames.get(item.head.key))
     yield slice(first, len(items))
+
+
+def _read_renewed(store: SegmentStore, state: ClusterState, tenant: bytes, key: bytes) -> Stored:
+    item, locators = store.get_located(key)
+    return renewed(item, state.tenants[tenant]), locators
 
 
 class Reach(NamedTuple):
@@ -145,14 +150,14 @@ class Slice:
         self.traces = Traces(context.env.digests, tenant)
         read = partial(ChunkReader(context.env.disk, context.cipher).vectors, self.folder)
         self.index = context.heap.open(shard, tenant, self.folder, self.traces.tags, context.language_of(tenant), read)
-        self.phrases = Phrases()
-        self.untagged = Untagged()
-        self.opened = Opened(context.opened, lambda: len(self.catalog.waiting.by_key) > 1)
-        self.unconfirmed = Unconfirmed()
+        # No part may refer back to the slice, or an erased tenant's would stay in memory until a full collection.
+        waiting, located = self.catalog.waiting, partial(_read_renewed, self.segment_store, context.state, tenant)
+        self.opened = Opened(context.opened, lambda: len(waiting.by_key) > 1)
+        self._contents = contents = Contents(self.catalog, self.index, self.opened, context.door, located)
+        self.phrases, self.untagged, self.unconfirmed = contents.phrases, contents.untagged, contents.unconfirmed
+        self.lost_with, self.lost_artifacts = contents.lost_with, contents.lost_artifacts
         self.dead_numbers, self.has_future = self.catalog.dead_numbers, self.catalog.has_future
         self.lineage = self.catalog.lineage
-        self.lost_with: dict[bytes, tuple[int, int]] = {}  # the phrases and jobs of each hidden record with any
-        self.lost_artifacts: set[bytes] = set()  # the hidden ones that still have content
         self.last_reach: Reach | None = None  # of the last `erase`, if it has hidden all of that itself, in one step
         self.on_job: Callable[[Slice, bytes], None] | None = None  # an item's job has appeared, changed or gone
         self.upkeep = asyncio.Lock()  # held to purge, verify, build indexes or destroy
@@ -207,7 +212,7 @@ class Slice:
             self._enter([], {}, loading=True)
         async for keys in paced(list(self.catalog.artifact_keys), 64 * STEP_ITEMS):
             if not self.closed:
-                self.index.hide(self._withhold(keys, {}))
+                self.index.hide(self._contents.withhold(keys, {}))
 
     @property
     def parser(self) -> int:
@@ -227,7 +232,7 @@ class Slice:
         if framed.frames:
             self.catalog.enter_new_records(framed.heads, framed.rows)
             for frame in filter(attrgetter("detail"), framed.frames):
-                self._note_detail(frame.key, record_detail(frame.detail))
+                self._contents.note_detail(frame.key, record_detail(frame.detail))
             for flags in set(map(attrgetter("traces"), framed.frames)):
                 self.traces.recall(flags)
             self.index.add_frames(framed)
@@ -244,9 +249,13 @@ class Slice:
                 rows, whereabouts = self.segment_store.put_parcel(parcel, kept, heads.keys)
                 self.index.expect(chunks_in_all)
                 self.enter_framed(Framed(heads, rows, list(compress(frames, kept.tolist())), whereabouts))
-                if self.catalog.artifact_keys:
-                    self.lineage.note_records(heads.fields["number"].tolist())
-                    self._enter([], {})
+                self._show_descendants(heads)
+
+    def _show_descendants(self, heads: Heads) -> None:
+        """Those that came before these records, which have entered as columns."""
+        if self.catalog.artifact_keys:
+            self.lineage.note_records(heads.fields["number"].tolist())
+            self._enter([], {})
 
     def admit(self, items: Sequence[Item], new: New | None = None, known: Frames | None = None) -> list[Item]:
         """Stores each item, or its purged form, in place of the one with its key. Not yet synced.
@@ -267,6 +276,7 @@ class Slice:
                 rows, locators = self.segment_store.put_new(screened, filed, heads.keys)
                 self.catalog.enter_new_records(heads, rows)
                 self.unconfirmed.add_unknown(heads.keys.tolist(), new, zip(screened, locators, strict=True), frames)
+                self._show_descendants(heads)
             else:
                 self._enter(list(zip(screened, self.segment_store.put(screened, filed), strict=True)), {}, new, frames)
         except Exception as error:
@@ -275,7 +285,7 @@ class Slice:
 
     def _as_new_columns(self, items: list[Item], frames: list[IndexFrame | None], new: New) -> Heads | None:
         """Of a step of an import: many new records, of which the catalog needs nothing but their heads."""
-        if len(items) < _LEAST_AS_COLUMNS or self.catalog.withheld or not all(f and not f.detail for f in frames):
+        if len(items) < _LEAST_AS_COLUMNS or not all(f and not f.detail for f in frames):
             return None
         if len(new.keys() & [item.head.key for item in items]) < len(items):
             return None
@@ -391,113 +401,24 @@ class Slice:
         frames: Sequence[IndexFrame | None] = (),
         loading: bool = False,
     ) -> None:
-        catalog, hidden, died, gone, killed = self.catalog, [], [], [], False
-        searchable: dict[bytes, Stored] = {}
-        to_embed: dict[int, list[int]] = {}  # by the size of their writes, where that is stored
-        framed: dict[bytes, IndexFrame] = {}
-        for entry, frame in zip_longest(stored, frames):
-            head, body = entry[0].head, entry[0].body
-            key = head.key
-            old = catalog.heads.get(key)
-            if old:
-                self.phrases.remove(key)
-                self.lost_with.pop(key, None)
-                self.lost_artifacts.discard(key)
-                searchable.pop(key, None)
-                framed.pop(key, None)
-                hidden.append(key)
-                killed |= head.purged and not catalog.is_dead(old)
-                if old.number != head.number and old.kind is not Kind.ARTIFACT and catalog.artifact_keys:
-                    died.append(old.number)  # of a lost write, and no tombstone could reach what was made from that
-                    killed = True
-            if head.purged and head.kind is not Kind.ARTIFACT and catalog.dead_numbers.isdisjoint([head.number]):
-                died.append(head.number)
-            catalog.enter(entry[0])
-            if frame:
-                framed[key] = frame
-            if not body or head.kind is not Kind.RECORD:
-                self.unconfirmed.discard([key])
-            elif new and key in new and not (old and old.number == head.number):  # a lost write had another number
-                self.unconfirmed.add(new[key], entry, frame)
-            elif key in self.unconfirmed:
-                self.unconfirmed.replace(entry, frame)
-            if body and key not in refused:
-                if key not in self.unconfirmed:
-                    searchable[key] = entry
-                if head.kind is Kind.RECORD:
-                    detail = record_detail(body.detail)
-                    if detail.redactor and not self.context.door.is_named(key):
-                        catalog.staged[key] = entry, frame
-                        searchable.pop(key, None)
-                        self.unconfirmed.discard([key])  # it is committed before it is logged
-                        continue
-                    if head.job:
-                        to_embed.setdefault(detail.write_size, []).append(head.number)
-                    self._note_detail(key, detail)
-            if self.on_job and (head.job or head.kind is Kind.ARTIFACT):
-                self.on_job(self, key)
-            if head.kind is Kind.ARTIFACT and not body:
-                gone.append(key)
-        for size, numbers in to_embed.items():
-            catalog.waiting.note_write(numbers, loading, size)
-        # Their children may have no parent left now. Only after the whole batch, which may hold a child's next version.
-        refused |= {
-            child: None for key in gone for child in catalog.children.get(key, ()) if catalog.heads[child].purged
-        }
-        self.untagged.discard(hidden)
-        self.opened.discard(hidden)
-        if not loading:
-            self.lineage.note_records(item.head.number for item, _ in stored)
-        fallen, redacted, unsettled = self.lineage.take_changes()
-        if fallen := [*filter(catalog.alive, fallen), *filter(catalog.meta_digests.__contains__, redacted)]:
-            refused, killed = refused | dict.fromkeys(fallen), killed or not loading
-        self._hide(list(refused), died)
-        if not loading and catalog.artifact_keys:
-            hidden += self._withhold([*unsettled, *filter(catalog.artifact_keys.__contains__, searchable)], searchable)
-        shown = {key: entry for key, entry in searchable.items() if key not in catalog.hidden}
-        self.index.hide([key for key in hidden if key not in shown])
-        self.index.add(list(shown.values()), framed)
+        has_killed = self._contents.enter(stored, refused, new, frames, loading, self._tell_jobs)
         self.context.on_change(self)
-        if killed:  # by a write that came after its tombstone, so results cached since the tombstone may hold it
+        if has_killed:  # by a write that came after its tombstone, so results cached since the tombstone may hold it
             self.context.env.board.unsettle(self.shard)
 
-    def _note_detail(self, key: bytes, detail: RecordDetail) -> None:
-        if detail.suggest:
-            self.phrases.add(key, detail.suggest)
-        if detail.birth:
-            self.catalog.note_birth(key, detail.birth)
-        if detail.pending:
-            self.catalog.pending[key] = None
-        if detail.unreported:
-            self.catalog.unreported[key] = detail.retried
+    def _tell_jobs(self, keys: Iterable[bytes]) -> None:
+        if self.on_job:
+            for key in keys:
+                self.on_job(self, key)
 
-    def _withhold(self, artifacts: Iterable[bytes], searchable: dict[bytes, Stored]) -> list[bytes]:
-        """Takes those that lack an ancestor out of `searchable`, and returns them. Adds those that no longer do."""
-        catalog, lacking = self.catalog, []
-        for key in artifacts:
-            if self.lineage.is_incomplete(key):
-                if catalog.readable(key):
-                    catalog.withheld.add(key)
-                    searchable.pop(key, None)
-                    lacking.append(key)
-            elif key in catalog.withheld:
-                catalog.withheld.discard(key)
-                if catalog.readable(key):
-                    [searchable[key]] = self._renewed([self.segment_store.get_located(key)])
-        return lacking
+    def _hide(self, keys: list[bytes]) -> set[bytes]:
+        return self._contents.hide(keys, [], self._tell_jobs)
 
     def drop(self, keys: Iterable[bytes]) -> None:
         """Forgets items that the shard as a whole does not have. Durable after the next purge."""
         known = [key for key in keys if key in self.catalog.heads]
         try:
-            self.index.hide(known)
-            self.unconfirmed.discard(known)
-            self.untagged.discard(known)
-            self.opened.discard(known)
-            self.lost_artifacts.difference_update(known)
-            for key in known:
-                self.catalog.remove(key)
-                self.phrases.remove(key)
+            self._contents.forget(known)
             self.segment_store.drop(known)
             self._enter([], {})  # what cites them may be shown no longer
         except Exception as error:
@@ -510,7 +431,7 @@ class Slice:
             rows = heads.covering(tombstones)[1]
             keys = list(dict.fromkeys(heads.keys_at(rows[~heads.dead_at(rows)]))) if len(rows) else []
             self._unhidden += keys[:-HIDDEN_AT_ONCE]
-            artifacts = self._hide(keys[-HIDDEN_AT_ONCE:], [])
+            artifacts = self._hide(keys[-HIDDEN_AT_ONCE:])
             self.context.on_change(self)
         except Exception as error:
             raise self._fail(error) from error
@@ -530,7 +451,7 @@ class Slice:
         some = b"".join(self._unhidden[-count:])
         del self._unhidden[-count:]
         try:
-            self._hide(list(dict.fromkeys(self.catalog.heads.covered(some, False))), [])
+            self._hide(list(dict.fromkeys(self.catalog.heads.covered(some, False))))
             self.context.on_change(self)
         except Exception as error:
             raise self._fail(error) from error
@@ -540,41 +461,6 @@ class Slice:
             await asyncio.sleep(0)
             if self.is_hiding:
                 self.hide_some()
-
-    def _hide(self, keys: list[bytes], died: list[int]) -> set[bytes]:
-        """Returns the artifacts that were made from them. In a burst, most of those are hidden already.
-
-        Nothing here is done in Python for a plain record, since one erasure may reach a hundred thousand.
-        """
-        if not keys and not died:
-            return set()
-        catalog = self.catalog
-        with_job = [key for key in catalog.waiting.among(keys) if key not in catalog.artifact_keys]
-        self._note_losses(keys, with_job)
-        reached = self.lineage.kill(catalog.hide(keys).tolist() + died)
-        if fresh := sorted(filterfalse(catalog.hidden.__contains__, reached)):
-            catalog.hide(fresh)
-        artifacts = list(filter(catalog.artifact_keys.__contains__, keys))
-        heads = map(catalog.heads.__getitem__, artifacts + fresh)
-        self.lost_artifacts.update(head.key for head in heads if head.chunks and not head.purged)
-        self.index.hide(keys + fresh)
-        self.unconfirmed.discard(keys)
-        self.untagged.discard(keys)
-        self.opened.discard(keys)
-        if self.on_job:
-            for key in chain(with_job, artifacts, sorted(reached)):
-                self.on_job(self, key)
-        return reached
-
-    def _note_losses(self, keys: list[bytes], with_job: list[bytes]) -> None:
-        """Of the phrases and jobs that go with these records. The phrases begin to leave."""
-        by_record = self.phrases.by_record
-        self.lost_with |= dict.fromkeys(with_job, (0, 1))
-        if leaving := list(filterfalse(self.phrases.leaving.__contains__, filter(by_record.__contains__, keys))):
-            counts, has_job = map(len, map(by_record.__getitem__, leaving)), map(set(with_job).__contains__, leaving)
-            self.lost_with.update(zip(leaving, zip(counts, has_job, strict=True), strict=True))
-            self.phrases.leaving |= dict.fromkeys(leaving)
-        self.phrases.remove_leaving()
 
     @property
     def _known(self) -> Tenant:
@@ -707,7 +593,7 @@ class Slice:
         orphans = []
         async for keys in paced(filter(self.lineage.is_incomplete, list(self.catalog.artifact_keys)), STEP_HIDDEN):
             with self.closing_on_failure():
-                self._hide(keys, [])
+                self._hide(keys)
             orphans += keys
         return orphans
 
@@ -742,7 +628,8 @@ class Slice:
     def close(self) -> None:
         if not self.closed:
             self.closed = True
-            self.unconfirmed, self._unhidden = Unconfirmed(), []
+            self._unhidden = []
+            self.unconfirmed.clear()
             self.untagged.clear()
             self.catalog.staged.clear()
             self.opened.clear()

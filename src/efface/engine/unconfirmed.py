@@ -46,6 +46,9 @@ class Unconfirmed:
         for key in keys if self._held else ():
             self._held.pop(key, None)
 
+    def clear(self) -> None:
+        self._held.clear()
+
     def put_in(self, term: int) -> list[bytes]:
         return [key for key, (put, _, _) in self._held.items() if put[0] == term]
 

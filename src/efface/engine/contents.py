@@ -1,0 +1,178 @@
+"""What a slice keeps in memory about its items, and the steps that change it together. Only the slice takes them."""
+
+from collections.abc import Callable, Iterable, Sequence
+from itertools import chain, filterfalse, zip_longest
+
+from efface.base.items import Kind, RecordDetail, record_detail
+from efface.engine.catalog import Catalog
+from efface.engine.door import Door
+from efface.engine.index.writer import SliceIndex
+from efface.engine.opened import Opened
+from efface.engine.phrases import Phrases
+from efface.engine.storage.index_frames import IndexFrame
+from efface.engine.unconfirmed import New, Stored, Unconfirmed
+from efface.engine.untagged import Untagged
+
+OnJobs = Callable[[Iterable[bytes]], None]  # is given the keys whose jobs have appeared, changed or gone
+
+
+class Contents:
+    def __init__(
+        self,
+        catalog: Catalog,
+        index: SliceIndex,
+        opened: Opened,
+        door: Door,
+        read: Callable[[bytes], Stored],
+    ) -> None:
+        self._catalog, self._lineage, self._index, self._opened = catalog, catalog.lineage, index, opened
+        self._door, self._read = door, read
+        self.phrases, self.untagged, self.unconfirmed = Phrases(), Untagged(), Unconfirmed()
+        self.lost_with: dict[bytes, tuple[int, int]] = {}  # the phrases and jobs of each hidden record with any
+        self.lost_artifacts: set[bytes] = set()  # the hidden ones that still have content
+
+    def enter(
+        self,
+        stored: Sequence[Stored],
+        refused: dict[bytes, None],
+        new: New | None,
+        frames: Sequence[IndexFrame | None],
+        loading: bool,
+        on_jobs: OnJobs,
+    ) -> bool:
+        """Of items that have passed the door and are stored. Returns whether anything that lived has died of them."""
+        catalog, hidden, died, gone, killed = self._catalog, [], [], [], False
+        searchable: dict[bytes, Stored] = {}
+        to_embed: dict[int, list[int]] = {}  # by the size of their writes, where that is stored
+        framed: dict[bytes, IndexFrame] = {}
+        for entry, frame in zip_longest(stored, frames):
+            head, body = entry[0].head, entry[0].body
+            key = head.key
+            old = catalog.heads.get(key)
+            if old:
+                self.phrases.remove(key)
+                self.lost_with.pop(key, None)
+                self.lost_artifacts.discard(key)
+                searchable.pop(key, None)
+                framed.pop(key, None)
+                hidden.append(key)
+                killed |= head.purged and not catalog.is_dead(old)
+                if old.number != head.number and old.kind is not Kind.ARTIFACT and catalog.artifact_keys:
+                    died.append(old.number)  # of a lost write, and no tombstone could reach what was made from that
+                    killed = True
+            if head.purged and head.kind is not Kind.ARTIFACT and catalog.dead_numbers.isdisjoint([head.number]):
+                died.append(head.number)
+            catalog.enter(entry[0])
+            if frame:
+                framed[key] = frame
+            if not body or head.kind is not Kind.RECORD:
+                self.unconfirmed.discard([key])
+            elif new and key in new and not (old and old.number == head.number):  # a lost write had another number
+                self.unconfirmed.add(new[key], entry, frame)
+            elif key in self.unconfirmed:
+                self.unconfirmed.replace(entry, frame)
+            if body and key not in refused:
+                if key not in self.unconfirmed:
+                    searchable[key] = entry
+                if head.kind is Kind.RECORD:
+                    detail = record_detail(body.detail)
+                    if detail.redactor and not self._door.is_named(key):
+                        catalog.staged[key] = entry, frame
+                        searchable.pop(key, None)
+                        self.unconfirmed.discard([key])  # it is committed before it is logged
+                        continue
+                    if head.job:
+                        to_embed.setdefault(detail.write_size, []).append(head.number)
+                    self.note_detail(key, detail)
+            if head.job or head.kind is Kind.ARTIFACT:
+                on_jobs([key])
+            if head.kind is Kind.ARTIFACT and not body:
+                gone.append(key)
+        for size, numbers in to_embed.items():
+            catalog.waiting.note_write(numbers, loading, size)
+        # Their children may have no parent left now. Only after the whole batch, which may hold a child's next version.
+        refused |= {
+            child: None for key in gone for child in catalog.children.get(key, ()) if catalog.heads[child].purged
+        }
+        self.untagged.discard(hidden)
+        self._opened.discard(hidden)
+        if not loading:
+            self._lineage.note_records(item.head.number for item, _ in stored)
+        fallen, redacted, unsettled = self._lineage.take_changes()
+        if fallen := [*filter(catalog.alive, fallen), *filter(catalog.meta_digests.__contains__, redacted)]:
+            refused, killed = refused | dict.fromkeys(fallen), killed or not loading
+        self.hide(list(refused), died, on_jobs)
+        if not loading and catalog.artifact_keys:
+            hidden += self.withhold([*unsettled, *filter(catalog.artifact_keys.__contains__, searchable)], searchable)
+        shown = {key: entry for key, entry in searchable.items() if key not in catalog.hidden}
+        self._index.hide([key for key in hidden if key not in shown])
+        self._index.add(list(shown.values()), framed)
+        return killed
+
+    def note_detail(self, key: bytes, detail: RecordDetail) -> None:
+        if detail.suggest:
+            self.phrases.add(key, detail.suggest)
+        if detail.birth:
+            self._catalog.note_birth(key, detail.birth)
+        if detail.pending:
+            self._catalog.pending[key] = None
+        if detail.unreported:
+            self._catalog.unreported[key] = detail.retried
+
+    def withhold(self, artifacts: Iterable[bytes], searchable: dict[bytes, Stored]) -> list[bytes]:
+        """Takes those that lack an ancestor out of `searchable`, and returns them. Adds those that no longer do."""
+        catalog, lacking = self._catalog, []
+        for key in artifacts:
+            if self._lineage.is_incomplete(key):
+                if catalog.readable(key):
+                    catalog.withheld.add(key)
+                    searchable.pop(key, None)
+                    lacking.append(key)
+            elif key in catalog.withheld:
+                catalog.withheld.discard(key)
+                if catalog.readable(key):
+                    searchable[key] = self._read(key)
+        return lacking
+
+    def forget(self, keys: list[bytes]) -> None:
+        self._index.hide(keys)
+        self.unconfirmed.discard(keys)
+        self.untagged.discard(keys)
+        self._opened.discard(keys)
+        self.lost_artifacts.difference_update(keys)
+        for key in keys:
+            self._catalog.remove(key)
+            self.phrases.remove(key)
+
+    def hide(self, keys: list[bytes], died: list[int], on_jobs: OnJobs) -> set[bytes]:
+        """Returns the artifacts that were made from them. In a burst, most of those are hidden already.
+
+        Nothing here is done in Python for a plain record, since one erasure may reach a hundred thousand.
+        """
+        if not keys and not died:
+            return set()
+        catalog = self._catalog
+        with_job = [key for key in catalog.waiting.among(keys) if key not in catalog.artifact_keys]
+        self._note_losses(keys, with_job)
+        reached = self._lineage.kill(catalog.hide(keys).tolist() + died)
+        if fresh := sorted(filterfalse(catalog.hidden.__contains__, reached)):
+            catalog.hide(fresh)
+        artifacts = list(filter(catalog.artifact_keys.__contains__, keys))
+        heads = map(catalog.heads.__getitem__, artifacts + fresh)
+        self.lost_artifacts.update(head.key for head in heads if head.chunks and not head.purged)
+        self._index.hide(keys + fresh)
+        self.unconfirmed.discard(keys)
+        self.untagged.discard(keys)
+        self._opened.discard(keys)
+        on_jobs(chain(with_job, artifacts, sorted(reached)))
+        return reached
+
+    def _note_losses(self, keys: list[bytes], with_job: list[bytes]) -> None:
+        """Of the phrases and jobs that go with these records. The phrases begin to leave."""
+        by_record = self.phrases.by_record
+        self.lost_with |= dict.fromkeys(with_job, (0, 1))
+        if leaving := list(filterfalse(self.phrases.leaving.__contains__, filter(by_record.__contains__, keys))):
+            counts, has_job = map(len, map(by_record.__getitem__, leaving)), map(set(with_job).__contains__, leaving)
+            self.lost_with.update(zip(leaving, zip(counts, has_job, strict=True), strict=True))
+            self.phrases.leaving |= dict.fromkeys(leaving)
+        self.phrases.remove_leaving()
