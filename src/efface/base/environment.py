@@ -18,7 +18,7 @@ from efface.base.era import Era
 from efface.base.net.detours import Detours
 from efface.base.net.rpc import Address, Network
 from efface.base.notices import Notices
-from efface.base.pace import Pace
+from efface.base.pace import BulkPace, Pace
 from efface.base.presence import Presence
 from efface.base.sealing import Sealer
 from efface.base.sensors import Sensors
@@ -80,6 +80,10 @@ class Environment:
     def pace(self) -> Pace:
         stores = self.settings.stores
         return Pace(self.board, self.me.slot if self.me.role == "store" else stores, stores, self.cpu_s)
+
+    @cached_property
+    def bulk_pace(self) -> BulkPace:
+        return BulkPace(self.pace)
 
     @cached_property
     def processes(self) -> list[Address]:

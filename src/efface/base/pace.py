@@ -27,6 +27,8 @@ MOST_OWED_S = 2.0  # so that a minute of training in one thread does not hold a 
 AT_WORK_S = 0.25  # for how long after a spell a process counts as having such work
 GIVING_WAY_S, GIVING_WAY_SHARE = 0.05, 1 / 3  # to clients' writes: the longest at a time, and in the long run
 LOOK_AGAIN_S = 0.002
+SMALL_WRITES_S = 2.0  # for so long after a small write, more are expected
+LONG_STEP_S, FREE_TURNS = 0.001, 6  # A request is a chain of callbacks, and should not meet a long step at each link.
 THREADS_TURN_S = 0.02  # after which a thread is taken to wait for the disk, or to run without the interpreter
 PASS_GAP_S = 0.1  # between the purge of a shard and its verification
 _ENDLESS_S = 1e9
@@ -46,7 +48,7 @@ class Pace:
         self._thread: asyncio.Future[None] | None = None  # done once the latest thread has had its turn
         self._line: deque[asyncio.Future[None]] | None = None  # for the next turns of the loop, once this one is taken
         self._writes = self._purges = 0
-        self._way_since_s, self._way_left_s = 0.0, GIVING_WAY_S
+        self._way_since_s, self._way_left_s = -SMALL_WRITES_S, GIVING_WAY_S
 
     def share(self) -> float:
         """In cores. The node's allowance goes to those of its processes that have a use for it."""
@@ -79,6 +81,10 @@ class Pace:
             yield
         finally:
             self._count_writes(-1)
+
+    @property
+    def has_small_writes(self) -> bool:
+        return bool(self._writes) or now_s() < self._way_since_s + SMALL_WRITES_S
 
     def _count_writes(self, more: int) -> None:
         passed_s = (now := now_s()) - self._way_since_s
@@ -179,6 +185,28 @@ class Pace:
             self._is_in_step = False
             _pace_of_task.reset(token)
             self.charge(self._cpu_s() - began_s)
+
+
+class BulkPace(Pace):
+    """For clients' large writes. They take turns and give way as background work does, but have no cap."""
+
+    def __init__(self, background: Pace) -> None:
+        super().__init__(background._board, background._slot, background._stores, background._cpu_s)
+        self._background, self._free_turns = background, 0
+
+    def charge(self, cpu_s: float) -> None:
+        if cpu_s > LONG_STEP_S:
+            self._free_turns = FREE_TURNS
+
+    def _gives_way(self) -> bool:
+        return self._background._gives_way()
+
+    def _pass_turn(self, line: deque[asyncio.Future[None]]) -> None:
+        if self._free_turns:
+            self._free_turns -= 1
+            asyncio.get_running_loop().call_soon(self._pass_turn, line)
+        else:
+            super()._pass_turn(line)
 
 
 async def at_callers_pace(work: Coroutine[Any, Any, T]) -> T:

@@ -114,8 +114,10 @@ async def frames_of_batch(
 
 
 def _framing_us(draft: Item, language: str) -> int:
+    if (copying := size_of(draft) // _BYTES_A_US) >= PARSING_STEP_US // 4:
+        return PARSING_STEP_US  # the estimate alone would be a long step
     stemming = sum([stemming_us(chunk.text) for chunk in draft.body.chunks]) if language and draft.body else 0
-    return _A_RECORD_US + size_of(draft) // _BYTES_A_US + parsing_us(draft) + stemming
+    return _A_RECORD_US + copying + parsing_us(draft) + stemming
 
 
 def _patch(record: s.Record) -> calls.Patch | None:

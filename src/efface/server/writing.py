@@ -27,6 +27,7 @@ from efface.server.vectors import check_model, dimensions, units
 from efface.shard import calls
 from efface.shard.routing import MOVED_S, ask_primary
 from efface.shard.spread.handover import gather_on_first_shard
+from efface.shard.writes.records import SMALL_RECORDS
 from efface.shard.writes.updates import body_of
 
 CALL_BYTES = 4 << 20  # of records, and the rest of the last one's writes
@@ -124,7 +125,9 @@ class Writing(Erasing):
         return lambda item: self.digests.of_write(sender, msgspec.msgpack.encode(item))
 
     async def write_records(self, grant: s.Grant, tenant: str, request: s.WriteRecords) -> s.WriteResults:
-        return await self.note_erased(grant, "write_records", tenant, await self._write_records(grant, tenant, request))
+        writing = self._write_records(grant, tenant, request)
+        results = await (writing if len(request.records) <= SMALL_RECORDS else self.env.bulk_pace.run(writing))
+        return await self.note_erased(grant, "write_records", tenant, results)
 
     async def _write_records(self, grant: s.Grant, tenant: str, request: s.WriteRecords) -> s.WriteResults:
         records = request.records

@@ -22,6 +22,7 @@ T = TypeVar("T")
 HOLD_S = 0.25
 WAIT_S = 7.0  # leaves a write that begins at the last moment time to commit before its caller gives up
 WORKING_BYTES = 4 * STEP_BYTES  # that the calls at work take on in one turn of the loop
+EXPRESS_BYTES = STEP_BYTES // 4  # of small calls, which would otherwise wait for the end of a large one
 PUBLISHERS = 4  # a tenant's calls that publish artifacts at once; each takes milliseconds of every turn of the loop
 WAITING_BYTES = 256 << 20
 PLACES_KEPT = 16_384  # of calls that were refused and have not come again
@@ -53,7 +54,7 @@ class Turns:
         self._waiting: dict[bytes, list[_Waiter]] = {}  # by tenant, the next first
         self._kept = OrderedDict[tuple[bytes, bytes], int]()  # places, by tenant and first key
         self._arrivals = count()
-        self._waiting_bytes = self._working_bytes = self._begun = 0
+        self._waiting_bytes = self._working_bytes = self._express_bytes = self._begun = 0
 
     @property
     def is_idle(self) -> bool:
@@ -67,6 +68,13 @@ class Turns:
         """
         step_bytes = WORKING_BYTES // 2 if is_heavy else min(size_bytes, STEP_BYTES)
         place = self._kept.pop((tenant, first_key), next(self._arrivals))
+        if self._may_pass(tenant, step_bytes):
+            self._express_bytes += step_bytes
+            try:
+                yield Turn(lambda: None)
+            finally:
+                self._express_bytes -= step_bytes
+            return
         line = self._waiting.setdefault(tenant, [])
         if line and self._waiting_bytes > WAITING_BYTES * (2 if place < line[-1].place else 1):
             self._keep(tenant, first_key, place)
@@ -92,6 +100,12 @@ class Turns:
                 if not line:
                     del self._waiting[tenant]
             give_back()
+
+    def _may_pass(self, tenant: bytes, step_bytes: int) -> bool:
+        """A small call may pass other tenants' calls, as long as the replicas keep up."""
+        would_wait = self._working_bytes >= WORKING_BYTES and tenant not in self._waiting
+        fits = self._express_bytes + step_bytes <= EXPRESS_BYTES
+        return would_wait and fits and self._has_room is not None and self._has_room()
 
     def _keep(self, tenant: bytes, first_key: bytes, place: int) -> None:
         self._kept[tenant, first_key] = place

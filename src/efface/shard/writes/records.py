@@ -9,7 +9,7 @@ says so. Most writes go straight from the plan to the store. One that adds a sub
 
 import asyncio
 from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
-from contextlib import asynccontextmanager, nullcontext
+from contextlib import asynccontextmanager, suppress
 from enum import Enum, auto
 
 from msgspec.structs import replace
@@ -35,6 +35,7 @@ from efface.shard.writes.plan import Plan, is_taken
 from efface.shard.writes.subjects import Bundling, outlived
 
 SMALL_RECORDS = 24
+CATCH_UP_S = 0.05
 PENDING_LINKS = 10_000  # of a tenant; every process holds them
 
 
@@ -58,7 +59,9 @@ def next_phase(plan: Plan, locked_at: int) -> Phase:
 
 
 async def write_records(primary: Primary, call: calls.WriteRecords) -> calls.Written:
-    with primary.env.pace.giving_way() if is_small(call.drafts) else nullcontext():
+    if not is_small(call.drafts):
+        return await primary.env.bulk_pace.run(_write_and_commit(primary, call))
+    with primary.env.pace.giving_way():
         return await _write_and_commit(primary, call)
 
 
@@ -115,7 +118,7 @@ class _Write:
         items = call.drafts if keys is self._keys else list(map(under, keys, call.drafts))
         for step in self._with_redactions_apart(budget.steps(items, call.frames, parsing)):
             if step.start:
-                await asyncio.sleep(0)
+                await self._give_way()
             if self._state.tenants[self._tenant].gone:
                 self._outcomes, self._linked = [("erased", None)] * len(call.drafts), {}
                 return
@@ -135,6 +138,14 @@ class _Write:
                 budget.spend(sum([parsing_us(item, self._fitted.get(key)) for key, item in plan.changed.items()]))
             if budget.is_over or self._stuck:
                 return
+
+    async def _give_way(self) -> None:
+        """A small write's commit waits for all that was put before it, so a large call lets the replicas catch up."""
+        await asyncio.sleep(0)
+        if self._primary.env.pace.has_small_writes and not is_small(self._call.drafts):
+            with suppress(TimeoutError):
+                async with asyncio.timeout(CATCH_UP_S):
+                    await self._primary.committed()
 
     def _with_redactions_apart(self, steps: Iterable[slice]) -> Iterator[slice]:
         """Cuts the steps so that none has a redaction and another draft of the same record."""
