@@ -311,7 +311,7 @@ async def test_a_lost_record_that_is_written_again_has_another_key(shop):
     await shop.erase("bob")
     assert await app.shown() == {"cy"}
     await shop.erase("cy")
-    assert {row["keys"][0] for row in app.rows.values()} <= set((await tasks_of(app))[0].keys)
+    assert {row["keys"][0] for row in app.rows.values()} == set((await tasks_of(app))[0].keys)
 
 
 @simulated(deleted_keep_s=4.0)

@@ -193,7 +193,8 @@ class ClusterState(StateFields):
         if self.losses.latest_at != lost_at:  # items may have gone back to before a change of their model
             for key in self.tenants:
                 self._await_vectors(key)
-            self.outside.note_loss(self.position)
+            if not (isinstance(command, c.Salvage) and command.shard in self.losses.reloading):  # it gave out no key
+                self.outside.note_loss(self.position)
         if isinstance(command, c.SeedSettings | c.ChangeSettings):
             self.leases.settings_change(self.settings.values, self.position)
         if isinstance(command, CHANGES):
