@@ -478,3 +478,26 @@ async def test_a_row_that_cannot_be_registered_is_named_and_kept_and_holds_the_s
     assert await app.shown() == {"good"} and (await app.client.custodian("store")).owes_sweep
     del app.rows["bad"]
     await sweep(app)
+
+
+@simulated()
+async def test_a_faulty_row_holds_up_only_its_own_tenants_erasures(shop):
+    app, other = await adopted(shop, tenants=None), shop.other("other")
+    app.store.fields = msgspec.structs.replace(app.store.fields, tenant=None, tenant_field="tenant")
+    app.rows["bad"] = {"tenant": "other", "sources": [], "keys": []}
+    held = await other.erase(record="r")
+    await purged(shop, app, await shop.erase(record="r"))
+    assert (await app.purger.run_once()).faults == 1 and await is_held(other, held)
+
+
+@simulated()
+async def test_the_rows_of_one_record_are_registered_together_and_each_goes_only_for_its_own_person(shop):
+    await shop.store(record("living", "text", who="bob"))
+    await shop.certificate(await shop.erase("ann"))
+    app, logged = await adopted(shop, swept=False), []
+    for name, who in ("living", "ann"), ("living", "bob"), ("new", "bob"), ("new", "cy"), ("new", "dee"):
+        app.write(f"{name} {who}", [source(name, who)], [])
+    shop.world.etcd.entries.on_append = lambda raw: logged.extend(c.decode(raw).commands)
+    await sweep(app)
+    assert set(app.rows) == await app.shown() == {"living bob", "new bob", "new cy", "new dee"}
+    assert not [each for each in logged if isinstance(each, c.LogSubjects)]

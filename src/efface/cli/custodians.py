@@ -243,7 +243,7 @@ def run(name: str, file: Path | None, once: bool, check: bool, physical: bool, p
         purger = Purger(client, name, store, physical=physical, progress=_progress())
         if once:
             _tell(report := purger.run_once(check=check))
-            if report.remaining or client.custodian(name).owes_sweep:
+            if report.is_stuck or client.custodian(name).owes_sweep:
                 raise Stop(Exit.NOT_YET, "the custodian still owes work; run the command again")
         else:
             signal.signal(signal.SIGTERM, lambda *_: click.get_current_context().exit())

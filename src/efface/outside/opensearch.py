@@ -22,6 +22,8 @@ _failing = failing_as("OpenSearch", OpenSearchException)
 class OpenSearchIndex(Store):
     """Fields are read from `_source`, and a dot leads into an object. `options` go to the client library."""
 
+    threads = 8
+
     def __init__(self, url: str, index: str, fields: Fields, **options: Any) -> None:
         self.fields, self._index, self._names = fields, index, [*fields.lineage, fields.keys]
         with failing_as("OpenSearch", ValueError):

@@ -3,9 +3,13 @@
 `prepare` adds the column of keys with two indexes, a trigger that refuses erased keys, and two small tables.
 """
 
+import threading
 import time
-from collections.abc import Sequence
-from typing import Any, NamedTuple
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from functools import wraps
+from typing import Any, NamedTuple, TypeVar, cast
 from zlib import crc32
 
 import msgspec
@@ -18,11 +22,14 @@ PAGE_ROWS = 5000
 WAIT_S = 10.0  # for a lock, and for other transactions to end
 LOOK_S = 0.05
 
-_failing = failing_as("PostgreSQL", psycopg.Error)
+Method = TypeVar("Method", bound=Callable[..., Any])
 
 # With row security off, a policy that would hide rows from the purger makes its queries fail.
 _SESSION = f"SET row_security = off; SET lock_timeout = '{WAIT_S}s'; SET synchronous_commit = on; SET jit = off"
-_TREE = "(SELECT relid::oid FROM pg_partition_tree($1::oid) UNION SELECT $1::oid)"
+_TREE = """(
+WITH RECURSIVE tree(part) AS (SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits, tree WHERE inhparent = part)
+TABLE tree
+)"""
 _TABLE = """
 SELECT c.oid, nspname, relname, relkind = 'p' FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 WHERE c.oid = to_regclass($1) AND relkind IN ('r', 'p')
@@ -92,24 +99,43 @@ class _Table(NamedTuple):
     parts: dict[str, Composable]  # by their names in the queries
 
 
+def _in_session(method: Method) -> Method:
+    @wraps(method)
+    def run(self: "PostgresTable", *args: Any, **kwargs: Any) -> Any:
+        with self._session():
+            return method(self, *args, **kwargs)
+
+    return cast(Method, run)
+
+
 class PostgresTable(Store):
     """`table` is spelled as in SQL, with or without its schema. It needs a primary key, of any columns."""
 
+    threads = 8
+
     def __init__(self, url: str, table: str, fields: Fields) -> None:
         self.fields, self._url, self._name = fields, url, table
-        self._open: tuple[psycopg.Connection[Any], _Table] | None = None
+        self._idle, self._in_use = deque[psycopg.Connection[Any]](), threading.local()
 
-    def _connect(self) -> tuple[psycopg.Connection[Any], _Table]:
-        if self._open is None or self._open[0].closed:
-            db = psycopg.connect(self._url, autocommit=True, connect_timeout=10, cursor_factory=psycopg.RawCursor)
+    @contextmanager
+    def _session(self) -> Iterator[None]:
+        """Gives this thread a connection, and describes the table afresh, since it may have been replaced."""
+        with failing_as("PostgreSQL", psycopg.Error):
             try:
+                db = self._idle.pop()
+            except IndexError:
+                db = psycopg.connect(self._url, autocommit=True, connect_timeout=10, cursor_factory=psycopg.RawCursor)
                 db.prepare_threshold = None  # a plan for any keys would walk the whole table in order
                 db.execute(_SESSION)
-                self._open = db, self._describe(db)
-            except BaseException:
-                db.close()
-                raise
-        return self._open
+            try:
+                self._in_use.session = db, self._describe(db)
+                yield
+            finally:
+                self.close() if db.closed else self._idle.append(db)  # a restart has ended the idle ones too
+
+    def _current(self) -> tuple[psycopg.Connection[Any], _Table]:
+        session: tuple[psycopg.Connection[Any], _Table] = self._in_use.session
+        return session
 
     def _describe(self, db: psycopg.Connection[Any]) -> _Table:
         if not (found := db.execute(_TABLE, [self._name]).fetchone()):
@@ -152,20 +178,20 @@ class PostgresTable(Store):
         return _Table(oid, schema, name, is_partitioned, parts)
 
     def _run(self, query: str, *values: object, **more: Composable) -> psycopg.Cursor[Any]:
-        db, table = self._connect()
+        db, table = self._current()
         return db.execute(SQL(query).format(**table.parts, **more), values or None)
 
     def _ask(self, query: str, *values: object) -> Any:
         """The one value of a query that names nothing of the user's."""
-        return self._connect()[0].execute(query, values).fetchall()[0][0]
+        return self._current()[0].execute(query, values).fetchall()[0][0]
 
-    @_failing
+    @_in_session
     def check(self) -> None:
-        self._connect()
+        self._current()
 
-    @_failing
+    @_in_session
     def prepare(self) -> None:
-        db, table = self._connect()
+        db, table = self._current()
         self._run(_SET_UP, body=Literal(SQL(_REFUSE).format(**table.parts).as_string(db)))
         indexes = {
             "keys": "USING gin ({keys}) WITH (fastupdate = off)",  # or each look-up would scan the pending list
@@ -174,13 +200,12 @@ class PostgresTable(Store):
         for purpose, definition in indexes.items():
             name, how = f"{table.name[:30]}_efface_{crc32(table.name.encode()):08x}_{purpose}", "CONCURRENTLY"
             if not self._ask(_IS_INDEXED, table.oid, name):
-                self._run(
-                    "DROP INDEX IF EXISTS {index}", index=Identifier(table.schema, name)
-                )  # one that was cut short
+                # A build that was cut short has left an index that is not valid.
+                self._run("DROP INDEX IF EXISTS {index}", index=Identifier(table.schema, name))
                 query = f"CREATE INDEX {how * (not table.is_partitioned)} {{index}} ON {{table}} {definition}"
                 self._run(query, index=Identifier(name))
 
-    @_failing
+    @_in_session
     def page(self, cursor: str | None, wanted: Wanted | None = None) -> Page:
         query, values = "SELECT {row} FROM {table} t WHERE ($1::jsonb IS NULL OR ({primary}) > ({cursor}))", list[Any]()
         if wanted and self.fields.tenant not in wanted.tenants:
@@ -200,14 +225,14 @@ class PostgresTable(Store):
         given = msgspec.json.encode([(msgspec.Raw(row.id), row.stamp, row.keys) for row in rows]).decode()
         return self._run(query, given, each=SQL("jsonb_array_elements($1::jsonb) given"))
 
-    @_failing
+    @_in_session
     def reread(self, rows: Sequence[Row]) -> list[Row]:
         return self._rows(self._with_each("SELECT {row} FROM {each}, {table} t WHERE ({primary}) = ({given})", rows))
 
-    @_failing
+    @_in_session
     def label(self, rows: Sequence[Row]) -> int:
         """The trigger would fail the whole page for one erased key, which the sweep's own look at the gate finds."""
-        with self._connect()[0].transaction():
+        with self._current()[0].transaction():
             self._run("SET LOCAL efface.labelling = on")
             return self._with_each(
                 "UPDATE {table} t SET {keys} = ARRAY(SELECT jsonb_array_elements_text(given.value->2)) FROM {each}"
@@ -215,16 +240,16 @@ class PostgresTable(Store):
                 rows,
             ).rowcount
 
-    @_failing
+    @_in_session
     def delete(self, rows: Sequence[Row]) -> int:
         query = "DELETE FROM {table} t USING {each} WHERE ({primary}) = ({given}) AND t.xmin::text = given.value->>1"
         return self._with_each(query, rows).rowcount
 
-    @_failing
+    @_in_session
     def bar(self, keys: frozenset[str]) -> bool:
         """A transaction that has passed the trigger already may yet commit such a row, so those are waited for."""
         self._run("INSERT INTO {erased} SELECT unnest($1::text[]) ON CONFLICT DO NOTHING", sorted(keys))
-        oid, deadline_s = self._connect()[1].oid, time.monotonic() + WAIT_S
+        oid, deadline_s = self._current()[1].oid, time.monotonic() + WAIT_S
         writers = set(self._ask(_WRITERS, oid))
         while writers := writers and writers.intersection(self._ask(_WRITERS, oid)):
             if time.monotonic() > deadline_s:
@@ -234,13 +259,13 @@ class PostgresTable(Store):
             time.sleep(LOOK_S)
         return True
 
-    @_failing
+    @_in_session
     def reclaim(self) -> bool:
         """A rewrite copies the deleted rows that an old snapshot can see, and skips a table that the role does not own.
 
         So every file must be a new one, and the horizon of each rewrite must lie after the deletions.
         """
-        oid = self._connect()[1].oid
+        oid = self._current()[1].oid
         self._run("ANALYZE {table}")
         deleted_by, deadline_s = self._ask("SELECT pg_current_xact_id()::xid::text"), time.monotonic() + WAIT_S
         while self._ask(_OLD_READERS, deleted_by):
@@ -255,16 +280,17 @@ class PostgresTable(Store):
         is_rewritten = all(file not in old and is_past for file, is_past in self._run(_FILES, oid, deleted_by))
         return is_rewritten and not self._ask(_OLD_SAMPLES, oid)
 
-    @_failing
+    @_in_session
     def load_note(self) -> str | None:
-        found = self._run("SELECT note FROM {notes} WHERE name = $1", self._connect()[1].name).fetchone()
+        found = self._run("SELECT note FROM {notes} WHERE name = $1", self._current()[1].name).fetchone()
         return str(found[0]) if found else None
 
-    @_failing
+    @_in_session
     def save_note(self, note: str) -> None:
         query = "INSERT INTO {notes} VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET note = excluded.note"
-        self._run(query, self._connect()[1].name, note)
+        self._run(query, self._current()[1].name, note)
 
     def close(self) -> None:
-        if self._open:
-            self._open[0].close()
+        with suppress(IndexError):
+            while True:
+                self._idle.pop().close()

@@ -6,10 +6,12 @@ It keeps nothing but a note in the store, so it may be killed at any moment, and
 import logging
 import threading
 import time
-from collections import Counter
-from collections.abc import Awaitable, Callable, Sequence
+from collections import Counter, deque
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from concurrent.futures import Executor, ThreadPoolExecutor
+from functools import partial
 from itertools import filterfalse
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct
@@ -18,8 +20,8 @@ from efface.api.outside import Attestation, Level, Task
 from efface.base.errors import Unavailable
 from efface.client import AsyncClient, Client
 from efface.client.blocking import finish
-from efface.outside.store import Row, Store, StoreError, Wanted
-from efface.outside.sweeping import Sweeper
+from efface.outside.store import Page, Row, Store, StoreError, Wanted
+from efface.outside.sweeping import NO_TENANT, Sweeper
 
 log = logging.getLogger(__name__)
 
@@ -28,9 +30,12 @@ POLL_S = 1.0
 LONGEST_PAUSE_S = 30.0
 TASKS_S = 5.0  # a long pass stops so often for the tasks that have come
 BATCHES_A_ROUND = 20  # of tasks, so that a steady stream of them does not put the daily check off
+PAGES_AT_ONCE = 4
 _NEW_SWEEP = "the cluster has asked for a new sweep, which begins in the next round"
 
 Covered = frozenset[str] | None  # a custodian's tenants, or None for all
+_Work = Coroutine[Any, Any, None]
+_Begun = list[tuple[Sweeper, Callable[[], _Work]]]  # each tenant's part of a page, with what finishes it
 
 
 class Report(Struct):
@@ -45,6 +50,10 @@ class Report(Struct):
     deleted: int = 0
     faults: int = 0
     fault: str = ""
+
+    @property
+    def is_stuck(self) -> bool:
+        return bool(self.remaining or self.faults)
 
 
 class _Note(Struct):
@@ -67,9 +76,10 @@ class AsyncPurger:
         physical: bool = False,
         progress: Callable[[Report], object] = lambda _: None,
         clock: Callable[[], float] = time.time,
+        threads: Executor | None = None,
     ) -> None:
         self._client, self._name, self._store = client, name, store
-        self._physical, self._progress, self._clock = physical, progress, clock
+        self._physical, self._progress, self._clock, self._threads = physical, progress, clock, threads
 
     async def run_once(self, *, check: bool = False) -> Report:
         """Does all that is owed now. With `check`, or a day after the last pass, it also gates all rows."""
@@ -106,42 +116,40 @@ class AsyncPurger:
         """The receipts rest on a second look, which takes nothing from the deletion.
 
         A row that was written with no key may be anybody's, so it is registered first, unless a sweep will do that.
+        One that cannot be registered counts as remaining for each task of its tenant.
         """
-        store, (owes_sweep, covered), faults = self._store, await self._standing(), report.faults
+        store, (owes_sweep, covered), faulty = self._store, await self._standing(), Counter[str]()
         keys = frozenset(key for task in tasks for key in task.keys)
         wanted = Wanted(keys, frozenset(task.tenant for task in tasks if task.everything))
         store.bar(keys)
         for rows in store.pages(wanted if owes_sweep else wanted._replace(unkeyed=covered)):
             if erased := list(filter(wanted.is_erased, rows)):
                 report.deleted += store.delete(erased)
-            if not owes_sweep:
-                await self._settle(list(filterfalse(wanted.is_erased, rows)), covered, report, Sweeper.sweep)
-        if report.faults > faults:
-            raise StoreError(f"erasures wait, since {describe_faults(report)}")
+            begun = self._begin(list(filterfalse(wanted.is_erased, rows)), covered, Sweeper.sweep)
+            await _collect(begun, report)
+            faulty.update({sweeper.tenant: len(sweeper.faults) for sweeper, _ in begun})
         # Before the files are reclaimed, or they might keep a row that somebody else deleted in between.
         left = [row for rows in store.pages(wanted) for row in rows if wanted.is_erased(row)]
         report.remaining = len(left)
-        report.level = "physical" if self._physical and not left and store.reclaim() else "logical"
         of_tenant = Counter(row.tenant for row in left)
 
         def remaining(task: Task) -> int:
             own = set(task.keys)
-            return of_tenant[task.tenant] if task.everything else sum(not own.isdisjoint(row.keys) for row in left)
+            found = of_tenant[task.tenant] if task.everything else sum(not own.isdisjoint(row.keys) for row in left)
+            return found + faulty[task.tenant] + faulty[NO_TENANT]
 
-        return [Attestation(task.token, remaining(task), report.level) for task in tasks]
+        counts = list(map(remaining, tasks))
+        report.level = "physical" if self._physical and 0 in counts and store.reclaim() else "logical"
+        return [Attestation(task.token, count, report.level) for task, count in zip(tasks, counts, strict=True)]
 
     async def _pass(self, note: _Note, covered: Covered, report: Report) -> None:
         """A sweep that meets a faulty row goes on to the end, and is resumed at that row."""
-        cursor, worked_s = note.cursor, self._clock()
-        report.passed = "sweep" if note.sweep else "check"
-        while True:
-            rows, cursor = self._store.page(cursor)
-            await self._settle(rows, covered, report, Sweeper.sweep if note.sweep else Sweeper.check)
+        report.passed, worked_s = "sweep" if note.sweep else "check", self._clock()
+        for (rows, cursor), begun in self._begun_pages(note, covered):
+            await _collect(begun, report)
             report.read += len(rows)
             self._progress(report)
-            if cursor is None:
-                break
-            if not (note.sweep and report.faults):
+            if cursor and not (note.sweep and report.faults):
                 self._save(_Note(note.sweep, cursor, note.checked_s))
             if self._clock() >= worked_s + TASKS_S:
                 if await self._work_off(report) != note.sweep:
@@ -149,33 +157,59 @@ class AsyncPurger:
                 worked_s = self._clock()
         if note.sweep:
             if report.faults:
-                raise StoreError(f"the sweep cannot end and erasures wait, since {describe_faults(report)}")
+                raise StoreError(describe_faults(report))
             if await self._client.custodian_receipts(self._name, [Attestation(note.sweep, 0)]) != ["confirmed"]:
                 raise Unavailable(_NEW_SWEEP)
         self._save(_Note(checked_s=self._clock()))
 
-    async def _settle(
-        self, rows: list[Row], covered: Covered, report: Report, how: Callable[[Sweeper, list[Row]], Awaitable[None]]
-    ) -> None:
-        by_tenant: dict[str, list[Row]] = {}
+    def _begun_pages(self, note: _Note, covered: Covered) -> Iterator[tuple[Page, _Begun]]:
+        """With threads, the next few pages are under way while one is waited for."""
+        ahead, cursor = deque[tuple[Page, _Begun]](), note.cursor
+        while True:
+            page = self._store.page(cursor)
+            ahead.append((page, self._begin(page.rows, covered, Sweeper.sweep if note.sweep else Sweeper.check)))
+            if (cursor := page.next) is None:
+                break
+            if len(ahead) >= (PAGES_AT_ONCE if self._threads else 1):
+                yield ahead.popleft()
+        yield from ahead
+
+    def _begin(self, rows: list[Row], covered: Covered, how: Callable[[Sweeper, list[Row]], _Work]) -> _Begun:
+        by_tenant, begun = dict[str, list[Row]](), _Begun()
         for row in rows:
-            by_tenant.setdefault(row.tenant or "", []).append(row)
-        faults = {row.id: "it names no tenant" for row in by_tenant.pop("", ())}
+            by_tenant.setdefault(row.tenant or NO_TENANT, []).append(row)
         for tenant, own in by_tenant.items():
-            if covered is None or tenant in covered:
-                await how(sweeper := Sweeper(self._client, self._store, tenant), own)
-                report.labelled += sweeper.labelled
-                report.deleted += sweeper.deleted
-                faults |= sweeper.faults
-        report.faults += len(faults)
-        report.fault = report.fault or next((f"{row_id}: {why}" for row_id, why in faults.items()), "")
+            if covered is None or tenant == NO_TENANT or tenant in covered:
+                work = partial(how, sweeper := Sweeper(self._client, self._store, tenant), own)
+                begun.append((sweeper, _on_thread(self._threads, work) if self._threads else work))
+        return begun
 
     def _save(self, note: _Note) -> None:
         self._store.save_note(msgspec.json.encode(note).decode())
 
 
+def _on_thread(threads: Executor, work: Callable[[], _Work]) -> Callable[[], _Work]:
+    """Only for a blocking client, whose coroutines need no event loop."""
+    started = threads.submit(lambda: finish(work()))
+
+    async def wait() -> None:
+        started.result()
+
+    return wait
+
+
+async def _collect(begun: _Begun, report: Report) -> None:
+    for sweeper, work in begun:
+        await work()
+        report.labelled += sweeper.labelled
+        report.deleted += sweeper.deleted
+        report.faults += len(sweeper.faults)
+        report.fault = report.fault or next((f"{row_id}: {why}" for row_id, why in sweeper.faults.items()), "")
+
+
 def describe_faults(report: Report) -> str:
-    return f"{report.faults:,} of the rows cannot be registered; mend or delete them. The first is {report.fault}"
+    problem = f"{report.faults:,} of the rows cannot be registered, and erasures wait until you mend or delete them"
+    return f"{problem}. The first is {report.fault}"
 
 
 class Purger:
@@ -190,11 +224,16 @@ class Purger:
         physical: bool = False,
         progress: Callable[[Report], object] = lambda _: None,
     ) -> None:
-        self._purger = AsyncPurger(client.calls, name, store, physical=physical, progress=progress)
+        self._store = store
+        self._purger = partial(AsyncPurger, client.calls, name, store, physical=physical, progress=progress)
 
     def run_once(self, *, check: bool = False) -> Report:
         """See `AsyncPurger.run_once`. Raises StoreError, Unavailable or Refused, and is then safe to call again."""
-        return finish(self._purger.run_once(check=check))
+        threads = ThreadPoolExecutor(self._store.threads)
+        try:
+            return finish(self._purger(threads=threads if self._store.threads > 1 else None).run_once(check=check))
+        finally:
+            threads.shutdown(cancel_futures=True)
 
     def run(
         self,
@@ -209,8 +248,9 @@ class Purger:
         stop, pause_s = stop or threading.Event(), 0.0
         while not stop.wait(pause_s):
             try:
-                on_round(self.run_once(check=check))
-                check, pause_s = False, poll_s
+                on_round(report := self.run_once(check=check))
+                check, is_stuck = False, report.is_stuck
             except (StoreError, Unavailable) as failure:
                 on_failure(failure)
-                pause_s = max(poll_s, min(2 * pause_s, LONGEST_PAUSE_S))
+                is_stuck = True
+            pause_s = max(poll_s, min(2 * pause_s, LONGEST_PAUSE_S) * is_stuck)

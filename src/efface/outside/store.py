@@ -115,6 +115,7 @@ class Store(ABC):
     """One table, index or range of keys. Every method raises StoreError unless it has done all of its work."""
 
     fields: Fields
+    threads = 1  # how many may call it at once
 
     @abstractmethod
     def check(self) -> None:

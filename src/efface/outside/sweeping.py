@@ -19,6 +19,7 @@ from efface.client import AsyncClient
 from efface.outside.store import Row, Store
 
 ROUNDS = 8  # for a row that keeps changing
+NO_TENANT = ""
 _DELETING = ("erased", "has_erased_subject", "stale", "unknown")
 
 Verdict = Literal["allowed", "erased", "refused"]
@@ -30,11 +31,21 @@ class _Source(msgspec.Struct, frozen=True, gc=False):
     revision: Version | None = None
 
 
+def _key_of(result: WriteResult | str) -> str:
+    return "" if isinstance(result, str) else result.key or ""
+
+
+def _united(records: list[Record]) -> Record:
+    if len(records) == 1:
+        return records[0]
+    return replace(records[0], subjects=list(dict.fromkeys(subject for each in records for subject in each.subjects)))
+
+
 class Sweeper:
     """For the rows of one tenant. It counts what it does, and lists the rows that it cannot register."""
 
     def __init__(self, client: AsyncClient, store: Store, tenant: str) -> None:
-        self._client, self._store, self._tenant = client, store, tenant
+        self._client, self._store, self.tenant = client, store, tenant
         self.labelled = self.deleted = 0
         self.faults: dict[str, str] = {}  # by the row's id
 
@@ -57,7 +68,9 @@ class Sweeper:
         return left + self._change([], [row for row, verdict in judged if verdict == "erased"])
 
     async def _judge(self, rows: Sequence[Row]) -> list[Verdict]:
-        verdicts = await self._client.gate(self._tenant, [key for row in rows for key in row.keys])
+        if self.tenant == NO_TENANT:
+            return ["refused" for _ in rows]
+        verdicts = await self._client.gate(self.tenant, [key for row in rows for key in row.keys])
         if verdicts.partial:
             raise Unavailable("a shard of the tenant cannot judge its keys now")
         erased, ends = set(verdicts.erased), list(accumulate(len(row.keys) for row in rows))
@@ -73,11 +86,11 @@ class Sweeper:
         """Returns the rows that are left, as they are now."""
         records: dict[_Source, Record] = {}
         sourced = [(row, sources) for row in rows if (sources := self._sources(row, records))]
-        results = dict(zip(records, await self._results(list(records.values())), strict=True))
+        results = dict(zip(records, await self._united_results(list(records.values())), strict=True))
         unchanged, labelled, doomed, unrevised = list[Row](), list[Row](), list[Row](), list[Row]()
         for row, sources in sourced:
             own = [results[source] for source in sources]
-            keys = [result.key for result in own if isinstance(result, WriteResult) and result.key]
+            keys = list(filter(None, map(_key_of, own)))
             if len(keys) == len(own):
                 (unchanged if keys == row.keys else labelled).append(replace(row, keys=keys))
                 continue
@@ -100,7 +113,9 @@ class Sweeper:
         try:
             if not (sources := msgspec.convert(row.sources, list[_Source], strict=False)):
                 raise ValueError("it names no record")
-            check_size("its tenant's name", self._tenant, limits.ID_BYTES)
+            if self.tenant == NO_TENANT:
+                raise ValueError("it names no tenant")
+            check_size("its tenant's name", self.tenant, limits.ID_BYTES)
             for source in sources:
                 if not source.subjects:
                     raise ValueError("it names no subject")
@@ -111,14 +126,31 @@ class Sweeper:
             return []
         return sources
 
+    async def _united_results(self, records: list[Record]) -> list[WriteResult | str]:
+        """A record goes once, with the subjects of all its rows, since each later subject would cost a log entry.
+
+        If that is refused, each row's own subjects decide, so that no row goes for another's erased person.
+        """
+        alike: dict[tuple[str, int | None], list[Record]] = {}
+        for record in records:
+            alike.setdefault((record.id, record.revision), []).append(record)
+        results = dict(zip(alike, await self._results(list(map(_united, alike.values()))), strict=True))
+        outcomes = {
+            source: iter(await self._results(own) if len(own) > 1 and not _key_of(results[source]) else ())
+            for source, own in alike.items()
+        }
+        return [next(outcomes[each.id, each.revision], results[each.id, each.revision]) for each in records]
+
     async def _results(self, records: list[Record]) -> list[WriteResult | str]:
         """A record that makes the cluster refuse its whole batch is found by halving, and gets the reason."""
+        half = len(records) // 2
         try:
-            return list(await self._client.register(self._tenant, records))
+            if len(records) <= limits.BATCH:  # the client would first have several batches checked, for nothing
+                return list(await self._client.register(self.tenant, records)) if records else []
         except Refused as refusal:
             if refusal.status != 400:
                 raise
-            if not (half := len(records) // 2):
+            if not half:
                 return [refusal.message]
         return await self._results(records[:half]) + await self._results(records[half:])
 

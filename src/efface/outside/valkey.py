@@ -52,6 +52,8 @@ return 1
 class ValkeyCache(Store):
     """The keys and the sources of an entry are JSON lists. A field of subjects holds one subject, or a JSON list."""
 
+    threads = 8
+
     def __init__(self, url: str, prefix: str, fields: Fields) -> None:
         with failing_as("Valkey", ValueError):
             self._db: Any = valkey.Valkey.from_url(url, socket_timeout=TIMEOUT_S, socket_connect_timeout=TIMEOUT_S)
