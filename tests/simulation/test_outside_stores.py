@@ -1,6 +1,7 @@
 """Stores outside the cluster. Each flaw that models/outside_keys.py catches has its case here."""
 
 import asyncio
+from collections import Counter
 
 import msgspec
 import pytest
@@ -8,13 +9,16 @@ import pytest
 from efface.api import outside as o
 from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
+from efface.base.items import record_detail
 from efface.base.tasks import attempt, insist
 from efface.cluster.control import commands as c
 from efface.outside import StoreError
 from efface.proof.documents import Certificate
+from tests.simulation import inspection
 from tests.simulation.outside import Application
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.test_late_merges import go_on_with
 
 LONG_S = 30
 
@@ -455,6 +459,19 @@ async def test_a_sweep_deletes_nothing_while_the_cluster_cannot_answer_and_is_re
     assert len(await app.shown()) == 20
 
 
+@simulated()
+async def test_no_sweep_begins_while_an_absent_disk_may_hold_records_that_its_empty_ones_would_outrank(shop):
+    await (app := await adopted(shop)).publish("row", source())
+    for machine in (machines := list(shop.world.machines.values())):
+        machine.kill(power=True)
+    await go_on_with(shop, machines[1:])
+    await asyncio.sleep(LONG_S)
+    assert (await insist(lambda: app.client.custodian("store"))).owes_sweep
+    assert (await insist(lambda: app.purger.run_once(check=True))).passed is None
+    machines[0].start()
+    await sweep(app)
+
+
 # Rows that nobody has published
 
 
@@ -501,3 +518,39 @@ async def test_the_rows_of_one_record_are_registered_together_and_each_goes_only
     await sweep(app)
     assert set(app.rows) == await app.shown() == {"living bob", "new bob", "new cy", "new dee"}
     assert not [each for each in logged if isinstance(each, c.LogSubjects)]
+
+
+# Costs
+
+
+@simulated()
+async def test_calls_that_come_together_share_a_message_and_later_ones_remember_an_erased_key(shop):
+    client, tenants = (await adopted(shop, tenants=None)).client, [f"t{number}" for number in range(8)]
+    keys = {name: [r.key for r in await client.register(name, [source(), source("b", "bob")])] for name in tenants}
+    await shop.other("t0").erase("ann")
+    await asyncio.sleep(LONG_S)
+    sent = Counter()
+    shop.world.wires.taps.append(lambda _sender, _to, call: sent.update([type(call).__name__]))
+    for _ in range(2):
+        asked = (shop.other(name).through("n1").ask("gate", o.RowKeys(keys[name])) for name in tenants * 4)
+        assert [each.erased for each in await asyncio.gather(*asked)] == ([[0]] + [[]] * 7) * 4
+    assert (sent["AllowKeysOfTenants"], sent["AllowKeys"], sent["FindErased"]) == (2, 0, 4)
+
+
+@simulated()
+async def test_a_tenant_that_holds_only_lineage_gets_no_nightly_summaries(shop):
+    await (await adopted(shop)).publish("row", source())
+    assert (await shop.ask("condense")).queued == 0
+    await shop.store(record("r", "text", who="ann"))
+    assert (await shop.ask("condense")).queued == 1
+
+
+@simulated()
+async def test_a_tenant_with_no_custodian_stores_no_births_after_a_loss(shop):
+    await adopted(covered := shop.other("covered"))
+    await go_back(shop, await shop.snapshot())
+    for tenant in shop, covered:
+        await tenant.store(record("r", "text"))
+        machine, digest = shop.world.machines[tenant.shards[0].primary], shop.world.digests.tenant(tenant.name)
+        [item] = [item for item in inspection.items_on(machine, 0, digest).values() if item.head.chunks]
+        assert bool(record_detail(item.body.detail).birth) == (tenant is covered)

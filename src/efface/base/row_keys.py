@@ -25,8 +25,8 @@ def key_text(item_key: bytes, birth: bytes) -> str:
 
 def pack_keys(texts: Sequence[str]) -> bytes:
     """Text that is not exactly a key becomes a key of no record, since no task would name a row that carries it."""
-    if not texts or {*map(len, texts)} == {2 * KEY_BYTES}:
-        with suppress(ValueError):
-            if (packed := bytes.fromhex(joined := "".join(texts))).hex() == joined:
-                return packed
+    with suppress(ValueError):
+        packed = bytes.fromhex(joined := " ".join(texts))
+        if len(packed) == len(texts) * KEY_BYTES and packed.hex(" ", KEY_BYTES) == joined:
+            return packed
     return b"".join([pack_keys([text]) for text in texts]) if len(texts) > 1 else _NO_KEY

@@ -12,7 +12,7 @@ from urllib.parse import quote, unquote_to_bytes
 import httptools
 import msgspec
 
-from efface.api import limits, schemas
+from efface.api import limits, outside, schemas
 from efface.api.routes import ROUTES, Route
 from efface.base.errors import Refused
 from efface.base.strict_json import repeated_key
@@ -22,7 +22,8 @@ from efface.server.http.responses import Response, failure
 SEARCH = next(route for route in ROUTES if route.body is schemas.Search)
 _BAD_ESCAPE = re.compile(rb"%(?![0-9A-Fa-f]{2})")
 _PATH_PARTS = max(route.path.count("/") for route in ROUTES) + 1
-_MAY_REPEAT_KEYS = (schemas.Search, schemas.CompleteJobs)  # they store no person and erase none, and must be fast
+# These store no person and erase none, and must be fast.
+_MAY_REPEAT_KEYS = (schemas.Search, schemas.CompleteJobs, outside.RowKeys)
 _FEW_OBJECTS, _FEW_NUMBERS = 100_000, 1_000_000  # so many decode in about a tenth of a second
 _KNOWN_TENANTS = 1 << 16
 _MESSAGE_CHARS = 500  # msgspec quotes an unknown field's name, which may be huge
