@@ -274,8 +274,9 @@ class ClusterState(StateFields):
             in_turn = self._fill_up((), count)
             if not command.by_cell or count == 1 or len(set(map(cells.cell_of, self.shards))) == 1:
                 return in_turn
-            self.next_shard = in_turn[0] + 1  # or tenants of two shards would all begin in the same one of two cells
-            return in_turn[0], *self.further_shards(in_turn[:1])[: count - 1]
+            # Each lap begins elsewhere, or tenants of two shards could all lie in the same one of two cells.
+            first = in_turn[(self.next_shard - count) // len(self.shards) % count]
+            return first, *self.further_shards((first,))[: count - 1]
         self.expected_chunks = self.expected_chunks or [0] * len(self.shards)
         chosen = cells.lightest_shards(self.shards, count, self.expected_chunks, self.avoided_shards)
         for number in chosen:
