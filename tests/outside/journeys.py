@@ -72,6 +72,7 @@ class Journeys:
 
         assert "deleted 1 row" in operator.add(*where, *LINEAGE, "--yes")
         assert "deleted 0 rows" in operator.add(*where, *LINEAGE, "--yes")
+        assert sum(grant.custodian == operator.name for grant in operator.client.tokens()) == 1
         rig.put(row("unpublished", "ann"))
         assert operator.erase("ann") == ("attested", "logical")
         assert tickets_in(rig) == [*bobs, "other"]

@@ -472,6 +472,17 @@ async def test_no_sweep_begins_while_an_absent_disk_may_hold_records_that_its_em
     await sweep(app)
 
 
+@simulated()
+async def test_a_running_purger_sees_its_store_go_back_to_a_backup(shop):
+    await (app := await adopted(shop)).publish("row", source())
+    rows, notes = dict(app.rows), dict(app.store.notes)
+    await purged(shop, app, await shop.erase("ann"))
+    app.rows.update(rows)
+    app.store.notes.update(notes)
+    assert [(await app.purger.run_once()).passed for _ in range(2)] == ["check", None]
+    assert not app.rows
+
+
 # Rows that nobody has published
 
 

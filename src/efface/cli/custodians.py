@@ -114,7 +114,7 @@ def add(client: Client, name: str, tenants: tuple[str, ...], file: Path | None, 
         if not earlier:
             _write(file, content)  # first, so that no custodian is left without its file
         covered, known = _with_earlier(client, name, tenants), _find(client, name)
-        if earlier and known and known.tenants == covered and _is_valid(file, earlier.token):
+        if earlier and known and known.tenants == covered and _is_valid(file, name, earlier.token):
             content.token = earlier.token
         else:
             content.token = client.put_custodian(name, covered).token
@@ -155,12 +155,12 @@ def _with_earlier(client: Client, name: str, tenants: tuple[str, ...]) -> list[s
     return sorted({*earlier, *tenants}) if tenants and earlier is not None else None
 
 
-def _is_valid(file: Path, token: str) -> bool:
+def _is_valid(file: Path, name: str, token: str) -> bool:
     if not token:
         return False
     with connected(file, token=token) as client:
         try:
-            return bool(client.whoami())
+            return bool(client.custodian(name))
         except Refused:
             return False
 

@@ -62,6 +62,7 @@ class _Note(Struct):
     sweep: str | None = None
     cursor: str | None = None
     checked_s: float | None = None  # when the last whole pass ended
+    serial: int = 0  # rises with each purge, so that a running purger sees the store go back to a backup
 
 
 class AsyncPurger:
@@ -76,16 +77,22 @@ class AsyncPurger:
         physical: bool = False,
         progress: Callable[[Report], object] = lambda _: None,
         clock: Callable[[], float] = time.time,
-        threads: Executor | None = None,
     ) -> None:
         self._client, self._name, self._store = client, name, store
-        self._physical, self._progress, self._clock, self._threads = physical, progress, clock, threads
+        self._physical, self._progress, self._clock = physical, progress, clock
+        self.threads: Executor | None = None
+        self._serial = 0
 
     async def run_once(self, *, check: bool = False) -> Report:
         """Does all that is owed now. With `check`, or a day after the last pass, it also gates all rows."""
         report, saved = Report(), self._store.load_note()
         note = msgspec.json.decode(saved, type=_Note) if saved else _Note()
+        if note.serial < self._serial:
+            self._save(note := _Note())
+        self._serial = max(self._serial, note.serial)
         sweep = await self._work_off(report)
+        if report.deleted:
+            self._save(note)
         is_due = check or note.checked_s is None or abs(self._clock() - note.checked_s) >= CHECK_S
         if sweep or is_due:
             owes_sweep, covered = await self._standing()  # after the token, so that no new tenant is missed
@@ -170,7 +177,7 @@ class AsyncPurger:
             ahead.append((page, self._begin(page.rows, covered, Sweeper.sweep if note.sweep else Sweeper.check)))
             if (cursor := page.next) is None:
                 break
-            if len(ahead) >= (PAGES_AT_ONCE if self._threads else 1):
+            if len(ahead) >= (PAGES_AT_ONCE if self.threads else 1):
                 yield ahead.popleft()
         yield from ahead
 
@@ -181,11 +188,13 @@ class AsyncPurger:
         for tenant, own in by_tenant.items():
             if covered is None or tenant == NO_TENANT or tenant in covered:
                 work = partial(how, sweeper := Sweeper(self._client, self._store, tenant), own)
-                begun.append((sweeper, _on_thread(self._threads, work) if self._threads else work))
+                begun.append((sweeper, _on_thread(self.threads, work) if self.threads else work))
         return begun
 
     def _save(self, note: _Note) -> None:
+        note.serial = self._serial + 1
         self._store.save_note(msgspec.json.encode(note).decode())
+        self._serial = note.serial
 
 
 def _on_thread(threads: Executor, work: Callable[[], _Work]) -> Callable[[], _Work]:
@@ -224,14 +233,15 @@ class Purger:
         physical: bool = False,
         progress: Callable[[Report], object] = lambda _: None,
     ) -> None:
-        self._store = store
-        self._purger = partial(AsyncPurger, client.calls, name, store, physical=physical, progress=progress)
+        self._threads = store.threads
+        self._purger = AsyncPurger(client.calls, name, store, physical=physical, progress=progress)
 
     def run_once(self, *, check: bool = False) -> Report:
         """See `AsyncPurger.run_once`. Raises StoreError, Unavailable or Refused, and is then safe to call again."""
-        threads = ThreadPoolExecutor(self._store.threads)
+        threads = ThreadPoolExecutor(self._threads)
+        self._purger.threads = threads if self._threads > 1 else None
         try:
-            return finish(self._purger(threads=threads if self._store.threads > 1 else None).run_once(check=check))
+            return finish(self._purger.run_once(check=check))
         finally:
             threads.shutdown(cancel_futures=True)
 
