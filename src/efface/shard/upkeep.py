@@ -1,6 +1,7 @@
 """A store's background work: building indexes, and removing what is dead or replaced by a deadline."""
 
 import asyncio
+from functools import partial
 from typing import NoReturn
 
 from efface.base.tasks import attempt, every, together
@@ -8,6 +9,7 @@ from efface.engine.footprint import lineage_bytes
 from efface.engine.list_numbers import lacks_list_numbers, write_list_numbers
 from efface.engine.loading import read_content
 from efface.engine.purge import compact, is_sparse, needs_purge
+from efface.engine.slice import Slice
 from efface.shard.store import Store
 
 SWEEP_S = 60.0
@@ -15,9 +17,30 @@ PARSE_S = 5.0
 MENDED_S = 0.2
 LONG_STEP_S = 1.0
 UNREAD_S = 1.0
+COPIES_S = 0.25
 
 
-async def build_indexes(store: Store) -> NoReturn:
+async def build_indexes(store: Store) -> None:
+    await together(_build_for_searches(store), every(COPIES_S, partial(_build_for_copies, store)))
+
+
+async def _build_for_copies(store: Store) -> None:
+    """No search needs these indexes yet, so they give way as the copies do."""
+    while due := [each for each in store.index_due if _is_copy(store, each) and _can_build(each) and each.index_is_due]:
+        for slice_ in filter(_can_build, due):
+            await store.env.pace.run(slice_.maintain_index())
+        await asyncio.sleep(0)
+
+
+def _is_copy(store: Store, slice_: Slice) -> bool:
+    return slice_ in store.replicas[slice_.shard].copied
+
+
+def _can_build(slice_: Slice) -> bool:
+    return not slice_.closed and not slice_.upkeep.locked()
+
+
+async def _build_for_searches(store: Store) -> NoReturn:
     """One step for each slice in turn. Training a very large one takes a minute, so one long step may go on aside."""
 
     async with asyncio.TaskGroup() as steps:
@@ -25,15 +48,18 @@ async def build_indexes(store: Store) -> NoReturn:
         while True:
             if not store.index_due:
                 await store.index_stirred.wait(60)
+            elif all(_is_copy(store, slice_) for slice_ in store.index_due):
+                await store.index_stirred.wait(COPIES_S)
             for slice_ in list(store.index_due):
-                if not slice_.closed and not slice_.upkeep.locked():
+                if _can_build(slice_) and not _is_copy(store, slice_):
                     if aside and not aside.done():
                         await slice_.maintain_index()
                     else:
                         await asyncio.wait([aside := steps.create_task(slice_.maintain_index())], timeout=LONG_STEP_S)
                 if slice_.closed or not (slice_.upkeep.locked() or slice_.index_is_due):
                     del store.index_due[slice_]
-            await asyncio.sleep(0.01 if all(slice_.upkeep.locked() for slice_ in store.index_due) else 0)
+            must_wait = all(slice_.upkeep.locked() or _is_copy(store, slice_) for slice_ in store.index_due)
+            await asyncio.sleep(0.01 if must_wait else 0)
 
 
 async def parse_the_rest(store: Store) -> NoReturn:
