@@ -10,13 +10,12 @@ replica that is compared with its primary may get an older version of an item in
 """
 
 from collections.abc import Callable, Collection, Iterable, Sequence
-from itertools import islice
+from itertools import filterfalse, islice
 from sys import getsizeof
 from typing import NamedTuple
 
 import numpy as np
 
-from efface.base.digests import DIGEST_BYTES
 from efface.base.items import Head
 from efface.engine.lineage.ancestry import Ancestry
 from efface.engine.lineage.edges import Edges, generations, with_descendants
@@ -49,20 +48,24 @@ class _Flaw:
 
     def set_own(self, ref: Ref, is_flawed: bool) -> None:
         if is_flawed and ref not in self.own:
-            self.own[ref] = None
-            self.count([ref], 1)
+            self.add_own([ref])
         elif not is_flawed and ref in self.own:
             del self.own[ref]
             self.count([ref], -1)
+
+    def add_own(self, refs: list[Ref]) -> None:
+        self.own |= dict.fromkeys(refs)
+        self.count(refs, 1)
 
     def count(self, refs: list[Ref], by: int) -> None:
         """Adds a cause to each of them, or takes one away."""
         causes, children = self.causes, self._citations.children
         while refs:
-            before = causes.pop(ref := refs.pop(), 0)
-            if before + by:
-                causes[ref] = before + by
-            if not before or not before + by:
+            ref = refs.pop()
+            count = causes[ref] = causes.get(ref, 0) + by
+            if count == (by > 0):  # it has gained its first cause, or lost its last
+                if not count:
+                    del causes[ref]
                 self.changed.append(ref)
                 refs += children.get(ref, ())
         if not causes:  # a dict that is emptied key by key keeps its size
@@ -72,13 +75,24 @@ class _Flaw:
 
 class LineageGraph:
     __slots__ = (
-        *("_absent", "_ancestry", "_awaited", "_citations", "_current", "_dead", "_heads", "_incomplete"),
+        *(
+            "_absent",
+            "_artifact_of",
+            "_ancestry",
+            "_awaited",
+            "_citations",
+            "_current",
+            "_dead",
+            "_heads",
+            "_incomplete",
+        ),
         *("_flaws", "_records", "_redacted", "_redacted_among", "_released", "_retained", "_with_meta"),
     )
 
     def __init__(self, heads: Table, redacted: Redacted, with_meta: Collection[bytes]) -> None:
         self._heads, self._redacted_among, self._with_meta = heads, redacted, with_meta
         self._current: dict[bytes, Ref] = {}  # by artifact
+        self._artifact_of: dict[Ref, bytes] = {}  # the reverse, which spares an erasure a slice and a hash for each
         self._retained: dict[bytes, dict[Ref, None]] = {}
         self._absent: dict[bytes, dict[Ref, int]] = {}  # by artifact: what is cited and not here, with its `read_at`
         self._ancestry, self._citations = Ancestry(), Edges[Ref]()
@@ -160,11 +174,10 @@ class LineageGraph:
 
     def _artifacts(self, refs: Iterable[Ref]) -> set[bytes]:
         """Those whose current lineages these are."""
-        current = self._current.get
-        return {key for ref in refs if current(key := ref[:DIGEST_BYTES]) == ref}
+        return set(filter(None, map(self._artifact_of.get, refs)))
 
     def _has(self, ref: Ref) -> bool:
-        return self._current.get(key := key_of(ref)) == ref or ref in self._retained.get(key, ())
+        return ref in self._artifact_of or ref in self._retained.get(key_of(ref), ())
 
     def _refs_of(self, artifact: bytes) -> list[Ref]:
         return list(filter(None, [self._current.get(artifact), *self._retained.get(artifact, ())]))
@@ -178,7 +191,7 @@ class LineageGraph:
         lineages = dict([(current, own), *others] if own else others)
         self._take_out(key, [ref for ref in old if ref not in lineages], old_seqno, head.seqno)
         if own:
-            self._current[key] = current
+            self._current[key], self._artifact_of[current] = current, key
         if others:
             self._retained[key] = dict.fromkeys(ref for ref, _ in others)
         for ref, lineage in lineages.items():
@@ -214,7 +227,7 @@ class LineageGraph:
                     self._set(parent, _WHOLE)
         for ref in refs:
             self._released.pop(ref, None)
-        self._current.pop(key, None)
+        self._artifact_of.pop(self._current.pop(key, b""), None)
         self._retained.pop(key, None)
 
     def _add(self, ref: Ref, lineage: Lineage) -> None:
@@ -262,7 +275,7 @@ class LineageGraph:
         self._set(ref, own := self._judge_records(numbers) if records else _WHOLE)
         self._awaited.unlink(ref)
         self._records.pop(ref, None)
-        if own.is_incomplete or self._current.get(key_of(ref)) != ref:
+        if own.is_incomplete or ref not in self._artifact_of:
             self._records[ref] = records
             if any(own):
                 rows = heads.rows_numbered(numbers)
@@ -288,10 +301,9 @@ class LineageGraph:
     def kill(self, numbers: Sequence[int]) -> set[bytes]:
         """These records have died. Returns what `reached` would, and `take_changes` leaves those artifacts out."""
         listing, told = self._ancestry.reached(numbers), len(self._dead.changed)
-        for ref in listing.difference(self._dead.own):
-            if ref in self._records:
-                self._look_at_records(ref, self._records[ref])
-            self._dead.set_own(ref, True)
+        for ref in filter(self._records.__contains__, listing if self._records else ()):
+            self._look_at_records(ref, self._records[ref])
+        self._dead.add_own(list(filterfalse(self._dead.own.__contains__, listing)))
         del self._dead.changed[told:]
         if listing and (redacted := self._redacted_among(self._heads, np.array(numbers, np.uint64))):
             for ref in self._ancestry.reached(list(redacted)):
@@ -314,7 +326,7 @@ class LineageGraph:
         if not self._current and not self._retained:
             return 0
         flaws = (table for flaw in self._flaws for table in (flaw.own, flaw.causes))
-        tables = self._current, self._retained, self._absent, self._records, self._released, *flaws
+        tables = self._current, self._artifact_of, self._retained, self._absent, self._records, self._released, *flaws
         parts = *self._retained.values(), *self._absent.values(), *self._records, *self._records.values()
         refs = len(self._current) * getsizeof(next(iter(self._current.values()), b""))
         sizes = sum(map(getsizeof, tables + parts)) - len(tables) * getsizeof({})
