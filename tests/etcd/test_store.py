@@ -14,7 +14,7 @@ from efface.cluster.etcd import process, upkeep
 from efface.cluster.etcd.calls import SetControl
 from efface.cluster.etcd.filler import BYTES_A_FILLER
 from efface.cluster.etcd.gateway import Gateway
-from efface.cluster.etcd.roster import Registrar
+from efface.cluster.etcd.roster import Registrar, client_url
 from tests.etcd.rig import PATIENCE_S, eventually
 
 EMPTY = Tip(0, b"")
@@ -107,6 +107,24 @@ async def test_the_log_goes_on_when_the_own_member_led_and_is_gone(three, number
     if number == signal.SIGSTOP:
         leader.signal(signal.SIGCONT)
     await three.check_holds_everything(leader)
+
+
+async def test_a_detour_and_its_watch_leave_a_member_that_is_found_slow(three):
+    leader, slow, asked = await three.leader(), [], []
+    own = next(node for node in three.nodes if node is not leader)
+    three.store = store = three.open_store(own)
+    own.signal(signal.SIGSTOP)
+    await three.append()
+    assert await store.wait(three.tip.position, 0.1) == []
+    own.signal(signal.SIGCONT)
+    await three.check_holds_everything(own)
+    detour, post = store._urls()[0], store._gateway.post
+    store._slow, store._gateway.post = lambda: slow, lambda url, *rest: asked.append(url) or post(url, *rest)
+    slow += [node.config.me.name for node in three.nodes if client_url(node.config.me) == detour]
+    await three.append()
+    assert asked[0] == client_url(own.config.me) != detour
+    await store.wait(three.tip.position, 0.1)
+    assert store._watch.url != detour
 
 
 async def test_a_dead_first_choice_does_not_shrink_the_pages(three):
