@@ -30,7 +30,9 @@ LOOK_S = 0.25
 TIMES_THE_PEERS = 4
 LASTING_S = 0.8  # from the start of the first test that fails to the start of the last
 RETEST_S = 0.1
-LEAST_REST_S, LONGEST_REST_S = 0.25, 2.0  # after a doubt that has come to nothing
+# The rest after a doubt that has come to nothing doubles, up to one limit if the node passed its test, and up to
+# another if its peers were no better. Otherwise the tests would add to an overload.
+LEAST_REST_S, PASSED_REST_S, SHARED_REST_S = 0.25, 2.0, 8.0
 WELL_S = 4.0  # for so long, and for its probation, a slow node must pass every test
 WELL_RETEST_S = 1.0
 JUST_STALLED_S = 1.0
@@ -84,23 +86,24 @@ class Slowness:
                 doubt.notify()
 
     async def _keep_judging(self, resource: Resource) -> NoReturn:
-        probation, rest_s = Probation(), 0.0
+        probation, rest_s = Probation(), LEAST_REST_S
         while True:
             rested_s = now_s()
             await self._doubts[resource].wait()
-            rest_s = min(2 * rest_s, LONGEST_REST_S) if now_s() < rested_s + LONGEST_REST_S else 0.0
-            if await self._keeps_failing(resource):
+            first_s = now_s()
+            rest_s = min(2 * rest_s, SHARED_REST_S) if first_s < rested_s + PASSED_REST_S else LEAST_REST_S
+            if not await self._fails_alone(resource):  # which settles most doubts, and spares the peers
+                await asyncio.sleep(rest_s := min(rest_s, PASSED_REST_S))
+            elif not await self._keeps_standing_out(resource, first_s):
+                await asyncio.sleep(rest_s)
+            else:
                 self._declare(self._found | {resource.notice})
                 await self._until_well(resource, probation)
                 self._declare(self._found - {resource.notice})
-            else:
-                await asyncio.sleep(rest_s := max(rest_s, LEAST_REST_S))
+                rest_s = LEAST_REST_S
 
-    async def _keeps_failing(self, resource: Resource) -> bool:
-        """The peers are spared the first test, which settles most doubts."""
-        first_s = last_s = now_s()
-        if not await self._fails_alone(resource):
-            return False
+    async def _keeps_standing_out(self, resource: Resource, first_s: float) -> bool:
+        last_s = first_s
         lasting_s = 0.0 if resource is self._link and self._link.was_down else LASTING_S  # an outage has lasted already
         while last_s <= first_s + lasting_s:
             await asyncio.sleep(RETEST_S)
