@@ -73,6 +73,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 ## Lineage and jobs
 
 - [Lineage in 12 bytes a chunk](lineage-encoding.md)
+- [Lineage that is linear in the declared parents](lineage-depth.md)
 - [Where a tenant's artifacts live](lineage-placement.md)
 - [Jobs that keep failing, and simulated workers](jobs.md)
 - [The states of a job](job-states.md)

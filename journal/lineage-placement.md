@@ -16,7 +16,7 @@ For a tenant on 16 shards whose records are each in four summaries of 200, under
 | Each artifact carries its subjects' digests | None, but 16 bytes × 8 = 32 bytes a chunk, against a budget of 12 | The same | Every artifact that holds the record |
 | **All on the tenant's first shard** | 15/16 of a stand-in a record | Local, in one step of one primary | One shard |
 
-Only the last was built. A stand-in is a SOURCE item: the record's id and subjects, with a local number. Lineage is then
+Only the last was built, and nightly summaries have [since left it](#nightly-summaries-beside-their-records). A stand-in is a SOURCE item: the record's id and subjects, with a local number. Lineage is then
 a set of local numbers, and the door and the gate treat a source exactly like a record.
 
 ## What it costs
@@ -96,3 +96,57 @@ cluster state for ever for each record that was struck. Other writes pay nothing
 
 Wrong guesses: that the first order's worst case was only a needless rebuild; and that a struck write could be called
 `stored` on the strength of the log alone, which the simulation's check of disks refused (seeds 31 and 67).
+
+## Nightly summaries beside their records
+
+A nightly summary's parents all lie on one shard, yet the first shard built it and kept a remote record for each. For a tenant of 200
+million chunks that is about 5 GB in one process. These options were weighed on paper.
+
+| Option | Verdict |
+| --- | --- |
+| Any artifact lies beside its parents, with a pointer on the first shard (built at 9481f4a) | Every post and get needs both shards, and two bugs came from shards that pointed at each other. A client's summary nearly always has parents on several shards, so it gains nothing. |
+| **The shard is read from the id, `nightly/3/...`** | Chosen. It needs no pointer, and the first shard does not grow at all. |
+
+Two things can take such a summary away from its parents.
+
+**A spread moves some of its records.** Keys are hashes, so it moves some of every summary's.
+
+| Option | Verdict |
+| --- | --- |
+| Gather the summaries on the first shard, as at 9481f4a | A tenant that grows would end with all of them there again. |
+| Cut the summaries anew on each shard | Every summary is built again, and a real build is a call to a model. |
+| **The shard keeps a remote record, as the first shard does** | Chosen. The log's state remembers which ranges each shard has had, and `spread/citers.py` tells those shards of new subjects, edits and deletions. |
+
+A note in the record itself would name fewer shards, but a loss could take the note and leave the summary. The price is that a write which adds
+a subject to a moved record waits for its former shards too, and that each moved record leaves 100 bytes behind. Snapshots need no new
+order: every subject that a record gains is logged, and a restore gives it back to the remote records too.
+
+**A client cites, replaces or deletes it.** It is then handed over to the first shard (`spread/handover.py`), so the checks for stale
+parents and cycles stay in one step of one primary. 9481f4a froze the artifact meanwhile. We do not, because only rebuilds
+change it, and the first shard can tell from the parents' versions that one is due. But two shards might then give one version to two contents,
+and a child could cite the wrong lineage. So the home gives odd versions, and the first shard even ones.
+
+`python benchmarks/summaries.py --nightly --shards 8 --chunks 600000` gave these figures, in one run each. Its 24 store processes shared two
+busy cores, so the rate says little. The busiest process bounds what more machines could do.
+
+| | Summaries a second | ms of the busiest process for each | Lineage in memory; on disk, bytes a chunk |
+| --- | --- | --- | --- |
+| All on the first shard | 18 | 19.7 | 24.7; 35.8 |
+| Beside their records | 63 | 1.8 | 6.8; 6.0 |
+
+This does not help a summary that a client posts, or a second level over the nightly ones. Those still cost the first shard a remote
+record for each parent elsewhere, which is 35 to 40 bytes a chunk on 16 shards. A remote record's key and one subject are 8 bytes a chunk by themselves,
+so no slimmer form of it would reach 12.
+
+## Why an erasure still visits every shard
+
+We wanted an erasure to work only on the shards that hold something of it, and did not build that. In the simulation, under a profiler, a lone
+erasure of one record took 1.2 s of CPU on 24 shards and 0.46 s on one. A shard that holds nothing of it rewrites nothing. But each of its replicas
+makes four calls, logs a count and scans its changed files, and each shard's snapshots are searched. The replicas' purge and verification were a
+sixth of the total, and no other part stood out.
+
+| Option | Verdict |
+| --- | --- |
+| Skip the shards whose catalog has no such subject | The catalog is what the purge goes by, so verification would no longer be independent of it. A snapshot may also hold a record that the shard has lost or given away. |
+| Log which shards each subject has | Every write of a new person would wait for the log, and a person's dozen records are hashed to 8 of 12 shards anyway. |
+| Send one call for all of a node's shards | It keeps every promise, and is the next step. It helps only lone erasures, since a burst shares each pass. |

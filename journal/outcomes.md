@@ -129,7 +129,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K23 | A generated TypeScript client does not compile | Fixed | `test_a_generated_client_may_leave_out_optional_fields_and_fill_open_objects` |
 | K24 | A slice that takes an hour fails every snapshot | Fixed | `test_a_slice_may_take_over_an_hour_to_be_saved` |
 | K25 | One replica lags, and another node is gone | Tried and failed | [It did not repeat](bugs/two_waits_that_did_not_repeat.md), unless a majority or the only whole copy was lost. The random schedules still avoid it |
-| K26 | Each artifact copies all its ancestors | Partly fixed | The memory and the 503: `tests/simulation/test_inherited_lineage.py`. [On disk](bugs/open/flattened_lineage.md) it still does |
+| K26 | Each artifact copies all its ancestors | Fixed | [It cites its parents' lineages](lineage-depth.md): `tests/simulation/test_inherited_lineage.py` |
 | K27 | A chain or roll-up does not return between erasures | Speed or scale | [Each link is built once, with no wait between](bugs/chain_trickle.md): `tests/simulation/test_returning_chains.py`. What is left is the time of the builds |
 | K28 | One valid write holds a store | Partly fixed | No 503 or failover: `tests/simulation/test_heavy_writes.py`, `tests/simulation/test_writes_at_the_limits.py`. A neighbour's write can still wait 8 s |
 | K29 | A very large person stalls a store | Partly fixed | `test_no_step_of_a_preview_or_a_page_grows_with_the_person`, `test_no_step_of_an_erasure_grows_with_the_person`. [One native call](bugs/big_person.md) still lists the person's keys |

@@ -5,7 +5,7 @@
   got 503 at every try. A chain of 1,000 links of 200 records took 361 MB.
 - **Cause.** An artifact lists all the records behind it, and the reverse index spent two bytes on each. The 503 was
   another mistake: a primary ends a call after half a second's work, and its estimate left inherited sources out.
-- **Options.** Following parents instead ([the attempt](../not-landed/lineage-depth.md)) is linear on disk too, but changes
+- **Options.** Following parents instead ([the attempt](../lineage-depth.md)) is linear on disk too, but changes
   the stored form, the door, verification and snapshots. A limit on depth or on children would refuse what real users post.
 - **Fix.** Only memory changes. A set of over 8,192 sources is cut into blocks of 32,768 numbers, each a list or a bitmap,
   and equal blocks are kept once (`engine/lineage/blocks.py`). Sets stay flattened, so an erasure follows no parent.
@@ -17,4 +17,4 @@
   `tests/simulation/test_inherited_lineage.py`.
 - **Cost.** An erasure looks at each distinct block of the spans that it touches. A block has about 450 bytes of overhead, so a
   large set that is thinly spread and shares nothing takes more than before: by count, 8 bytes a source for 10,000 among 4 million.
-- **Left.** See [the open part](open/flattened_lineage.md).
+- **Left then.** [The disk](flattened_lineage.md), which citations have mended since. The blocks now serve the flattened sets of earlier releases.

@@ -11,3 +11,4 @@
 - **Tests.** The last three in `tests/simulation/test_inherited_lineage.py`.
 - **Cost.** Each step sorts what it has so far again. A sum of 250 to 600 million was stored before, after a stall of 5 to 12 s.
 - **Left.** Parents that are posted in the same call count towards the sum only in a tenant of over a million items.
+- **Since then.** [Citations](../lineage-depth.md) have replaced the union, and the limits have gone with it.

@@ -13,9 +13,6 @@ the product. Fixes that were taken from it have their own entries in [the journa
 - [Choosing a node, and asking a second](hedging.md)
 - [Jobs that keep failing, and simulated workers](jobs.md)
 - [The keyword index](keyword-index.md)
-- [Lineage that is linear in the declared parents](lineage-depth.md)
-- [Lineage in 12 bytes a chunk](lineage-encoding.md)
-- [Where a tenant's artifacts live](lineage-placement.md)
 - [A lost shard](lost-shards.md)
 - [Which loops are C](native-loops.md)
 - [Old and empty disks](old-disks.md)
