@@ -169,6 +169,7 @@ async def test_frames_that_are_missing_or_of_another_parser_are_made_a_few_files
     monkeypatch.setattr("efface.engine.purge.SEGMENT_BYTES", 100_000)
     with monkeypatch.context() as patched:
         patched.setattr(module, name, earlier)
+        patched.setattr(index_frames, "LARGE_SLICE_ITEMS", 10 * RECORDS)
         await fill(rig := Rig())
     await purge(rig.slice)
     await rig.restart()
@@ -244,3 +245,15 @@ async def test_an_erasure_at_any_turn_of_a_start_hides_all_that_it_covers(rig, m
     hits = rig.search(Query(text="word", meta={"shelf": 3}, k=1000))
     assert {int(hit["record"][1:]) for hit in hits} == {n for n in range(3, RECORDS, 10) if n % PEOPLE >= len(erased)}
     assert len(erased) > 20 and await leftovers(rig, *erased) == {}
+
+
+@pytest.mark.parametrize(("text", "parsed_again"), [("short", 150), ("long " * 20, 400)])
+async def test_a_large_slice_of_narrow_vectors_starts_from_frames_unless_its_text_outweighs_them(text, parsed_again):
+    rig = Rig()
+    for first in range(1, 401, 50):
+        records = [wide(3 * number) for number in range(first, first + 50)]
+        chunks = [[Chunk(text, record.body.chunks[0].vector[:32])] for record in records]
+        rig.slice.admit([Item(r.head, replace(r.body, chunks=own)) for r, own in zip(records, chunks, strict=True)])
+    await rig.restart()
+    assert (rig.slice.catalog.chunks, parsed(rig), rig.failures) == (400, parsed_again, [])
+    rig.close()

@@ -271,7 +271,8 @@ class Slice:
         screened = self.context.door.screen(self, [renewed(item, self._known) for item in items])
         try:
             frames = self._frames_of(screened, {} if known is None else known)
-            filed = [frame if wants_index_frame(item) else None for item, frame in zip(screened, frames, strict=True)]
+            size = len(self.catalog.heads) + len(items)
+            filed = [f if wants_index_frame(item, size) else None for item, f in zip(screened, frames, strict=True)]
             if new and (heads := self._as_new_columns(screened, frames, new)):
                 rows, locators = self.segment_store.put_new(screened, filed, heads.keys)
                 self.catalog.enter_new_records(heads, rows)
