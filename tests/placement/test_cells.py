@@ -133,3 +133,10 @@ def test_a_named_replacement_gets_all_the_shards_of_its_cell_however_heavy():
     join(state, member(9), replaces="n0")
     carry_out(state, plan.replace_replicas(state, ["n0"], (), weights))
     assert sizes_of_cells(state) == [8] * 3
+
+
+@pytest.mark.parametrize("chunks_per_s", [0, 1_500_000])
+def test_reports_that_are_seconds_apart_move_nothing_early_in_a_bulk_load(chunks_per_s):
+    state = founded(45, 120)
+    loads = [Load(200_000 if "n0" in shard.wanted else 125_000) for shard in state.shards]
+    assert bool(settle(state, balance.weights(Survey(loads, {}, chunks_per_s=chunks_per_s)))) != bool(chunks_per_s)

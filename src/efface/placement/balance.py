@@ -19,6 +19,7 @@ from efface.placement import cells
 from efface.placement.load import FEW_SEARCHES_PER_S, Survey
 
 SMALL_CHUNKS = 20_000  # below this, for each shard on average, size counts for less: there is nothing yet to even out
+LOADING_S = 600.0  # so it does this early in a bulk load, when sizes differ mostly by when they were reported
 EMPTY_WEIGHT = 0.25  # of a shard with nothing in it; size and searches each add 1 to the average shard
 TOLERANCE = 0.1  # of the average node's load
 NOISE = 0.25  # of a shard's weight
@@ -33,7 +34,8 @@ FILL_AFTER_SPREAD = 0.75
 def weights(survey: Survey) -> list[float]:
     """Searches count only if they keep a node busy. Till then, parting a large tenant's shards would only add hops."""
     loads = survey.shards
-    chunks = max(sum(load.chunks for load in loads) / len(loads), SMALL_CHUNKS)
+    total = max(sum(load.chunks for load in loads), survey.chunks_per_s * LOADING_S)
+    chunks = max(total / len(loads), SMALL_CHUNKS)
     searches = max(sum(load.searches_per_s for load in loads) / len(loads), FEW_SEARCHES_PER_S)
     searches = searches if survey.is_busy else math.inf
     return [EMPTY_WEIGHT + load.chunks / chunks + load.searches_per_s / searches for load in loads]

@@ -4,7 +4,7 @@ A search costs one increment in the serving process that runs it. All else happe
 """
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from typing import TypeVar
@@ -22,6 +22,7 @@ K = TypeVar("K")
 
 REPORT_S = 5.0
 MEMORY_S = 120.0  # of the search rates; a short spike is not worth copying a shard for
+GROWTH_S = 30.0  # over which it is measured
 BUSY_SHARE = 0.6  # of the time of a node's serving processes
 BUSY_MEMORY_S = 3 * 86400.0  # so that shards do not move back every night, or over a weekend
 FEW_SEARCHES_PER_S = 100.0
@@ -64,6 +65,7 @@ class Survey:
     spare_bytes: dict[str, int] = field(default_factory=dict)  # by node
     spare_chunks: dict[str, float] = field(default_factory=dict)
     is_busy: bool = True  # searches have lately kept some node busy
+    chunks_per_s: float = 0.0  # by which all shards together have lately grown
 
     def has_room(self, node: str, shard: int, times: int = 1) -> bool:
         """On disk and in memory."""
@@ -79,6 +81,7 @@ class Meter:
         self._slice_rates: dict[SliceId, float] = {}
         self._counted_s = self._reported_s = now_s()
         self._busy_share, self._heard_busy_s = 0.0, -math.inf
+        self._totals: deque[tuple[float, int]] = deque()  # the chunks of all shards, at each recent survey
         self._reports: dict[str, tuple[float, Report]] = {}
         self._env.net.handle(Report, self._hear)
 
@@ -148,7 +151,14 @@ class Meter:
         spare_bytes = {node: report.spare_bytes for node, (_, report) in self._reports.items()}
         spare_chunks = {node: report.spare_chunks for node, (_, report) in self._reports.items()}
         is_busy = now_s() < self._heard_busy_s + BUSY_MEMORY_S
-        return Survey([shards[number] for number in range(len(shards))], large, spare_bytes, spare_chunks, is_busy)
+        loads = [shards[number] for number in range(len(shards))]
+        return Survey(loads, large, spare_bytes, spare_chunks, is_busy, self._growth(loads))
+
+    def _growth(self, loads: list[Load]) -> float:
+        self._totals.append((now_s(), total := sum(load.chunks for load in loads)))
+        while self._totals[0][0] < now_s() - GROWTH_S:
+            self._totals.popleft()
+        return max(0, total - self._totals[0][1]) / GROWTH_S
 
 
 def _add(totals: dict[K, Load], loads: Iterable[tuple[K, Load]]) -> None:
