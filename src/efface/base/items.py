@@ -79,7 +79,7 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     deleted_ms: int = 0  # of a marker: when it was written
     # Of a marker that nothing descends from: the log's position, and the last snapshot's number, when that was found.
     stamp: tuple[int, int] = (0, 0)
-    redactor: str = ""  # of the version that a redaction stored: the id of its token (shard/writes/redacting.py)
+    redactor: str = ""  # under a key that a redaction has made: the id of its token (shard/writes/redacting.py)
     birth: int = 0  # the last loss before it was created, in a tenant that has had a custodian (row_keys.py)
 
 
@@ -102,6 +102,7 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
     behind: bool = False
     early: bool = False
     meta: bytes = b""  # JSON, as it was last posted; a build keeps it
+    ancestors_since: int = 0  # if not 0, its lineage has every living record of its versions from this one on
 
 
 encode_detail = msgspec.msgpack.Encoder().encode

@@ -144,6 +144,7 @@ class NewKey(Struct, array_like=True, frozen=True):
     revision: int
     key: bytes  # of the item that holds its redacted version
     is_deletion: bool
+    dropped: bytes = b""  # the subjects that the record loses
 
 
 class Redact(Erase):
