@@ -4,8 +4,9 @@ import random
 
 import pytest
 
-from efface.base.items import Head, Item, Kind
+from efface.base.items import ArtifactDetail, Body, Head, Item, Kind, encode_detail
 from efface.engine.catalog import Catalog
+from efface.engine.lineage import graph as graphs
 from efface.engine.lineage.encoding import decode, encode
 from efface.engine.lineage.sources import by_ref, key_of, lineage_of, pack, unpack
 
@@ -82,3 +83,24 @@ def has_stale_death(graph, artifacts, is_dead):
         if graph.current(key) in graph._dead.own
     )
     return any(not any(map(is_dead.get, numbers.tolist())) for numbers in lists)
+
+
+def test_questions_about_each_link_of_a_chain_do_not_each_walk_the_rest_of_it(monkeypatch):
+    catalog, keys, walked, generations = Catalog(), [n.to_bytes(16) for n in range(1, 101)], [], graphs.generations
+
+    def enter(key, parent=None, meta=b""):
+        sources = pack(lineage_of(encode([key[-1]]), {catalog.lineage.current(parent): 1} if parent else {}))
+        body = Body("", "", [], encode_detail(ArtifactDetail("summary", None, [], meta=meta)))
+        catalog.enter(Item(Head(key, Kind.ARTIFACT, 1, 1, sources=sources), body))
+
+    enter(KEYS[0], meta=b"{}")
+    for key, parent in zip(keys, [None, *keys], strict=False):
+        enter(key, parent)
+    monkeypatch.setattr(
+        graphs, "generations", lambda *given: (walked.append(1) or each for each in generations(*given))
+    )
+    refs = list(map(catalog.lineage.current, keys))
+    assert all(catalog.lineage.is_used(key[-1]) for key in keys) and not any(map(catalog.lineage.decides_on_meta, refs))
+    assert len(walked) <= 2 * len(keys)
+    enter(KEYS[1], keys[-1], meta=b"{}")
+    assert all(map(catalog.lineage.decides_on_meta, refs))

@@ -15,6 +15,8 @@ from tests.simulation.plain import record, summary
 from tests.simulation.scenarios import is_a
 from tests.simulation.scripted import reach, simulated
 from tests.simulation.settling import owes_merges
+from tests.simulation.test_following import as_parent
+from tests.simulation.test_inherited_lineage import answer
 
 GAINS_BOB = s.Record("r", ["ann", "bob"], [s.Chunk("ticket")])
 UNCOMMITTED = {
@@ -112,3 +114,21 @@ async def test_those_that_have_signed_sign_again_if_a_former_primary_makes_the_s
         machine.start()
     await shop.certificate(erasure)
     assert not any(inspection.remains(machine, ["ticket"]) for machine in backups)
+
+
+@simulated()
+async def test_a_late_version_of_a_parent_leaves_the_child_that_was_made_meanwhile_its_lineage(shop):
+    primary, *backups = await begin(shop)
+    shop.world.wires.taps.append(lambda _, __, call: 1e6 if is_a(call, "Replicate") else None)
+    shop.world.spawn(shop.through(primary.name).is_stored(summary("digest", ["q"], "of bob")))
+    await asyncio.sleep(0.4)
+    for machine in primary, *backups:
+        machine.kill(power=True)
+    shop.world.wires.taps.clear()
+    await go_on_with(shop, backups)
+    await answer(shop, "answer", await as_parent(shop, "digest"))
+    await take_back(shop, primary, await shop.erase("nobody"))
+    need(await shop.text("digest") == "of bob", "the late version to be taken")
+    assert {await shop.through(node).text("answer") for node in shop.world.machines} == {"text"}
+    await shop.certificate(await shop.erase("ann"))
+    assert (await shop.text("answer"), await shop.text("digest")) == (None, "of bob")

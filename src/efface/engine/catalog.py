@@ -294,8 +294,6 @@ class Catalog:
         key = self.artifact_keys.get(head.key, head.key)
         old = self._leave_artifact(key)
         self.heads.enter(replace(head, number=size))  # artifacts have no number of their own
-        if not (old and head.purged and (old.seqno, old.number) == (head.seqno, size)):  # a purge keeps the lineage
-            self.lineage.enter(key, head, old.seqno if old else 0)
         self.encoded_sources_bytes += size
         self.artifact_keys[key] = key
         if item.body:
@@ -306,6 +304,8 @@ class Catalog:
                     self.meta_digests[key] = meta_digest(key, detail.meta)
             if detail.artifacts:
                 self.declared.link(key, (self.artifact_keys.get(parent, parent) for parent, _ in detail.artifacts))
+        if not (old and head.purged and (old.seqno, old.number) == (head.seqno, size)):  # a purge keeps the lineage
+            self.lineage.enter(key, head, old.seqno if old else 0)
         return key
 
     def _leave_artifact(self, key: bytes) -> Head | None:

@@ -86,7 +86,16 @@ class LineageGraph:
             "_heads",
             "_incomplete",
         ),
-        *("_flaws", "_records", "_redacted", "_redacted_among", "_released", "_retained", "_with_meta"),
+        *(
+            "_flaws",
+            "_records",
+            "_redacted",
+            "_redacted_among",
+            "_released",
+            "_retained",
+            "_with_meta",
+            "_above_no_meta",
+        ),
     )
 
     def __init__(self, heads: Table, redacted: Redacted, with_meta: Collection[bytes]) -> None:
@@ -100,12 +109,17 @@ class LineageGraph:
         self._records: dict[Ref, bytes] = {}  # of those that are retained or lack a record, to judge them again
         self._awaited = Edges[int]()  # for each of those that is flawed, a record whose arrival would matter
         self._released: dict[Ref, int] = {}  # the seqno at which a living child last ceased to cite it
+        self._above_no_meta: set[Ref] = set()  # some from which no artifact with `meta` descends
 
     # Questions
 
     def reached(self, numbers: Numbers | Sequence[int]) -> set[bytes]:
         """The artifacts that descend from any of these records, dead ones too."""
         return self._artifacts(with_descendants(self._citations, self._ancestry.reached(numbers)))
+
+    def is_used(self, number: int) -> bool:
+        """Whether any artifact descends from the record. It walks no further than to the first."""
+        return any(map(self._artifacts, generations(self._citations, self._ancestry.reached([number]))))
 
     def current(self, artifact: bytes) -> Ref | None:
         return self._current.get(artifact)
@@ -134,10 +148,15 @@ class LineageGraph:
 
     def decides_on_meta(self, ref: Ref | None) -> bool:
         """Whether another artifact with `meta` descends from it. A redaction must reach that, even while it is dead."""
-        if not self._with_meta or ref not in self._citations.children:
+        if not self._with_meta or ref not in self._citations.children or ref in self._above_no_meta:
             return False
-        below = islice(generations(self._citations, {ref}), 1, None)
-        return any(key in self._with_meta for refs in below for key in self._artifacts(refs))
+        below: set[Ref] = set()
+        for refs in islice(generations(self._citations, {ref}), 1, None):
+            if any(map(self._with_meta.__contains__, self._artifacts(refs))):
+                return True
+            below |= refs
+        self._above_no_meta |= below  # or each link of a chain would walk the rest of it
+        return False
 
     def is_cited_after(self, artifact: bytes, seqno: int) -> bool:
         """Whether an artifact with a later seqno cites one of its lineages."""
@@ -195,6 +214,8 @@ class LineageGraph:
         if others:
             self._retained[key] = dict.fromkeys(ref for ref, _ in others)
         for ref, lineage in lineages.items():
+            if lineage.citations and (key in self._with_meta or (ref not in old and ref in self._citations.children)):
+                self._above_no_meta.clear()
             if ref not in old:
                 self._add(ref, lineage)
             if ref not in old or ref in self._incomplete.own or ref in self._dead.own:  # a whole one hears of a death
@@ -215,6 +236,7 @@ class LineageGraph:
             self._ancestry.remove(ref)
             self._awaited.unlink(ref)
             self._records.pop(ref, None)
+            self._above_no_meta.discard(ref)
             if ref not in self._dead.causes:
                 self._released |= dict.fromkeys(filter(self._has, self.cited_by(ref)), seqno)
             if ref in self._citations.children:

@@ -204,4 +204,4 @@ def _is_unused(slice_: Slice, key: bytes, version: int) -> bool:
     catalog = slice_.catalog
     if (head := catalog.heads.get(key)) is None or not head.number:
         return True
-    return head.version <= version and not slice_.is_erased(head) and not catalog.lineage.reached([head.number])
+    return head.version <= version and not slice_.is_erased(head) and not catalog.lineage.is_used(head.number)

@@ -301,7 +301,7 @@ class Plan:
     def _number_after(self, old: Item | None, record: Item) -> int:
         """A deleted record that is written again counts as new for the nightly job, unless lineage needs its number."""
         is_revived = old and old.head.deleted and not record.head.deleted
-        if old and (not is_revived or self.slice.catalog.lineage.reached([old.head.number])):
+        if old and (not is_revived or self.slice.catalog.lineage.is_used(old.head.number)):
             return old.head.number
         self._number += 1
         return self._number
