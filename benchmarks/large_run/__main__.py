@@ -113,6 +113,7 @@ def load(machine: Machine, within_s: int, check_from_s: int, attempt: int, wait_
 @click.option("--transport", type=click.Choice(["http", "stream"]), default="http")
 @click.option("--backlog", default=0, help="Records that wait for their vectors. Needs a plan with one loader.")
 @click.option("--fault-s", default=-10, help="When the fault begins, in seconds from the first erasure.")
+@click.option("--replace-after-s", default=3, help="From the loss of the zone until the spares are added.")
 @click.option("--no-chaos", is_flag=True, help="Leave out `efface chaos`, whose load counts in the servers' CPU time.")
 @_within
 @click.pass_obj

@@ -5,7 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-USABLE_SHARE = 0.93  # a node refuses writes when 5% of the memory or 2% of the disk is left
+NEARLY_ALL = 0.9
+USABLE_SHARES = {"memory": 0.93, "disk": 0.97}  # a node refuses writes when 5% and 2% are left
 
 
 class Use(NamedTuple):
@@ -18,7 +19,7 @@ def forecast(shares: Sequence[float], uses: Sequence[Use]) -> Use:
     """The use once all is loaded, from that at each share so far. The first third is left out, as fixed costs."""
     first = len(shares) // 3
     if shares[-1] <= shares[first]:
-        return uses[-1]._replace(seconds=np.inf)
+        return uses[-1] if shares[-1] > NEARLY_ALL else uses[-1]._replace(seconds=np.inf)
     slopes = np.polyfit(shares[first:], uses[first:], 1)[0].clip(min=0)
     return Use(*(np.array(uses[-1]) + slopes * max(0.0, 1 - shares[-1])).tolist())
 
@@ -26,7 +27,7 @@ def forecast(shares: Sequence[float], uses: Sequence[Use]) -> Use:
 def objection(expected: Use, limit: Use) -> str | None:
     if expected.seconds > limit.seconds:
         return f"loading would take {expected.seconds:.0f} s, and may take {limit.seconds:.0f}"
-    for what, needed, there in zip(("memory", "disk"), expected[1:], limit[1:], strict=True):
-        if needed > USABLE_SHARE * there:
-            return f"the data would take {needed / 1e9:.1f} GB of {what}, of {USABLE_SHARE * there / 1e9:.1f} usable"
+    for (what, share), needed, there in zip(USABLE_SHARES.items(), expected[1:], limit[1:], strict=True):
+        if needed > share * there:
+            return f"the data would take {needed / 1e9:.1f} GB of {what}, of {share * there / 1e9:.1f} usable"
     return None

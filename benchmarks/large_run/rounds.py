@@ -25,7 +25,6 @@ LINE_EVERY_S = 10
 HEALTHY_WITHIN_S = 60
 SLOW_STOPPED_S, SLOW_RUNNING_S = 0.2, 0.05
 SILENT_S = 20  # a lost machine closes no connection, so its node is frozen for this long before it is killed
-REPLACED_AFTER_S = 30
 
 
 @dataclass(frozen=True)
@@ -36,6 +35,7 @@ class Round:
     transport: str
     backlog: int
     fault_s: int
+    replace_after_s: int
     no_chaos: bool
 
     def run(self, job: Job) -> None:
@@ -130,7 +130,7 @@ class Round:
 
     def _replace(self, job: Job) -> None:
         self._await_fault(job)
-        job.sleep(REPLACED_AFTER_S)
+        job.sleep(self.replace_after_s)
         machine, plan, tls = job.machine, job.machine.plan, job.machine.node.settings.tls
         left = [member for rank, member in enumerate(machine.node.founders) if rank not in plan.last_zone]
         layout.set_urls(machine.cluster, [member.url(tls) for member in left])
