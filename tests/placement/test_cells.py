@@ -127,11 +127,12 @@ def test_the_machines_that_replace_a_zone_each_complete_one_cell():
     assert (len(wants), sizes_of_cells(state)) == (120, [8] * 15)
 
 
-def test_a_named_replacement_gets_all_the_shards_of_its_cell_however_heavy():
+@pytest.mark.parametrize("away", [["n0"], ["n0", "n9"]], ids=["heard from", "just started"])
+def test_a_named_replacement_gets_all_the_shards_of_its_cell_however_heavy(away):
     state = founded(9, 24)
     weights = [2.0 if "n0" in shard.wanted else 1.0 for shard in state.shards]
     join(state, member(9), replaces="n0")
-    carry_out(state, plan.replace_replicas(state, ["n0"], (), weights))
+    carry_out(state, plan.replace_replicas(state, away, (), weights))
     assert sizes_of_cells(state) == [8] * 3
 
 

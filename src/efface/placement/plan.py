@@ -43,7 +43,8 @@ def replace_replicas(
     weights = weights or [1.0] * len(state.shards)
     load, able = node_loads(state, weights), {name: member for name, member in stay.items() if name not in away}
     pool, fair = Pool(able.values(), load), (1 + TOLERANCE) * REPLICAS * sum(weights) / max(1, len(stay))
-    successors = {state.nodes[name].replaces: member for name, member in able.items()}
+    # One that has just started counts as away until its first heartbeat, and would find all its shards given to others.
+    successors = {old: stay[name] for name in stay if (old := state.nodes[name].replaces) in away or name in able}
     thirds = {cell_of(shard) - {name}: able[name] for shard in state.shards for name in shard.wanted if name in able}
     wants = []
     for number, shard in short:
