@@ -59,10 +59,12 @@ def next_phase(plan: Plan, locked_at: int) -> Phase:
 
 
 async def write_records(primary: Primary, call: calls.WriteRecords) -> calls.Written:
-    if not is_small(call.drafts):
-        return await primary.env.bulk_pace.run(_write_and_commit(primary, call))
-    with primary.env.pace.giving_way():
-        return await _write_and_commit(primary, call)
+    env, writing = primary.env, _write_and_commit(primary, call)
+    if is_small(call.drafts):
+        with env.pace.giving_way():
+            return await writing
+    # Large calls that take turns share fewer messages and syncs, so they do that only for a neighbour's sake.
+    return await (env.bulk_pace.run(writing) if env.pace.has_small_writes else writing)
 
 
 def is_small(items: Sequence[Item]) -> bool:
