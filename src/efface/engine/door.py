@@ -81,7 +81,7 @@ class Door:
             return digests
         erased = self.logged.among(list(digests), self._state.position)
         if self._state.tenants[tenant].redacted_at:
-            erased |= self.logged.redactions.retired(keys, self._state.position)
+            erased |= self.logged.redactions.retired(digests, self._state.position)
         links = self._state.links.get(tenant)
         if through := self._state.position if self.has_old_files else self._state.losses.latest_at:
             erased |= self.logged.reached(keys, through)
