@@ -7,7 +7,7 @@ import asyncio
 import random
 from dataclasses import dataclass
 from itertools import count
-from typing import Any
+from typing import Any, Self
 
 import msgspec
 
@@ -92,11 +92,12 @@ class OutsideLoad(Application):
         self._published: set[str] = set()
         self._excused: set[str] = set()  # rows that may outlast a certificate, until the next daily check
 
-    async def open(self) -> None:
+    async def open(self) -> Self:
         await insist(lambda: self.client.put_tenant(TENANT, shards=self._random.randint(1, self.world.shape.shards)))
         self.write(*self._new_row(), [])
         self._published.update(self.rows)
         await insist(lambda: self.client.put_custodian(NAME, [TENANT]))
+        return self
 
     async def run(self, duration_s: float) -> None:
         end_s = self.world.loop.now_s + duration_s

@@ -27,6 +27,7 @@ from tests.simulation.faults import Faults
 from tests.simulation.following import Source
 from tests.simulation.inspection import note_splits
 from tests.simulation.loop import Violation, VirtualLoop, current
+from tests.simulation.outside import OutsideLoad
 from tests.simulation.settling import RECOVERY_S, settle, unwhole
 from tests.simulation.shrinking import TINY, shrink
 from tests.simulation.workload import Workload
@@ -34,6 +35,7 @@ from tests.simulation.world import Shape, World
 
 FAULT_PHASE_S = 18.0
 DISASTERS = 0.3  # the share of schedules that end with one
+OUTSIDE_EVERY = 3  # one schedule in so many has an outside store
 MOST_STEPS = 5_000_000
 MOST_CPU_S = 300
 
@@ -76,18 +78,22 @@ async def faults_then_calm(clients: Clients) -> None:
     for _ in range(2):
         await insist(workload.add_tenant)
     await (source := Source(clients, redacts=True)).open(clients.world.shape.shards)
+    outside = [await OutsideLoad(clients).open()] if clients.world.seed % OUTSIDE_EVERY == 1 else []
     for _ in range(clients.world.random.choice((1, 1, 2))):
-        await asyncio.gather(workload.run(FAULT_PHASE_S + 2), faults.run(FAULT_PHASE_S), source.run(FAULT_PHASE_S))
+        others = (each.run(FAULT_PHASE_S) for each in (faults, source, *outside))
+        await asyncio.gather(workload.run(FAULT_PHASE_S + 2), *others)
         await workload.finish()
         await settle(clients, workload.recipes, RECOVERY_S)
         await await_refresh(clients)
     if clients.world.random.random() < DISASTERS:
         adopt_places(clients.world)
-        await Disasters(clients, workload).run()
+        await asyncio.gather(Disasters(clients, workload).run(), *(each.run(2 * FAULT_PHASE_S) for each in outside))
         await settle(clients, workload.recipes, RECOVERY_S)
         await source.catch_up(after_a_loss=True)
     else:
         await source.catch_up()
+    for each in outside:
+        await each.finish()
 
 
 def simulate(
