@@ -25,6 +25,7 @@ import psutil
 import uvloop
 import valkey
 
+from efface.cli.custodians import rare_collections
 from efface.client import Client, Record
 from efface.client.access import find_nodes
 from efface.node.local import LocalCluster
@@ -161,10 +162,10 @@ def compare(cluster: LocalCluster, client: Client, given: argparse.Namespace, se
 
 
 def sweep(client: Client, rows: int) -> None:
-    with servers.postgres("--shared_buffers=512MB") as server:
-        for rows_a_record in 4, 1:
+    with servers.postgres("--shared_buffers=512MB") as server, rare_collections():
+        for rows_a_record, shards in (4, 1), (4, 3), (1, 1), (1, 3):
             with rigs.new_database(server) as (url, db):
-                name = f"table{rows_a_record}"
+                client.put_tenant(name := f"table{rows_a_record}-{shards}", shards=shards)
                 db.execute(f"""
                     CREATE TABLE chunks (id bigint PRIMARY KEY, ticket bigint, person bigint, body text);
                     INSERT INTO chunks SELECT n, n / {rows_a_record}, n / 50, repeat(md5(n::text), 4)
@@ -179,7 +180,10 @@ def sweep(client: Client, rows: int) -> None:
                         began_s = time.monotonic()
                         assert Purger(client, name, store).run_once(check=True).read == rows
                         rate = rows / (time.monotonic() - began_s)
-                        print(f"{what} of PostgreSQL, {rows_a_record} rows a record: {rate:,.0f} rows/s", flush=True)
+                        print(
+                            f"{what} with {rows_a_record} rows a record on {shards} shards: {rate:,.0f} rows/s",
+                            flush=True,
+                        )
                 keys = [key for (key,) in db.execute("SELECT efface_keys[1] FROM chunks")]
                 assert len(keys) == rows and all(client.gate(name, keys).allow)
 

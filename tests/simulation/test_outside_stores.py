@@ -11,6 +11,7 @@ from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
 from efface.base.items import record_detail
 from efface.base.tasks import attempt, insist
+from efface.client import NotRedacted
 from efface.cluster.control import commands as c
 from efface.outside import StoreError
 from efface.proof.documents import Certificate
@@ -481,6 +482,13 @@ async def test_a_running_purger_sees_its_store_go_back_to_a_backup(shop):
     app.store.notes.update(notes)
     assert [(await app.purger.run_once()).passed for _ in range(2)] == ["check", None]
     assert not app.rows
+
+
+@simulated()
+async def test_a_publisher_is_told_of_a_redaction_that_has_not_happened(shop):
+    await (app := await adopted(shop)).publish("row", record("r", "text", who="ann", revision=2))
+    with pytest.raises(NotRedacted):
+        await app.publish("row", record("r", "less", who="bob", revision=2, redact=True))
 
 
 # Rows that nobody has published

@@ -1,5 +1,6 @@
 """`efface custodian`: stores outside the cluster."""
 
+import gc
 import pkgutil
 import signal
 import time
@@ -187,10 +188,21 @@ def _opened(described: _Described) -> Iterator[Store]:
     except ImportError as error:
         raise Stop(Exit.FAILED, f"{error}; install efface with the extra `{described.kind}`") from error
     try:
-        with closing(adapter(described.url, described.part, described.fields)) as store:
+        with closing(adapter(described.url, described.part, described.fields)) as store, rare_collections():
             yield store
     except StoreError as error:
         raise Stop(Exit.FAILED, str(error)) from error
+
+
+@contextmanager
+def rare_collections() -> Iterator[None]:
+    """Pages of rows hold no cycles, and the garbage collector's passes over them would take half of a sweep's time."""
+    usual = gc.get_threshold()
+    gc.set_threshold(200_000)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*usual)
 
 
 def _progress() -> Callable[[Report], None]:

@@ -13,6 +13,7 @@ from efface.api.schemas import Record, WriteResult
 from efface.base.errors import Refused, Unavailable
 from efface.client.attempts import READ_PATIENCE_S
 from efface.client.encoding import encode, segment, tenant_path, with_query
+from efface.client.redacting import Redactions
 from efface.client.session import Session
 from efface.client.writing import Writer
 
@@ -43,9 +44,10 @@ class OutsideCalls:
 
         It writes or registers the records, calls `write` with their keys, and asks the gate. `write` must commit.
         Unless every key is then allowed it calls `delete`, and returns False, or raises Unavailable if the gate could
-        not tell.
+        not tell. A redaction that has not happened raises NotRedacted.
         """
-        results = await self._write(tenant, records)
+        results = await self._write(tenant, (redactions := Redactions()).noting(records))
+        redactions.check(results)
         if not results:
             raise ValueError("a row must be made from at least one record")
         if any(result.status != "stored" for result in results):
