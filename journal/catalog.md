@@ -121,8 +121,8 @@ start that must pass 4.2 million records in 25 s has about 5 µs for each.
 - Single calls are two to three times as dear, and one person in a full shard costs 2 ms. Callers with many keys or targets ask once.
 - Doubling the chains visits every row. The last time, on the way to 4.2 million, held the loop for 0.46 s on that machine.
   A start reserves them once.
-- A subject's digest stays in memory until the next start, even when no row names it. Nothing then points to it, and
-  counting its rows would cost every write.
+- At first a subject's digest and a record's number stayed in memory until the next start, which is 28 bytes for each expired ticket of a new person.
+  A byte now counts each subject's rows, and empty pages of numbers go. A subject that has had 255 rows at once stays.
 - Wrong guess: that the first run's step of 78 ms was a rehash. It went with `numpy.unique`, which imports `numpy.ma` at its
   first call. `heads.distinct` sorts and compares.
 

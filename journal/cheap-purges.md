@@ -120,6 +120,29 @@ The earlier figures are from a profile at 64 dimensions, whose frames are a quar
 | **In the run** | 13.8 | 6.8 | 13.1 | 29.5 | 5.1 | 16.4 | **85** |
 
 The aim of 34 was missed. The whole burst took 292 CPU-seconds, write p99 was 80 ms, and `blocked` p99 was 89 ms.
-Every step costs two to four times as much in the run as in process. Hiding meets cold caches at each erasure. Why overwriting is four times as dear was
-not traced. The suspects are the interpreter's lock, which its thread gives up about 600,000 times, and pages that had left the cache.
-If it is the lock, a scattered write in C would pay after all.
+Every step costs two to four times as much in the run as in process. Hiding meets cold caches at each erasure.
+
+## Why a real run is dearer
+
+For overwriting, the suspects were the interpreter's lock and pages that had left the cache. A profile of Linux showed something else: 16 of the 25 CPU-seconds
+in `fdatasync` went to the throttling of writeback, which is paid for each range that goes to the disk. The lock took about 14 in all the stores' work.
+And this machine needs 150 ns to reach memory beyond 4 MB, so work that comes back from a rest finds its caches cold.
+
+| A purge of four slices, in process | CPU, ms: median and range |
+| --- | --- |
+| Before | 268 (250 to 340) |
+| **Near dead frames are zeroed in one write, with the living bytes between them** | 242 (211 to 286) |
+| **And the work rests only once it owes 70 ms** | 224 (177 to 271) |
+| **And its threads take turns while its share is under a core** | 216 (206 to 290) |
+
+The ranges overlap, and the last step's gain is not shown by them. The first has a price: the nodes write 2.6 bytes for each erased one, where they wrote 1.2.
+It is done only where all the pages are cached, and never over a hole, which would need free space.
+
+In one profiled full run each, the shredding thread went from 30 to 12 CPU-seconds and the stores' share of the burst from 219 to 169. The second run
+had a day's other changes too, and hiding, which none of them touched, was a tenth cheaper in it.
+
+| Tried and dropped | Result |
+| --- | --- |
+| Sealing a batch's blocks in one call | Within 2% |
+| Debian's Python, which is built with profile guidance | No gain |
+| Huge pages for the heap | In one run, 12% off bulk writes and nothing off small ones |

@@ -52,12 +52,23 @@ Three nodes shared three cores of a busy machine. One client wrote 5,000 records
 | A deletion | 0.80 to 0.90 |
 | A stale write | 0.68 to 0.71 |
 
-With `deleted_keep_s=8`, the client then wrote and deleted 300 records a second for four minutes. After the first sweeps, the three
-nodes' segments went up and down between 65 and 230 MB. Memory was not measured, and neither was a million records or an hour.
+`benchmarks/following.py --shards 6` has a million records of four chunks and 64 dimensions. This is one run on 14 cores. The CPU time lasts until
+the stores are idle, so it holds whatever sweeps and stamps fell into it.
+
+| | Records a second | Stores, µs a record | A neighbour's p99, ms |
+| --- | --- | --- | --- |
+| An update | 5,000 | 534 | 34 |
+| A patch of `meta` | 7,200 | 541 | 13 |
+| A deletion | 12,100 | 703, and 287 among 20,000 records | 10 |
+| `efface export`, with and without vectors | 60,200 and 75,100 | 41 and 36 | 6 |
+| `efface expire` | 8,400 | 575 | 7 |
+
+HOUR
 
 - A marker takes about 150 bytes of memory more than a record's head, and is written twice: once when the record is deleted, and once when it is stamped.
 - After a marker is dropped, the next verification of its slice reads all of the slice's slots.
 - A patch queues no embedding, but the index still replaces the record's rows, as for any update. A row's postings hold the tags of its `meta`, and
-  its payload holds the place of its frame. Keeping the rows needs a change of the index.
+  its payload holds the place of its frame. A search also knows that a hit is current only because its row lives, so a row that outlasted a version could answer
+  with the old `meta`. The vectors are an estimated fifth of a patch, and were left.
 - A deleted artifact's stub stays for ever, as an erased one's does.
 - An artifact whose only other parents are markers counts as rebuilt in a certificate, though it then goes.

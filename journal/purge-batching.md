@@ -52,7 +52,7 @@ the time, so the earlier guess, an fsync in the log process, was not this cause.
 | --- | --- |
 | A lower priority for stores | Not built: the same process applies tombstones, which searches wait for, and priority does nothing for the disk |
 | A few shards at a time | Not built: a purging store is still saturated, and one stuck shard takes a place from the others |
-| **Rests between spells of 3 ms, as long as the servers' load asks for** | `base/pace.py`. It wraps a coroutine, so the purge and the verification know nothing of it |
+| **Rests between spells of work, as long as the servers' load asks for** | `base/pace.py`. It wraps a coroutine, so the purge and the verification know nothing of it |
 
 The allowance is the node's, so one large shard that is purged alone keeps a whole core. Its floor bounds the delay at
 eight times. Rebuilds wait while they would take a short allowance from any purge of the node.

@@ -6,7 +6,9 @@ An outside worker also got each vector as decimal text, once for each job, and e
 
 ## What was built
 
-- **Opened records are kept** in their own slice (`engine/opened.py`), up to 64 MiB for a store process, until they have been idle for 10 to 20 s.
+- **Opened records are kept** in their own slice (`engine/opened.py`), up to 64 MiB for a replica, until they have been idle for 10 to 20 s.
+  While more builds are queued they stay for two minutes, since a tenant in a burst waits that long for its next turn. A full run then
+  opened its 400,000 records 520,000 times, where a profile had suggested 820,000.
   The step that changes or hides a record drops it, and verification inspects the rest. A spread tenant's first shard keeps none of the other
   shards' records, because it does not learn at once when those change.
 - **A tenant keeps its turn at builds for 2 s,** so that its builds find their parents opened. Embeddings still take turns job by job.

@@ -85,10 +85,19 @@ the earlier rate. The same run put a small write at 23.5 ms, where five of those
 
 The price is that the serving processes do a third more for an import, and that the frames travel beside the items.
 
+### Longer steps, as columns
+
+Entering a step's new records in the catalog as columns loses about a tenth in steps of 64, since the calls of numpy cost more than they save. So records that are parsed
+already go in steps of up to 256, and a hundred or more enter as columns. Another tenant's write may wait for one such step, of 5 to 10 ms.
+
+| `benchmarks/admit.py`, µs a record on one replica | Storing | Showing |
+| --- | --- | --- |
+| 16 dimensions and no words, in steps of 250, singly | 24.7 | 26.5 |
+| The same as columns, with less Python in each step | 17.6 | 17.5 |
+| 384 dimensions, in steps of 73, 125 and 250 | 42.5, 40.4, 36.8 | 32.6, 27.2, 25.0 |
+
 ### What was tried beyond that
 
-- **Entering a step's new records in the catalog as columns** gained nothing: 37 and 27 µs a record for 33 and 25, in steps of 64. The
-  calls of numpy cost what they save. It would need steps of 250 records, which other tenants' writes would wait for.
 - **Shipments,** in which the serving process packs blocks ready to seal and a replica makes no object for a record, were built in commit
   9481f4a. They took the stores from 75 to 50 µs a chunk at 64 dimensions, and made calls of ten records dearer. They were not ported.
   They lay out every column of the index a second time, and they know neither the fence's mark in a record nor records that wait for their commit.
