@@ -63,7 +63,21 @@ the stores are idle, so it holds whatever sweeps and stamps fell into it.
 | `efface export`, with and without vectors | 60,200 and 75,100 | 41 and 36 | 6 |
 | `efface expire` | 8,400 | 575 | 7 |
 
-HOUR
+Expiry misses its aim of 20,000. Twice the parts and three times the batches in flight gave 9,500 on half as many records, and were not kept. The stores' profile is flat:
+planning on the primary takes 18%, storing on the three replicas 30%, the scan 9%, and calibrating the shrinking indexes 10%.
+
+`benchmarks/steady_size.py --set stores=1` wrote and expired 200 records a second for an hour, 696,000 in all, with 24,000 alive. The figures are means over about five minutes, in MB on three nodes.
+
+| Minute | 10 | 20 | 30 | 40 | 50 | 60 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Segments | 435 | 437 | 436 | 443 | 441 | 492 |
+| Snapshots | 211 | 247 | 246 | 240 | 213 | 212 |
+| The log and other files | 2.0 | 2.4 | 2.7 | 3.0 | 3.3 | 3.7 |
+| The stores' memory | 574 | 615 | 617 | 609 | 630 | 643 |
+| Other processes' memory, without etcd | 437 | 443 | 442 | 445 | 453 | 459 |
+
+Two more clusters shared its two cores for a part of the last ten minutes. Until then the disks were level, but for 2 MB an hour of small files.
+Memory rose by 2% from the twentieth minute to the fiftieth, so a slow growth is not ruled out.
 
 - A marker takes about 150 bytes of memory more than a record's head, and is written twice: once when the record is deleted, and once when it is stamped.
 - After a marker is dropped, the next verification of its slice reads all of the slice's slots.

@@ -96,6 +96,8 @@ already go in steps of up to 256, and a hundred or more enter as columns. Anothe
 | The same as columns, with less Python in each step | 17.6 | 17.5 |
 | 384 dimensions, in steps of 73, 125 and 250 | 42.5, 40.4, 36.8 | 32.6, 27.2, 25.0 |
 
+Two clusters side by side took in chunks of 16 dimensions and no words. Their stores needed 91 and 89 µs a chunk before this change, and 65 both times with it.
+
 ### What was tried beyond that
 
 - **Shipments,** in which the serving process packs blocks ready to seal and a replica makes no object for a record, were built in commit
