@@ -1,10 +1,12 @@
 """What is copied for a node that is away, when, and in which order."""
 
 import asyncio
+from functools import partial
 from unittest import mock
 
 import pytest
 
+from efface.base.tasks import insist
 from efface.cluster.control import commands as c
 from efface.shard.replica import Replica
 from efface.shard.replication.recruiting import RESTART_S
@@ -79,8 +81,9 @@ def test_a_replica_that_was_left_out_and_its_unfilled_spare_make_the_shard_whole
             if third == "away":
                 world.machines[left_out].freeze()
                 await asyncio.sleep(10.0)
-            summary = await summarise(clients, [old, new := await write(clients)], parent)
-            summary = await summarise(clients, [new], summary)
+            summary, new = parent, await write(clients)
+            for records in [old, new], [new]:
+                summary = await insist(partial(summarise, clients, records, summary))
             assert not holders_of(world, old) & holders_of(world, new) - set(destroyed)
             for name in destroyed:
                 world.machines[name].kill(power=True)
