@@ -12,7 +12,7 @@ from efface.base.config.layout import init_cluster
 from efface.base.config.pki import public_context
 from efface.base.counters import ServerLoad, SharedCounters
 from efface.node.context import BOARD_BYTES
-from efface.server.http import balancing, stream
+from efface.server.http import balancing
 from efface.server.http import server as http
 from efface.server.http.balancing import Inbox, Siblings, Width
 from efface.server.http.capacity import Capacity
@@ -49,7 +49,7 @@ def test_it_follows_a_load_that_grows_and_narrows_only_after_a_long_calm():
 def test_one_stalled_process_does_not_spread_the_searches_over_all():
     width = Width(PROCESSES)
     assert widths(width, 18_000, 25)[-1] == 2
-    assert width.look([ServerLoad(1.0, 5000), ServerLoad(0.6, 9000)] + [ServerLoad(0.01)] * 6) == 2
+    assert width.look([ServerLoad(1.0, 5000), ServerLoad(0.6, 9000)] + [ServerLoad(0.01)] * 6) == 3
 
 
 class Node:
@@ -152,14 +152,14 @@ async def test_a_tls_client_is_told_to_connect_again_and_then_reaches_the_other_
     assert await served_by([await node.connect(1, trust)]) == [0]
 
 
-async def test_a_stream_moves_with_its_token_once_its_searches_are_answered(node):
+async def test_a_stream_moves_with_its_token_and_each_search_is_answered_once(node):
     await node.start()
     streamed, node.services[1].rounds = await Streamed.over(await node.connect(1)), []
     streamed.send(5)
     await until(lambda: node.services[1].rounds)
     node.narrow()
     node.services[1].end_rounds()
-    assert [await streamed.reply(), await streamed.ask()] == [(5, 200, b"1"), (200, b"0")]
+    assert [await streamed.reply(), await streamed.ask()] == [(5, 200, b"0"), (200, b"0")]
     del node.services[0].grants[b"read"]
     assert (await streamed.ask())[0] == 401
 
@@ -172,27 +172,17 @@ async def test_a_full_process_gives_connections_to_an_emptier_one_at_the_full_wi
     assert sorted(await served_by(searchers)) == [0] * 6 + [1] * 14
 
 
-async def test_a_stream_that_is_never_at_rest_moves_with_what_it_has_not_begun(node, monkeypatch):
-    monkeypatch.setattr(stream, "DRAIN_S", 3600)
+async def test_a_stream_that_is_never_at_rest_moves_with_all_that_is_unanswered(node):
     await node.start()
     streamed, node.services[1].rounds = await Streamed.over(wire := await node.connect(1)), []
-    first, second, third = (search_frame(number, b"t", b'{"text":"a"}') for number in (1, 2, 3))
-    wire.send(first + second[:-3])
-    await until(lambda: node.services[1].rounds)
+    frames = b"".join(search_frame(number, b"t", b'{"text":"%b"}' % (b"a" * 2000)) for number in range(1, 201))
+    wire.send(frames[:-3])
+    await until(lambda: [peer._running for peer in node.servers[1]._connections] == [199])
     node.narrow()
-    wire.send(second[-3:] + third)
+    wire.send(frames[-3:])
+    assert sorted([await streamed.reply() for _ in range(200)]) == [(number, 200, b"0") for number in range(1, 201)]
     node.services[1].end_rounds()
-    assert [await streamed.reply() for _ in range(3)] == [(1, 200, b"1"), (2, 200, b"0"), (3, 200, b"0")]
-
-
-async def test_a_long_search_does_not_hold_up_a_stream_that_is_to_move(node):
-    await node.start()
-    streamed, node.services[1].rounds = await Streamed.over(await node.connect(1)), []
-    streamed.send(5)
-    await until(lambda: node.services[1].rounds)
-    node.services[1].rounds = None
-    node.narrow()
-    assert await streamed.ask() == (200, b"1")
+    await until(lambda: node.servers[1]._server_state.ordinary.requests == Capacity().requests)
 
 
 async def test_a_stream_under_tls_is_told_to_go_away_and_is_served_until_it_does(node, tmp_path):

@@ -25,7 +25,10 @@ class Crowd:
         self._reading_s, self.neighbours = reading_s, set()  # the times of another tenant's searches
         self.cost_s, self.neighbours_cost_s, self._is_plain = cost_s, cost_s, is_plain
         self.now_s, self.served, self.refused, self.longest_turn_s, self.calls = 0.0, [], [], 0.0, 0
-        self._queue = FairQueue(self._do, lambda work: self._end(work, self.refused), lambda: self.now_s)
+        self._queue = FairQueue(
+            self._do, lambda work: self._end(work, self.refused), lambda: self.now_s, lambda: self.has_help
+        )
+        self.has_help, self.busy_s = False, self._queue.busy_s
 
     def _do(self, work):
         self.calls += 1
@@ -104,6 +107,15 @@ async def test_a_busy_process_that_is_working_a_stall_off_refuses_nothing(tenant
     crowd = Crowd(0.0001, busy_tenants=tenants)
     await crowd.offer([0.0] * 850 + [n / 8500 for n in range(8500)])
     assert not crowd.refused
+
+
+async def test_beside_a_process_with_room_it_refuses_only_if_no_connections_have_left_after_a_second():
+    for overload_s, refuses in (0.7, False), (2, True):
+        crowd, count = Crowd(0.0002), round(6500 * overload_s)
+        crowd.has_help = True
+        await crowd.offer([n / 6500 for n in range(count)] + [overload_s + n / 3000 for n in range(3000)])
+        assert bool(crowd.refused) == refuses
+        assert crowd.busy_s() == pytest.approx(0.0002 * len(crowd.served))
 
 
 async def test_cheap_searches_enter_the_index_in_few_calls():

@@ -12,13 +12,14 @@ EVERY_S = 0.2
 _SCHEDULER = Path("/proc/self/schedstat")
 
 
-async def report_busy_share(report: Callable[[float, float], None]) -> NoReturn:
-    """Reports the share, and the time over which it was measured."""
-    at_s, busy_s = time.monotonic(), _busy_s()
+async def report_busy_share(report: Callable[[float, float], None], queued_s: Callable[[], float]) -> NoReturn:
+    """Reports the share, and the time over which it was measured. `queued_s` is how long searches have had to wait."""
+    now = time.monotonic(), _busy_s(), queued_s()
     while True:
         await asyncio.sleep(to_tick_s(EVERY_S))
-        (then_s, before_s), at_s, busy_s = (at_s, busy_s), time.monotonic(), _busy_s()
-        report((busy_s - before_s) / (at_s - then_s), at_s - then_s)
+        then, now = now, (time.monotonic(), _busy_s(), queued_s())
+        passed_s, *busy_s = (later - earlier for later, earlier in zip(now, then, strict=True))
+        report(max(busy_s) / passed_s, passed_s)
 
 
 def _busy_s() -> float:

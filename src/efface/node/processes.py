@@ -123,7 +123,7 @@ async def _listen(context: Context, service: NodeService) -> AsyncIterator[Calla
         replies = {series.format(*labels): float(count) for labels, count in server.reply_counts().items()}
         return expires | replies | server.latencies()
 
-    watcher = asyncio.create_task(report_busy_share(server.report_load))
+    watcher = asyncio.create_task(report_busy_share(server.report_load, service.searcher.busy_s))
     try:
         yield gauges
     finally:

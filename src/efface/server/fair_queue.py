@@ -18,6 +18,7 @@ SLICE_S = 0.003
 LATE_S = 0.025  # work that has waited longer is refused...
 STANDING_S = 0.25  # ...once some has been that late for so long...
 WORKED_OFF = 0.9  # ...and the queue has not shrunk to this share meanwhile
+SPELLS_FOR_HELP = 4  # times as long while another process has room, since connections are then on their way to it
 DEAR_S = 0.0003  # a tenant whose searches cost more has each of them made, and timed, by itself
 WIDEST_BATCH = 64
 CREDIT_S = 0.01  # of work that a tenant which has been quiet may have done ahead of the busy ones
@@ -38,10 +39,15 @@ W = TypeVar("W", bound=Work)
 
 class FairQueue(Generic[W]):
     def __init__(
-        self, do: Callable[[list[W]], None], refuse: Callable[[list[W]], None], now_s: Callable[[], float]
+        self,
+        do: Callable[[list[W]], None],
+        refuse: Callable[[list[W]], None],
+        now_s: Callable[[], float],
+        has_help: Callable[[], bool] = bool,
     ) -> None:
         """`do` gets one piece of work, or a batch of plain ones. Neither it nor `refuse` may raise."""
         self._do, self._refuse, self._now_s = do, refuse, now_s
+        self._has_help = has_help
         self._call_soon = asyncio.get_running_loop().call_soon
         self._waiting: dict[bytes, deque[W]] = {}
         # The heap of the waiting tenants, by when their next piece would end on the clock of work done for each.
@@ -52,9 +58,15 @@ class FairQueue(Generic[W]):
         self._dear_s: dict[bytes, float] = {}  # what a plain search of these tenants has lately cost
         self._cheap_s = SLICE_S / 8  # the same, of all others
         self._is_serving = False
+        self._serving_since_s = self._busy_s = 0.0
         self._ends_s = self._ended_s = self._cutting_until_s = -math.inf
         self._late_since_s = self._oldest_s = math.inf
         self._backlog = 0  # how much work waited at `_late_since_s`
+        self._spells = 0  # of STANDING_S in a row, in which it has been late and not shrunk
+
+    def busy_s(self) -> float:
+        """For how long in all it has had work, by the clock: a stolen or paused CPU counts too."""
+        return self._busy_s + (self._now_s() - self._serving_since_s if self._is_serving else 0)
 
     def add(self, work: list[W]) -> None:
         """An idle process does the first slice in this call."""
@@ -62,7 +74,7 @@ class FairQueue(Generic[W]):
         if self._is_serving or not work:
             self._line_up(work, now_s)
             return
-        self._is_serving, self._oldest_s = True, now_s
+        self._is_serving, self._oldest_s, self._serving_since_s = True, now_s, now_s
         if now_s >= self._ended_s + _REST_S:
             self._ends_s = now_s + SLICE_S
         dear = [each for each in work if not each.is_plain or each.key in self._dear_s]
@@ -108,6 +120,7 @@ class FairQueue(Generic[W]):
                 self._call_soon(self._rest, _TURNS_BETWEEN_SLICES)
             else:
                 self._is_serving, self._late_since_s, self._virtual_s = False, math.inf, 0.0
+                self._busy_s += now_s - self._serving_since_s
                 self._served_s.clear()
 
     def _width(self, now_s: float) -> int:
@@ -166,9 +179,10 @@ class FairQueue(Generic[W]):
         elif now_s - self._oldest_s >= LATE_S:
             if not 0 <= now_s - self._late_since_s < STANDING_S:
                 backlog = sum(map(len, self._waiting.values()))
-                if self._late_since_s == math.inf or backlog < WORKED_OFF * self._backlog:
-                    self._late_since_s, self._backlog = now_s, backlog
-            if now_s < self._cutting_until_s or now_s - self._late_since_s >= STANDING_S:
+                stands = self._late_since_s < now_s and backlog >= WORKED_OFF * self._backlog
+                self._late_since_s, self._backlog, self._spells = now_s, backlog, self._spells + 1 if stands else 0
+            is_overloaded = self._spells >= SPELLS_FOR_HELP or (self._spells > 0 and not self._has_help())
+            if now_s < self._cutting_until_s or is_overloaded:
                 self._cutting_until_s = now_s + STANDING_S
                 self._refuse(self._take_older(now_s - LATE_S))
 

@@ -30,6 +30,7 @@ from efface.server.fair_queue import FairQueue
 from efface.server.forwarding import Forwarder, is_plain
 from efface.server.front import Front
 from efface.server.gathering import NEW_MODEL, Gatherer, Gathering
+from efface.server.http.balancing import sibling_has_room
 from efface.server.local_shards import LAG_POLL_S, LAG_POLLS, LocalShards
 from efface.server.scatter import NO_ROOM, Holding, Scatter, Share
 from efface.server.vectors import check_model, unit
@@ -106,7 +107,9 @@ class Searcher:
         self._front, self._index, self._env, self._state = front, index, front.env, front.state
         self._metrics, self._loop = front.env.metrics, asyncio.get_running_loop()
         self._lagging: list[_Search] = []
-        self._queue = FairQueue[Any](self._take_turn, _refuse, self._env.uptime_s)  # the loop's clock is coarse
+        has_help = partial(sibling_has_room, self._env.board, self._env.me.slot)
+        self._queue = FairQueue[Any](self._take_turn, _refuse, self._env.uptime_s, has_help)  # a finer clock
+        self.busy_s = self._queue.busy_s
         self._local = LocalShards(front, index)
         self._gatherer = Gatherer(front, index, self._local, self._queue)
         self._holding, self._forwarder = Holding(), Forwarder(self._env.detours, self._gatherer.take)

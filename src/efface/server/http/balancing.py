@@ -11,6 +11,7 @@ is asked to make a new one, which is handed over before its handshake.
 
 import asyncio
 import math
+import os
 import random
 import socket
 from collections import deque
@@ -18,7 +19,7 @@ from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from typing import NamedTuple, Protocol
 
-from efface.api.limits import HEAD_BYTES
+from efface.base import memory
 from efface.base.counters import ServerLoad, SharedCounters
 from efface.base.tasks import now_s
 
@@ -34,7 +35,6 @@ CALM_LOOKS_AFTER_WIDENING = 50
 SETTLING_LOOKS = 3
 _LOOKS_A_STALL = 8  # one in so many may show more load than there is
 SILENT_S = 0.7  # a process that has not reported for so long is given nothing, and decides nothing
-UNREAD_BYTES = 96 << 10  # the most that a search stream takes along
 
 HandOver = Callable[[socket.socket, bytes | None], bool]  # with what a search stream takes along, if it is one
 
@@ -49,6 +49,28 @@ class Inbox(NamedTuple):
     def create(cls) -> "Inbox":
         ends = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         return cls(*ends)
+
+    def put(self, client: socket.socket, stream: bytes | None) -> None:
+        """What a stream takes along may not fit in a message, so it goes in nameless memory."""
+        if stream is None:
+            socket.send_fds(self.writer, [b"c"], [client.fileno()])
+            return
+        with open(memory.create_shared("efface-stream"), "wb") as carried:
+            carried.write(stream)
+            carried.flush()
+            socket.send_fds(self.writer, [b"s"], [client.fileno(), carried.fileno()])
+
+    def pass_to(self, take: Callable[[socket.socket, bytes | None], None]) -> None:
+        with suppress(BlockingIOError):
+            match socket.recv_fds(self.reader, 1, 2)[:2]:
+                case b"c", [client]:
+                    take(socket.socket(fileno=client), None)
+                case b"s", [client, stream]:
+                    with open(stream, "rb") as carried:
+                        carried.seek(0)
+                        take(socket.socket(fileno=client), carried.read())
+                case _, [client]:  # this process has run out of descriptors
+                    os.close(client)
 
     def close(self) -> None:
         self.reader.close()
@@ -79,12 +101,13 @@ class Width:
 
     def look(self, loads: Sequence[ServerLoad]) -> int:
         self._needs.append(need := sum(max(0.0, load.busy - OVERHEAD) for load in loads) / (FILL - OVERHEAD))
-        # One full process shows only a stall or an uneven share, and more processes would make every search dearer.
+        # One saturated process may show only a stall, so it brings one more, and not all.
+        any_saturated = any(load.busy >= SATURATED for load in loads[: self.value])
         busy, searches = _mean_busy(loads[: self.value]), sum(load.searches_per_s for load in loads)
         stays_too_full, self._was_too_full = self._was_too_full and busy > TOO_FULL, busy > TOO_FULL
         if busy >= SATURATED:
             self._change(self._processes, CALM_LOOKS_AFTER_WIDENING)
-        elif stays_too_full and len(self._needs) >= SETTLING_LOOKS:
+        elif (stays_too_full or any_saturated) and len(self._needs) >= SETTLING_LOOKS:
             self._change(max(self.value + 1, math.ceil(need)), CALM_LOOKS_AFTER_WIDENING)
         elif searches < WORTH_NARROWING / (1 if self.value == self._processes else 3):
             self._change(self._processes, CALM_LOOKS)
@@ -104,6 +127,11 @@ def _mean_busy(loads: Sequence[ServerLoad]) -> float:
     return sum(load.busy for load in loads) / len(loads)
 
 
+def sibling_has_room(board: SharedCounters, slot: int) -> bool:
+    others = (load for other, load in enumerate(board.loads()) if other != slot)
+    return any(load.busy < FILL and 0 < load.at_s > now_s() - SILENT_S for load in others)
+
+
 class Balancer:
     def __init__(self, siblings: Siblings, connections: Collection[Movable], moves: int) -> None:
         """`moves` are the most connections that it gives up at one look, unless it is too full."""
@@ -116,7 +144,8 @@ class Balancer:
         self._room: dict[int, float] = {}  # of those that may be given connections
 
     def listen(self, take: Callable[[socket.socket, bytes | None], None]) -> None:
-        asyncio.get_running_loop().add_reader(self._inboxes[self._slot].reader.fileno(), self._receive, take)
+        inbox = self._inboxes[self._slot]
+        asyncio.get_running_loop().add_reader(inbox.reader.fileno(), inbox.pass_to, take)
 
     def close(self) -> None:
         asyncio.get_running_loop().remove_reader(self._inboxes[self._slot].reader.fileno())
@@ -156,15 +185,7 @@ class Balancer:
         if self._room:
             (slot,) = self._random.choices(list(self._room), list(self._room.values()))
             with suppress(OSError):
-                return slot != self._slot and bool(
-                    socket.send_fds(
-                        self._inboxes[slot].writer, [b"c" if stream is None else b"s" + stream], [client.fileno()]
-                    )
-                )
+                if slot != self._slot:
+                    self._inboxes[slot].put(client, stream)
+                    return True
         return False
-
-    def _receive(self, take: Callable[[socket.socket, bytes | None], None]) -> None:
-        with suppress(BlockingIOError):
-            message, fds, _, _ = socket.recv_fds(self._inboxes[self._slot].reader, 2 + HEAD_BYTES + UNREAD_BYTES, 1)
-            for fd in fds:
-                take(socket.socket(fileno=fd), None if message == b"c" else message[1:])

@@ -11,15 +11,11 @@ from collections import deque
 
 from efface.api import limits
 from efface.api import stream as wire
-from efface.server.http.balancing import UNREAD_BYTES, HandOver
 from efface.server.http.batches import Search
 from efface.server.http.exchange import DROPPED, OVERLOADED, Exchange, ServerState, exchange_of
 from efface.server.http.peer import PIECE_BYTES, Peer
 from efface.server.http.responses import Response, failure
 from efface.server.http.router import SEARCH, Match
-
-DRAIN_S = 0.05  # the longest that a stream holds new searches back, so that it can move to another process
-DRAIN_GAP_S = 5.0  # after that was not long enough
 
 SWITCHED = b"%bSwitching Protocols\r\n%b\r\n" % (wire.SWITCHING, wire.UPGRADE)
 NO_UPGRADE = failure(
@@ -32,12 +28,10 @@ _HEADER_BYTES, _unpack, _pack = wire.SEARCH.size, wire.SEARCH.unpack_from, wire.
 
 class Stream(Peer):
     def __init__(self, server_state: ServerState, peers: dict[Peer, None], handed: bytes) -> None:
-        """`handed` is its token. From another process, a line feed and the bytes that it has left unread follow."""
+        """`handed` is its token. From another process, a line feed and the frames that it has not answered follow."""
         super().__init__(server_state, peers)
         # The unread bytes are the start of a frame, or frames for which there is no room yet.
         self._own_token, _, self._unread = handed.partition(b"\n")
-        self._drain: asyncio.TimerHandle | None = None
-        self._may_drain_at_s = 0.0
         self._numbered: dict[int, Search] = {}
         self._running = 0
         self._made: list[bytes] = []  # since the last write
@@ -72,16 +66,6 @@ class Stream(Peer):
     def finish(self) -> None:
         self._has_ended = True
         self._made.append(_GO_AWAY)
-        self._advance()
-
-    def leave(self, hand_over: HandOver) -> None:
-        """A busy stream always has searches under way, so it starts no more until those are answered."""
-        if not self._drain and self._transport.can_write_eof() and self._server_state.now_s >= self._may_drain_at_s:
-            self._drain = asyncio.get_running_loop().call_later(DRAIN_S, self._give_up_draining)
-        super().leave(hand_over)
-
-    def _give_up_draining(self) -> None:
-        self._drain, self._may_drain_at_s = None, self._server_state.now_s + DRAIN_GAP_S
         self._advance()
 
     # As the asker of searches in a batch
@@ -150,7 +134,7 @@ class Stream(Peer):
         """How many more searches may start now."""
         server_state = self._server_state
         most = server_state.capacity.pipeline if server_state.reply_bytes < server_state.capacity.reply_bytes else 1
-        return 0 if self._is_stalled or (self._drain and not self._has_ended) else max(most - self._running, 0)
+        return 0 if self._is_stalled else max(most - self._running, 0)
 
     def _start_searches(self) -> None:
         server_state, data, at, room = self._server_state, self._unread, 0, self._room()
@@ -212,15 +196,16 @@ class Stream(Peer):
             self._hand_over = None
             self._made.append(_GO_AWAY)
             self._send()
-        elif self._hand_over and not (self._running or self._unsent):
-            if self._drain:
-                self._drain.cancel()
-            hand_over, self._hand_over, self._drain = self._hand_over, None, None
-            can_move = not transport.get_write_buffer_size() and len(self._unread) <= UNREAD_BYTES
-            if can_move and hand_over(transport.get_extra_info("socket"), b"%b\n%b" % (self._own_token, self._unread)):
+        elif self._hand_over and not (self._has_ended or self._unsent or self._running > len(self._numbered)):
+            # A full process is never without searches under way, so those begin again in the other one.
+            hand_over, self._hand_over = self._hand_over, None
+            frames = [
+                wire.search_frame(each.number, each.match.tenant.encode(), bytes(each.body), each.vector)
+                for each in self._numbered.values()
+            ]
+            handed = b"".join([self._own_token, b"\n", *frames, self._unread])
+            if not transport.get_write_buffer_size() and hand_over(transport.get_extra_info("socket"), handed):
                 self.abort()  # this closes only its own copy
-            else:
-                self._advance()
 
     def _check_quiet(self, quiet_s: float) -> None:
         if not self._running and quiet_s > self._server_state.capacity.idle_s:
