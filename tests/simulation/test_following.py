@@ -158,7 +158,8 @@ async def test_a_patch_keeps_what_it_leaves_out_and_merges_meta(shop):
     await shop.store(patch("r", chunks=[s.Chunk("two")]))
     found = await get(shop, "r")
     assert (found.subjects, found.suggest, found.revision, found.meta["status"]) == (["ann", "bob"], [], 2, "closed")
-    assert await shop.embedded() == {"two"}
+    uncached = s.Search(vector_of("another query"), k=1000)  # a cached result may hide a write for half a second
+    assert [hit.text for hit in (await shop.ask("search", uncached)).hits] == ["two"]
     assert await told(shop, patch("r", meta={"status": "late"}, revision=1)) == ["stale"]
     await shop.store(patch("r", chunks=[]))
     assert (await get(shop, "r")).chunks == []

@@ -1,11 +1,14 @@
 """A slice takes many minutes to be saved to a snapshot, and people are erased meanwhile."""
 
 import asyncio
+import random
 
 import pytest
+from msgspec.structs import replace
 
 from efface.api import schemas as s
 from efface.snapshots.take import saving
+from tests.set_up import need
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import reach, simulated
 
@@ -73,3 +76,40 @@ def test_erasures_complete_while_a_slice_is_saved_and_the_snapshot_is_whole(encr
         assert await shop.found("rollup") == ["top"]
 
     run()
+
+
+@pytest.mark.parametrize("seed", range(2))
+@simulated(shards=2)
+async def test_artifacts_that_are_posted_again_between_the_steps_keep_the_ancestors_that_they_read(shop, seed):
+    chance, names, erased = random.Random(seed), [f"a{n}" for n in range(40)], set()
+    people, posted, history = {}, {}, {name: [] for name in names}  # the first is by text
+
+    async def post(at):
+        living = [name for name in names[:at] if not people[history[name][-1]] & erased]
+        cited, person = chance.sample(living, min(len(living), 1)), chance.choice(sorted({*range(24)} - erased))
+        text = text_of("answer", len(people))
+        people[text] = {person}.union(*(people[history[name][-1]] for name in cited))
+        artifact = replace(summary(names[at], [f"r{person}"], text, *map(posted.get, cited)), recipe=None)
+        [result] = (await shop.put(artifact)).results
+        posted[result.id] = s.Parent(artifact=result.id, version=need(result.version, "an artifact to be stored"))
+        history[result.id].append(text)
+
+    await shop.spread(1 + seed % 2)
+    await shop.store(*(record(f"r{n}", "ticket", who=f"p{n}") for n in range(24)))
+    for at in range(len(names)):
+        await post(at)
+    taken = await shop.ask("create_snapshot")
+    while not shop.world.etcd.state.snapshots.is_ready(taken.id):
+        await post(chance.randrange(len(names)))
+        if chance.random() < 0.1 and len(erased) < 5:
+            erased.add(person := chance.randrange(24))
+            await shop.erase(f"p{person}")
+        await asyncio.sleep(3)
+    await shop.restore(taken.id)
+    restored = {name: await shop.text(name) for name in names}
+    assert all(restored[name] or any(people[text] & erased for text in history[name]) for name in names)
+    for person in chance.sample(range(24), 8):
+        erased.add(person)
+        await shop.erase(f"p{person}")
+        for name, text in restored.items():
+            assert await shop.text(name) == (text if text and not people[text] & erased else None)
