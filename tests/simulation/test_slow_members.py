@@ -150,3 +150,19 @@ def test_a_store_that_is_busy_for_a_second_keeps_its_roles(replica):
         assert not logged(world, c.Configure, began)
 
     scenario()(script)()
+
+
+@pytest.mark.parametrize(("peer_s", "is_dropped"), [(0.0, True), (0.4, False)])
+def test_a_late_backup_is_dropped_only_if_its_peer_is_not_overloaded_too(peer_s, is_dropped):
+    async def script(clients):
+        world = clients.world
+        _, peer, late = world.etcd.state.shards[0].members
+        delay(clients, peer_s, lambda _, to, call: to.node == peer and is_a(call, "Replicate"))
+        await write(clients)
+        for address, end in world.machines[late].ends.items():
+            if address.role == "store":
+                world.loop.block(end.process, 3.5)
+        await write(clients)
+        assert bool(logged(world, c.Configure)) == is_dropped
+
+    scenario()(script)()

@@ -34,6 +34,8 @@ TICK_S = 0.25
 HEARTBEAT_S = 0.4
 DOUBT_S = 0.1  # after which a call without an answer has the member's machine looked at
 SILENT_S = 2.0
+TIMES_A_PEER, OVERLOADED_S = 16, 6.0  # while its peers are late too, a member gets so much longer, up to a limit
+FADING = 0.95  # a tick, of the memory of a late answer
 TRAILING_S, TRAILING_BYTES = 6.0, 64 << 20  # the most that a learner may be behind, since purges wait for it
 PARSING_S = 4.0  # the most that a member is given on top of that, for a batch that takes long to parse
 REPLICATE_S = 10.0
@@ -58,6 +60,8 @@ class Follower:
         self._asked_s = math.inf  # when the batch that is under way was first sent
         self._ticks_unanswered = 0
         self._took_s = 0.0  # the last call of the stream that was answered
+        self.lateness_s = 0.0  # the longest such time, fading
+        self._patience_s = SILENT_S
         self._pace = CopyPace(replica, node)
         self.is_down = False  # its machine has been found so since its last answer
         self.is_due_a_copy = True  # false for a spare that takes only new writes
@@ -68,10 +72,12 @@ class Follower:
         self.reconciled = False  # and it has been told so
         self.room: Room | None = None  # on its disk, as of its last answer
 
-    def tick(self) -> None:
+    def tick(self, peers_lateness_s: float) -> None:
         """Counting ticks, not seconds, keeps our own pause from blaming the member."""
         self._ticks_unanswered += 1
         self._pushed_by_tick.append(self._pushed)
+        self._patience_s = min(max(SILENT_S, TIMES_A_PEER * peers_lateness_s), OVERLOADED_S)
+        self.lateness_s *= FADING
 
     @property
     def is_overdue(self) -> bool:
@@ -82,7 +88,7 @@ class Follower:
         if self.node in self._replica.shard.learners:
             is_behind = self._sent < self._pushed_by_tick[0] or self._queued_bytes > TRAILING_BYTES
             return is_behind or self._ticks_unanswered * TICK_S > TRAILING_S
-        return self.is_down or self._ticks_unanswered * TICK_S > SILENT_S
+        return self.is_down or self._ticks_unanswered * TICK_S > self._patience_s
 
     @property
     def is_prompt(self) -> bool:
@@ -123,7 +129,7 @@ class Follower:
                     patience_s = min(patience_s + now_s() - began_s, REPLICATE_S)
                     await asyncio.sleep(0.05)
             self._ticks_unanswered, self.synced, self._took_s = 0, ticket, now_s() - began_s
-            self._asked_s, self.is_down = math.inf, False
+            self._asked_s, self.is_down, self.lateness_s = math.inf, False, max(self.lateness_s, self._took_s)
             if changes:
                 self._sent += len(changes)
                 self._drained.notify()

@@ -314,7 +314,7 @@ class Primary:
 
     async def _tick(self) -> None:
         for link, _ in self._links.values():
-            link.tick()
+            link.tick(min((peer.lateness_s for peer in self._awaited if peer is not link), default=0.0))
         for link in self._awaited:
             if link.is_overdue and not link.is_silent:
                 self._tasks.create_task(self._look_at(link))
