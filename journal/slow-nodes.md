@@ -42,3 +42,34 @@ One outage of over a second names a node. That is on purpose: otherwise its role
 - etcd's client asks the members on slow nodes last. It used to stay for 30 s with whichever member had answered first.
 - Reads ask slow replicas last. A light read goes to a second replica once it is later than 99% of its kind, but no sooner than after 20 ms, and within a budget of a tenth of the calls.
   A replica is still shunned only after 150 ms, since ordinary late answers would otherwise shun every node all the time. Previews, scans and long searches are not hedged early, because a second copy costs too much.
+
+## Measured
+
+`benchmarks/sick_ward.py --chunks 20000 -- --rate 1500 --write-rate 1000 --erasure-rate 20` ran three times side by side, on five, five and four cores that three nodes with TLS shared with the load.
+The disks were images in memory. The first node fell sick. It was the appender of the log and the bundle, a primary and a backup; we did not record whether it led etcd.
+The new code includes the handling of slow members. Times are p99s in ms, from 5 s after the onset.
+
+| | Search | `blocked` | Write | Verdict after, s | Before: `blocked` | Before: write |
+| --- | --- | --- | --- | --- | --- | --- |
+| No fault | 50, 43, 21 | 91, 74, 83 | 107, 71, 112 | | 194, 124, 349 | 184, 180, 544 |
+| 100 IOPS | 22, 19, 49 | 92, 68, **159** | 113, 85, 195 | 2.7, 2.5, 2.6 | 1,675, 2,166, 5,041 | 10,693, 10,111, 4,947 |
+| 20% loss | 46, **82, 138** | **130, 126, 308** | 171, 122, **354** | 2.9, 2.5, 2.2 | 1,409, 580, 553 | 2,144, 2,182, 2,138 |
+| 200 ms late | 19, 17, **87** | 78, 66, **154** | 65, 67, 211 | 2.3, 2.3, 2.4 | 723, 516, 508 | 1,444, 1,323, 1,342 |
+| Down 3 s in 6 | **89, 106, 97** | **149, 129, 123** | 103, 115, 146 | 3.8, 3.8, 3.9 | 542, 474, 456 | 2,418, 2,535, 2,461 |
+| One core, shared with three busy loops | **201, 127, 112** | **242, 166, 511** | **359, 911, 3,459** | 2.6, 5.7, 8.5 | 383, 622, 645 | 3,875, 2,868, 4,863 |
+| Runs a fifth of the time | 28, 39, **52** | 89, 77, 96 | 93, 77, 111 | 3.6, 3.6, 3.5 | 495, 507, 551 | 3,341, 5,204, 5,256 |
+
+No search failed or took over 0.5 s, every answer was right, and no sound node was named. At this load, no search failed before either, since the client already hedged.
+
+The bold figures miss the limits of 50, 100 and 250 ms. The machine was crowded, and old and new ran an hour apart, so only large differences count. Wherever searches missed, the load generator's own lateness
+had a p99 of 21 to 163 ms. That may explain the misses, but no run on an idle machine has shown it. The load is not a measured 60% of the peak.
+The verdict on a starved node comes late when its peers wait for cores too, because it must be four times worse than they are.
+
+Three more runs had a fifth of those searches, on two crowded cores, with each node sick in turn. `blocked` then had a p99 of 99 to 116 ms with no fault, and 76 to 456 ms in 14 of the 15 faults.
+A node that ran a fifth of the time was named after 3.5, 6.3 and 7.2 s. During the fifteenth fault, a loss of 20%, unrelated tests filled the same two cores. The node was **not named within 15 s**, and 5.8% of the
+searches took over 0.5 s. We did not trace that. Probably the peers stalled and so excused the node, which is the price of never naming a node for an overload.
+
+**Overload.** Three nodes on two cores were offered 8,000 searches a second beside an import, for 30 s, and nearly all searches timed out. No node was found slow, and there was no failover. Backups were dropped for silence four times.
+
+**Cost.** An idle coordinator process used 8.9 and 10.9 ms of CPU a second, against 6.9 to 7.7 without the probes. For three nodes that is about one CPU-second in the benchmark's 90 s.
+Each node also syncs one page twice a second. The routing adds one sample of a latency to each search that is passed to another node, and one comparison to each call of the client. We did not time those.

@@ -25,3 +25,6 @@
   on a crowded machine. A load, a merge and a move parse such a record in one step of 1.5 s.
   While the built-in worker also embedded such records, a neighbour's write took up to 8 s, and none failed. That is near a
   commit's limit. Wrong guess: that results piled up before the members. Bounding those left the figure as it was.
+- **Since large calls [take turns](../neighbours.md),** with three nodes on two cores: neighbours' writes waited at most 0.6 s beside the phrases,
+  0.3 s beside the `meta` keys, and 1.3 and 1.5 s beside the Chinese text. The script's limit is 1.5 s. Each replica still sorts a record's words in
+  one step of 0.45 s. The search loops cannot read so large a run unsorted, so the sort cannot simply be left to a thread.

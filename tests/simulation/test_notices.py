@@ -32,3 +32,12 @@ async def test_a_notice_of_any_process_shows_on_every_node_until_it_is_cleared(c
     world.machines["n2"].kill_process(Address("n2", "log"))
     await asyncio.sleep(5.0)
     assert await shown() == (True, [], ["n6: the cellar is damp"])
+
+
+@scenario()
+async def test_a_change_of_etcds_members_blames_no_node(clients):
+    world = clients.world
+    world.etcd.set_control = lambda *_: False
+    await asyncio.sleep(4)
+    assert (await world.ask("cluster")).problems == ["the members of etcd are changing"]
+    del world.etcd.set_control

@@ -28,7 +28,7 @@ RELAPSE_S = 10.0  # a shorter break, as between two boots of a crash loop, does 
 KNOCK_S = 2.0
 STILL_SLOW_S = 10.0  # without a word from a slow node, as when its link is down again
 NODES_AT_FULL_PACE = 125
-ETCD_MEMBERS = "etcd_members"  # a problem that any node may get from waiting for a slow one
+ETCD_MEMBERS = "etcd_members"  # a sound node has this problem while it waits for a slow or a lost one
 MUTE = Notice("mute", "it is up, but its coordinator process is stuck or cannot dial out", True)
 UNHEARD = Notice("unheard", "it has yet to report", True)
 
@@ -97,12 +97,14 @@ class Health:
 
     def notices(self, *, problems: bool) -> list[str]:
         """All nodes' problems, or their warnings, each once and after the names of the nodes that have it."""
-        nodes = defaultdict[str, set[str]](set)
+        nodes, nobodys = defaultdict[str, set[str]](set), set[str]()
         for node, some in self._all_said().items():
             for notice in some:
-                if notice.is_problem == problems and not (self._slow and notice.name == ETCD_MEMBERS):
+                if notice.is_problem == problems and notice.name != ETCD_MEMBERS:
                     nodes[notice.text].add(node)
-        return sorted(f"{', '.join(sorted(names))}: {text}" for text, names in nodes.items())
+                elif notice.is_problem == problems and not self._slow:
+                    nobodys.add(notice.text)
+        return sorted(f"{', '.join(sorted(names))}: {text}" for text, names in nodes.items()) + sorted(nobodys)
 
     def memory_problems(self) -> list[str]:
         short = {node for node, some in self._all_said().items() if MEMORY_FULL in some}
