@@ -166,3 +166,18 @@ def test_a_late_backup_is_dropped_only_if_its_peer_is_not_overloaded_too(peer_s,
         assert bool(logged(world, c.Configure)) == is_dropped
 
     scenario()(script)()
+
+
+@pytest.mark.parametrize("held", ["Replicate", "Confirm"])
+def test_a_learner_that_gets_well_is_not_trusted_before_it_shows_every_write(held):
+    async def script(clients):
+        world = clients.world
+        primary, _, slow = world.etcd.state.shards[0].in_sync
+        with known_slow(slow):
+            await asyncio.sleep(1.0)
+            delay(clients, NEVER_S, lambda _, to, call: to.node == slow and is_a(call, held))
+            await prompt_write(clients, primary)
+        await asyncio.sleep(1.2)
+        assert (world.etcd.state.shards[0].joining, world.etcd.state.shards[0].learners) == ((slow,), ())
+
+    scenario()(script)()
