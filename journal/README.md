@@ -42,6 +42,8 @@ and figures as they were when it was written. [The manual](../README.md#document
 
 - [Replication by state, not by log](replication.md)
 - [One state machine for a replica](replica-states.md)
+- [Writes that wait for no slow or dead member](slow-members.md)
+- [Copying only for a node that stays away](spares.md)
 - [What a write costs, and what it waits for](write-path.md)
 - [Late writes](late-writes.md)
 - [A write lands once](writes-land-once.md)

@@ -41,29 +41,31 @@ backups 4 and 6 times in two runs. A backup now gets up to 6 s while its peers a
 
 ## Measured
 
-All runs were on a virtual machine that other work kept at a load of 50 to 130, with three nodes and their clients on two cores and the
-data in memory. `benchmarks/sick_ward.py` sent 300 searches, 400 chunk writes and 4 erasures a second, which is far below the peak. The sick
-node was the first, which is a primary, a backup and the log's appender. The table has the p99 of writes in ms, from 5 s into the fault.
+All runs were on a virtual machine that other work kept at a load of 50 to 130, with the data in memory. `benchmarks/sick_ward.py` ran three
+nodes and their clients on two cores, with 300 searches, 400 chunk writes and 4 erasures a second. The last two columns had four and six cores of their
+own, and 1,500, 2,000 and 10 a second. All these loads are far below the peak. The table has the p99 of writes in ms, from 5 s into the fault, with
+one figure for each run.
 
-| Sickness | Before, one run | After, two runs |
-| --- | --- | --- |
-| 100 IOPS | 3,679 | 46, 41 |
-| 20% loss | 2,072 | 97, 177 |
-| 200 ms late | 1,409 | 60, 50 |
-| Cut off for 3 s in 6 | 2,226 | 91, 120 |
-| Runs a fifth of the time | 5,390 | 57, 178 |
-| Three busy loops on one of the two cores | | **661** (one run; the node was not named) |
+| Sickness | Before | After | Three nodes, the second sick | Six nodes |
+| --- | --- | --- | --- | --- |
+| 100 IOPS | 3,679 | 46, 41 | 185 | 112 |
+| 20% loss | 2,072 | 97, 177 | 215 | 177 |
+| 200 ms late | 1,409 | 60, 50 | 121 | 69 |
+| Cut off for 3 s in 6 | 2,226 | 91, 120 | **327** | 223 |
+| Runs a fifth of the time | 5,390 | 57, 178 | 58 | 51 |
+| Shares a core with three busy loops | | **661**, and not named | 96 | 73 |
 
 "Before" also lacks the verdict, which was built at the same time. Six nodes on the same two cores, beside a full test suite, had a
 median search of up to 170 ms and writes of 640 to 9,068 ms, and the node was often not named.
 
 `benchmarks/failover.py --rate 200 --every 0.1` gives the longest wait of a write, in seconds:
 
-| Fault | Before | After |
-| --- | --- | --- |
-| Kill | 2.07, 2.39, 2.55 | **1.56**, 0.70, 0.93 |
-| Freeze | 2.67, 2.19, 2.17 | 0.61, 0.63, 0.60 |
+| Fault | Before | After | After, on four cores of its own |
+| --- | --- | --- | --- |
+| Kill | 2.07, 2.39, 2.55 | **1.56**, 0.70, 0.93 | 0.54, 0.30, 0.42 |
+| Freeze | 2.67, 2.19, 2.17 | 0.61, 0.63, 0.60 | 0.82, 0.73, 0.57 |
 
+On two cores, before and after, single probes took over 250 ms until the end of each window. On four cores that happened in one run of six.
 In the run of 1.56 s, erasures waited 1.07 s too. We take that for an election of etcd's leader, which lasts 0.5 to 1 s.
 
 ## What it costs a healthy cluster
