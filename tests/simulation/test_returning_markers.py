@@ -2,6 +2,7 @@
 
 import pytest
 
+from efface.base.items import Kind
 from tests.set_up import need
 from tests.simulation import inspection
 from tests.simulation.plain import record
@@ -35,7 +36,8 @@ async def test_what_a_crash_has_brought_back_of_a_marker_is_forgotten_again(shop
     await forget_and_crash(shop, "r", power=False)
     tenant = shop.world.digests.tenant(shop.name)
 
-    def left() -> int:
-        return max(len(inspection.items_on(machine, 0, tenant)) for machine in shop.world.machines.values())
+    def left() -> list[Kind]:
+        held = (inspection.items_on(machine, 0, tenant) for machine in shop.world.machines.values())
+        return [item.head.kind for items in held for item in items.values()]
 
-    assert await within(400, lambda: left() == 1, 5)  # the watermark
+    assert await within(400, lambda: left() == [Kind.WATERMARK] * 6, 5)  # two on each replica
