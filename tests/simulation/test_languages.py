@@ -24,7 +24,7 @@ async def test_words_are_stemmed_after_an_erasure_a_spread_and_a_restart(shop):
     await shop.store(*[record(f"r{n:02}", "The caf\u00e9s were refunded") for n in range(30)])
     assert len(await found(shop, "refunds cafe", match="all")) == 30
     await shop.ask("put_tenant", s.TenantSettings(shards=2))
-    await shop.world.until(lambda: not shop.world.etcd.state.spreading, 120)
+    await shop.world.until(lambda: shop.world.etcd.state.spreading, 120)
     for machine in shop.world.machines.values():
         machine.kill()
         machine.start()
