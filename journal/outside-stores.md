@@ -49,19 +49,27 @@ until its lease ends. The sweep's token is held back in both cases. The model ha
 `python -m benchmarks.key_gate --records 200000` runs three nodes on four cores, with 1,000 tenants of Zipf sizes and 1% of the keys erased. Every answer is checked.
 Valkey has one process, no replicas and no freshness round, and is told the dead keys.
 
-These are from one run, while other work kept the rest of the machine busy.
+These are the ranges of four runs in turn, while other work kept the rest of the machine busy.
 
 | | efface | Valkey's `SMISMEMBER` |
 | --- | --- | --- |
-| 100 keys, one call at a time: p50 and p99 | 0.72 and 1.72 ms | 0.08 and 0.18 ms |
-| 100 keys a call, saturated | 1.60 million a second on 3.3 cores | 2.87 million on 1 core |
-| 1,000 keys a call, saturated | 4.06 million a second on 3.5 cores | 3.92 million on 1 core |
+| 100 keys, one call at a time: p50 and p99 | 0.7 to 1.2, and 1.7 to 2.7 ms | 0.1, and 0.2 to 0.5 ms |
+| 100 keys a call, saturated | 1.3 to 1.6 million a second on 3.5 cores | 2.0 to 2.9 million on 1 core |
+| 1,000 keys a call, saturated | 3.5 to 4.1 million a second on 3.6 cores | 3.6 to 4.9 million on 1 core |
 
-The target of 3 million checks a second on four cores is met with 1,000 keys a call, and missed with 100. Such a call costs about 200 µs. By the profile, a third of that is in the store, mostly numpy's rounds over the
+The target of 3 million checks a second on four cores is met with 1,000 keys a call, and missed with 100. Such a call costs 210 to 260 µs. By the profile, a third of that is in the store, mostly numpy's rounds over the
 hash chains, and the rest is the serving process's HTTP, JSON, task and share of a message. Calls of one turn of the loop already share one message for each shard. Valkey's 34 µs a call is near the floor for one request on a socket.
 A look-up in C would save about a quarter, but the kernel is over its budget of lines. Beyond that, keys would have to lie in shared memory and travel on the search stream.
 
-A first sweep is bound by the write path, which creates about 10,000 records a second on one shard. So 50,000 rows a second needs several rows a record, or records that exist already.
+One run swept a PostgreSQL table of 200,000 rows with no vector index. Three shards in place of one changed little.
+
+| Rows a second | 4 rows a record | 1 row a record |
+| --- | --- | --- |
+| The first sweep | 33,000 | 9,000 |
+| A later sweep | 49,000 | 24,000 |
+| The daily check | 100,000 | 102,000 |
+
+The target of 50,000 is missed. A first sweep is bound by the write path, in which each node's one store process creates about 9,000 records a second. A later one is bound by the purger's own interpreter.
 
 ## What it costs elsewhere
 
