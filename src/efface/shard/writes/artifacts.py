@@ -26,6 +26,7 @@ from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.budget import WriteBudget
 from efface.shard.writes.citing import next_sources
 from efface.shard.writes.fence import Fence
+from efface.shard.writes.former_ancestors import former_ancestors
 from efface.shard.writes.updates import body_of, with_writes, writes_of
 
 STEP_PARENTS = 3000  # the artifacts of one step share a sync and a call to each replica
@@ -208,7 +209,7 @@ def _writes_for_fence(slice_: Slice, draft: calls.ArtifactDraft) -> Writes:
 def _repeats(old: Item, new: Item) -> bool:
     before, after = body_of(old), body_of(new)
     was, now = artifact_detail(before.detail), artifact_detail(after.detail)
-    unmarked = replace(without_job(was), read=now.read, records=None)
+    unmarked = replace(without_job(was), read=now.read, records=None, ancestors_since=0)
     if (declared_records(old), before.label, unmarked) != (declared_records(new), after.label, now):
         return False
     # A vector that a job has added since makes no difference, nor does content if the post only asks for a build.
@@ -224,17 +225,26 @@ def derive(
 ) -> Item:
     """The next version of an artifact whose parents are all alive and current, or its job if it has no content.
 
-    `as_read` has the versions and numbers of the parent records, if they may be older than the current ones.
+    A build gives `as_read`: the versions and numbers of the parent records, which may be older than the current ones.
     `old` is the stored artifact, if the caller has read it already.
     """
     heads = slice_.catalog.heads
     versions, numbers = as_read or slice_.catalog.living(draft.records)
     artifacts = list(dict.fromkeys(draft.artifacts))
-    sources = next_sources(primary, slice_, draft.key, encode(numbers), dict(artifacts))
+    records, declared, since = encode(numbers), None, 0
+    if as_read and draft.meta:
+        old = old or slice_.stored(draft.key)
+        # A post with no content has kept the version of the content that it replaced.
+        since = artifact_detail(body_of(old).detail).ancestors_since or old.head.version + (not old.head.chunks)
+        if len(former := former_ancestors(slice_, old, numbers, [key for key, _ in artifacts])):
+            records, declared = encode(np.append(numbers, former)), records
+    sources = next_sources(primary, slice_, draft.key, records, dict(artifacts))
     read = sum_of(np.asarray(versions, np.uint64))
     order = _order(draft, numbers, [key for key, _ in artifacts])
     writes = writes_of(old) if old else _writes_of(slice_, draft.key)
-    detail = ArtifactDetail(draft.recipe, None, artifacts, read, order, writes, meta=draft.meta)
+    detail = ArtifactDetail(
+        draft.recipe, declared, artifacts, read, order, writes, meta=draft.meta, ancestors_since=since
+    )
     version = heads[draft.key].version if draft.key in heads else 0
     chunks: list[Chunk] = [draft.content] if draft.content else []
     if chunks:
