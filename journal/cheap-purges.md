@@ -141,6 +141,10 @@ It is done only where all the pages are cached, and never over a hole, which wou
 In one profiled full run each, the shredding thread went from 30 to 12 CPU-seconds and the stores' share of the burst from 219 to 169. The second run
 had a day's other changes too, and hiding, which none of them touched, was a tenth cheaper in it.
 
+**Two smaller pairs of runs, which differed only in these changes and those to imports and opened parents, showed no gain.** At a quarter of the size, one after the other
+on a crowded machine, the burst took 57 CPU-seconds before and 72 after, and etcd, which had not changed, took 70% more too. At 3% of the size, side by side, it took 12.5 and 12.1.
+A comparison at full size on a quiet machine is still owed, and should decide whether the merged write stays.
+
 | Tried and dropped | Result |
 | --- | --- |
 | Sealing a batch's blocks in one call | Within 2% |

@@ -97,6 +97,7 @@ already go in steps of up to 256, and a hundred or more enter as columns. Anothe
 | 384 dimensions, in steps of 73, 125 and 250 | 42.5, 40.4, 36.8 | 32.6, 27.2, 25.0 |
 
 Two clusters side by side took in chunks of 16 dimensions and no words. Their stores needed 91 and 89 µs a chunk before this change, and 65 both times with it.
+At 384 dimensions the rate did not rise, in one pair of runs, and a small call took 15.5 and 13.6 ms for 15.2 and 12.8.
 
 ### What was tried beyond that
 
