@@ -58,7 +58,8 @@ class Replica:
         self.unread: list[Slice] = []  # loaded from index frames, so that their content has yet to be checked
         self.copied: dict[Slice, None] = {}  # the same of those that got parcels, once it is trusted
         self.has_loaded = False  # once, whatever came of it
-        self.uncompared = without(self.shard.trusted, self.env.node)  # peers that may know its disk to be old
+        self._spares = _spares_counted_on(self.shard, self.state.min_disks)  # as of its start
+        self.uncompared = without(self.shard.trusted + self._spares, self.env.node)  # they may know its disk to be old
         self.unregained: dict[Slice, int] = {}  # those that may lack subjects logged before a position (regaining.py)
         self._compared = 0
         self._is_caught_up = True  # false once it has loaded items, since files do not say which were committed
@@ -137,9 +138,10 @@ class Replica:
         self.publish()
 
     def note_merged(self, node: str) -> None:
-        """As many disks as a write has are enough, since one of them is current."""
+        """As many disks as a write has are enough, since one of them is current. A spare has only some writes."""
         if node in self.uncompared:
-            self.uncompared, self._compared = without(self.uncompared, node), self._compared + 1
+            self.uncompared = without(self.uncompared, node)
+            self._compared += node not in self._spares
             if not self.uncompared or self._compared + 1 >= self.state.min_disks:
                 self.note_compared()
 
@@ -445,6 +447,12 @@ class Replica:
     async def fetch(self, call: calls.Fetch) -> list[Item]:
         await self.follow(call)
         return self.peer_view(call.tenant).export(call.keys)[0]
+
+
+def _spares_counted_on(shard: Shard, min_disks: int) -> tuple[str, ...]:
+    """The unfilled spares without which the latest writes would be on too few disks."""
+    spares = (node for node in shard.writers if node not in (*shard.in_sync, *shard.wanted))
+    return tuple(spares) if len(shard.trusted) < min_disks else ()
 
 
 def _steps_of(change: calls.Change) -> Iterable[slice]:

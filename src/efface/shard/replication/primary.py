@@ -328,7 +328,10 @@ class Primary:
         return [*(node for node, (link, _) in self._links.items() if link.is_silent), *self._failing_disks()]
 
     def _needed(self) -> list[str]:
-        return needed(self.replica.shard, self.state.min_disks, self._unmerged())
+        return needed(self.replica.shard, self.state.min_disks, self._may_have_more())
+
+    def _may_have_more(self) -> list[str]:
+        return [*self._unmerged(), *(node for node in self.replica.uncompared if node in self.replica.shard.holders)]
 
     async def _change_members(self) -> None:
         shard, notices, me, min_disks = self.replica.shard, self.env.notices, self.env.node, self.state.min_disks
@@ -341,7 +344,7 @@ class Primary:
         has_all = (k for k in self._awaited if k.reconciled and (k.node in shard.in_sync or self._keeps_up(k)))
         caught_up = [link.node for link in has_all] + [me] * self._whole
         late = [link.node for link in self._awaited if not link.is_prompt]
-        look = Look(self._silent(), caught_up, available, notices.unfit, notices.slow, self._unmerged(), late)
+        look = Look(self._silent(), caught_up, available, notices.unfit, notices.slow, self._may_have_more(), late)
         change = steer(self.replica.number, shard, me, min_disks, look)
         if heir := self._relief():
             change = steer(self.replica.number, shard, heir, min_disks, Look(silent=[me]))

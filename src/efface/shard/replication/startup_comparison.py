@@ -28,7 +28,7 @@ async def skip_if_alone(replica: Replica) -> None:
     env, alone_since_s = replica.env, now_s()
     while not replica.is_compared:
         call, shard = WillCompare(replica.number, replica.state.position), replica.shard
-        peers = [n for n in replica.uncompared if n in shard.trusted + shard.wanted and n not in env.notices.unfit]
+        peers = [n for n in replica.uncompared if n in shard.holders + shard.wanted and n not in env.notices.unfit]
         if any(await attempt_all(env.net.call(env.store_of(peer, replica.number), call, ASK_S) for peer in peers)):
             alone_since_s = now_s()
         elif not replica.is_compared and (not peers or now_s() >= alone_since_s + ALONE_S):
