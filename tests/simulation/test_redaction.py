@@ -166,6 +166,22 @@ async def test_a_deletion_with_a_certificate_leaves_the_id_free_for_later_revisi
     assert [await shop.text(name), await shop.text("digest")] == ["new", "kept"]
 
 
+@pytest.mark.parametrize("redaction_is", ["open", "complete", "uncounted"])
+@simulated()
+async def test_only_a_person_whom_it_dropped_cannot_be_told_that_nothing_was_found(shop, redaction_is):
+    await shop.store(first_version("t"))
+    redaction = await redact(shop, "t")
+    for machine in shop.world.machines.values() if redaction_is == "uncounted" else ():
+        machine.kill()
+        machine.start()
+    if redaction_is != "open":
+        assert ("at_least" in await shop.certificate(redaction)) == (redaction_is == "uncounted")
+    reply = await shop.ask("erase", s.Erase([s.Target(subject="nobody"), s.Target(subject="wrong")]))
+    for nobody, dropped in reply.erasures, [await shop.status_after(60, each.id) for each in reply.erasures]:
+        assert nobody.found is False
+        assert dropped.found is None or (dropped.found and redaction_is == "open")  # her version was still there
+
+
 @simulated(nodes=1, deleted_keep_s=2.0)
 async def test_the_marker_of_a_redacted_record_stays(shop):
     await shop.store(s.Record("t", revision=2, deleted=True, redact=True), s.Record("t", revision=7, deleted=True))
@@ -196,6 +212,20 @@ async def test_the_nightly_job_does_not_summarise_a_redacted_record_twice(shop, 
     await shop.ask("condense")
     await shop.serve()
     assert len(await shop.found("clean")) == 2
+
+
+@simulated(nodes=1, purge_interval_s=30.0)
+async def test_no_summary_follows_an_id_across_a_deletion_however_soon_it_is_redacted_again(shop):
+    await shop.store(first_version("t"))
+    await shop.ask("condense")
+    await shop.serve()
+    async with shop.purges_held():
+        await shop.store(redacted("t"), s.Record("t", revision=3, deleted=True, redact=True))
+        erasure = await redact(shop, "t", "another", revision=4)
+    await shop.certificate(erasure)
+    await shop.ask("condense")
+    await shop.serve()
+    assert len(await shop.found("another")) == 2
 
 
 @simulated(nodes=1)

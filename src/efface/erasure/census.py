@@ -126,6 +126,8 @@ class Census:
         found, shared = dict[bytes, int](), dict[bytes, int]()
         async for some in paced(_erasures(debt), TARGETS_A_STEP):
             covered: dict[bytes, list[bytes]] = {}
+            targets = [target for tenant, target, _ in some if self._state.tenants[tenant].redacted_at]
+            redactions = replica.context.door.logged.redactions.among(targets, debt.position)
             for tenant, theirs in groupby(some, itemgetter(0)):
                 if slice_ := replica.find(tenant):
                     covered |= _covered(slice_, debt, [target for _, target, _ in theirs])
@@ -139,7 +141,8 @@ class Census:
                     stubs += sum(ranges.holds(asked.owned, key) for key in part)
                 if most := max(count, stubs):
                     found[target] = most
-                if is_shared or (stubs > count and asked.position > self._witness_after[debt.shard]):
+                is_shared |= stubs > count and asked.position > self._witness_after[debt.shard]
+                if is_shared and target not in redactions:  # the log says whom a redaction has dropped
                     shared.setdefault(tenant, asked.position)
         return found, shared
 

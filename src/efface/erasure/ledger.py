@@ -11,6 +11,7 @@ bundle holds that entry. A restored cluster therefore repeats every step that an
 
 A person may have lost her last record to another erasure, and nothing of her is left. So her erasure says that it found
 nothing only if witnesses have vouched, for every earlier one in her tenant, that it took no shared record (census.py).
+A redaction leaves its record, and so casts doubt only on the people whom it drops.
 """
 
 from bisect import bisect_right
@@ -28,6 +29,7 @@ from efface.cluster.control import ranges
 from efface.cluster.control.debts import debt_of
 from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.model import owner_of
+from efface.cluster.control.redactions import Redactions
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.cluster.control.state import ClusterState
 from efface.cluster.control.upgrade import awaited_keys, exposed_nodes
@@ -39,6 +41,7 @@ from efface.proof.receipt import Receipt
 
 _EVERYTHING = c.TARGET_KINDS.index("everything")
 _SUBJECT = c.TARGET_KINDS.index("subject")
+_REDACTION = c.TARGET_KINDS.index("redaction")
 _NO_SHARD = -1  # which no receipt is for
 
 
@@ -86,6 +89,10 @@ class Tally(Struct):
     bereft: dict[bytes, None] = {}  # tenants that may have lost records, and nobody can tell whose
     are_all_bereft: bool = False  # also those yet to come: a loss may have taken a whole tenant, whose name looks new
     shared: dict[bytes, int] = {}  # by tenant: the position of the first erasure that may have taken a shared record
+
+
+def _is_unvouched(batch: Batch) -> bool:
+    return bool(batch.uncounted) and _REDACTION not in batch.kinds
 
 
 class Ledger:
@@ -139,7 +146,7 @@ class Ledger:
 
     def doubted_after(self, tenant: bytes) -> int | None:
         """The position after which an erasure of a person cannot say that it found nothing, as far as is known now."""
-        unvouched = [batch.position for batch in self.tally.open.get(tenant, ()) if batch.uncounted]
+        unvouched = [batch.position for batch in self.tally.open.get(tenant, ()) if _is_unvouched(batch)]
         shared = [self.tally.shared[tenant]] if tenant in self.tally.shared else []
         return min(shared + unvouched, default=None)
 
@@ -296,6 +303,9 @@ class Ledger:
             self.outside.gather(batch.tenant, EVERYTHING)
         if self.is_bereft(batch.tenant):
             self.tally.bystanders |= dict.fromkeys(unpack(batch.digests))
+        elif tenant.redacted_at:
+            dropped = Redactions(self.book.db).dropped(list(unpack(batch.digests)), entry.position)
+            self.tally.bystanders |= dict.fromkeys(sorted(dropped))
         if entry.format > 2 and tenant.shards:  # earlier releases' leaves must keep their hashes
             if _EVERYTHING in batch.kinds:  # its slices go, perhaps unread
                 for earlier in self.tally.open[batch.tenant]:
@@ -312,7 +322,7 @@ class Ledger:
 
     def _close(self, batch: Batch) -> None:
         """Every earlier one of its tenant is closed, so no witness is still to speak."""
-        if batch.uncounted:
+        if _is_unvouched(batch):
             self._note_shared(batch.tenant, batch.position)
         if batch.position > self.tally.shared.get(batch.tenant, batch.position):
             self._doubt_people(batch)

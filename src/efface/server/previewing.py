@@ -144,6 +144,9 @@ class Previewing(Front):
         is_bereft, after = answer or (True, None)
         if is_bereft:
             return [each or None for each in found]
+        if self.state.tenants[key].redacted_at:
+            dropped = self.tombstones.redactions.dropped(digests, self.state.position)
+            found = [(each or None) if digest in dropped else each for digest, each in zip(digests, found, strict=True)]
         if after is None:
             return found
         earlier = self.tombstones.among(digests, min(after, self.state.position))

@@ -135,8 +135,12 @@ class StateFollower:
 
     async def published(self, position: int) -> None:
         """Waits until a control store that is rebuilt without the voters has the log through this position."""
-        state = self.state
-        if position > self._published and majority(len(state.control)) < majority(state.size):
+        if majority(len(self.state.control)) < majority(self.state.size):
+            await self.kept_outside_store(position)
+
+    async def kept_outside_store(self, position: int) -> None:
+        """Waits until the bundle has the log through this position, or else a majority of all nodes has synced it."""
+        if position > self._published:
             await self.env.net.call(self._log, calls.Publish(position), BUNDLE_S)
             self._published = max(self._published, position)
 

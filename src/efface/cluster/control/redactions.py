@@ -20,12 +20,17 @@ CREATE TABLE IF NOT EXISTS redactions (
 );
 CREATE INDEX IF NOT EXISTS redactions_by_record ON redactions (record, revision);
 CREATE INDEX IF NOT EXISTS redactions_by_erasure ON redactions (erasure);
+CREATE INDEX IF NOT EXISTS deletions_by_record ON redactions (record, revision) WHERE is_deletion;
+CREATE TABLE IF NOT EXISTS dropped_subjects (subject BLOB PRIMARY KEY, position INTEGER NOT NULL) WITHOUT ROWID;
 """
 _LATEST = """(
 SELECT rowid FROM redactions WHERE record = {} AND position <= ?2 AND old != new ORDER BY revision DESC LIMIT 1
 )"""
 _LATEST_BY_OLD_KEY = f"""
-SELECT value, last.record, last.revision, last.new, last.position, last.is_deletion OR own.is_deletion
+SELECT value, last.record, last.revision, last.new, last.position, EXISTS (
+    SELECT 1 FROM redactions INDEXED BY deletions_by_record
+    WHERE is_deletion AND record = own.record AND revision >= own.revision AND position <= ?2
+)
 FROM carray(?1) CROSS JOIN redactions AS own ON own.old = value AND own.position <= ?2
 CROSS JOIN redactions AS last ON last.rowid = {_LATEST.format("own.record")}
 """
@@ -39,6 +44,8 @@ SELECT value, old FROM carray(?1) CROSS JOIN redactions ON erasure = value WHERE
 SELECT value, new FROM carray(?1) CROSS JOIN redactions ON redactions.rowid = {_LATEST.format("value")}
 """
 _NAMED = "SELECT new FROM carray(?1) CROSS JOIN redactions ON new = value WHERE position <= ?2"
+_ERASURES = "SELECT erasure FROM carray(?1) CROSS JOIN redactions ON erasure = value WHERE position <= ?2"
+_DROPPED = "SELECT subject FROM carray(?1) CROSS JOIN dropped_subjects ON subject = value WHERE position <= ?2"
 _FLAGS = 1 << 20
 
 
@@ -47,7 +54,7 @@ class Redaction(NamedTuple):
     revision: int
     key: bytes
     position: int
-    is_deletion: bool  # this one, or the one that retired the key which was asked for
+    is_deletion: bool  # any, from the one that retired the key which was asked for to this one
 
 
 def index(db: apsw.Connection, command: c.Redact, position: int) -> None:
@@ -57,6 +64,8 @@ def index(db: apsw.Connection, command: c.Redact, position: int) -> None:
         old = current if revision < new.revision else new.key
         row = new.record, new.revision, new.key, position, new.is_deletion, erasure, old
         db.execute("INSERT OR IGNORE INTO redactions VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+        dropped = [(subject, position) for subject in unpack(new.dropped)]
+        db.executemany("INSERT OR IGNORE INTO dropped_subjects VALUES (?, ?)", dropped)
 
 
 def _flag_of(key: bytes) -> int:
@@ -83,6 +92,14 @@ class Redactions:
     def named(self, keys: Iterable[bytes], through: int) -> set[bytes]:
         """Those that a redaction has given to its record."""
         return {key for (key,) in self._rows(_NAMED, self._flagged(keys, through), through)}
+
+    def among(self, erasures: Sequence[bytes], through: int) -> set[bytes]:
+        """Those that are redactions."""
+        return {erasure for (erasure,) in self._rows(_ERASURES, erasures, through)}
+
+    def dropped(self, subjects: Sequence[bytes], through: int) -> set[bytes]:
+        """Those whom a redaction has taken out of a record."""
+        return {subject for (subject,) in self._rows(_DROPPED, subjects, through)}
 
     def taken_by(self, erasures: Sequence[bytes], through: int) -> dict[bytes, bytes]:
         """The packed keys that each has retired, for redactions and for erasures of a redacted id."""

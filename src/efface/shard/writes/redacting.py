@@ -5,7 +5,8 @@
 The link is to the record's id and the subjects that it drops, so that their erasure meanwhile takes both items. Each
 replica hides the old item and shows the new one in the step in which it applies the entry. Any primary that finds a
 staged item logs it (pending.py), unless its link has gone: the item was then never committed, and may have missed an
-erasure.
+erasure. A restore from folders reads no control store, and so may lack the entry though the old item has been purged.
+The link is therefore made to outlast the control store first.
 """
 
 import asyncio
@@ -52,17 +53,29 @@ def new_keys(primary: Primary, drafts: Iterable[Draft]) -> Iterator[dict[bytes, 
 async def log_redactions(primary: Primary, tenant: bytes, keys: Iterable[bytes]) -> None:
     """Of those of the committed items that are staged."""
     slice_ = primary.slice(tenant)
-    staged = slice_.catalog.staged
-    sizes = {key: len(slice_.catalog.heads[key].subjects) + _A_REDACTION_BYTES for key in keys if key in staged}
+    staged, linked_by = slice_.catalog.staged, primary.state.position
+    sizes = {
+        key: len(slice_.catalog.heads[key].subjects) + len(_linked(primary, tenant, key)) + _A_REDACTION_BYTES
+        for key in keys
+        if key in staged
+    }
     for some in in_parts(sizes, COMMAND_BYTES, sizes.__getitem__):
+        await primary.follower.kept_outside_store(linked_by)
         abandon_unlinked(primary, slice_)
         if items := [staged[key][0][0] for key in some if key in staged]:
             await primary.follower.propose(*_commands(primary, tenant, items))
 
 
+def _linked(primary: Primary, tenant: bytes, key: bytes) -> bytes:
+    """The digests of the record's id and of the subjects that it drops, unless the link has gone."""
+    links = primary.state.links.get(tenant)
+    return links.pending[key].subjects if links and key in links.pending else b""
+
+
 def abandon_unlinked(primary: Primary, slice_: Slice) -> None:
-    links = primary.state.links.get(slice_.tenant)
-    if heads := [slice_.catalog.heads[key] for key in slice_.catalog.staged if not (links and key in links.pending)]:
+    if heads := [
+        slice_.catalog.heads[key] for key in slice_.catalog.staged if not _linked(primary, slice_.tenant, key)
+    ]:
         numbered = enumerate(heads, primary.last_seqno(slice_) + 1)
         primary.put(slice_, [record_stub(replace(head, seqno=seqno), set()) for seqno, head in numbered])
 
@@ -77,7 +90,9 @@ def _commands(primary: Primary, tenant: bytes, items: list[Item]) -> list[c.Comm
         command = by_token.setdefault(by, empty)
         command.digests += digest(tenant, "redaction", redaction_name(body.id, revision))
         command.kinds += _KIND
-        command.new_keys.append(c.NewKey(digest(tenant, "record", body.id), revision, item.head.key, item.head.deleted))
+        record = digest(tenant, "record", body.id)
+        dropped = b"".join(each for each in unpack(_linked(primary, tenant, item.head.key)) if each != record)
+        command.new_keys.append(c.NewKey(record, revision, item.head.key, item.head.deleted, dropped))
     subjects = {item.head.key: item.head.subjects for item in items}
     unlink = c.UnlinkSubjects(tenant, primary.state.position, list(subjects))
     return [*by_token.values(), c.LogSubjects(tenant, subjects), unlink]

@@ -101,6 +101,7 @@ def _over(old: Item, draft: Item, next_version: int, may_have_descendants: bool,
         writes=was.writes,
         retried=abs(was.retried) if is_rewritten else was.retried,
         write_size=was.write_size,
+        redactor=was.redactor,  # so it is staged again if the log loses the redaction
         birth=was.birth,
         deleted_ms=now_ms * draft.head.deleted,
     )
@@ -108,8 +109,6 @@ def _over(old: Item, draft: Item, next_version: int, may_have_descendants: bool,
         detail = replace(detail, unreported=True, retried=old.head.seqno)
     is_same = (chunks, detail.subjects, now.suggest, now.meta) == (before.chunks, was.subjects, was.suggest, was.meta)
     is_same &= (after.revision, draft.head.deleted) == (before.revision, old.head.deleted)
-    if is_same and was.redactor:
-        detail = replace(detail, redactor=was.redactor)
     if is_same and old.head.deleted:
         detail = replace(detail, deleted_ms=was.deleted_ms, stamp=was.stamp)
     version, subjects = old.head.version if is_same else next_version, united(old.head.subjects, draft.head.subjects)
