@@ -22,7 +22,7 @@ out would be less code, but an erasure of the record before any worker came woul
 
 A rebuild keeps `meta`, which may quote the removed text. Comparing it with the old text cannot work, since an earlier edit may have taken that
 text away already. So a redaction drops the `meta` of every artifact that it reaches. The cost is that filters on `meta` miss the artifact until
-it is posted again. `meta` is not reached if its artifact no longer descends from the record, as after a plain deletion and a rebuild.
+it is posted again. At first `meta` was [not reached after a plain deletion and a rebuild](bugs/meta_of_a_former_parent.md).
 
 Snapshots keep `meta` in a row of its own, which goes with any erased source unless the living artifact has the same `meta`. Dropping it always
 would have been simpler, and would have cost every restored summary its `meta` after any erasure.
