@@ -13,6 +13,7 @@ from msgspec import UNSET, Struct, UnsetType
 
 from efface.api.schemas import State
 from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.packed_rows import PackedRows
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import empty_write_ahead_log
 from efface.cluster.control.model import Tenant
@@ -24,6 +25,7 @@ from efface.shard.calls import REMOVED
 DATABASE = "ledger"
 STATES: tuple[State, ...] = ("blocked", "purging", "verifying", "complete")
 COMPLETE = STATES.index("complete")
+PROOFS_A_PACKING = 4  # fewer than a block holds, so that those of an earlier release are caught up with
 
 CASE = "trim(reference, char(9, 10, 13, 32, 160))"  # earlier releases kept the spaces, and their leaves hold them
 ITS_BATCH = "batches ON id = (SELECT max(id) FROM batches WHERE id <= number)"
@@ -106,6 +108,8 @@ class LedgerStore:
             if not db.execute("SELECT 1 FROM pragma_table_info('erasures') WHERE name = ?", (column,)).get:
                 db.execute(f"ALTER TABLE erasures ADD COLUMN {column} INTEGER")
         self.merkle, self.audit = MerkleLog(db), AuditTrail(db)
+        self.proofs = PackedRows(db, "proofs", "shards_and_custodians")
+        self.proofs.create_blocks()
         db.execute("BEGIN")
 
     def last_checkpoint(self) -> tuple[bytes, bytes] | None:
@@ -199,6 +203,8 @@ class LedgerStore:
         self.show(advance(batches, COMPLETE, at_ms))
         self.db.execute("INSERT INTO proofs VALUES (NULL, ?)", (msgspec.msgpack.encode((shards, custodians)),))
         proof, listed = self.db.last_insert_rowid(), custodians_digest(custodians)
+        if proof % PROOFS_A_PACKING == 0:
+            self.proofs.pack_a_block()
         leaves: list[bytes] = []
         counted, placed = [], []
         first_leaf = self.merkle.size

@@ -214,7 +214,7 @@ class StatusQueries:
         )
 
     def _proof(self, row: Row) -> tuple[list[int], list[Custodian]]:
-        return decode_proof(self._db.execute("SELECT shards_and_custodians FROM proofs WHERE id = ?", (row.proof,)).get)
+        return decode_proof(self._ledger.book.proofs.get(row.proof or 0) or b"")
 
     def _outside_stores(self, row: Row) -> list[s.OutsideStore]:
         listed = self._proof(row)[1] if row.proof and self._state.outside.changes else ()

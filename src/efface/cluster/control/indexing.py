@@ -10,6 +10,7 @@ from efface.cluster.control.sieve import Sieve
 
 STEP_DIGESTS = 1024
 PAUSE_S = 0.005
+PACKING_PAUSE_S = 0.1
 QUIET_S, LONGEST_WAIT_S = 5.0, 60.0
 
 
@@ -28,6 +29,10 @@ class Indexing:
             self._first_s = self._last_s = math.inf
             for _ in self._local_log.index_reached():
                 await asyncio.sleep(PAUSE_S)
+
+    async def pack_old_entries(self) -> None:
+        while self._local_log.pack_old_entries():
+            await asyncio.sleep(PACKING_PAUSE_S)
 
     async def grow_sieve(self) -> None:
         """Also its first filling, after a start."""

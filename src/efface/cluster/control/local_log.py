@@ -12,6 +12,7 @@ import numpy as np
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.environment import Environment
+from efface.base.packed_rows import PackedRows
 from efface.cluster.control import commands as c
 from efface.cluster.control import redactions
 from efface.cluster.control.shared import sieve_of
@@ -21,6 +22,7 @@ from efface.cluster.control.store import Tip
 
 DATABASE = "log"
 PAGE_BYTES = 1 << 20
+PAGE_ENTRIES = 1000
 UNINDEXED_ROW_BYTES = 4096
 ROWS_A_SORT = 1024
 INDEXED_A_STEP = 256
@@ -51,10 +53,16 @@ def _rows(subjects: dict[bytes, bytes], position: int) -> list[tuple[bytes, byte
     return [(record, subject, position) for record, packed in subjects.items() for subject in unpack(packed)]
 
 
+def entries_in(db: apsw.Connection) -> PackedRows:
+    return PackedRows(db, "entries", "raw")
+
+
 class LocalLog:
     def __init__(self, db: apsw.Connection, sieve: Sieve = _NO_SIEVE) -> None:
         self._db, self._sieve = db, sieve
         db.execute(_SCHEMA + redactions.SCHEMA)
+        self._entries = entries_in(db)
+        self._entries.create_blocks()
 
     def tip(self) -> Tip:
         last = self._db.execute("SELECT position, raw FROM entries ORDER BY position DESC LIMIT 1").fetchone()
@@ -62,7 +70,7 @@ class LocalLog:
 
     def link(self, position: int) -> bytes:
         """Empty for a position that the archive lacks."""
-        raw = self._db.execute("SELECT raw FROM entries WHERE position = ?", (position,)).get
+        raw = self._entries.get(position)
         return c.link_of(raw) if raw else b""
 
     def append(self, entries: Sequence[tuple[c.Entry, bytes]], *, sync: bool = False) -> None:
@@ -114,16 +122,11 @@ class LocalLog:
 
     def read(self, after: int) -> list[bytes]:
         """About a page of the entries past a position."""
-        page: list[bytes] = []
-        size = 0
-        rows = self._db.execute("SELECT raw FROM entries WHERE position > ? ORDER BY position LIMIT 1000", (after,))
-        for (raw,) in rows:
-            page.append(raw)
-            size += len(raw)
-            if size >= PAGE_BYTES:
-                break
-        rows.close()
-        return page
+        return self._entries.page(after, PAGE_BYTES, PAGE_ENTRIES)
+
+    def pack_old_entries(self) -> bool:
+        """A short step. False once there is nothing left to do."""
+        return self._entries.pack_a_block()
 
     def entries(self, after: int) -> Iterator[c.Entry]:
         while page := self.read(after):
@@ -195,7 +198,7 @@ class Tombstones:
         return sorted({position for (position,) in rows})
 
     def entry(self, position: int) -> c.Entry:
-        return c.decode(self._db.execute("SELECT raw FROM entries WHERE position = ?", (position,)).get)
+        return c.decode(entries_in(self._db).get(position) or b"")
 
     def last_logged(self, records: Sequence[bytes], through: int) -> dict[bytes, int]:
         """For each of the records that has logged subjects, the position at which the last of them was first logged."""

@@ -115,6 +115,7 @@ class Log:
             every(CHECKPOINT_S, self._checkpoint),
             every(1.0, self._indexing.index_reached),
             every(1.0, self._indexing.grow_sieve),
+            every(CHECKPOINT_S, self._indexing.pack_old_entries),
             self.feed.run(),
         )
 

@@ -11,7 +11,7 @@ import apsw
 
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
-from efface.cluster.control.local_log import DATABASE
+from efface.cluster.control.local_log import DATABASE, entries_in
 from efface.cluster.control.ring import Ring
 from efface.cluster.control.shared import ring_of
 
@@ -28,7 +28,7 @@ class Marks:
     """Of the entries that this node's archive holds."""
 
     def __init__(self, db: apsw.Connection, ring: Ring = _NO_RING) -> None:
-        self._db, self._ring = db, ring
+        self._entries, self._ring = entries_in(db), ring
         self.at = lru_cache(16)(self._at)
 
     @classmethod
@@ -36,8 +36,7 @@ class Marks:
         return cls(env.open_database(DATABASE), ring_of(env))
 
     def _at(self, position: int) -> int:
-        query = "SELECT substr(raw, 1, ?) FROM entries WHERE position = ?"
-        head = self._ring.get(position) or self._db.execute(query, (_HEAD_BYTES, position)).get
+        head = self._ring.get(position) or self._entries.get(position)
         if head is None:  # after a power cut, the ledger's checkpoint may be ahead of the archive
             raise Unavailable("this node lacks part of the log")
         return position << CHECKSUM_BITS | zlib.crc32(head[:_HEAD_BYTES]) >> 32 - CHECKSUM_BITS
