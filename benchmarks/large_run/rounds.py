@@ -9,6 +9,7 @@ import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 
+import click
 import reporting
 import starting
 from jobs import Job
@@ -21,6 +22,8 @@ from efface.bench.workload import Workload, tenant_name
 
 KINDS = "plain", "leave", "slow", "restart", "zone", "rebuild"
 LEAD_S = 4
+OTHER_JOBS = 400  # `efface chaos` keeps about 50 waiting, and leaves about 30 behind in each round
+REPLACE_TRIES = 20
 LINE_EVERY_S = 10
 HEALTHY_WITHIN_S = 60
 SLOW_STOPPED_S, SLOW_RUNNING_S = 0.2, 0.05
@@ -79,7 +82,7 @@ class Round:
         options += [f"--transport={self.transport}", f"--backlog={self.backlog}", f"--output={output}"]
         with machine.client(retry_s=60) as client:
             options += ["--tenant-has-left"] * (client.get_tenant(tenant_name(LEAVING_TENANT)) is None)
-        options += ["--tenant-leaves"] * (self.kind == "leave")
+        options += ["--tenant-leaves"] * (self.kind == "leave") + [f"--other-jobs={OTHER_JOBS}"]
         process = subprocess.Popen(machine.bench(*options), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         if process.stdout.readline() == "ready\n":
             job.post("ready", str(time.time()).encode())
@@ -135,7 +138,10 @@ class Round:
         left = [member for rank, member in enumerate(machine.node.founders) if rank not in plan.last_zone]
         layout.set_urls(machine.cluster, [member.url(tls) for member in left])
         lost = f"n{plan.last_zone[machine.rank] + 1}"
-        job.call([*EFFACE, "cluster", "replace", str(machine.cluster), lost, plan.spares[machine.rank], "--yes"])
+        command = [*EFFACE, "cluster", "replace", str(machine.cluster), lost, plan.spares[machine.rank], "--yes"]
+        # It fails while the cluster is still finding out what it has lost, and is safe to repeat.
+        if all(job.outlast(subprocess.Popen(command)) for _ in range(REPLACE_TRIES)):
+            raise click.ClickException(f"{lost} could not be replaced; see {job.log}")
         layout.set_urls(machine.cluster, [machine.node.me.url(tls)])
         starting.start_node(machine, until_ready=False)
         print(f"started in place of {lost}")

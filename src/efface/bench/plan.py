@@ -49,6 +49,7 @@ class Plan:
     sick: str = ""  # What ails the first node while the erasures arrive (chaos/sicknesses.py).
     least_busy: bool = False  # A search goes to the node with the fewest unanswered, and not to each in turn.
     tenant_has_left: bool = False  # In an earlier round.
+    other_jobs: int = 0  # So many may still wait when the run ends, since they can be those of another load.
     snapshot: bool = True  # The load stage ends with one.
     progress: Path | None = None  # Where the loaders note how far they are, so that they can go on from there.
 

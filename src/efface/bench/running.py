@@ -167,7 +167,7 @@ async def _follow(plan: Plan, clock: Clock, signalled: asyncio.Event) -> Marks:
             if complete >= plan.erasures + plan.tenant_leaves:
                 certified = await read_at(next_second())
     rebuilt = certified or await read_at(next_second())
-    while meters.total(rebuilt.nodes, meters.JOBS_WAITING) and goes_on():
+    while meters.total(rebuilt.nodes, meters.JOBS_WAITING) > plan.other_jobs and goes_on():
         rebuilt = await read_at(max(rebuilt.at_s + 1, next_second()))
     marks = Marks(idle, writes, searches, calm, burst, await window, certified, rebuilt)
     await sleep_until(marks.last.at_s + OVERRUN_S)

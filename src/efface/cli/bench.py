@@ -85,6 +85,12 @@ _time = click.FloatRange(0, 1e10)
 @click.option("--tenant-has-left", is_flag=True, help="An earlier round had --tenant-leaves.")
 @click.option("--trickle", type=click.FloatRange(0.01, 600), metavar="SECONDS", help="Erase one person so often.")
 @click.option("--backlog", type=click.IntRange(0, 10**9), default=0, help="Records that wait for their vectors.")
+@click.option(
+    "--other-jobs",
+    type=click.IntRange(0),
+    default=0,
+    help="Beside another load, whose jobs never end: take the rebuilds to be over once only so many jobs wait.",
+)
 @click.option("--nodes", type=click.IntRange(1, 99), default=3, help="Of the cluster that the benchmark starts.")
 @click.option("--shards", type=_count, help="Of the cluster that the benchmark starts.")
 @click.option("--workers", type=_count, help="Short for --set workers=N.")
@@ -218,6 +224,7 @@ def _plan(given: dict[str, Any]) -> Plan:
         part=int(part),
         parts=int(parts),
         backlog=given["backlog"],
+        other_jobs=given["other_jobs"],
         least_busy=given["least_busy"],
         tenant_has_left=given["tenant_has_left"],
         snapshot=not given["no_snapshot"],
