@@ -115,6 +115,9 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Spreading a tenant: small frozen ranges](spreading.md)
 - [One full-size shard](big-shard.md)
 - [Running on separate machines](scale.md)
+- [Cells, and creating many tenants](cells.md)
+- [Preparing the run of 2 billion chunks](large-run.md)
+- [What a lone erasure leaves on a node](packed-rows.md)
 
 ## Clients and files
 

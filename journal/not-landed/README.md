@@ -5,7 +5,6 @@ the product. Fixes that were taken from it have their own entries in [the journa
 
 - [The baseline](baseline.md)
 - [Bugs found by testing](bugs.md)
-- [Cells](cells.md)
 - [Checking from outside](chaos.md)
 - [The Python client](client.md)
 - [Silent machines](failover.md)

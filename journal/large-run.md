@@ -1,0 +1,69 @@
+# Preparing the run of 2 billion chunks
+
+**The run has not been made, and no rehearsed round has been valid yet.** [docs/large-run.md](../docs/large-run.md) describes the script.
+All figures are single runs on AMD EPYC virtual machines. Those with 133 million chunks are from a quiet one with 32 cores.
+
+## One server's share
+
+One node with 8 shards, 133 million chunks in 3,333 tenants, one summary a record, and `index_memory_mb=1`. A server has 34 GB of
+memory and about 24 GB of free disk.
+
+| | 16 dimensions, no index frames | 8 dimensions, text only in a record's first chunk, frames |
+| --- | --- | --- |
+| Memory; disk, GB | 17.0; 18.1 | 16.4; 21.9, with some summaries yet to be built |
+| Bytes a chunk: memory; disk | 128; 136 | 123; 164 |
+| The same as forecast after two minutes, GB | 18.5; 18.0 | 17.1; 22.3 |
+| Chunks loaded a CPU-second, before summaries | 18,300 | 16,800 |
+| Summaries | 231 s, 1,900 CPU-seconds | Not seen to end |
+| From a kill to ready, s | **386, 463, and over 480** | **49**, on 8 cores, with the files in the page cache |
+
+We had assumed that a start used index frames, but they began at 64 dimensions. With them, 16 dimensions take 203 bytes of disk a chunk,
+which does not fit. Frames for every record with a short text broke four tests, since a small slice then opens a second segment. So only
+slices of 200 items or more get them.
+
+Narrower is not always cheaper. Near ties make a search read more rows from disk:
+
+| One slice; dimensions | 4 | 6 | 8 | 16 |
+| --- | --- | --- | --- | --- |
+| Scan of 16 million chunks, µs | 1,264 | 72 | 56 | 231 |
+| Rows read from disk at 12 million | | 159 | 50 | 44 |
+
+## What the benchmark needed
+
+- **No tables of records.** Owners and summaries come from a Feistel permutation. Choosing 48,000 victims among 2 billion chunks takes
+  9.5 s and 715 MB. An affine map would be simpler, but its regular gaps would flatter any encoding of lineage.
+- **One part judges each tenant's recall,** with fewer samples of the largest. The exact scan covers about 275 million chunks, at 0.5 µs each.
+- **The nightly job makes the summaries of spread tenants.** Posted ones lie on the first shard, and on 8 shards they added 130 bytes of
+  memory and 25 µs for each chunk. So 200 million chunks would not have fitted.
+- **`--least-busy`.** Taking replicas in turn gives a slow node as many searches as there are connections to it. It is off by default,
+  since with three nodes it would hide one node's stalls. Its gain was not measured.
+- **`--other-jobs`.** A round waited for an empty job queue, which beside `efface chaos` never comes. It would have cost 15 minutes a
+  round. `last_rebuild_s` can now be early, and so can the end of the time that is judged; the audit still demands each sampled summary.
+
+## 15 nodes as processes
+
+120 shards, 50,000 tenants and 4 million chunks on 20 cores, with the data in memory. The load was valid. Under 1,500 searches a second,
+8,000 erasures, the largest tenant's leaving and `efface chaos`, all but 379 erasures were certified after 123 s. That round gave no verdict,
+because of the wait for jobs. **The nodes used 16 cores before the burst began,** which we suspect of chaos's load and did not take apart. In
+the round `zone`, `efface cluster replace` failed just after the loss, and the script now repeats it. Two members of etcd stopped with a fatal
+error and were started again; the cause was not seen.
+
+Six nodes on two crowded cores came through a lost zone and a rebuild, far over the limits on latency. Two sampled writes were not found in
+time, which is unexplained. `efface chaos` reported a late write. The history suggests a false alarm: a try that timed out had landed, and its
+repeat was told that version. The check does not allow for that, and is unchanged.
+
+## Known before the run
+
+**A spare must have room for a whole shard,** although it takes only new writes at first. The servers' disks will be 90% full, so a node that
+is away leaves its shards with no third disk, and their writes wait. The plan restarts and slows a node only after the largest tenant has
+left, and adds the lost zone's replacements at once.
+
+## What only many machines can answer
+
+1. Do searches stay under 50 ms when their 30 to 150 reads meet a page cache of 15 GB, for 10 GB of content among 22 GB of files?
+2. Does the largest tenant's cell, with 1,000 searches of 8 shards a second on each machine, set the highest valid rate?
+3. Is `blocked` under 100 ms with nine voters, tunnels and a bucket? No earlier run with a bucket was.
+4. Does a restart still take under 60 s from a cold disk, and with the comparison with its peers?
+5. Are 15 machines filled with 22 GB each, under load, in time for certificates within 15 minutes?
+6. What does a burst cost when 45 nodes with 16 processes each apply every entry?
+7. How fast do followers load, and how long do 50,000 tenants take when each node has its own cores?
