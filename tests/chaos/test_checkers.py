@@ -647,6 +647,15 @@ def held_try_is_stored_before_the_fresh_try_that_it_would_repeat(story, bad):
 
 
 @breaks("no_late_write_lands")
+def held_try_follows_an_unanswered_one_that_was_as_late(story, bad):
+    story.write(R1, ADA, 2, {"status": "stored", "version": 2})
+    story.write(R1, ADA, 4, {"status": "stored", "version": 3})
+    unanswered = story.write(R1, ADA, 3, {}, seen="after2" if bad else "after4")
+    unanswered.status, unanswered.reply = 0, b""
+    story.write(R1, ADA, 3, {"status": "stored", "version": 4}, seen="after2")
+
+
+@breaks("no_late_write_lands")
 def restored_version_is_lower_than_a_lost_one(story, bad):
     story.write(R1, ADA, 2, {"status": "stored", "version": 2}, seen="after1")
     if not bad:

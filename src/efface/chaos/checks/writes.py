@@ -46,8 +46,9 @@ def no_late_write_lands(facts: Facts) -> Iterator[str]:
             word = text.partition(" ")[0]
             # A write's result is about that very try, while a read may show any that had been sent.
             suspects = [w for w in tries[word] if w.call is call or (not call.sent and w.call.start < call.end)]
-            # A repeat changes nothing, and is told the version that another try has made.
-            suspects += [w for w in tries[word] if w.version == version and w.call.start < call.end]
+            # A repeat changes nothing, and is told the version that another try has made, perhaps with no reply.
+            earlier = (w for w in tries[word] if w.call.start < call.end)
+            suspects += [w for w in earlier if w.version == version or (w.call.status == NO_REPLY and w.seen)]
             fenced = max((_fenced_from(suspect, tokens) for suspect in suspects), default=NEVER)
             for later in (w for w in facts.owed(item, call) if facts.is_lost(w.call) >= facts.is_lost(call)):
                 is_under = later.version is not None and later.version < version and later.word != word
