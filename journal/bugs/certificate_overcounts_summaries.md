@@ -37,6 +37,10 @@ certificate leaves the summary out, since waiting would hold up the purge of eve
 whose last parent had been written again, so `delete_parentless` asks too. A deletion still tells the first shard, for the list of a summary's parents,
 but waits a quarter of a second at most and never fails for it.
 
+**Saying so.** A model tester confirmed that the certificate then counted no rebuilt summary, with no mark, though the summary came back. The replica now
+names such erasures in its `Counted`, and their certificates say `at_least`. Withholding the replica's word that its count is exact would have needed no new
+field, but no later erasure in any tenant of that purge could then have said that it found nothing.
+
 **Test.** `tests/simulation/test_deleted_parents.py`, `test_a_summary_with_no_parent_left_does_not_count_as_rebuilt`, `test_a_summary_that_an_earlier_erasure_has_purged_is_not_counted_again`,
 `test_a_report_does_not_say_that_a_persons_own_summary_drew_on_other_data`
 

@@ -15,7 +15,9 @@ from tests.simulation.test_following import as_parent, deletion, on_last_shard
 async def foretold_counted_and_rebuilt(shop, *artifacts: str) -> tuple[int, int, list[str]]:
     """Erases Ada. The count is that of one replica."""
     total = (await shop.ask("preview", s.Preview([s.Target(subject="ada")]))).total
-    removed = (await shop.certificate(await shop.erase("ada")))["removed"]
+    certificate = await shop.certificate(await shop.erase("ada"))
+    removed = certificate["removed"]
+    assert "at_least" not in certificate
     assert total.artifacts == removed["summaries_removed"] == len(artifacts)
     await shop.serve()
     rebuilt = [name for name in artifacts if await shop.text(name)]
@@ -112,5 +114,9 @@ async def test_a_shard_that_does_not_say_what_is_deleted_fails_a_preview_and_hol
     cut_off(shop, FindUndeleted)
     with pytest.raises(Unavailable):
         await shop.world.ask("preview", shop.tenant, request=s.Preview([s.Target(subject="ada")]))
-    removed = (await shop.certificate(await shop.erase("ada")))["removed"]
-    assert (removed["summaries_removed"], removed["summaries_rebuilt"]) == (1, 0)
+    certificate = await shop.certificate(erasure := await shop.erase("ada"))
+    assert (certificate["removed"]["summaries_removed"], certificate["removed"]["summaries_rebuilt"]) == (1, 0)
+    await shop.serve()
+    assert await shop.text("both") == "kept"
+    assert certificate.get("at_least") and (await shop.ask("get_erasure", id=erasure)).at_least
+    assert (await shop.status_after(60, await shop.erase("nobody"))).found is False

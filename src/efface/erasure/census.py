@@ -58,6 +58,7 @@ class _Count(NamedTuple):
     copies: list[int]  # in the order of REMOVED. Empty for a record that had been purged before it was asked for
     is_shared: bool = False  # a record names another person, or is a stub that no longer says
     queued: tuple[bytes, ...] = ()  # the removed artifacts with a recipe, until those that come back are counted
+    is_low: bool = False  # more artifacts may come back, since a shard with other parents of theirs did not answer
 
 
 class Census:
@@ -87,7 +88,8 @@ class Census:
         if fresh or position != debt.position:  # a purge that fails is tried again every second
             first = min((asked[0].position for asked in debt.asked.values()), default=debt.position + 1)
             exact = max(first - 1, self._witness_after[debt.shard]), debt.position
-            await log_counts(self._store.follower, self._me, debt.shard, fresh, exact, shared, also)
+            low = frozenset(target for target, count in self._counted[debt.shard].items() if count.is_low)
+            await log_counts(self._store.follower, self._me, debt.shard, fresh, exact, shared, also, low)
             self._logged[debt.shard] = debt.position, counts
 
     async def _copies(self, replica: Replica, debt: Debt) -> dict[bytes, list[int]]:
@@ -250,13 +252,21 @@ async def _count_rebuilt(
     async for some in in_steps():
         queued.update(*(count.queued for _, count in some))
     others, known = OtherShards(slice_.context, slice_.tenant), follower.state.tenants[slice_.tenant]
-    returning = await coming_back(
-        slice_, queued, lambda keys: across_moves(follower, known, partial(others.surely_undeleted, keys))
-    )
+    is_sure = True
+
+    async def find_undeleted(keys: list[bytes]) -> list[bytes]:
+        nonlocal is_sure
+        is_sure = False  # it stays so if the records keep moving, which ends the count
+        found = await across_moves(follower, known, partial(others.surely_undeleted, keys))
+        is_sure = others.have_all_answered
+        return found
+
+    returning = await coming_back(slice_, queued, find_undeleted)
     async for some in in_steps():
         for target, count in some:
             count.copies[_REBUILT] = len(returning.intersection(count.queued))
-            counted[target] = count._replace(queued=())
+            is_low = not is_sure and count.copies[_REBUILT] < len(count.queued)
+            counted[target] = count._replace(queued=(), is_low=is_low)
 
 
 def _count(

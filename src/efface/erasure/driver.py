@@ -73,9 +73,14 @@ async def log_counts(
     exact: tuple[int, int] = (0, 0),
     shared: dict[bytes, int] | None = None,
     also: Sequence[c.Command] = (),
+    undercounted: frozenset[bytes] = frozenset(),
 ) -> None:
     """Any number of them. The commands `also` share the last one's entry."""
+
+    def low(part: list[tuple[bytes, list[int]]]) -> tuple[bytes, ...]:
+        return tuple(erasure for erasure, _ in part if erasure in undercounted)
+
     *ahead, last = list(in_parts(counts.items(), COUNTS_BYTES)) or [[]]
     for part in ahead:
-        await follower.propose(c.Counted(custodian, shard, dict(part)))
-    await follower.propose(c.Counted(custodian, shard, dict(last), exact, shared or {}), *also)
+        await follower.propose(c.Counted(custodian, shard, dict(part), undercounted=low(part)))
+    await follower.propose(c.Counted(custodian, shard, dict(last), exact, shared or {}, undercounted=low(last)), *also)

@@ -358,6 +358,11 @@ class Ledger:
             known[holder] = list(map(max, counts, known[holder])) if holder in known else counts
         for tenant, position in command.shared.items():
             self._note_shared(tenant, position)
+        undercounted = set(command.undercounted)
+        for batches in self.tally.open.values() if undercounted else ():
+            for batch in batches:
+                if its := undercounted.intersection(unpack(batch.digests)):
+                    batch.undercounted = tuple(sorted(its.union(batch.undercounted)))
         for batches in self.tally.open.values() if after < through else ():
             for batch in batches:
                 if command.shard in batch.uncounted and after < batch.position <= through:

@@ -66,6 +66,7 @@ class Batch(Struct, array_like=True):
     state: int = 0
     latest_ms: int = 0  # clocks differ, and a later step must not be shown before an earlier one
     uncounted: tuple[int, ...] = ()  # the shards that had records at its entry, and have given no exact count
+    undercounted: tuple[bytes, ...] = ()  # its erasures for which more summaries may be rebuilt than were counted
 
 
 class Proven(Struct):
@@ -210,10 +211,12 @@ class LedgerStore:
         first_leaf = self.merkle.size
         for batch in batches:
             placed.append((proof, first_leaf + len(leaves), batch.id))
+            undercounted = set(batch.undercounted)
             for at, kind in enumerate(batch.kinds):
                 digest = batch.digests[at * DIGEST_BYTES : (at + 1) * DIGEST_BYTES]
                 counts, distinct = removed.pop(digest, []), sum(records.pop(digest, {}).values())
                 at_least = bool(batch.uncounted) or (digest in bystanders and not distinct and not any(counts))
+                at_least |= digest in undercounted
                 bystanders.pop(digest, None)
                 completion = Completion(
                     self.cluster_id, digest, c.TARGET_KINDS[kind], batch.position, batch.blocked_ms, batch.latest_ms,

@@ -194,6 +194,7 @@ class Counted(Base):
     counts: dict[bytes, list[int]]  # by erasure: the shard's distinct records, and then shard.calls.REMOVED
     exact: tuple[int, int] = (0, 0)  # the records are exact for erasures after the first position, through the second
     shared: dict[bytes, int] = {}  # by tenant: the position of the first of them that may have taken another's record
+    undercounted: tuple[bytes, ...] = ()  # the erasures in `counts` for which more summaries may be rebuilt
 
 
 # Shards

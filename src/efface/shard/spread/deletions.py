@@ -41,6 +41,10 @@ class OtherShards:
         self._env, self._state, self._tenant = context.env, context.state, tenant
         self._silent: set[int] = set()
 
+    @property
+    def have_all_answered(self) -> bool:
+        return not self._silent
+
     async def undeleted(self, records: list[bytes]) -> list[bytes]:
         found = await self.surely_undeleted(records)
         if self._silent:
