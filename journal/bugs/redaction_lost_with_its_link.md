@@ -12,3 +12,6 @@
 - **Tests.** `tests/simulation/test_redaction_losses.py`.
 - **Cost.** Each batch of redactions writes to the bundle once more. If the record was updated before the loss, the redaction is logged again with that
   update's revision, and a repeat of the first gets `stale` with no erasure.
+
+In two runs each on crowded cores, the median time of a redaction to `blocked` rose from 48 and 56 ms to 63 and 64.
+Its p99 went from 102 and 110 ms to 153 and 106.
