@@ -50,7 +50,7 @@ error and were started again; the cause was not seen.
 
 Six nodes on two crowded cores came through a lost zone and a rebuild, far over the limits on latency. Two sampled writes were not found in
 time, which is unexplained. `efface chaos` reported a late write. The history suggests a false alarm: a try that timed out had landed, and its
-repeat was told that version. The check does not allow for that, and is unchanged.
+repeat was told that version. The check now allows for that.
 
 ## Known before the run
 
