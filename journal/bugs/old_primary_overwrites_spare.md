@@ -12,7 +12,17 @@ later made the spare hold just what it held itself. The gap had always lasted as
 **Fix.** While a shard has fewer trusted replicas than a write has disks, a replica that starts is compared with the spares too. The primary
 waits for one that is still loading, and takes it on again. One that is down is merged on its return.
 
-**What is left.** The comparison leaves out a spare that had been dropped before the start, and a wanted replica that was still being filled.
-Either may hold writes of earlier terms that were never committed, so it cannot simply be merged in the same way.
+**A second fix.** That comparison left out a spare that had been dropped before the start, and a wanted replica that was still being filled.
+With the copies held back, both lost the write and served the erased record in the simulation, as did 824b847f. The comparison now takes in
+every holder that a write may have waited for since the shard became short of whole replicas. These two kinds may hold writes that were never
+committed, so they pass the same filter as a late merge, which keeps a dead item from replacing one that the shard has served.
 
-**Test.** `tests/simulation/test_spares_and_old_disks.py`
+**What it costs.** All of this applies only to a start while the shard is short of whole replicas. With a dropped spare down, the first write
+took 3.6 s of simulated time instead of 1.0 s. With one that loaded for 40 s it took 40.1 s instead of 0.5 s. And a write that failed on a
+former primary now takes effect if that node is being filled at the start, as a call that got 503 may.
+
+**What is left.** If the third disk is down too, so that each disk of the write is old or away, the shard answers without the write until
+that disk returns. It is then merged. By reading, a wanted replica is still left out if it joined with no spare and was dropped again,
+since the log may not list its set of writers apart from the first.
+
+**Tests.** `tests/simulation/test_spares_and_old_disks.py`, `tests/simulation/test_unfilled_holders.py`

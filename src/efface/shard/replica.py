@@ -58,8 +58,10 @@ class Replica:
         self.unread: list[Slice] = []  # loaded from index frames, so that their content has yet to be checked
         self.copied: dict[Slice, None] = {}  # the same of those that got parcels, once it is trusted
         self.has_loaded = False  # once, whatever came of it
-        self._spares = _spares_counted_on(self.shard, self.state.min_disks)  # as of its start
-        self.uncompared = without(self.shard.trusted + self._spares, self.env.node)  # they may know its disk to be old
+        self._unfilled = self._unfilled_counted_on()  # as of its start
+        spares = set(self.shard.writers).difference(self.shard.wanted)
+        self.stale_peers = set(self._unfilled) - spares  # they may also hold writes that were never committed
+        self.uncompared = without(self.shard.trusted + self._unfilled, self.env.node)  # they may show its disk is old
         self.unregained: dict[Slice, int] = {}  # those that may lack subjects logged before a position (regaining.py)
         self._compared = 0
         self._is_caught_up = True  # false once it has loaded items, since files do not say which were committed
@@ -129,6 +131,12 @@ class Replica:
             self.unregained |= dict.fromkeys(doubted, trusted_at)
             self.publish()
 
+    def _unfilled_counted_on(self) -> tuple[str, ...]:
+        """The holders, present members or not, that writes have waited for while too few replicas were whole."""
+        shard, write_sets = self.shard, self.state.losses.write_sets.get(self.number, [])
+        written = set(shard.writers).union(*write_sets[1:]).difference(shard.in_sync)
+        return tuple(filter(written.__contains__, shard.holders)) if len(shard.trusted) < self.state.min_disks else ()
+
     def note_compared(self) -> None:
         self.uncompared = ()
         self.publish()
@@ -138,10 +146,10 @@ class Replica:
         self.publish()
 
     def note_merged(self, node: str) -> None:
-        """As many disks as a write has are enough, since one of them is current. A spare has only some writes."""
+        """As many disks as a write has are enough, since one of them is current. An unfilled one is not counted."""
         if node in self.uncompared:
             self.uncompared = without(self.uncompared, node)
-            self._compared += node not in self._spares
+            self._compared += node not in self._unfilled
             if not self.uncompared or self._compared + 1 >= self.state.min_disks:
                 self.note_compared()
 
@@ -447,12 +455,6 @@ class Replica:
     async def fetch(self, call: calls.Fetch) -> list[Item]:
         await self.follow(call)
         return self.peer_view(call.tenant).export(call.keys)[0]
-
-
-def _spares_counted_on(shard: Shard, min_disks: int) -> tuple[str, ...]:
-    """The unfilled spares without which the latest writes would be on too few disks."""
-    spares = (node for node in shard.writers if node not in (*shard.in_sync, *shard.wanted))
-    return tuple(spares) if len(shard.trusted) < min_disks else ()
 
 
 def _steps_of(change: calls.Change) -> Iterable[slice]:

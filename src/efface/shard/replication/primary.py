@@ -253,7 +253,7 @@ class Primary:
             while link.node not in self.replica.uncompared and not self.replica.is_compared:
                 await self._progress.wait(1.0)
             for artifacts in False, True:  # an artifact is judged by its sources
-                await insist(partial(link.merge, partial(self._adopt_late, artifacts)))
+                await insist(partial(link.merge, partial(self._adopt_late, link.node, artifacts)))
         if link.merged:
             self.replica.note_merged(link.node)
         while not self.replica.is_compared:  # or an old copy might overwrite the member
@@ -290,9 +290,10 @@ class Primary:
         nodes = self.replica.shard.unmerged
         return [node for node in nodes if node in self.replica.shard.holders and self.state.usable(node)]
 
-    def _adopt_late(self, artifacts: bool, tenant: bytes, items: list[Item]) -> None:
+    def _adopt_late(self, node: str, artifacts: bool, tenant: bytes, items: list[Item]) -> None:
         items = late_merge.fitting(slice_ := self.slice(tenant), items, artifacts)
-        self._adopt(tenant, late_merge.harmless(slice_, items) if self.replica.is_compared else items)
+        may_be_stale = self.replica.is_compared or node in self.replica.stale_peers
+        self._adopt(tenant, late_merge.harmless(slice_, items) if may_be_stale else items)
 
     async def _report_merged(self) -> None:
         reconciled = [node for node, (link, _) in self._links.items() if link.reconciled] + [

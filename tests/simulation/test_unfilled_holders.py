@@ -1,0 +1,65 @@
+"""A dropped spare, or a wanted replica that is being filled, may be the only disk that still has a write."""
+
+import asyncio
+
+import pytest
+
+from efface.api import schemas as s
+from efface.base.tasks import attempt
+from tests.set_up import need
+from tests.simulation.engine_faults import put_back, shards_of
+from tests.simulation.plain import record
+from tests.simulation.scenarios import NEVER_S, delay, is_a
+from tests.simulation.scripted import reach, simulated
+
+
+def hold_copies(shop, *but):
+    delay(shop.clients, NEVER_S, lambda _, to, call: is_a(call, "Buckets") and to.node not in but)
+
+
+@pytest.mark.parametrize("backup", ["old too", "emptied", "down"])
+@pytest.mark.parametrize("third", ["dropped spare", "wanted replica"])
+@simulated(nodes=7)
+async def test_an_old_primary_is_compared_with_the_third_disk_of_its_last_writes(shop, third, backup):
+    await shop.store(record("early", "word"), record("ticket", "word"))
+    first, second, away = (shop.world.machines[name] for name in shop.shards[0].in_sync)
+    hold_copies(shop, first.name, second.name)
+    away.kill(power=True)
+    await reach("a spare", lambda: shop.shards[0].joining and len(shop.shards[0].trusted) == 2)
+    spare = shop.world.machines[shop.shards[0].joining[0]]
+
+    async def drop_the_spare():
+        spare.kill(power=True)
+        await reach("the spare to be dropped", lambda: spare.name not in shop.shards[0].members, 0.01)
+
+    if third == "wanted replica":
+        await shop.store(record("missed", "other"))
+        away.start()
+        await reach("the replica's return", lambda: away.name in shop.shards[0].joining)
+        await drop_the_spare()
+    copies = [shards_of(machine, manifests=True) for machine in (first, second)]
+    await shop.store(record("late", "word"), s.Record("ticket", ["ada"], [s.Chunk("word")]))
+    await shop.erase("ada")
+    need(len(shop.shards[0].trusted) == 2 and len(shop.shards[0].joining) == 1, "the third disk to be unfilled")
+    if third == "dropped spare":
+        await drop_the_spare()
+    for machine in first, second:
+        machine.kill(power=True)
+    shop.world.wires.taps.clear()
+    put_back(first, copies[0])
+    for machine in spare, first:
+        machine.start()
+    if backup != "down":
+        put_back(second, copies[1] if backup == "old too" else {})
+        second.start()
+    answers = set()
+    for _ in range(200):
+        found = await attempt(shop.through(first.name).once("search", s.Search(text="word")))
+        if found and not found.partial:
+            answers.add(tuple(sorted(hit.record for hit in found.hits)))
+        await asyncio.sleep(0.1)
+    for machine in second, away:
+        machine.start()
+    await shop.settle()
+    assert await shop.found("word") == ["early", "late"]
+    assert answers == {("early", "late")}
