@@ -21,7 +21,7 @@ T = TypeVar("T")
 
 COUNT_S = 2.0
 CONDENSE_BUDGET_S = 3.0
-_CONDENSE_CURSOR = re.compile("[0-9]{1,4}")  # how many shards are done
+_CONDENSE_CURSOR = re.compile("([0-9]{1,4})-([0-9]{1,19})")  # shards done in this pass; `flipped_at` when it began
 _LIST_CURSOR = re.compile("[0-9a-f]{64}")
 
 
@@ -68,22 +68,30 @@ class Backlog(Front):
         return s.Queued(sum(await self._ask_shards(request.tenant, calls.RetryJobs, keys, request_id(request))))
 
     async def condense(self, tenant: str, request: s.Condense) -> s.Condensed:
-        """All shards work side by side, and each counts what is queued there. The cursor skips those that are done."""
+        """All shards work side by side, and each counts what is queued there. The cursor skips those that are done.
+
+        A range may move from a shard that is not done to one that is, so a pass that has met a move is repeated.
+        """
         key, name = self.tenant_key(tenant), request_id(request)
-        if not _CONDENSE_CURSOR.fullmatch(cursor := request.cursor or "0"):
+        if not (cursor := _CONDENSE_CURSOR.fullmatch(request.cursor or "0-0")):
             raise bad_cursor()
         if (known := self.living(key)) is None:
             return s.Condensed(0, None)
-        left, ends_s, is_whole = list(known.shards[int(cursor) :]), now_s() + CONDENSE_BUDGET_S, True
+        flipped_at = int(cursor[2]) if request.cursor else known.flipped_at
+        left, ends_s = list(known.shards[int(cursor[1]) :] or known.shards), now_s() + CONDENSE_BUDGET_S
+        is_whole = True
         while left and not (request.paged and now_s() > ends_s):
             asking = (ask_primary(self.follower, shard, calls.Condense, key, name, CONDENSE_BUDGET_S) for shard in left)
-            are_done = await attempt_all_for_client(asking)
-            is_whole &= None not in are_done
-            left = [shard for shard, is_done in zip(left, are_done, strict=True) if is_done is False]
+            replies = await attempt_all_for_client(asking)
+            is_whole &= None not in replies
+            left = [shard for shard, reply in zip(left, replies, strict=True) if reply and not reply[0]]
+            await self.follower.reach(max((reply[1] for reply in replies if reply), default=0))
+            if is_whole and not left and known.flipped_at > flipped_at:
+                left, flipped_at = list(known.shards), known.flipped_at
         if not is_whole:
             raise Unavailable("not all of the tenant's records are condensed yet; ask again to go on")
         queued = sum(await self._ask_shards(tenant, calls.CountQueued, name))
-        return s.Condensed(queued, str(known.shards.index(left[0])) if left else None)
+        return s.Condensed(queued, f"{known.shards.index(left[0])}-{flipped_at}" if left else None)
 
     def _shards_of(self, tenant: str | None) -> tuple[bytes, tuple[int, ...]]:
         if tenant is None:

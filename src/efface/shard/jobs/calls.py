@@ -71,8 +71,8 @@ class FindSummarised(ToPrimary[list[bytes]]):
     records: list[bytes]
 
 
-class Condense(ToPrimary[bool]):
-    """The reply says whether this shard is done."""
+class Condense(ToPrimary[tuple[bool, int]]):
+    """The reply says whether this shard is done, and gives the tenant's `flipped_at` as the shard then knows it."""
 
     request: str
     budget_s: float

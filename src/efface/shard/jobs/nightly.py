@@ -38,9 +38,10 @@ DAY_MS = 86_400_000
 CHECK_S = 5.0
 
 
-async def condense_now(primary: Primary, call: Condense) -> bool:
+async def condense_now(primary: Primary, call: Condense) -> tuple[bool, int]:
     await refresh.report(primary, call.tenant, call.request)
-    return await condense(primary, call.tenant, call.request, call.budget_s)
+    is_done = await condense(primary, call.tenant, call.request, call.budget_s)
+    return is_done, primary.state.tenants[call.tenant].flipped_at
 
 
 async def count_queued(primary: Primary, call: CountQueued) -> int:
