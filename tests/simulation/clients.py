@@ -340,8 +340,8 @@ class Clients:
             return f"{kept[0]} is in a snapshot"
         sound = [machine for name, machine in self.world.machines.items() if name not in excused]
         for machine in sound:
-            node = state.nodes.get(machine.name)
-            if (found := inspection.remains(machine, erased)) and not (node and node.revoked_at):
+            node, keyless = state.nodes.get(machine.name), inspection.revoked_folders(self.world, machine.name)
+            if (found := inspection.remains(machine, erased, keyless)) and not (node and node.revoked_at):
                 return found
         return None
 

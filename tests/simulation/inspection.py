@@ -51,17 +51,38 @@ def check_durable(world: World, tenant: str, record: str, version: int, disks: i
         raise Violation(f"durability: version {version} of {record} is acknowledged, and synced only on {holding}")
 
 
-def remains(machine: Machine, words: Iterable[str]) -> str | None:
-    """Says where one of the words is, in the open or inside the encryption."""
+def remains(machine: Machine, words: Iterable[str], keyless: tuple[str, ...] = ()) -> str | None:
+    """Says where one of the words is: in the open, or inside the encryption of a folder that is not `keyless`."""
     views = machine.disk, machine.disk.synced()
     files = b"\0".join({view.read_file(path) for view in views for path in view.paths()}).replace(bytes(32), b"\0")
     in_memory, in_the_open = set(arena_words(machine)), set(words_in(files))
+    if keyless:
+        opened = {view.read_file(path) for view in views for path in view.paths() if not path.startswith(keyless)}
+        files = b"\0".join(opened).replace(bytes(32), b"\0")
     for word in words:
         if word in in_the_open or any(sealed in files for sealed in machine.sealed.get(word.encode(), ())):
             return f"{word} is on the disk of {machine.name}"
         if word in in_memory:
             return f"{word} is in the arena of {machine.name}"
     return None
+
+
+def revoked_folders(world: World, name: str) -> tuple[str, ...]:
+    """Of a node that stays a member: the replicas whose keys the shares on all disks together can no longer give."""
+    state, disks = world.etcd.state, [machine.disk for machine in world.machines.values()]
+    if not (node := state.nodes.get(name)) or not node.kept:
+        return ()
+
+    def can_open(secret: str, shard: int) -> bool:
+        of_others = {f"{secret}/{other}" for other in range(len(state.shards)) if other != shard}
+        return any(key in world.machines[name].keys for key in keys_from(disks, secret, of_others))
+
+    return tuple(
+        f"{replica_keys.FOLDER}/{incarnation}/{shard}/"
+        for incarnation in range(1, node.incarnation)
+        for shard in range(len(state.shards))
+        if node.kept.get(shard) != incarnation and not can_open(f"node/{name}/{incarnation}", shard)
+    )
 
 
 def arena_words(machine: Machine) -> Iterator[str]:
