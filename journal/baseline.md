@@ -231,3 +231,13 @@ c570753 and 1f8561f ran alternately on an idle machine of 32 cores, under the la
 The median rose by 1.20 times over plain HTTP, and by 1.44 with the stream. Most of the gain is the burst's. It was paid for in latency, by longer
 beats and by entries that are further apart. A streamed search took 60 µs in a small cluster at 4,000 a second, and takes nearly twice that here.
 That difference has not been traced, nor has the cause of the stream's failed searches.
+
+## Beside Qdrant at full size
+
+At ead3147, three runs gave 3,976 to 4,483 searches a CPU-second over HTTP and 4,462 to 5,063 on the stream. At 1f8561f, on another machine,
+they had given 3,819 to 4,255 and 4,152 to 4,743. The two versions were not run alternately, so the difference proves no gain.
+
+**We had aimed at the wrong mark.** We took Qdrant's rate to be about 5,100, which is that of its plain setting. With quantisation it made
+6,558 to 6,832 in the same runs. Twice that leaves 75 µs for each search, writes and the burst included, and a streamed search alone takes 94 or more.
+
+The one run that was not valid also waited longest for the host's CPUs: 62 s, against 2 to 11. We have not shown that to be the cause.
