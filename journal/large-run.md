@@ -52,6 +52,14 @@ Six nodes on two crowded cores came through a lost zone and a rebuild, far over 
 time, which is unexplained. `efface chaos` reported a late write. The history suggests a false alarm: a try that timed out had landed, and its
 repeat was told that version. The check now allows for that.
 
+Later, with all 32 cores idle and no `efface chaos`, the same 15 nodes made the 50,000 tenants in 15 s. Two rounds then ran, once each, at
+1,500 searches a second, and both were valid. The nodes still used 12 cores over the first, so chaos does not explain their cost.
+
+| Round | Searches a CPU-second | Worst p99, ms | `blocked` p99, ms | Last certificate, s |
+| --- | --- | --- | --- | --- |
+| `leave` | 126 | 21 | 94 | 74 |
+| `slow` | 122 | 42 | 95 | 102 |
+
 ## Known before the run
 
 **A spare must have room for a whole shard,** although it takes only new writes at first. The servers' disks will be 90% full, so a node that
