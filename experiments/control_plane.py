@@ -96,7 +96,7 @@ async def measure(nodes: int, shards: int) -> dict[str, float]:
         await watcher._count()
     for beat in beats:
         watcher._heard(beat)
-    found["heartbeats a second, at each control node"] = nodes / health.BEAT_S / health.slowdown(state)
+    found["heartbeats a second, at each control node"] = nodes / health.HEARTBEAT_S / health.slowdown(state)
     answering_ms = cost_ms(lambda: [msgspec.msgpack.encode(watcher._heard(beat)) for beat in beats])
     found["answer one with a zone lost, us"] = answering_ms * 1000 / len(beats)
     found["load reports a second, at the leader"] = nodes / load.REPORT_S / health.slowdown(state)

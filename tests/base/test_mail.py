@@ -10,7 +10,7 @@ from email.mime.text import MIMEText
 import pytest
 
 from efface.base.items import Body, Chunk, RecordDetail
-from efface.base.mentions import addresses_in, count_marks
+from efface.base.mentions import addresses_in, count_at_signs
 from efface.engine.traces import texts_of
 from efface.importing.tickets import split_text
 
@@ -53,7 +53,7 @@ MAILS = {
 
 def is_found(chunks, meta=b"{}"):
     texts = texts_of(Body("r", "chunk", list(map(Chunk, chunks)), b""), RecordDetail([], [], meta))
-    return any(ADA in addresses_in(text) for text in filter(count_marks, texts))
+    return any(ADA in addresses_in(text) for text in filter(count_at_signs, texts))
 
 
 @pytest.mark.parametrize("kind", MAILS)
@@ -70,7 +70,7 @@ def test_an_address_is_found_in_mail_that_is_imported_quoted_or_in_meta(kind):
     "text", ["Encoding: base64\nA", "=?utf-8?b?A===?=", "Encoding: base64\n" * 9999, "=?a?b?" * 9999], ids=range(4)
 )
 def test_what_only_begins_like_mail_holds_no_address(text):
-    assert not count_marks(text) and not addresses_in(text)
+    assert not count_at_signs(text) and not addresses_in(text)
 
 
 @pytest.mark.parametrize("line", [" encoding:base64\n", "AAAABBBBCCCCD\n", "> ", "=41 ", "=?a?b?AAAA?= x", "A"])

@@ -1,6 +1,6 @@
 import pytest
 
-from efface.base.mentions import addresses_in, count_marks
+from efface.base.mentions import addresses_in, count_at_signs
 
 ADA = "ada@example.com"
 
@@ -52,7 +52,7 @@ ADA = "ada@example.com"
 )
 def test_an_address_is_found_in_prose(text: str) -> None:
     assert ADA in addresses_in(text)
-    assert count_marks(text)
+    assert count_at_signs(text)
 
 
 @pytest.mark.parametrize(
@@ -77,7 +77,7 @@ def test_an_address_is_found_in_prose(text: str) -> None:
 )
 def test_an_address_is_found_though_a_format_has_escaped_a_part(text: str) -> None:
     assert "ada_o'hara+x@mail-1.example.com" in addresses_in(f"write to {text} today")
-    assert count_marks(text)
+    assert count_at_signs(text)
 
 
 @pytest.mark.parametrize("text", [r"ren\xc3\xa9e", r"ren\u00e9e", "ren&eacute;e", "ren%C3%A9e", "ren=C3=A9e"])

@@ -21,7 +21,7 @@ ENTRIES = [b"entry %d" % number for number in range(1, 8)]
 
 @pytest.fixture(autouse=True)
 def short_waits(monkeypatch):
-    for name in "BEAT_S", "WATCH_S", "LOOK_LASTS_S":
+    for name in "HEARTBEAT_S", "WATCH_S", "LOOK_LASTS_S":
         monkeypatch.setattr(succession, name, getattr(succession, name) / 40)
 
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from efface.base.items import Item
 from efface.engine.lineage.graph import LineageGraph
 from efface.engine.purge import purge
-from efface.engine.verify import find_leftovers, mark
+from efface.engine.verify import find_leftovers, verify_from
 from efface.snapshots.format.content import to_rebuild
 from tests.engine.rig import Rig, artifact, child, record
 
@@ -53,17 +53,17 @@ async def test_a_child_stays_and_verifies_though_a_damaged_snapshot_has_cost_its
     parent = artifact("parent", 1, recipe="summary")
     rig.slice.admit([record(1, "ada"), to_rebuild(parent.head, parent.body), CHILD])
     assert rig.found() == {"r1", "child"}
-    assert await find_leftovers(mark(rig.slice), b"") == {}
+    assert await find_leftovers(verify_from(rig.slice), b"") == {}
 
 
 @pytest.mark.parametrize("has_notes", [False, True])
 async def test_verification_finds_the_descendants_that_hiding_has_missed(rig, monkeypatch, has_notes):
     rig.slice.admit([record(1, "ada"), PARENT, CHILD, GRANDCHILD])
     if has_notes:
-        assert await find_leftovers(mark(rig.slice), b"") == {}
+        assert await find_leftovers(verify_from(rig.slice), b"") == {}
     monkeypatch.setattr(LineageGraph, "kill", lambda *_: {PARENT.head.key})
     monkeypatch.setattr(LineageGraph, "take_changes", lambda _: ([], [], []))
     rig.erase("ada")
-    before = mark(rig.slice)
+    before = verify_from(rig.slice)
     await purge(rig.slice)
     assert (await find_leftovers(before, b""))["row"] == 2

@@ -12,7 +12,7 @@ from efface.base.items import Item, Kind
 from efface.cluster.control.links import Links
 from efface.engine.catalog import Catalog
 from efface.engine.coverage import covers
-from efface.engine.verify import find_leftovers, mark
+from efface.engine.verify import find_leftovers, verify_from
 from efface.engine.view import View
 from tests.engine.rig import TENANT, Rig, artifact, record
 from tests.storage.samples import digest
@@ -111,12 +111,12 @@ async def test_an_artifact_is_withheld_until_all_its_sources_have_come(rig, orde
 
 async def test_an_artifact_is_taken_for_an_orphan_only_if_its_source_is_still_missing(rig):
     rig.slice.admit([artifact("a", 1)])
-    before = mark(rig.slice)
+    before = verify_from(rig.slice)
     assert await find_leftovers(before, b"") == {"row": 1}
     rig.slice.admit([record(1, "bob")])
     with pytest.raises(Unavailable, match="arrived"):
         await find_leftovers(before, b"")
-    assert await find_leftovers(mark(rig.slice), b"") == {}
+    assert await find_leftovers(verify_from(rig.slice), b"") == {}
 
 
 async def test_what_a_batch_kills_is_hidden_before_any_of_it_is_shown(rig, monkeypatch):

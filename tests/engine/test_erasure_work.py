@@ -9,7 +9,7 @@ from efface.base.items import Item
 from efface.engine.footprint import lineage_bytes
 from efface.engine.purge import _without, purge
 from efface.engine.storage.segment_store import SegmentStore
-from efface.engine.verify import find_leftovers, mark
+from efface.engine.verify import find_leftovers, verify_from
 from tests.engine.rig import Rig, artifact, record
 from tests.storage.samples import digest
 
@@ -32,7 +32,7 @@ async def work_of_erasing(rig: Rig, *people: str) -> Counter[str]:
         for name in "run", "sync", "sync_folder", "read", "write":
             patch.setattr(disk, name, counting(name))
         rig.erase(*people)
-        before = mark(rig.slice)
+        before = verify_from(rig.slice)
         await purge(rig.slice, set(tombstones))
         assert not await find_leftovers(before, b"".join(tombstones))
     return work

@@ -90,7 +90,7 @@ def parsed(rig: Rig) -> int:
 
 
 async def leftovers(rig: Rig, *erased: str) -> dict[str, int]:
-    before = verify.mark(rig.slice)
+    before = verify.verify_from(rig.slice)
     await purge(rig.slice)
     return await verify.find_leftovers(before, b"".join(map(digest, erased)), bytes_per_s=1e12)
 

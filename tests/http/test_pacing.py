@@ -8,35 +8,35 @@ from efface.server.http import batches, exchange
 from efface.server.http.pacing import Pacer
 from tests.http.wire import erasure, search, until
 
-BEAT_S, CROWD, CONNECTIONS = 0.01, 16, 100
+INTERVAL_S, CROWD, CONNECTIONS = 0.01, 16, 100
 
 
-def rests(pacer, beats, at_once, connections=CONNECTIONS):
-    return [pacer.rest_s(BEAT_S * n, at_once, connections) for n in beats]
+def rests(pacer, intervals, at_once, connections=CONNECTIONS):
+    return [pacer.rest_s(INTERVAL_S * n, at_once, connections) for n in intervals]
 
 
 @pytest.mark.parametrize(("connections", "at_once"), [(100, 1), (100, 2), (CROWD, CROWD), (100, 60)])
-def test_a_few_requests_or_clients_that_all_wait_start_no_beat(connections, at_once):
-    assert not any(rests(Pacer(BEAT_S), range(1, 50), at_once, connections))
+def test_a_few_requests_or_clients_that_all_wait_start_no_interval(connections, at_once):
+    assert not any(rests(Pacer(INTERVAL_S), range(1, 50), at_once, connections))
 
 
-def test_a_crowd_keeps_the_beat_going_and_it_stops_after_them():
-    pacer = Pacer(BEAT_S)
-    assert set(rests(pacer, range(50), CROWD)[6:]) == {BEAT_S}
+def test_a_crowd_keeps_the_interval_going_and_it_stops_after_them():
+    pacer = Pacer(INTERVAL_S)
+    assert set(rests(pacer, range(50), CROWD)[6:]) == {INTERVAL_S}
     assert not any(rests(pacer, range(50, 100), 0)[12:])
-    assert set(rests(pacer, range(100, 150), CROWD)[12:]) == {BEAT_S}
+    assert set(rests(pacer, range(100, 150), CROWD)[12:]) == {INTERVAL_S}
 
 
-@pytest.mark.parametrize(("at_once", "connections", "beats"), [(4, 1000, 1), (60, 1000, 2), (60, 182, 1.5)])
-def test_beats_grow_with_the_load_while_the_clients_have_connections_for_that(at_once, connections, beats):
-    last = rests(Pacer(BEAT_S, 2 * BEAT_S), range(1, 50), at_once, connections)[-1]
-    assert last == pytest.approx(beats * BEAT_S, 0.01)
+@pytest.mark.parametrize(("at_once", "connections", "intervals"), [(4, 1000, 1), (60, 1000, 2), (60, 182, 1.5)])
+def test_intervals_grow_with_the_load_while_the_clients_have_connections_for_that(at_once, connections, intervals):
+    last = rests(Pacer(INTERVAL_S, 2 * INTERVAL_S), range(1, 50), at_once, connections)[-1]
+    assert last == pytest.approx(intervals * INTERVAL_S, 0.01)
 
 
-def test_beats_stay_short_for_a_while_after_a_slow_search():
-    pacer = Pacer(BEAT_S, 2 * BEAT_S)
-    beats = [pacer.rest_s(BEAT_S * n, 60, 1000, 0.0) for n in range(1, 120)]
-    assert (set(beats[10:99]), beats[-1]) == ({BEAT_S}, 2 * BEAT_S)
+def test_intervals_stay_short_for_a_while_after_a_slow_search():
+    pacer = Pacer(INTERVAL_S, 2 * INTERVAL_S)
+    intervals = [pacer.rest_s(INTERVAL_S * n, 60, 1000, 0.0) for n in range(1, 120)]
+    assert (set(intervals[10:99]), intervals[-1]) == ({INTERVAL_S}, 2 * INTERVAL_S)
 
 
 @pytest.mark.parametrize(
@@ -52,17 +52,17 @@ async def test_the_pacer_is_told_of_a_slow_search_or_erasure(site, monkeypatch, 
     assert told[0] < 0 < told[-1]
 
 
-@pytest.mark.parametrize("each_s", [BEAT_S / 5, BEAT_S / 20])
+@pytest.mark.parametrize("each_s", [INTERVAL_S / 5, INTERVAL_S / 20])
 @pytest.mark.parametrize("clients", [1, 8])
 def test_quick_clients_among_idle_ones_are_hardly_slowed(clients, each_s):
-    pacer, now_s, requests = Pacer(BEAT_S), 0.0, 0
+    pacer, now_s, requests = Pacer(INTERVAL_S), 0.0, 0
     while now_s < 10:
         now_s += each_s + pacer.rest_s(now_s, clients, CONNECTIONS)
         requests += 1
     assert requests > 0.9 * 10 / each_s
 
 
-async def test_between_beats_no_client_is_heard_and_the_loop_runs_on(site, monkeypatch):
+async def test_between_batches_no_client_is_heard_and_the_loop_runs_on(site, monkeypatch):
     await site.start()
     wire, rests = await site.connect(), [3600.0]
     monkeypatch.setattr(Pacer, "rest_s", lambda *_: rests.pop() if rests else 0.0)
@@ -70,7 +70,7 @@ async def test_between_beats_no_client_is_heard_and_the_loop_runs_on(site, monke
     wire.send(search())
     await asyncio.sleep(0.05)
     assert len(site.service.calls) == 1
-    site.server._clients._beat.cancel()
-    site.server._clients._read()  # the next beat, which is the last
+    site.server._clients._next_batch.cancel()
+    site.server._clients._read()  # the next batch, which is the last
     await until(lambda: len(site.service.calls) == 2)
     assert [(await wire.reply()).status, (await wire.ask(search())).status] == [200, 200]

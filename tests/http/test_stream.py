@@ -177,7 +177,7 @@ async def test_it_is_declined_without_the_upgrade_or_behind_another_request(site
 
 
 @pytest.mark.parametrize(("flags", "counted"), [(0, (10, 4097)), (stream.HURRIED, (0, 1))])
-async def test_each_search_counts_towards_a_beat_unless_it_is_hurried(streamed, monkeypatch, flags, counted):
+async def test_each_search_counts_towards_a_batch_unless_it_is_hurried(streamed, monkeypatch, flags, counted):
     seen = []
     monkeypatch.setattr(Pacer, "rest_s", lambda *given: seen.append(given[2:4]) or 0.0)
     streamed.wire.send(b"".join(stream.search_frame(number, b"t", TEXT, flags=flags) for number in range(10)))

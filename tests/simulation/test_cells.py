@@ -40,4 +40,4 @@ async def test_tenants_that_are_created_together_share_their_messages(clients):
     assert {(tenant.shards, tenant.dim) for tenant in made} == {(1, 4)}
     assert sum(is_a(call, "Propose") for call in calls) <= 20
     assert sum(is_a(call, "AwaitBundle") for call in calls) <= 20
-    assert sum(is_a(call, "Witness") and call.mark > 0 for call in calls) <= 3 * 20
+    assert sum(is_a(call, "Witness") and call.log_id > 0 for call in calls) <= 3 * 20

@@ -23,7 +23,7 @@ class Meter:
     def _count(self, role, call):
         if is_a(call, "Follow") and not call.follower:  # the renewal of a key's lease
             return
-        self.calls[role, "Announce" if is_a(call, "Witness") and call.mark else type(call).__name__] += 1
+        self.calls[role, "Announce" if is_a(call, "Witness") and call.log_id else type(call).__name__] += 1
 
     def entries(self, kind=c.Command):
         entries = map(c.decode, self._world.etcd.entries.raw[self._start :])

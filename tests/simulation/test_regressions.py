@@ -10,7 +10,7 @@ from efface.base.items import Kind
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
 from efface.cluster.control.commands import ArchiveTrouble
-from efface.cluster.control.marks import Marks
+from efface.cluster.control.log_ids import LogIds
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.segment_store import SegmentStore
 from efface.shard.replication import recruiting
@@ -303,7 +303,7 @@ async def test_a_round_that_cannot_read_the_log_holds_up_no_later_one(clients):
     record = await write(clients)
     await asyncio.sleep(1)
     with (
-        patch.object(Marks, "is_ours", side_effect=apsw.IOError),
+        patch.object(LogIds, "is_ours", side_effect=apsw.IOError),
         patch.object(clients.world.loop, "fail"),  # a node only logs what a callback raises
     ):
         assert await attempt(clients.get_record(record, "n1")) is None

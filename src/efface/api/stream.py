@@ -11,7 +11,7 @@ UPGRADE = b"Connection: Upgrade\r\nUpgrade: %b\r\n" % PROTOCOL
 
 SEARCH = struct.Struct("<IHHHH")  # its number and flags, and the sizes of the tenant's name, JSON body and vector
 REPLY = struct.Struct("<IHI")  # the search's number, the HTTP status, and the size of the JSON body
-HURRIED = 1  # a flag: its client waits for each reply before it asks again, so a beat would only slow it
+HURRIED = 1  # a flag: its client waits for each reply before it asks again, so batching would only slow it
 FIELD_BYTES = 0xFFFF
 VECTOR_BYTES = 4 * DIMENSIONS
 STAND_IN = b'"vector":[1]'  # in the body of a search whose vector follows it

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from typing import Literal
 
 DIGEST_BYTES = 16
-MARK_BYTES = 6
+WRITE_DIGEST_BYTES = 6
 PREFIX_BYTES = 8  # that all item keys of one record share. They choose its shard, and are a scan's cursor
 
 Named = Literal["subject", "record", "artifact", "everything", "redaction"]
@@ -25,8 +25,8 @@ class Digests:
         return self._digest(b"%b\0%b%b" % (kind.encode(), tenant, name.encode()))
 
     def of_write(self, sender: str, item: bytes) -> bytes:
-        """A mark that is the same for each try of one write."""
-        return self._digest(b"write\0%b\0%b" % (sender.encode(), item))[:MARK_BYTES]
+        """A digest that is the same for each try of one write."""
+        return self._digest(b"write\0%b\0%b" % (sender.encode(), item))[:WRITE_DIGEST_BYTES]
 
     def _digest(self, message: bytes) -> bytes:
         state = self._keyed.copy()

@@ -54,7 +54,7 @@ class Item(Struct, array_like=True, frozen=True, gc=False):
     body: Body | None
 
 
-# Which clients' writes have changed an item: the shard, seqno and mark of each. shard/writes/fence.py has the rules.
+# Which clients' writes have changed an item: the shard, seqno and digest of each. See shard/writes/fence.py.
 Writes = tuple[tuple[int, int, bytes], ...]
 
 

@@ -15,7 +15,7 @@ from efface.base.text import UNSPACED, legible, parted
 
 _LOCAL_CHARS, _DOMAIN_CHARS = 128, 255
 _MOST_CUTS = 8  # on each side, the nearest to the `@`
-_ENCODED_MARK = re.compile(
+_ENCODED_AT_SIGN = re.compile(
     r"%(?:25){0,2}40|&(?:amp;){0,2}(?:#0{0,5}64(?![0-9]);?|#[xX]0{0,5}40;|commat;)|\\(?:u00|x)40|_x0040_"
 )
 _ESCAPED_LETTER = re.compile(r"\\{1,4}(?:u(?![dD][89a-fA-F])([0-9a-fA-F]{4})|x([2-7][0-9a-fA-F]))|_x(00[2-7][0-9A-F])_")
@@ -41,18 +41,18 @@ _CUT_IN_ID = re.compile(rf"[\W_]|{UNSPACED}(?<!{UNSPACED}.)")
 
 def plain(text: str) -> str:
     """With each `@` that a link or markup has encoded written out."""
-    return _ENCODED_MARK.sub("@", text if text.isascii() else legible(text))
+    return _ENCODED_AT_SIGN.sub("@", text if text.isascii() else legible(text))
 
 
-def count_marks(text: str) -> int:
+def count_at_signs(text: str) -> int:
     """At least as many as there are addresses, and far cheaper to find."""
-    return max(_marks(text), _marks(unquoted_mail(text))) if is_quoted_mail(text) else _marks(text)
+    return max(_at_signs(text), _at_signs(unquoted_mail(text))) if is_quoted_mail(text) else _at_signs(text)
 
 
-def _marks(text: str) -> int:
+def _at_signs(text: str) -> int:
     may_be_encoded = "%" in text or "&" in text or "\\" in text or ("_" in text and "_x0040_" in text)
-    marks = text.count("@") + (len(_ENCODED_MARK.findall(text)) if may_be_encoded else 0)
-    return marks if text.isascii() else marks + text.count("\uff20") + text.count("\ufe6b")
+    at_signs = text.count("@") + (len(_ENCODED_AT_SIGN.findall(text)) if may_be_encoded else 0)
+    return at_signs if text.isascii() else at_signs + text.count("\uff20") + text.count("\ufe6b")
 
 
 def addresses_in(text: str, *, is_id: bool = False) -> set[str]:

@@ -16,9 +16,9 @@ from efface.base.tasks import now_s
 from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, TakenOver
 from efface.bundle.tail import PARTS, Bundle, Tail, new_origin
 
-BEAT_S = 2.0  # a living cluster rewrites the tail this often, and each of its nodes looks at it
+HEARTBEAT_S = 2.0  # a living cluster rewrites the tail this often, and each of its nodes looks at it
 LOOK_LASTS_S = 10.0  # a node serves for this long after it began a look
-WATCH_S = 4 * BEAT_S  # long enough for another node to take over from an appender that has died
+WATCH_S = 4 * HEARTBEAT_S  # long enough for another node to take over from an appender that has died
 POSITION = "bundle-position"  # among the snapshots: how far the bundle had come
 CLAIMS = "claims"  # among the snapshots: the markers of the clusters that restores have replaced
 _MOVES_FOLLOWED = 32
@@ -30,7 +30,7 @@ async def advances(bundle: Bundle) -> bool:
     """Whether a cluster is writing to the bundle. It only reads."""
     first, end_s = await bundle.read(), now_s() + WATCH_S
     while first and now_s() < end_s:
-        await asyncio.sleep(BEAT_S / 8)
+        await asyncio.sleep(HEARTBEAT_S / 8)
         if await bundle.read() != first:
             return True
     return False

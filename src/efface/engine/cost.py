@@ -5,7 +5,7 @@ of Chinese or of `meta` keys hundreds. An estimate, unlike a clock, lets the sim
 from efface.base.escapes import may_have_escapes
 from efface.base.items import Item, Kind
 from efface.base.mail import base64_bodies, is_quoted_mail, says_base64
-from efface.base.mentions import count_marks
+from efface.base.mentions import count_at_signs
 from efface.base.phones import count_numbers
 from efface.engine.storage.index_frames import IndexFrame
 
@@ -23,8 +23,8 @@ def words_us(text: str) -> int:
     splitting = 0 if text.isascii() else len(text.encode()) // _FOREIGN_BYTES_A_US
     if not may_have_escapes(text):
         return splitting
-    marks = sum(map(text.count, "\\&%=[")) + text.count("_x0")
-    return splitting + (splitting or len(text) // _ESCAPED_CHARS_A_US) + marks
+    escapes = sum(map(text.count, "\\&%=[")) + text.count("_x0")
+    return splitting + (splitting or len(text) // _ESCAPED_CHARS_A_US) + escapes
 
 
 def stemming_us(text: str) -> int:
@@ -47,7 +47,7 @@ def parsing_us(item: Item, frame: IndexFrame | None = None) -> int:
     if whole.isascii() and not ("@" in whole or may_have_escapes(whole) or says_base64(whole)):
         return effort
     effort += sum(map(words_us, texts))
-    marks = list(map(count_marks, [*texts, *base64_bodies(texts)]))
-    if len(marks) > len(texts) or any(map(is_quoted_mail, texts)):
+    at_signs = list(map(count_at_signs, [*texts, *base64_bodies(texts)]))
+    if len(at_signs) > len(texts) or any(map(is_quoted_mail, texts)):
         effort += sum(map(len, texts)) // _MAIL_CHARS_A_US
-    return effort + sum([n * (_AN_ADDRESS_US if n <= _FEW_ADDRESSES else _A_LINK_US) for n in marks])
+    return effort + sum([n * (_AN_ADDRESS_US if n <= _FEW_ADDRESSES else _A_LINK_US) for n in at_signs])

@@ -11,7 +11,7 @@ import msgspec
 from efface.base.digests import Digests
 from efface.base.items import Body, Head, Kind, RecordDetail, record_detail
 from efface.base.mail import base64_bodies, says_base64
-from efface.base.mentions import addresses_in, count_marks, readings_of
+from efface.base.mentions import addresses_in, count_at_signs, readings_of
 from efface.base.near import forms_of, is_plain, sought_in_text
 from efface.base.phones import count_numbers, numbers_in
 from efface.base.spellings import lower_case
@@ -62,7 +62,7 @@ def _strings_in(value: object, kinds: type | tuple[type, ...] = (str, int)) -> I
 
 
 def _count(text: str) -> int:
-    return count_marks(text) + _MARKS_A_NUMBER * count_numbers(text)
+    return count_at_signs(text) + _MARKS_A_NUMBER * count_numbers(text)
 
 
 class Traces:
@@ -101,7 +101,7 @@ class Traces:
 
     def _mention_tags(self, texts: list[str], id_: str = "") -> list[bytes]:
         whole, digests = " | ".join([id_, *texts]), dict[str, bytes]()
-        addresses, numbers = count_marks(whole), count_numbers(whole)
+        addresses, numbers = count_at_signs(whole), count_numbers(whole)
         if not (addresses or numbers):
             return []
 
@@ -141,11 +141,11 @@ class Traces:
         found = {each for written in addresses_in(id_, is_id=True) for each in (written, lower_case(written))}
         known = [lower_case(address) for address in found if is_somebodys(self._digest(address))]
         inside = (part for part in found for whole in known if lower_case(part) in whole != lower_case(part))
-        return set(map(self._digest, inside)) if count_marks(id_) == 1 else set()
+        return set(map(self._digest, inside)) if count_at_signs(id_) == 1 else set()
 
     def addresses(self, text: str, *, is_id: bool = False) -> list[bytes]:
         """The digest that each address has as a subject: folded, or as it is written in an `exact` tenant."""
-        found = sorted(addresses_in(text, is_id=is_id)) if count_marks(text) else ()
+        found = sorted(addresses_in(text, is_id=is_id)) if count_at_signs(text) else ()
         return list(
             map(self._digest, dict.fromkeys(each for written in found for each in (written, lower_case(written))))
         )

@@ -22,7 +22,7 @@ Doubtful = Callable[[bytes], list[bytes]]  # picks from concatenated keys
 _DIGESTS_A_STEP = 1024
 
 
-class Mark(NamedTuple):
+class Baseline(NamedTuple):
     """What a slice held before the purge. All of that must be clean, whatever the purge has or has not done."""
 
     slice: Slice
@@ -32,12 +32,12 @@ class Mark(NamedTuple):
     waits_ended: int
 
 
-def mark(slice_: Slice) -> Mark:
-    files, hides = slice_.segment_store.extent(), slice_.index.mark()
-    return Mark(slice_, slice_.context.state.position, files, hides, slice_.catalog.withheld.ended)
+def verify_from(slice_: Slice) -> Baseline:
+    files, hides = slice_.segment_store.extent(), slice_.index.verify_from()
+    return Baseline(slice_, slice_.context.state.position, files, hides, slice_.catalog.withheld.ended)
 
 
-async def find_leftovers(before: Mark, tombstones: bytes, bytes_per_s: float | None = None) -> dict[str, int]:
+async def find_leftovers(before: Baseline, tombstones: bytes, bytes_per_s: float | None = None) -> dict[str, int]:
     """Counts by kind what should not be there, and what is missing. The caller holds the slice's upkeep lock.
 
     With a pace it is the audit: every stored byte is read, and every key and subject is looked up in all tombstones.
@@ -59,10 +59,10 @@ def find_remains(context: EngineContext, shard: int, tenant: bytes | None = None
     return {"row": len(context.env.disk.listdir(folder)), "vector": blocks}
 
 
-async def _scan(before: Mark, tombstones: bytes, bytes_per_s: float | None) -> dict[str, int]:
+async def _scan(before: Baseline, tombstones: bytes, bytes_per_s: float | None) -> dict[str, int]:
     slice_ = before.slice
     context, audit = slice_.context, bytes_per_s is not None
-    # A shred's claim to have come further than the mark only adds to what must be clean.
+    # A shred's claim to have come further than the baseline only adds to what must be clean.
     claimed = slice_.segment_store.shredded
     upto = claimed if claimed and claimed[:2] >= before.files[:2] else before.files
     files = await inspect(
@@ -103,8 +103,8 @@ def _in_steps(parts: list[bytes]) -> list[bytes]:
     return [part[at : at + size] for part in parts for at in range(0, len(part), size)]
 
 
-async def _ever_erased(before: Mark, named: list[bytes]) -> int:
-    """How many of the digests were erased before the mark. It asks the log, not the door."""
+async def _ever_erased(before: Baseline, named: list[bytes]) -> int:
+    """How many of the digests were erased before the baseline. It asks the log, not the door."""
     context, tenant, count = before.slice.context, before.slice.tenant, 0
     if not context.state.tenants[tenant].erased_at:
         return 0
@@ -118,7 +118,7 @@ async def _ever_erased(before: Mark, named: list[bytes]) -> int:
     return count
 
 
-async def _index_orphans(slice_: Slice, doubtful: Doubtful, audit: bool, mark: list[int]) -> int:
+async def _index_orphans(slice_: Slice, doubtful: Doubtful, audit: bool, baseline: list[int]) -> int:
     if slice_.closed:
         return 0
     catalog = slice_.catalog
@@ -129,7 +129,7 @@ async def _index_orphans(slice_: Slice, doubtful: Doubtful, audit: bool, mark: l
         return head is not None and key not in catalog.hidden and (not head.purged or key in catalog.recipes)
 
     found = await slice_.index.inspect(
-        lambda key: catalog.readable(key) is not None, doubtful, audit=audit, mark=mark, has_id=has_id
+        lambda key: catalog.readable(key) is not None, doubtful, audit=audit, baseline=baseline, has_id=has_id
     )
     return len(found.keys) + found.orphans + slice_.context.heap.closed_blocks(slice_.shard, slice_.tenant)
 

@@ -1,4 +1,4 @@
-"""Cursors into the ledger. A row's number means another row in another history, so a cursor also carries a mark of
+"""Cursors into the ledger. A row's number means another row in another history, so a cursor also carries a check of
 the row that it stands on. A restore that keeps that row keeps the cursor, and any other history refuses it.
 """
 
@@ -19,18 +19,18 @@ class Cursors:
         self._name, self._row_at = name, row_at
 
     def after(self, number: int) -> str:
-        return f"{number}-{self._mark(self._row_at(number))}" if number else "0"
+        return f"{number}-{self._cursor_check(self._row_at(number))}" if number else "0"
 
     def number_in(self, cursor: str | None) -> int:
         """0 for the start, which is the same in every history."""
         if not (parts := _CURSOR.fullmatch(cursor or "0")):
             raise bad_cursor()
-        number, mark = int(parts[1]), parts[2]
-        if number and ((row := self._row_at(number)) is None or mark != self._mark(row)):
+        number, check = int(parts[1]), parts[2]
+        if number and ((row := self._row_at(number)) is None or check != self._cursor_check(row)):
             raise foreign_cursor()
         return number
 
-    def _mark(self, row: object) -> str:
+    def _cursor_check(self, row: object) -> str:
         return hashlib.blake2b(msgspec.msgpack.encode((self._name, row)), digest_size=8).hexdigest()
 
 

@@ -10,7 +10,7 @@ from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
 from efface.engine.purge import purge, purge_locked
 from efface.engine.slice import Slice
-from efface.engine.verify import Mark, find_leftovers, find_remains, mark
+from efface.engine.verify import Baseline, find_leftovers, find_remains, verify_from
 from efface.erasure import calls
 from efface.erasure.census import Census
 from efface.erasure.driver import discharge, report
@@ -26,9 +26,9 @@ AUDIT_SLICE_S = 60.0
 SHORT_VERIFICATION_S = 0.5
 
 
-class _Mark(NamedTuple):
+class _Baseline(NamedTuple):
     tenure: Tenure
-    slices: dict[bytes, Mark]
+    slices: dict[bytes, Baseline]
     gone: set[bytes]  # the tenants that had been erased whole
 
 
@@ -84,12 +84,12 @@ class ReplicaCustodian:
             raise Unavailable(f"shard {shard} changed while it was verified")
         return replica
 
-    async def mark(self, debt: Debt) -> _Mark:
+    async def verify_from(self, debt: Debt) -> _Baseline:
         self._replica(debt.shard)  # one that cannot vouch asks nothing of the primary
         await self._preparation.prepare(debt)
         replica, tenants = self._replica(debt.shard), self._state.tenants
-        slices = {tenant: mark(slice_) for tenant in debt.erasures if (slice_ := replica.find(tenant))}
-        return _Mark(replica.tenure, slices, {tenant for tenant in debt.erasures if tenants[tenant].gone})
+        slices = {tenant: verify_from(slice_) for tenant in debt.erasures if (slice_ := replica.find(tenant))}
+        return _Baseline(replica.tenure, slices, {tenant for tenant in debt.erasures if tenants[tenant].gone})
 
     async def purge(self, debt: Debt) -> None:
         replica = self._replica(debt.shard)
@@ -100,18 +100,18 @@ class ReplicaCustodian:
                 await (replica.destroy_departed(tenant) if slice_.closed else purge(slice_, forgotten))
             await replica.context.heap.wipe_closed(debt.shard, tenant)
 
-    async def verify(self, debt: Debt, mark: _Mark) -> Clean | Leftovers:
+    async def verify(self, debt: Debt, baseline: _Baseline) -> Clean | Leftovers:
         telling = asyncio.ensure_future(self._tell_of_long_verification(debt))
         try:
-            return verdict(debt, await self._leftovers(debt, mark))
+            return verdict(debt, await self._leftovers(debt, baseline))
         finally:
             telling.cancel()
 
-    async def _leftovers(self, debt: Debt, mark: _Mark) -> dict[str, int]:
+    async def _leftovers(self, debt: Debt, baseline: _Baseline) -> dict[str, int]:
         """Those of the first slice that has any, which is then repaired."""
         for tenant in debt.erasures:
-            replica, before = self._replica(debt.shard), mark.slices.get(tenant)
-            if tenant in mark.gone:
+            replica, before = self._replica(debt.shard), baseline.slices.get(tenant)
+            if tenant in baseline.gone:
                 found = find_remains(replica.context, debt.shard, tenant)
             elif self._state.tenants[tenant].gone or replica.find(tenant) is not (before and before.slice):
                 raise Unavailable(f"a slice of shard {debt.shard} has come or gone since its purge began")
@@ -121,9 +121,9 @@ class ReplicaCustodian:
             else:
                 found = find_remains(replica.context, debt.shard, tenant)
             if any(found.values()):
-                await self._repair(self._replica(debt.shard, mark.tenure), tenant, found)
+                await self._repair(self._replica(debt.shard, baseline.tenure), tenant, found)
                 return found
-        self._replica(debt.shard, mark.tenure)
+        self._replica(debt.shard, baseline.tenure)
         return {}
 
     async def _repair(self, replica: Replica, tenant: bytes, found: dict[str, int]) -> None:
@@ -151,7 +151,7 @@ class ReplicaCustodian:
         async with slice_.upkeep:
             if slice_.catalog.hidden:  # its erasure's purge comes first
                 return
-            tenure, before = self._replica(replica.number).tenure, mark(slice_)
+            tenure, before = self._replica(replica.number).tenure, verify_from(slice_)
             await purge_locked(slice_)
             pace = max(AUDIT_BYTES_PER_S, slice_.nbytes / AUDIT_SLICE_S)
             found = await find_leftovers(before, b"", pace)
@@ -176,11 +176,11 @@ class FormerReplicaCustodian:
             raise Unavailable(f"this node is a member of shard {debt.shard} again")
         return replica
 
-    async def mark(self, debt: Debt) -> None:
+    async def verify_from(self, debt: Debt) -> None:
         """It needs none: nothing at all may be left."""
 
     async def purge(self, debt: Debt) -> None:
         await self._replica(debt).destroy()
 
-    async def verify(self, debt: Debt, mark: None) -> Clean | Leftovers:
+    async def verify(self, debt: Debt, baseline: None) -> Clean | Leftovers:
         return verdict(debt, find_remains(self._replica(debt).context, debt.shard))

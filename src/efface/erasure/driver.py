@@ -1,4 +1,4 @@
-"""The one way from a debt to a receipt, for every holder of copies: mark, purge, verify, sign.
+"""The one way from a debt to a receipt, for every holder of copies: note a baseline, purge, verify, sign.
 
 `discharge` runs in the process that can reach the copies, and `sign` in the coordinator. Nothing that the purge says or
 does is handed to the verifier, so a purge that skips any step gets no receipt.
@@ -21,28 +21,28 @@ log = logging.getLogger(__name__)
 
 COUNTS_BYTES = 256 << 10  # in one command
 
-Mark = TypeVar("Mark")
+Baseline = TypeVar("Baseline")
 Counts = dict[bytes, list[int]]  # as in `Counted`
 
 
-class Custodian(Protocol[Mark]):
+class Custodian(Protocol[Baseline]):
     """A replica, a former replica, a result cache or the snapshots. A step may raise Unavailable, and is repeated."""
 
-    async def mark(self, debt: Debt) -> Mark:
+    async def verify_from(self, debt: Debt) -> Baseline:
         """The verifier's own note of what is held before the purge, so that later writes are not taken for remains."""
 
     async def purge(self, debt: Debt) -> None:
         """What it logs for the certificate to count proves nothing."""
 
-    async def verify(self, debt: Debt, mark: Mark) -> Clean | Leftovers:
+    async def verify(self, debt: Debt, baseline: Baseline) -> Clean | Leftovers:
         """Looks for all of the debt in what is stored, and ends with `verdict`."""
 
 
-async def discharge(env: Environment, custodian: Custodian[Mark], debt: Debt) -> Clean:
+async def discharge(env: Environment, custodian: Custodian[Baseline], debt: Debt) -> Clean:
     """Raises Unavailable if anything is left."""
-    mark = await custodian.mark(debt)
+    baseline = await custodian.verify_from(debt)
     await custodian.purge(debt)
-    result = await custodian.verify(debt, mark)
+    result = await custodian.verify(debt, baseline)
     if isinstance(result, Leftovers):
         report(env, debt.shard, result)
         raise Unavailable(f"verification of shard {debt.shard} found leftovers: {', '.join(sorted(result.found))}")

@@ -16,7 +16,7 @@ from efface.base.errors import Overloaded
 from efface.base.net.rpc import ANY, Address
 from efface.base.read_index import ReadIndex
 from efface.cluster.control.follower import StateFollower
-from efface.cluster.control.marks import Marks, position_of
+from efface.cluster.control.log_ids import LogIds, position_of
 from efface.cluster.control.model import majority
 from efface.gate.witness import Witness
 
@@ -38,13 +38,13 @@ Callback = Callable[[ReadIndex | None], None]
 
 
 class _Round:
-    __slots__ = ("asked", "callbacks", "control", "head", "marks", "missing", "timer", "unasked")
+    __slots__ = ("asked", "callbacks", "control", "head", "log_ids", "missing", "timer", "unasked")
 
     def __init__(self, callbacks: list[Callback]) -> None:
         self.callbacks = callbacks
         self.control: tuple[str, ...] = ()
         self.head = self.missing = 0
-        self.marks: list[int] = []
+        self.log_ids: list[int] = []
         self.asked: list[str] = []  # and not yet answered
         self.unasked: list[str] = []
         self.timer: asyncio.TimerHandle | None = None
@@ -54,7 +54,7 @@ class Rounds:
     def __init__(self, follower: StateFollower) -> None:
         self._follower, self._env, self._state = follower, follower.env, follower.state
         self._loop = asyncio.get_running_loop()
-        self._marks = Marks.of(self._env)
+        self._log_ids = LogIds.of(self._env)
         self._urgent: list[Callback] = []
         self._waiting: list[Callback] = []
         self._busy = False
@@ -115,7 +115,7 @@ class Rounds:
             self._control, self._peers = control, peers[turn:] + peers[:turn]
         this.missing = majority(len(control))
         if len(self._peers) < len(control) and (own := self._env.board.witnessed()):
-            this.marks, this.missing = [own], this.missing - 1
+            this.log_ids, this.missing = [own], this.missing - 1
         if not this.missing:
             return self._learnt(this)
         if len(self._peers) < this.missing:
@@ -141,16 +141,16 @@ class Rounds:
         self._ask(this, nodes)
 
     def _answered(self, this: _Round, node: str, reply: asyncio.Future[int]) -> None:
-        mark = 0 if reply.cancelled() or reply.exception() else reply.result()
-        if not mark:
+        log_id = 0 if reply.cancelled() or reply.exception() else reply.result()
+        if not log_id:
             self._failed[node] = False
             self._peers.sort(key=self._failed.__contains__)
         elif self._failed:
             self._failed.pop(node, None)
         if this is not self._round or not this.missing:
             return
-        if mark:
-            this.marks.append(mark)
+        if log_id:
+            this.log_ids.append(log_id)
             this.missing -= 1
         else:
             nodes, this.unasked = this.unasked, []
@@ -164,7 +164,7 @@ class Rounds:
     def _learnt(self, this: _Round) -> None:
         if this.timer:
             this.timer.cancel()
-        this.head = position_of(max(this.marks))
+        this.head = position_of(max(this.log_ids))
         self.head = max(self.head, this.head)
         if self._state.position >= this.head:
             self._applied(this)
@@ -185,7 +185,7 @@ class Rounds:
                 replaced = (
                     self._state.bundle.shared and self._env.uptime_s() >= self._env.board.look_ends_s()
                 )  # perhaps
-                fresh = self._follower.booted and not replaced and all(map(self._marks.is_ours, this.marks))
+                fresh = self._follower.booted and not replaced and all(map(self._log_ids.is_ours, this.log_ids))
             finally:  # that reads the disk, and a round that never ended would hold up every later one
                 self._end(this, fresh)
         else:  # later announcements may have gone to the new control nodes alone

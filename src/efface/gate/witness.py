@@ -1,4 +1,4 @@
-"""Witnesses remember the highest position announced to them, as a mark (cluster/control/marks.py).
+"""Witnesses remember the highest position announced to them, as a log id (cluster/control/log_ids.py).
 
 An erasure is reported only after `announce`, and a read starts with a round (rounds.py). Both reach a majority of the
 control nodes, so the round meets a witness that has heard of the erasure. No clock or leader takes part.
@@ -10,7 +10,7 @@ from functools import partial
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import ANY, Address, Call
-from efface.cluster.control.marks import Marks
+from efface.cluster.control.log_ids import LogIds
 from efface.cluster.control.model import majority
 from efface.cluster.control.state import ClusterState
 
@@ -18,9 +18,9 @@ ANNOUNCE_S = 1.0
 
 
 class Witness(Call[int]):
-    """Announces a mark, and asks for the highest one. The reply is 0 from a witness that may have forgotten."""
+    """Announces a log id, and asks for the highest one. The reply is 0 from a witness that may have forgotten."""
 
-    mark: int
+    log_id: int
 
 
 def serve_witness(env: Environment) -> None:
@@ -28,7 +28,7 @@ def serve_witness(env: Environment) -> None:
     board, worker = env.board, env.me.slot
 
     def witness(call: Witness) -> int:
-        board.announce(worker, call.mark)
+        board.announce(worker, call.log_id)
         return board.witnessed()
 
     env.net.handle(Witness, witness)
@@ -37,7 +37,7 @@ def serve_witness(env: Environment) -> None:
 class Announcer:
     def __init__(self, env: Environment, state: ClusterState) -> None:
         self._env, self._state = env, state
-        self._marks = Marks.of(env)
+        self._log_ids = LogIds.of(env)
         self.announced = 0
 
     async def announce(self, position: int) -> None:
@@ -61,7 +61,7 @@ class Announcer:
             elif not asked:
                 done.set_exception(Unavailable("a majority of the control nodes cannot be reached"))
 
-        call = Witness(self._marks.at(position))
+        call = Witness(self._log_ids.at(position))
         for node in asked:
             reply = asyncio.ensure_future(self._env.net.call(Address(node, "serve", ANY), call, ANNOUNCE_S))
             reply.add_done_callback(partial(answered, node))

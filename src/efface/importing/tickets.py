@@ -16,7 +16,7 @@ import msgspec
 from efface.api import limits
 from efface.api.schemas import Record
 from efface.base import spellings
-from efface.base.mentions import count_marks
+from efface.base.mentions import count_at_signs
 from efface.base.strict_json import repeated_key
 from efface.importing import ids
 from efface.importing.ahead import Parsed
@@ -104,7 +104,7 @@ def split_text(text: str, most_chars: int) -> list[str]:
                 break
         else:  # an address that is cut in two would be mentioned by neither chunk
             around = _ADDRESS_CHARS.finditer(text, max(start + 1, end - _ADDRESS_MOST), end + _ADDRESS_MOST)
-            end = next((run.start() for run in around if run.start() < end < run.end() and count_marks(run[0])), end)
+            end = next((run.start() for run in around if run.start() < end < run.end() and count_at_signs(run[0])), end)
         chunks.append(text[start:end].strip())
         start = end
     chunks.append(text[start:].strip())

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from efface.base.tasks import every
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
-from efface.placement.health import BEAT_S, RELAPSE_S, Health
+from efface.placement.health import HEARTBEAT_S, RELAPSE_S, Health
 
 NOTES = 60  # of one absence, at most
 LEAST_GAP_S = 2.0
@@ -18,14 +18,14 @@ class AbsenceNotes:
         self._unlogged_s: dict[tuple[str, int], float] = {}  # by node and the position of its mark
 
     async def run(self) -> None:
-        await every(BEAT_S, self._step)
+        await every(HEARTBEAT_S, self._step)
 
     async def _step(self) -> None:
         """Every node counts, in its own beats, so that the next leader has its count ready."""
         state, absences, notes = self._state, self._state.absences, list[c.Command]()
         silent = [node for node in self._health.silent if state.may_hold_key(node) and state.nodes[node].started]
         marks = [(node, absences.mark(node).position) for node in silent]
-        self._unlogged_s = {mark: self._unlogged_s.get(mark, -BEAT_S) + BEAT_S for mark in marks}
+        self._unlogged_s = {mark: self._unlogged_s.get(mark, -HEARTBEAT_S) + HEARTBEAT_S for mark in marks}
         for (node, follows), unlogged_s in self._unlogged_s.items():
             if unlogged_s >= self._gap_s(node) and absences.mark(node).away_s < self._health.limit_s(node):
                 notes.append(c.Away(node, follows, unlogged_s if follows else 0))
@@ -50,5 +50,5 @@ class AbsenceNotes:
         health = self._health
         logged = filter(health.logged_sick_s, self._state.absences.waits.get("sick", ()))
         well = [node for node in logged if health.in_touch and not health.is_away(node) and not health.is_sick(node)]
-        self._well_s = {node: self._well_s.get(node, 0) + BEAT_S for node in well}
+        self._well_s = {node: self._well_s.get(node, 0) + HEARTBEAT_S for node in well}
         return (self._sickness(node, 0) for node, well_s in self._well_s.items() if well_s >= RELAPSE_S)

@@ -21,7 +21,7 @@ from efface.placement.checkup import DISK_FULL, STARTING, Checkups
 from efface.placement.full_disk import FullDisk
 from efface.placement.slowness import verdict
 
-BEAT_S = 0.5
+HEARTBEAT_S = 0.5
 AWAY_S = 3.0
 UNFIT_S = 6.0  # a busy node may be away for a moment, which is not worth a failover
 RELAPSE_S = 10.0  # a shorter break, as between two boots of a crash loop, does not start a sickness anew
@@ -92,7 +92,7 @@ class Health:
         follower.on_command.append(self._on_command)
 
     async def run(self) -> None:
-        counting, beating = every(BEAT_S, self._count), every(BEAT_S, self._beat)
+        counting, beating = every(HEARTBEAT_S, self._count), every(HEARTBEAT_S, self._beat)
         await together(counting, beating, every(KNOCK_S, self._knock), self.checkups.run())
 
     def notices(self, *, problems: bool) -> list[str]:
@@ -208,11 +208,11 @@ class Health:
         state, limit_s = self._state, AWAY_S * slowdown(self._state)
         nodes = state.nodes.items() if self._controls else ()
         watched = [name for name, node in nodes if node.state != "removed" or node.has_lease]
-        self._unheard_s = {node: self._unheard_s.get(node, 0) + BEAT_S for node in watched}
+        self._unheard_s = {node: self._unheard_s.get(node, 0) + HEARTBEAT_S for node in watched}
         self._silent_s = {node: s for node, s in self._unheard_s.items() if s >= limit_s}
         is_cut_off = watched and len(set(state.control) - self._silent_s.keys()) < majority(len(state.control))
-        self._regained_s = 0 if is_cut_off else self._regained_s + BEAT_S
-        self._rejoined_s = {node: s + BEAT_S for node, s in self._rejoined_s.items() if s + BEAT_S < limit_s}
+        self._regained_s = 0 if is_cut_off else self._regained_s + HEARTBEAT_S
+        self._rejoined_s = {node: s + HEARTBEAT_S for node, s in self._rejoined_s.items() if s + HEARTBEAT_S < limit_s}
         notices = {node: some for node in watched if (some := self._notices_of(node))}
         if self._follower.booted and notices != self._bulletin.notices:
             self._bulletin = _bulletin(notices)
@@ -242,7 +242,7 @@ class Health:
         env, control, own = self._env, self._state.control, self.checkups.notices
         known = {node: self._bulletins.get(node, Bulletin()) for node in control}
         answers = await attempt_all(
-            env.net.call(Address(node, "coordinator"), Heartbeat(env.node, own, known[node].checksum), 2 * BEAT_S)
+            env.net.call(Address(node, "coordinator"), Heartbeat(env.node, own, known[node].checksum), 2 * HEARTBEAT_S)
             for node in control
         )
         views, needed = [view for view in answers if view], majority(len(control))
@@ -271,11 +271,11 @@ class Health:
         sick = [node for node, some in sorted(self._said.items()) if any(notice.name == SICK for notice in some)]
         if len(sick) >= majority(self._state.size) or not self.in_touch:
             sick = []  # what ails most nodes, such as overload, is not mended by moving anything
-        beat_s = BEAT_S * (1 if self._controls else slowdown(self._state))
+        beat_s = HEARTBEAT_S * (1 if self._controls else slowdown(self._state))
         self._sick_s = {
             node: max(self._ailments.get(node, (0.0, 0))[0] + beat_s, self.logged_sick_s(node)) for node in sick
         }
-        kept = {node: one for node, one in self._ailments.items() if (self._ticks - one[1]) * BEAT_S < RELAPSE_S}
+        kept = {node: one for node, one in self._ailments.items() if (self._ticks - one[1]) * HEARTBEAT_S < RELAPSE_S}
         self._ailments = kept | {node: (sick_s, self._ticks) for node, sick_s in self._sick_s.items()}
         self.away_s = self._sick_s | self.away_s
         self._find_slow()

@@ -10,7 +10,7 @@ import jinja2
 import msgspec
 
 from efface.api.schemas import Remains
-from efface.base.mentions import count_marks, decoded, plain
+from efface.base.mentions import count_at_signs, decoded, plain
 from efface.proof.documents import Certificate
 
 _TARGETS = {
@@ -75,7 +75,7 @@ def _template() -> jinja2.Template:
 
 def _nameless(name: str) -> str:
     """An id that is listed may hold the very address or number."""
-    return _NUMBER.sub("[number]", _ADDRESS.sub("[address]", plain(decoded(name) if count_marks(name) else name)))
+    return _NUMBER.sub("[number]", _ADDRESS.sub("[address]", plain(decoded(name) if count_at_signs(name) else name)))
 
 
 def _moment(time: str) -> str:

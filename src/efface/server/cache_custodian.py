@@ -28,7 +28,7 @@ class CacheCustodian:
     def _owes(self, debt: Debt, tenant: bytes) -> bool:
         return debt.shard in self._follower.state.tenants[tenant].shards if debt.whole else tenant in debt.erasures
 
-    async def mark(self, debt: Debt) -> None:
+    async def verify_from(self, debt: Debt) -> None:
         """It needs none."""
 
     async def purge(self, debt: Debt) -> None:
@@ -39,6 +39,6 @@ class CacheCustodian:
                 self._cache.drop(tenant)
         self._index.wipe()
 
-    async def verify(self, debt: Debt, mark: None) -> Clean | Leftovers:
+    async def verify(self, debt: Debt, baseline: None) -> Clean | Leftovers:
         entries = sum(self._owes(debt, tenant) for tenant in self._cache.tenants())
         return verdict(debt, {"cache": entries, "buffer": self._index.unwiped_buffers()})

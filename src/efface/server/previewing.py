@@ -27,7 +27,7 @@ PREVIEW_S = 30.0
 MATCHED_S = 3.0
 DOUBTED_S = 0.5  # an acknowledgement waits for it
 TARGETS_A_STEP = 256
-_MARK_BYTES = 4  # of the target's digest, which differs between clusters
+_CURSOR_CHECK_BYTES = 4  # of the target's digest, which differs between clusters
 
 
 class Previewing(Front):
@@ -179,7 +179,7 @@ class Previewing(Front):
                 *(reach.records, reach.chunks, reach.artifacts, replicas * (reach.records + reach.artifacts)),
                 *(reach.shared_records, reach.lost_artifacts, reach.lost_shared_artifacts),
             ),
-            next=(target[:_MARK_BYTES] + shown[-1].key).hex() if len(rows) > len(shown) else None,
+            next=(target[:_CURSOR_CHECK_BYTES] + shown[-1].key).hex() if len(rows) > len(shown) else None,
             shared_records=[row.id for row in records if row.is_shared],
             lost_artifacts=[row.id for row in artifacts if row.is_lost],
             lost_shared_artifacts=[row.id for row in artifacts if row.is_shared],
@@ -229,8 +229,8 @@ def _key_in(cursor: str | None, target: bytes) -> bytes:
         packed = bytes.fromhex(cursor)
     except ValueError:
         raise bad_cursor() from None
-    if len(packed) != _MARK_BYTES + DIGEST_BYTES:
+    if len(packed) != _CURSOR_CHECK_BYTES + DIGEST_BYTES:
         raise bad_cursor()
-    if packed[:_MARK_BYTES] != target[:_MARK_BYTES]:
+    if packed[:_CURSOR_CHECK_BYTES] != target[:_CURSOR_CHECK_BYTES]:
         raise foreign_cursor()
-    return packed[_MARK_BYTES:]
+    return packed[_CURSOR_CHECK_BYTES:]

@@ -49,8 +49,8 @@ async def check_records(records: Sequence[s.Record]) -> None:
 class RecordDrafts:
     """Of one request. Each list has a value for each record."""
 
-    def __init__(self, names: Names, tenant: bytes, chunker: Chunker, mark: Callable[[s.Record], bytes]) -> None:
-        self._names, self._tenant, self._chunker, self._mark = names, tenant, chunker, mark
+    def __init__(self, names: Names, tenant: bytes, chunker: Chunker, digest_of: Callable[[s.Record], bytes]) -> None:
+        self._names, self._tenant, self._chunker, self._digest_of = names, tenant, chunker, digest_of
         self.items: list[Item] = []
         self.terms: list[calls.Terms] = []
         self.sizes: list[int] = []
@@ -59,11 +59,11 @@ class RecordDrafts:
         async for some in paced_by(records, STEP_WEIGHT, _weight):
             for record in some:
                 self.items.append(draft := self._draft(record, await self._subjects(record.subjects)))
-                mark, patch = self._mark(record), _patch(record)
+                write_digest, patch = self._digest_of(record), _patch(record)
                 redact = calls.Redact(token_id, self._redaction_id(record)) if record.redact else None
                 self.terms.append(
                     calls.Terms(
-                        record.if_version, record.merge, mark, record.if_related, patch, redact, record.register
+                        record.if_version, record.merge, write_digest, record.if_related, patch, redact, record.register
                     )
                 )
                 self.sizes.append(encoded_size(draft))

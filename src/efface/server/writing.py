@@ -119,7 +119,7 @@ class Writing(Erasing):
         left = iter(checked)
         return key, lambda text, vector: Chunk(text, None if vector is None else next(left), model_at)
 
-    def _marker(self, token: str | None) -> Callable[[s.Record | s.Artifact], bytes]:
+    def _write_digester(self, token: str | None) -> Callable[[s.Record | s.Artifact], bytes]:
         """The tries of one write share a `seen`, or else this request."""
         sender = f"{self.env.me} {now_s()}" if token is None else token
         return lambda item: self.digests.of_write(sender, msgspec.msgpack.encode(item))
@@ -137,7 +137,7 @@ class Writing(Erasing):
         await check_records(records)
         given = [chunk.vector for record in records for chunk in record.chunks if chunk.vector is not None]
         key, chunker = await self._prepare(tenant, given, request)
-        made = RecordDrafts(self.names, key, chunker, self._marker(request.seen))
+        made = RecordDrafts(self.names, key, chunker, self._write_digester(request.seen))
         await made.add(records, grant.id)
         drafts = made.items
         if request.check:
@@ -287,7 +287,10 @@ class Writing(Erasing):
         async for some in paced_by(enumerate(artifacts), STEP_WEIGHT, lambda pair: len(pair[1].text or "")):
             for at, artifact in some:
                 await check_growth([artifact.text or ""], f"`artifacts[{at}]`")
-        given, mark = [each.vector for each in artifacts if each.vector is not None], self._marker(request.seen)
+        given, digest_of = (
+            [each.vector for each in artifacts if each.vector is not None],
+            self._write_digester(request.seen),
+        )
         key, chunker = await self._prepare(tenant, given, request)
         if request.check:
             return _checked(given, request.seen)
@@ -295,7 +298,7 @@ class Writing(Erasing):
         if known.gone:
             await self.follower.bundled(known.erased_at)
             return s.WriteResults([s.WriteResult(artifact.id, "erased") for artifact in artifacts], request.seen or "")
-        drafts = [self._artifact_draft(key, each, chunker, mark(each)) async for [each] in paced(artifacts, 1)]
+        drafts = [self._artifact_draft(key, each, chunker, digest_of(each)) async for [each] in paced(artifacts, 1)]
         keys = [draft.key for draft in drafts]
         named = (name for each in artifacts for name in (each.id, *(parent.artifact or "" for parent in each.parents)))
         await gather_on_first_shard(self.follower, key, named)
@@ -314,7 +317,7 @@ class Writing(Erasing):
                 raise Refused(400, "too_many_parents", problem)
 
     def _artifact_draft(
-        self, tenant: bytes, artifact: s.Artifact, chunker: Chunker, mark: bytes
+        self, tenant: bytes, artifact: s.Artifact, chunker: Chunker, write_digest: bytes
     ) -> calls.ArtifactDraft:
         digest, parents = self.names.digest, artifact.parents
         keys = [
@@ -334,7 +337,7 @@ class Writing(Erasing):
             if artifact.text is None and artifact.vector is None
             else chunker(artifact.text or "", artifact.vector),
             [] if order[: len(records)] == records else order,
-            mark,
+            write_digest,
             artifact.deleted,
             msgspec.json.encode(artifact.meta, order="sorted") if artifact.meta else b"",
             _revisions(keys, parents),

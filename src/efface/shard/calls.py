@@ -137,7 +137,7 @@ class Terms(Struct, array_like=True, frozen=True, gc=False):
 
     if_version: int | None
     merge: bool
-    mark: bytes = b""  # the same for each try of a client's write
+    write_digest: bytes = b""  # the same for each try of a client's write
     if_related: bool = False
     patch: Patch | None = None
     redact: Redact | None = None
@@ -177,7 +177,7 @@ class ArtifactDraft(Struct, array_like=True, gc=False):
     artifacts: list[tuple[bytes, int]]
     content: Chunk | None
     order: list[bytes] = []  # the keys of all parents as they were declared, unless the records came first
-    mark: bytes = b""  # the same for each try of a client's write
+    write_digest: bytes = b""  # the same for each try of a client's write
     deleted: bool = False  # it then has no parents and no content
     meta: bytes = b""
     revisions: dict[bytes, int] = {}  # that were read, of those parent records for which a client has said so

@@ -16,7 +16,7 @@ from efface.base.environment import Environment, Reboot
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import Signal, attempt, attempt_all, to_tick_s, together
-from efface.bundle.succession import BEAT_S, LOOK_LASTS_S, Claimed, require_unclaimed
+from efface.bundle.succession import HEARTBEAT_S, LOOK_LASTS_S, Claimed, require_unclaimed
 from efface.bundle.tail import Bundle, Tail
 from efface.cluster.bundling import calls
 from efface.cluster.bundling.appender import UNWRITABLE, Appender
@@ -95,7 +95,7 @@ class Lookout:
                 self.seen, self.trouble = None, self._claim or str(failure)
                 self._failed(failure)
             is_urgent = self._until_s < self._now_s() or (self.trouble and not earlier) or self._lacks_terms
-            pause_s = AGAIN_S if is_urgent else BEAT_S
+            pause_s = AGAIN_S if is_urgent else HEARTBEAT_S
             await self._wake.wait(max(began_s + pause_s - self._now_s(), AGAIN_S / 5))
 
     def _failed(self, failure: Unavailable) -> None:
@@ -112,7 +112,9 @@ class Lookout:
         elif not state.bundle.shared:
             self._await_bundle(self._now_s())
         # A node that starts is behind the bundle until its etcd member has a leader.
-        lasts = self._now_s() > self._sound_s + (LOOK_LASTS_S if isinstance(failure, Contradicted) else 1.5 * BEAT_S)
+        lasts = self._now_s() > self._sound_s + (
+            LOOK_LASTS_S if isinstance(failure, Contradicted) else 1.5 * HEARTBEAT_S
+        )
         if (
             lasts
             and not self._log.has_seceded
@@ -176,7 +178,7 @@ class Lookout:
             self._env.notices.clear(UNWRITABLE)
         if me in control and self._site.booted:
             others = [node for node in control if node != tail.writer]
-            patience_s = BEAT_S * (1.5 * (tail.writer in control) + others.index(me) / 4) if me in others else 0.0
+            patience_s = HEARTBEAT_S * (1.5 * (tail.writer in control) + others.index(me) / 4) if me in others else 0.0
             if self._now_s() >= self._unchanged[1] + patience_s or not contained or self._lacks_terms:
                 self._appender.beat()
 

@@ -7,7 +7,7 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import Signal
 from efface.bundle.copies import Damaged
 from efface.bundle.stores.objects import ArchiveError, Conflict
-from efface.bundle.succession import BEAT_S, POSITION
+from efface.bundle.succession import HEARTBEAT_S, POSITION
 from efface.bundle.tail import Bundle, Tail
 from efface.cluster.bundling.site import Site
 from efface.cluster.control.state import ClusterState
@@ -58,7 +58,7 @@ class Noting:
             except Unavailable as failure:
                 self._failure = failure
                 self._ended.notify()
-                await self._asked.wait(BEAT_S)
+                await self._asked.wait(HEARTBEAT_S)
             else:
                 self._ended.notify()
 
@@ -67,7 +67,7 @@ class Noting:
         last, self._last, place = self._last, None, self._env.settings.snapshot_dir
         last = last if last and last[0] == place else None
         beside = last[1] if last else Bundle.of(self._env.config, self._site.open_store(place))
-        async with self._site.within(10 * BEAT_S, place):
+        async with self._site.within(10 * HEARTBEAT_S, place):
             old = last[2] if last else await self._read(beside)
             if not (old and old.origin == known.origin) and not (marker and await beside.store.get(marker)):
                 raise ArchiveError(f"the snapshots are missing from {place}")

@@ -27,7 +27,7 @@ from efface.cluster.control.images import Images
 from efface.cluster.control.indexing import Indexing
 from efface.cluster.control.introductions import Introductions
 from efface.cluster.control.log_appenders import FORWARD_S, LogAppenders
-from efface.cluster.control.marks import Marks, position_of
+from efface.cluster.control.log_ids import LogIds, position_of
 from efface.cluster.control.model import majority, without
 from efface.cluster.control.proposals import PROPOSAL_S, Proposal, Proposals, checked_size
 from efface.cluster.control.settling import Settling, Step
@@ -63,7 +63,7 @@ class Log:
     def __init__(self, env: Environment, store: ControlStore, disk_is_current: bool) -> None:
         self._env, self._store, self._disk_is_current = env, store, disk_is_current
         sieve = sieve_of(env)
-        self.local_log, self._marks = local_log.LocalLog(env.open_database(local_log.DATABASE), sieve), Marks.of(env)
+        self.local_log, self._log_ids = local_log.LocalLog(env.open_database(local_log.DATABASE), sieve), LogIds.of(env)
         self._indexing = Indexing(self.local_log, sieve)
         self.state = self.local_log.last_checkpoint()
         self._durable = self.state.position
@@ -460,7 +460,7 @@ class Log:
             raise Reboot("this node's file differs from the cluster on a fixed setting")
         if standing.unvouched:  # a node that is only cut off may have a write to the bundle under way, which must fail
             await insist(partial(outside.hold, position))
-        env.board.learn_head(self._marks.at(position))
+        env.board.learn_head(self._log_ids.at(position))
         await attempt(env.net.call(etcd_manager, BootWitnessed(), PROPOSAL_S))
         if rescued:
             env.disk.shred_file(RESCUED)
@@ -534,9 +534,9 @@ class Log:
 
     async def _check_witness(self) -> None:
         """A witness that has heard of an entry of the lost log would fail every round. Only a boot makes it forget."""
-        if position_of(mark := self._env.board.witnessed()) > self.tip.position:
+        if position_of(log_id := self._env.board.witnessed()) > self.tip.position:
             await self.propose([], here=True)
-        if position_of(mark) > self.tip.position or not self._marks.is_ours(mark):
+        if position_of(log_id) > self.tip.position or not self._log_ids.is_ours(log_id):
             raise Reboot("this node has witnessed a log that was lost")
         self._may_have_forked = False
 

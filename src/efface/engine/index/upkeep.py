@@ -149,7 +149,7 @@ class Upkeep:
             await self._reclaim_all()
 
     async def inspect(
-        self, findings: Findings, not_live: Callable[[bytes], Iterable[bytes]], audit: bool, mark: Sequence[int]
+        self, findings: Findings, not_live: Callable[[bytes], Iterable[bytes]], audit: bool, baseline: Sequence[int]
     ) -> None:
         if self.is_stopped:
             return
@@ -161,7 +161,7 @@ class Upkeep:
             findings.orphans += self._blocks.retired_until(began)
         self._inspecting = True
         try:
-            for part, marked in zip(list(self._parts), chain(mark, repeat(0)), strict=False):
+            for part, marked in zip(list(self._parts), chain(baseline, repeat(0)), strict=False):
                 overdue = max(0, len(part.rows.hidden) - (part.rows.hides - marked))
                 part.is_frozen = True
                 for _ in Inspection(self._arena, self._scratch, part, overdue, audit, findings).steps(not_live):

@@ -333,7 +333,7 @@ class SliceIndex:
         """Does one step of upkeep, if any is due. A slice known to grow `growth` times is trained less often."""
         return self.due and await self._upkeep.in_turn(partial(self._upkeep.maintain, growth))
 
-    def mark(self) -> list[int]:
+    def verify_from(self) -> list[int]:
         """For a verifier, before the purge."""
         return [part.rows.hides for part in self._parts]
 
@@ -356,10 +356,10 @@ class SliceIndex:
         doubtful: Callable[[bytes], Iterable[bytes]] = unpack,
         *,
         audit: bool = True,
-        mark: Sequence[int] = (),
+        baseline: Sequence[int] = (),
         has_id: Callable[[bytes], bool] | None = None,
     ) -> Findings:
-        """Rows hidden since the `mark` are not findings. To repair, close the slice and load it again.
+        """Rows hidden since the `baseline` are not findings. To repair, close the slice and load it again.
 
         An item with no rows is indexed by its id alone, and is judged by `has_id` if that is given.
         Of concatenated keys, `doubtful` picks those that `is_live` is asked about. Only an audit scan checks again
@@ -370,7 +370,7 @@ class SliceIndex:
         def not_live(keys: bytes) -> Iterable[bytes]:
             return filterfalse(test, doubtful(keys))
 
-        await self._upkeep.in_turn(partial(self._upkeep.inspect, findings, not_live, audit, mark))
+        await self._upkeep.in_turn(partial(self._upkeep.inspect, findings, not_live, audit, baseline))
         findings.keys += filterfalse(has_id or test, doubtful(b"".join(self._rowless.tags)))
         findings.keys = list(dict.fromkeys(findings.keys))
         return findings

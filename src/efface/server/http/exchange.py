@@ -31,7 +31,7 @@ from efface.server.http.responses import Response, failure, head
 from efface.server.http.router import SEARCH, Match, Router
 
 REFUSAL_WAIT_S = 1.0  # for its line in the audit trail
-SLOW_ERASURE_S = 0.07  # then beats stay short, since it is to be blocked within 100 ms
+SLOW_ERASURE_S = 0.07  # then intervals stay short, since it is to be blocked within 100 ms
 
 _encode = msgspec.json.Encoder().encode
 OK = {

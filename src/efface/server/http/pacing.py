@@ -1,35 +1,36 @@
-"""Under load, a serving process takes up its clients' requests in beats, and is deaf to clients between them.
+"""Under load, a serving process takes up its clients' requests in batches, and is deaf to clients between them.
 
-Being woken costs about as much CPU as a search does, and a freshness round several times that. All that arrives in a
-beat shares one of each. Clients that each wait for a reply before they ask again would only be slowed, so there are
-no beats while most connections are in use, or if the rate falls when they begin. See journal/search-path.md.
+Being woken costs about as much CPU as a search does, and a freshness round several times that. All that arrives in one
+batch interval shares one of each. Clients that each wait for a reply before they ask again would only be slowed, so
+there is no interval while most connections are in use, or if the rate falls when batching begins.
+See journal/search-path.md.
 """
 
-_WORTH_A_BEAT = 2.5  # requests in the time of one
-_SHORT_S = 1.0  # after a slow search or erasure, there is no time to spare for longer beats
-_A_FULL_BEAT = 5  # with more requests in the time of one, the beats grow longer in proportion
-_BEATS_A_COUNT = 5
-_SHY_S = 1.0  # after beats that slowed the clients
+_WORTH_AN_INTERVAL = 2.5  # requests in the time of one
+_SHORT_S = 1.0  # after a slow search or erasure, there is no time to spare for longer intervals
+_A_FULL_INTERVAL = 5  # with more requests in the time of one, the intervals grow longer in proportion
+_INTERVALS_A_COUNT = 5
+_SHY_S = 1.0  # after intervals that slowed the clients
 
 
 class Pacer:
-    def __init__(self, beat_s: float, longest_s: float = 0.0) -> None:
-        self._beat_s, self._is_beating = beat_s, False
-        self._stretch, self._most_stretch = 1.0, longest_s / beat_s
+    def __init__(self, interval_s: float, longest_s: float = 0.0) -> None:
+        self._interval_s, self._is_batching = interval_s, False
+        self._stretch, self._most_stretch = 1.0, longest_s / interval_s
         self._counted_from_s, self._requests = 0.0, 0
         self._rate_before = self._shy_until_s = 0.0
 
     def rest_s(self, now_s: float, requests: int, connections: int, slow_at_s: float = -_SHORT_S) -> float:
         """For how long to be deaf, having just read so many requests."""
         self._requests += requests
-        if (beats := (now_s - self._counted_from_s) / self._beat_s) >= _BEATS_A_COUNT:
-            rate, self._counted_from_s, self._requests = self._requests / beats, now_s, 0
-            if self._is_beating and rate < self._rate_before / 2:
+        if (intervals := (now_s - self._counted_from_s) / self._interval_s) >= _INTERVALS_A_COUNT:
+            rate, self._counted_from_s, self._requests = self._requests / intervals, now_s, 0
+            if self._is_batching and rate < self._rate_before / 2:
                 self._shy_until_s = now_s + _SHY_S
-            self._rate_before = 0.0 if self._is_beating else rate
-            least = _WORTH_A_BEAT / 2 if self._is_beating else _WORTH_A_BEAT
-            self._is_beating = least <= rate < connections / 2 and now_s >= self._shy_until_s
-            self._stretch = max(1.0, min(rate / _A_FULL_BEAT, connections / (2 * rate + 1), self._most_stretch))
+            self._rate_before = 0.0 if self._is_batching else rate
+            least = _WORTH_AN_INTERVAL / 2 if self._is_batching else _WORTH_AN_INTERVAL
+            self._is_batching = least <= rate < connections / 2 and now_s >= self._shy_until_s
+            self._stretch = max(1.0, min(rate / _A_FULL_INTERVAL, connections / (2 * rate + 1), self._most_stretch))
         if now_s < slow_at_s + _SHORT_S:
             self._stretch = 1.0
-        return self._beat_s * self._stretch if self._is_beating else 0.0
+        return self._interval_s * self._stretch if self._is_batching else 0.0

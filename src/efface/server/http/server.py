@@ -105,7 +105,7 @@ async def serve(
     connections: dict[Peer, None] = {}
     server_state = ServerState(service, router, capacity)
     listeners = await listen_on(host, port, _BACKLOG)
-    pacer = Pacer(capacity.beat_s, capacity.longest_beat_s)
+    pacer = Pacer(capacity.batch_interval_s, capacity.longest_batch_interval_s)
 
     def all_read(now_s: float, ready: int, sockets: int) -> float:
         requests, server_state.hurried = (

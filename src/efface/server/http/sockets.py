@@ -1,7 +1,7 @@
 """The clients' sockets of one serving process, as asyncio transports that are read together.
 
 They are in an epoll set of their own, and the event loop watches only that set. So one call makes the process deaf to
-all clients until the next beat, while its loop goes on answering other processes.
+all clients until the next batch, while its loop goes on answering other processes.
 """
 
 import asyncio
@@ -34,7 +34,7 @@ class Sockets:
         self._all_read = all_read
         self._loop, self._epoll = asyncio.get_running_loop(), select.epoll()
         self._watched: dict[int, Plain] = {}
-        self._beat: asyncio.Handle | None = None
+        self._next_batch: asyncio.Handle | None = None
         self._loop.add_reader(self._epoll.fileno(), self._read)
 
     def watch(self, fd: int, transport: "Plain", reads: bool = True) -> None:
@@ -49,8 +49,8 @@ class Sockets:
             self._epoll.unregister(fd)
 
     def close(self) -> None:
-        if self._beat:
-            self._beat.cancel()
+        if self._next_batch:
+            self._next_batch.cancel()
         if not self._epoll.closed:
             self._loop.remove_reader(self._epoll.fileno())
         self._watched.clear()
@@ -70,14 +70,14 @@ class Sockets:
         rest_s = self._all_read(began_s, len(ready), len(self._watched))
         if len(ready) == _SOCKETS_A_TURN:  # reading without a pause would leave no time for serving
             began_s, rest_s, has_more = monotonic(), _FULL_TURN_REST_S, False
-        if rest_s and not self._beat:
+        if rest_s and not self._next_batch:
             self._loop.remove_reader(self._epoll.fileno())
-        elif self._beat and not rest_s:
+        elif self._next_batch and not rest_s:
             self._loop.add_reader(self._epoll.fileno(), self._read)
         if rest_s:
-            self._beat = self._loop.call_later(0 if has_more else began_s + rest_s - monotonic(), self._read)
+            self._next_batch = self._loop.call_later(0 if has_more else began_s + rest_s - monotonic(), self._read)
         else:
-            self._beat = None
+            self._next_batch = None
 
 
 class Plain(asyncio.Transport):

@@ -212,7 +212,7 @@ class Stream(Peer):
             self.abort()
 
     def _is_busy(self) -> bool:
-        """Between two beats even a busy one has nothing under way."""
+        """Between two batches even a busy one has nothing under way."""
         is_recent = self._server_state.now_s - self._found_s <= self._server_state.capacity.tick_s
         return (self._running > 0 or is_recent) and not self._is_stalled
 

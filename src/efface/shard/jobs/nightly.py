@@ -26,7 +26,7 @@ from efface.shard import calls
 from efface.shard.jobs import refresh, tallies
 from efface.shard.jobs.calls import Condense, CountQueued, FindSummarised
 from efface.shard.jobs.recipes import SUMMARY
-from efface.shard.jobs.watermarks import mark_of, raise_mark
+from efface.shard.jobs.watermarks import raise_watermark, watermark_of
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 from efface.shard.spread.citers import ask_each, citers
@@ -65,9 +65,9 @@ async def condense(primary: Primary, tenant: bytes, request: str = "", budget_s:
         return True
     async with slice_.condensing:
         lost_at = primary.state.losses.latest_at
-        rechecks = mark_of(slice_, RECHECKED_KEY) < lost_at
+        rechecks = watermark_of(slice_, RECHECKED_KEY) < lost_at
         ends_s = math.inf if rechecks else now_s() + budget_s  # a recheck would begin again from the first record
-        keys = catalog.numbered_after(0 if rechecks else mark_of(slice_, WATERMARK_KEY), summarised_too=rechecks)
+        keys = catalog.numbered_after(0 if rechecks else watermark_of(slice_, WATERMARK_KEY), summarised_too=rechecks)
         records = (head for head in map(catalog.readable, keys) if head and head.kind is Kind.RECORD)
         async for group in _groups(primary, tenant, records):
             name = nightly_id(slice_.shard, group[0].number)
@@ -86,11 +86,11 @@ async def condense(primary: Primary, tenant: bytes, request: str = "", budget_s:
                 if status not in ("erased", "unknown_parent") or all(map(catalog.readable, alive)):
                     raise Unavailable("the new records could not all be read")
             own = (head.number for head in group if head.number < SUMMARISED)
-            raise_mark(primary, slice_, WATERMARK_KEY, max(own, default=0))
+            raise_watermark(primary, slice_, WATERMARK_KEY, max(own, default=0))
             if now_s() > ends_s:
                 await primary.committed()
                 return False
-        raise_mark(primary, slice_, RECHECKED_KEY, lost_at)
+        raise_watermark(primary, slice_, RECHECKED_KEY, lost_at)
         await primary.committed()
     return True
 

@@ -22,7 +22,7 @@ from efface.engine.catalog import REFRESHED_KEY, Catalog
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
 from efface.shard.jobs import calls, changes, deleting, states
 from efface.shard.jobs.leases import Jobs
-from efface.shard.jobs.watermarks import mark_of, raise_mark
+from efface.shard.jobs.watermarks import raise_watermark, watermark_of
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 from efface.shard.spread.citers import ask_each, citers
@@ -68,7 +68,7 @@ async def report(primary: Primary, tenant: bytes, request: str = "") -> Literal[
         await changes.change_all(primary, tenant, records, partial(_reported, versions, retried))
     if slice_ and (reloaded_at := _unchecked_reload(slice_)):
         await _report_all(primary, tenant, request)
-        raise_mark(primary, primary.slice(tenant), REFRESHED_KEY, reloaded_at)
+        raise_watermark(primary, primary.slice(tenant), REFRESHED_KEY, reloaded_at)
     return True
 
 
@@ -84,7 +84,7 @@ def _unchecked_reload(slice_: Slice) -> int:
     state = slice_.context.state
     reloaded_at = state.losses.reloaded_at.get(slice_.shard, 0)
     can_rebuild = slice_.catalog.recipes and not state.tenants[slice_.tenant].gone
-    return reloaded_at if can_rebuild and reloaded_at > mark_of(slice_, REFRESHED_KEY) else 0
+    return reloaded_at if can_rebuild and reloaded_at > watermark_of(slice_, REFRESHED_KEY) else 0
 
 
 async def _report_all(primary: Primary, tenant: bytes, request: str) -> None:

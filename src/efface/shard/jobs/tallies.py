@@ -7,7 +7,7 @@ A place is two watermarks: one holds a keyed digest of the request, and the othe
 
 from efface.base.items import Head, Item, Kind
 from efface.engine.slice import Slice
-from efface.shard.jobs.watermarks import mark_of
+from efface.shard.jobs.watermarks import watermark_of
 
 KEPT_MINUTES = 30  # after the count last rose. From then on, the request's id stands for a new request
 PLACES = 16
@@ -18,7 +18,7 @@ _KEYS = [(bytes(14) + bytes([1, place]), bytes(14) + bytes([2, place])) for plac
 def total(slice_: Slice, request: str) -> int:
     if (keys := _place_of(slice_, request)) is None:
         return 0
-    minute, count = divmod(mark_of(slice_, keys[1]), 1 << _COUNT_BITS)
+    minute, count = divmod(watermark_of(slice_, keys[1]), 1 << _COUNT_BITS)
     return count if _minute(slice_) <= minute + KEPT_MINUTES else 0
 
 
@@ -36,7 +36,7 @@ def _place_of(slice_: Slice, request: str) -> tuple[bytes, bytes] | None:
     if _KEYS[0][0] not in slice_.catalog.heads:  # a retry of all tenants asks thousands of slices
         return None
     digest = _digest(slice_, request)
-    return next((keys for keys in _KEYS if mark_of(slice_, keys[0]) == digest), None)
+    return next((keys for keys in _KEYS if watermark_of(slice_, keys[0]) == digest), None)
 
 
 def _digest(slice_: Slice, request: str) -> int:

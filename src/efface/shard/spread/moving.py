@@ -25,7 +25,7 @@ from efface.engine.catalog import FORGOTTEN_KEY, WATERMARK_KEY
 from efface.engine.slice import STEP_ITEMS, Slice
 from efface.gate.witness import Announcer
 from efface.shard import calls
-from efface.shard.jobs.watermarks import mark_of
+from efface.shard.jobs.watermarks import watermark_of
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary, by_shard
 from efface.shard.spread import linking, taking
@@ -93,7 +93,7 @@ class Mover:
         async with slice_.condensing:  # the nightly watermark must stand still while it is compared with numbers
             if tenant.move is None:
                 # Nothing is frozen until the target has shown that it can take records.
-                forgotten = mark_of(slice_, FORGOTTEN_KEY)  # which stands still while the tenant is being spread
+                forgotten = watermark_of(slice_, FORGOTTEN_KEY)  # which stands still while the tenant is being spread
                 await ask_primary(self._follower, move.target, calls.TakeRecords, key, move, [], [], forgotten)
                 move = _narrowed(move, tenant, slice_)
                 await self._follower.propose(c.BeginMove(key, shaped_at, move))

@@ -10,7 +10,7 @@ from efface.base.items import Head, Item, Kind
 from efface.engine.catalog import FORGOTTEN_KEY, SUMMARISED
 from efface.engine.slice import steps
 from efface.shard import calls
-from efface.shard.jobs.watermarks import raise_mark
+from efface.shard.jobs.watermarks import raise_watermark
 from efface.shard.replication.primary import Primary
 from efface.shard.writes.pending import require_finished
 
@@ -41,7 +41,7 @@ async def take_records(primary: Primary, call: calls.TakeRecords) -> None:
     if not primary.may_grow and (tenant.move is None or primary.is_full):
         raise Unavailable(f"shard {call.shard} has no room for more records")
     if call.forgotten:  # or an id of the range that is used again could get a version that it has had
-        raise_mark(primary, primary.slice(call.tenant), FORGOTTEN_KEY, call.forgotten)
+        raise_watermark(primary, primary.slice(call.tenant), FORGOTTEN_KEY, call.forgotten)
         await primary.committed()
     await _take(primary, call, lambda: tenant.move == call.move and not tenant.has_flipped)
 

@@ -71,7 +71,7 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
             outcomes.append(("unavailable", None))
         elif is_late or any(key in fenced for key, _ in draft.artifacts):
             fenced.add(draft.key)
-            outcomes.append(fence.refusal(draft.key, _writes_for_fence(slice_, draft), draft.mark))
+            outcomes.append(fence.refusal(draft.key, _writes_for_fence(slice_, draft), draft.write_digest))
         elif at in outdated:
             outcomes.append((_refusal(slice_, draft, remote) or "stale_parent", None))
         elif draft.deleted:
@@ -163,7 +163,9 @@ def _publish(
     else:
         items = [*(states.children_to_refresh(slice_, draft.key, is_posted=True) if draft.content else ())]
         items += tallies.raised(slice_, request, draft.key not in slice_.catalog.recipes)
-        items.append(with_writes(item, fence.with_write(writes_of(item), item.head.seqno + len(items), draft.mark)))
+        items.append(
+            with_writes(item, fence.with_write(writes_of(item), item.head.seqno + len(items), draft.write_digest))
+        )
     item = changes.store(primary, slice_, items)[-1]
     fence.passed([item])
     return "stored", item.head.version if item.head.chunks else None
@@ -184,7 +186,9 @@ def _undoes_nothing(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft,
     old = _repeated(slice_, item := derive(primary, slice_, draft))
     if old is None:
         return False
-    is_own = any(mark == draft.mark for _, _, mark in writes_of(old)[-1:])  # then it may ask for its build again
+    is_own = any(
+        write_digest == draft.write_digest for _, _, write_digest in writes_of(old)[-1:]
+    )  # then it may ask for its build again
     return is_own or states.posted_again(slice_, old, item) == old
 
 
@@ -203,7 +207,7 @@ def _writes_of(slice_: Slice, key: bytes) -> Writes:
 def _writes_for_fence(slice_: Slice, draft: calls.ArtifactDraft) -> Writes:
     """A deleted artifact's stub remembers no writes, so any may have been stored before it."""
     head = slice_.catalog.heads.get(draft.key)
-    return ((slice_.shard, head.seqno, draft.mark),) if head and head.deleted else _writes_of(slice_, draft.key)
+    return ((slice_.shard, head.seqno, draft.write_digest),) if head and head.deleted else _writes_of(slice_, draft.key)
 
 
 def _repeats(old: Item, new: Item) -> bool:

@@ -4,8 +4,8 @@ Each reply to a write gives the slice's last seqno, and each write carries the l
 is written after the sender has given up gets a higher seqno, in this term or a later one, and so does a repeat.
 
 A sender whose reply was lost must not take a newer `seen` if its try was stored, or the write would land twice. So an
-item remembers the marks of its latest writes, and of its first, which is the only one that a try with no seqno can be.
-Of those between, it keeps the last seqno in each shard, with an empty mark.
+item remembers the digests of its latest writes, and of its first, which is the only one that a try with no seqno
+can be. Of those between, it keeps the last seqno in each shard, with an empty digest.
 
 A write counts as stored from its first half on (pending.py), since it can no longer be refused.
 """
@@ -46,15 +46,18 @@ class Fence:
         """A write that changes nothing can undo nothing. But another of the call could then pass behind it."""
         return self._named[key] == 1
 
-    def refusal(self, key: bytes, writes: Writes, mark: bytes) -> calls.Outcome:
+    def refusal(self, key: bytes, writes: Writes, write_digest: bytes) -> calls.Outcome:
         """Notes for the reply whether an earlier try may have landed."""
-        if any(its == mark if its else 0 < self._seen_by_shard.get(shard, 0) < seqno for shard, seqno, its in writes):
+        if any(
+            its == write_digest if its else 0 < self._seen_by_shard.get(shard, 0) < seqno
+            for shard, seqno, its in writes
+        ):
             self._replaced[key] = None
         return calls.FENCED
 
-    def with_write(self, writes: Writes, seqno: int, mark: bytes) -> Writes:
-        if mark and all(its != mark for _, _, its in writes):
-            writes += ((self._primary.replica.number, seqno, mark),)
+    def with_write(self, writes: Writes, seqno: int, write_digest: bytes) -> Writes:
+        if write_digest and all(its != write_digest for _, _, its in writes):
+            writes += ((self._primary.replica.number, seqno, write_digest),)
         if len(marked := [write for write in writes[1:] if write[2]]) <= WRITES_KEPT:
             return writes
         shard, oldest, _ = marked[0]

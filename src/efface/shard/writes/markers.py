@@ -23,7 +23,7 @@ from efface.engine.catalog import FORGOTTEN_KEY, TERM_SHIFT, Marker, unlogged_ke
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
 from efface.shard import calls
 from efface.shard.jobs import changes
-from efface.shard.jobs.watermarks import raise_mark
+from efface.shard.jobs.watermarks import raise_watermark
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 from efface.shard.spread.citers import ask_each, citers
@@ -145,9 +145,9 @@ class _Forgetting:
     def _drop(self, heads: list[Head]) -> None:
         """The watermarks go first, so that no version is given out again."""
         highest, tenant = max(head.version for head in heads), self._state.tenants[self._tenant]
-        raise_mark(self._primary, self._slice, FORGOTTEN_KEY, highest)
+        raise_watermark(self._primary, self._slice, FORGOTTEN_KEY, highest)
         if not self._state.losses.any_since_restore:
-            raise_mark(self._primary, self._slice, unlogged_key(tenant.flipped_at), highest)
+            raise_watermark(self._primary, self._slice, unlogged_key(tenant.flipped_at), highest)
         changes.store(self._primary, self._slice, [_blank(head, self._catalog.markers[head.key]) for head in heads])
         self._primary.drop(self._slice, [head.key for head in heads])
         self._primary.env.metrics["efface_markers_forgotten_total"] += len(heads)

@@ -41,7 +41,7 @@ class Finished(NamedTuple):
 
 
 def first_half(old: Item, planned: Item, draft: Item) -> Item:
-    """The old content and version, with the planned subjects and the marks by which the fence knows the write."""
+    """The old content and version, with the planned subjects and the digests by which the fence knows the write."""
     detail = record_detail(body_of(planned).detail)
     draft = Item(replace(draft.head, version=planned.head.version), draft.body)
     draft = with_detail(draft, write_size=detail.write_size)

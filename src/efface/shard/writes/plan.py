@@ -175,8 +175,8 @@ class Plan:
             return self._register(sent, known, is_redacted, bool(is_covered))
         old = self.changed.get(head.key) or (self._stored(head.key) if known else None)
         draft, is_living = completed(old, sent) if old else sent.item, old and not old.head.deleted
-        if old and self._fence.refuses(known) and not self._undoes_nothing(old, draft, terms.mark):
-            return self._fence.refusal(self._id_digest(head.key), writes_of(old), terms.mark)
+        if old and self._fence.refuses(known) and not self._undoes_nothing(old, draft, terms.write_digest):
+            return self._fence.refusal(self._id_digest(head.key), writes_of(old), terms.write_digest)
         if is_redacted:
             return "stale", old.head.version if old else None
         if is_covered:
@@ -228,7 +228,9 @@ class Plan:
         version = self._primary.next_version(self.slice.tenant, old.version if old else self._reviser.forgotten_version)
         self._seqno += 1
         item = self._reviser.created(draft, version, is_outlived=False)
-        item = with_write_size(with_writes(item, self._fence.with_write((), self._seqno, terms.mark)), len(self._keys))
+        item = with_write_size(
+            with_writes(item, self._fence.with_write((), self._seqno, terms.write_digest)), len(self._keys)
+        )
         head = replace(item.head, key=new_key, seqno=self._seqno, version=version, number=self._number_in_place_of(old))
         self.changed[new_key], self._relisted[new_key] = Item(head, item.body), None
         return "stored", version
@@ -243,9 +245,9 @@ class Plan:
         self._number += 1
         return self._number
 
-    def _undoes_nothing(self, old: Item, draft: Item, mark: bytes) -> bool:
+    def _undoes_nothing(self, old: Item, draft: Item, write_digest: bytes) -> bool:
         """Whether it is a repeat. A stale write is one if it is the last to have changed the record."""
-        is_own = is_stale(old, draft) and any(mark == its for _, _, its in writes_of(old)[-1:])
+        is_own = is_stale(old, draft) and any(write_digest == its for _, _, its in writes_of(old)[-1:])
         return self._fence.admits_repeat(self._id_digest(draft.head.key)) and (is_own or repeats(old, draft))
 
     def _has_subjects(self, old: Item) -> bool:
@@ -292,7 +294,9 @@ class Plan:
             self._relisted[key] = None
         self._seqno += 1  # for a repeat too, or an earlier write that was held up could still land over it
         if not old or version != old.head.version:
-            record = with_writes(record, self._fence.with_write(writes_of(record), self._seqno, sent.terms.mark))
+            record = with_writes(
+                record, self._fence.with_write(writes_of(record), self._seqno, sent.terms.write_digest)
+            )
             record = with_write_size(record, len(self._keys))
         head = replace(record.head, seqno=self._seqno, version=version, number=self._number_after(old, record))
         self.changed[key] = Item(head, record.body)

@@ -128,7 +128,7 @@ class ArchiveCustodian:
         receipt = sign(self._follower, self._signer, CUSTODIAN, done)
         await self._follower.propose(c.CloseArchive(receipt, taken))
 
-    async def mark(self, debt: Debt) -> Targets:
+    async def verify_from(self, debt: Debt) -> Targets:
         """An item that is gone only after this, by some later erasure, is none of this debt's."""
         return await self._targets(debt)
 
@@ -153,7 +153,7 @@ class ArchiveCustodian:
             removed.update(purged.removed)
         return removed
 
-    async def verify(self, debt: Debt, mark: Targets) -> Clean | Leftovers:
+    async def verify(self, debt: Debt, baseline: Targets) -> Clean | Leftovers:
         site, shard = self._archive.site, debt.shard
         manifest = await verify.committed(site, self._archive.secret, shard, self._archive.catalog.turn)
         if manifest is None and not site.holds_plain:  # whatever files there are have no keys
@@ -162,15 +162,15 @@ class ArchiveCustodian:
         if site.holds_plain:  # so that the worker shows that it looks at the files themselves, and at no recent copy
             await self._archive.beat(self._state.snapshots.marker)
         found = 0
-        for part in _parts(await self._still_gone(debt, mark)):
+        for part in _parts(await self._still_gone(debt, baseline)):
             replica = self._signed_replica(shard, debt.position)
             found += (await self._dispatcher.send_with(manifest, shard, replica, calls.VerifySlices, part)).leftovers
         return verdict(debt, {"snapshot": found})
 
-    async def _still_gone(self, debt: Debt, mark: Targets) -> Targets:
+    async def _still_gone(self, debt: Debt, baseline: Targets) -> Targets:
         """The purge rightly leaves an id or a `meta` that has been posted again since the verifier's first look."""
-        kept = dict(mark)
-        for tenant, marked in mark.items():
+        kept = dict(baseline)
+        for tenant, marked in baseline.items():
             if marked and (marked.gone_artifacts or marked.kept_metas) and not self._state.tenants[tenant].gone:
                 keys, metas = await self._gone_artifacts(debt, tenant)
                 gone = b"".join(filter(set(unpack(keys)).__contains__, unpack(marked.gone_artifacts)))
@@ -263,7 +263,7 @@ class EmptiedArchive:
         self._state, self._dispatcher, self._archive, self._taken = state, dispatcher, dispatcher.archive, taken
         self._is_swept = False
 
-    async def mark(self, debt: Debt) -> None:
+    async def verify_from(self, debt: Debt) -> None:
         """Nothing may be left, whenever it came."""
 
     async def purge(self, debt: Debt) -> None:
@@ -272,7 +272,7 @@ class EmptiedArchive:
             await self._archive.sweep(shards)
             self._is_swept = True
 
-    async def verify(self, debt: Debt, mark: None) -> Clean | Leftovers:
+    async def verify(self, debt: Debt, baseline: None) -> Clean | Leftovers:
         found = await verify.anything(self._archive.site, self._archive.secret)
         if not await heartbeats.is_in(self._archive.site, self._archive.heartbeat):
             raise ArchiveError(f"{self._archive.site.content.place} is empty, or no longer the same storage")
