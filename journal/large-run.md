@@ -64,7 +64,7 @@ Later, with all 32 cores idle and no `efface chaos`, the same 15 nodes made the 
 
 **A spare must have room for a whole shard,** although it takes only new writes at first. The servers' disks will be 90% full, so a node that
 is away leaves its shards with no third disk, and their writes wait. The plan restarts and slows a node only after the largest tenant has
-left, and adds the lost zone's replacements at once.
+left, and adds the lost zone's replacements at once. This has been [mended since](cramped-spares.md).
 
 ## What only many machines can answer
 

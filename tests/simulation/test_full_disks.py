@@ -247,7 +247,7 @@ async def test_a_shard_that_takes_no_write_for_want_of_room_is_a_problem(shop, f
 
     await store_a_megabyte(shop)
     for name in (outsiders := sorted(set(shop.world.machines) - set(shop.shards[0].members))):
-        leave_room(shop, name, 400_000)
+        leave_room(shop, name, -100_000)
     going = shop.shards[0].members[-1]
     shop.lose(going) if fault == "lost" else shop.world.machines[going].disk.fill()
     await asyncio.sleep(30)

@@ -68,11 +68,12 @@ def pass_over_full(state: ClusterState, present: Sequence[str], survey: Survey) 
     """A replica that waits for a node with no room for it goes to another, and first to one that has it already."""
     load, wants = node_loads(state, weights(survey)), []
     for number, shard in enumerate(state.shards):
-        takers = (name for name in shard.wanted if name not in shard.holders and name in present)
+        placed = set(shard.holders).difference(shard.cramped)
+        takers = (name for name in shard.wanted if name not in placed and name in present)
         if full := next((name for name in takers if not survey.has_room(name, number)), None):
             rest = without(shard.wanted, full)
-            able = (state.nodes[n].member for n in present if n in shard.members or survey.has_room(n, number))
-            beside, order = [state.nodes[name].member for name in rest], load | dict.fromkeys(shard.members, -1.0)
+            able = (state.nodes[n].member for n in present if n in shard.roomy or survey.has_room(n, number))
+            beside, order = [state.nodes[name].member for name in rest], load | dict.fromkeys(shard.roomy, -1.0)
             wants += [c.Want(number, (*rest, best.name)) for best in ranked(able, beside, order)[:1]]
     return wants
 

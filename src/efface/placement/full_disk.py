@@ -39,4 +39,4 @@ class FullDisk:
     def _is_missed(self) -> bool:
         """Such a shard takes no write without this node either, and its erasures would wait for good."""
         me, state = self._env.node, self._state
-        return any(me in shard.holders and len(shard.members) < state.min_disks for shard in state.shards)
+        return any(me in shard.holders and len(shard.roomy) < state.min_disks for shard in state.shards)

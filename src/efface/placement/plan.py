@@ -49,7 +49,7 @@ def replace_replicas(
     wants = []
     for number, shard in short:
         wanted = [stay[name] for name in shard.wanted if name in stay]
-        spares = [stay[name] for name in shard.members if name in stay and name not in away]
+        spares = [stay[name] for name in shard.roomy if name in stay and name not in away]
         while len(wanted) < enough and (lightest := pool.best(wanted)):
             pair = frozenset(member.name for member in wanted)
             named = [successors[name] for name in shard.wanted if name in successors and name not in stay]

@@ -38,19 +38,21 @@ class Intake:
         (replica := self._replicas[call.shard]).require_open()
         me, room, shard = self._env.node, self.room(), replica.shard
         # A holder may use its reserve to catch up, since erasures wait for it.
-        if room.is_exhausted or not (me in shard.holders or self._offer(call.shard, call.nbytes, room)):
+        has_place = me in shard.holders and not (me in shard.cramped and call.nbytes)
+        if room.is_exhausted or not (has_place or self._offer(call.shard, call.nbytes, room)):
             if self._is_needed_in(shard) and room.spare_bytes > 0:
                 self._refused_until_s = now_s() + OFFER_S
                 self._env.notices.warning(NO_ROOM, "its disk has no room for a replica that it should hold")
             raise Unavailable(f"the disk of {me} has no room for shard {call.shard}")
 
     def _is_needed_in(self, shard: Shard) -> bool:
-        return self._env.node in (*shard.members, *shard.wanted) or len(shard.members) < self._follower.state.min_disks
+        return self._env.node in (*shard.members, *shard.wanted) or len(shard.roomy) < self._follower.state.min_disks
 
     def _is_copying(self, shard: Shard) -> bool:
         """Or was, and will be taken back with no look at its room."""
         me = self._env.node
-        return me in shard.holders and bool(shard.trusted) and me not in shard.trusted and self._is_needed_in(shard)
+        is_due = me in shard.holders and me not in (*shard.trusted, *shard.cramped)
+        return is_due and bool(shard.trusted) and self._is_needed_in(shard)
 
     def _unlisted_bytes(self) -> int:
         """Of the copies that began before this start, and that their own process has yet to put on the board."""
@@ -63,7 +65,8 @@ class Intake:
         if not nbytes:
             return room.spare_bytes > 0
         board = self._env.board
-        board.set_incoming_bytes(shard, nbytes)  # first, so that of two processes at least one sees the other
+        lacking = max(1, nbytes - self._replicas[shard].nbytes)
+        board.set_incoming_bytes(shard, lacking)  # first, so that of two processes at least one sees the other
         if room.spare_bytes > board.incoming_bytes() + self._unlisted_bytes() + log_files.lacking_bytes(self._env.disk):
             self._offers[shard] = nbytes, now_s() + OFFER_S
             return True

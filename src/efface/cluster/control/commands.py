@@ -211,6 +211,7 @@ class Configure(Base):
     suspect: tuple[str, ...]
     learners: tuple[str, ...] = ()  # those of `joining` for which no write waits
     nbytes: int = 0  # the size of a copy, if the proposer knows it
+    cramped: tuple[str, ...] | None = None  # see `Shard`; None leaves them as they are
 
 
 class Suspect(Base):

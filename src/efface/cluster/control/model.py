@@ -82,6 +82,7 @@ class Shard(Struct, frozen=True, dict=True):
     members: tuple[str, ...]  # the nodes that get every change, in the order in which they take over
     replicas: dict[str, Holder]  # by node, in the order in which they became custodians, which certificates keep
     nbytes: int = 0  # the size of a copy, as of the last change of members that its primary made
+    cramped: tuple[str, ...] = ()  # nodes that were taken on with no room for a copy, and get none until they have it
 
     @classmethod
     def founded_on(cls, nodes: tuple[str, ...]) -> "Shard":
@@ -112,6 +113,11 @@ class Shard(Struct, frozen=True, dict=True):
     def writers(self) -> tuple[str, ...]:
         """A write is acknowledged once all of these have synced it."""
         return self._members_as(WRITERS)
+
+    @cached_property
+    def roomy(self) -> tuple[str, ...]:
+        """The members that have a whole copy, or room for one."""
+        return tuple(node for node in self.members if node not in self.cramped)
 
     @cached_property
     def holders(self) -> tuple[str, ...]:

@@ -384,7 +384,9 @@ class ClusterState(StateFields):
             term = shard.term if command.primary == shard.primary else self.next_term()
             roles = command.in_sync, command.joining, command.suspect, command.learners
             changed = shard.configured(term, command.primary, *roles)
-            self.shards[command.shard] = replace(changed, nbytes=command.nbytes or shard.nbytes)
+            named = shard.cramped if command.cramped is None else command.cramped
+            cramped = tuple(node for node in named if node in changed.holders and node not in changed.trusted)
+            self.shards[command.shard] = replace(changed, nbytes=command.nbytes or shard.nbytes, cramped=cramped)
             regrouping.note_members(self, command.shard, shard)
             self.note(command.shard, Event.FILL, changed.trusted)
             if changed.trusted:

@@ -65,6 +65,7 @@ class Follower:
         self._pace = CopyPace(replica, node)
         self.is_down = False  # its machine has been found so since its last answer
         self.is_due_a_copy = True  # false for a spare that takes only new writes
+        self.awaits_copy = False  # all that comes before a copy is done, and so is any merge
         self.synced = 0  # the last ticket that the member has synced
         self.confirmed = 0  # the last ticket whose new records it shows
         self.merged = False  # the primary has taken whatever this member had that was newer

@@ -69,7 +69,8 @@ class Primary:
         self.turns = Turns(lambda: self._uncommitted_bytes < WINDOW_BYTES or not self.current)
         self.publishing = Publishing()
         self.finishing: dict[bytes, asyncio.Event] = {}  # by record, while a write's second half is being stored
-        self._announcer, self._lookout, self._probations = announcer, lookout, probations
+        self._announcer, self._lookout = announcer, lookout
+        self._recruiter = recruiting.Recruiter(replica, probations)
         self._links: dict[str, tuple[Follower, asyncio.Task[None]]] = {}
         self._awaited: list[Follower] = []  # all but the learners
         self._link_count = 0
@@ -147,7 +148,7 @@ class Primary:
             if node != self.env.node and node not in self._links:
                 self._link_count += 1
                 link = Follower(self.replica, self.term, self._link_count, node, self._advance)
-                link.synced, link.is_due_a_copy = self._committed, not self._is_spare(node)
+                link.synced, link.is_due_a_copy = self._committed, self._is_due_a_copy(node)
                 for waiting in self._uncommitted:
                     link.push(*waiting)
                 self._links[node] = (
@@ -270,6 +271,7 @@ class Primary:
             await asyncio.sleep(RECOMPARE_S)
 
     async def _copy(self, link: Follower) -> int:
+        link.awaits_copy = True
         while not link.is_due_a_copy:
             await asyncio.sleep(to_tick_s(TICK_S))
         return await link.reconcile()
@@ -299,7 +301,8 @@ class Primary:
         reconciled = [node for node, (link, _) in self._links.items() if link.reconciled] + [
             self.env.node
         ] * self._whole
-        if merged := [node for node in self._unmerged() if node in reconciled]:
+        cramped = [n for n, (link, _) in self._links.items() if link.awaits_copy and n in self.replica.shard.cramped]
+        if merged := [node for node in self._unmerged() if node in (*reconciled, *cramped)]:
             await self.committed()
             await self.follower.propose(*(c.Merged(self.replica.number, self.term, node) for node in merged))
 
@@ -339,18 +342,20 @@ class Primary:
         hindered = {*self._silent(), *self._others(notices.slow)}
         sound = [node for node in shard.members if node not in hindered]
         down = list(filter(self._lookout.was_just_down, shard.holders))
-        available = await recruiting.available(self.replica, self._probations, self._needed(), sound, down)
+        available, cramped = await self._recruiter.look(self._needed(), sound, down)
         if not self.current or shard.epoch != self._epoch:
             return
         has_all = (k for k in self._awaited if k.reconciled and (k.node in shard.in_sync or self._keeps_up(k)))
         caught_up = [link.node for link in has_all] + [me] * self._whole
         late = [link.node for link in self._awaited if not link.is_prompt]
         look = Look(self._silent(), caught_up, available, notices.unfit, notices.slow, self._may_have_more(), late)
+        look = look._replace(cramped=cramped, has_found_room=any(n in sound for n in {*shard.cramped} - {*cramped}))
         change = steer(self.replica.number, shard, me, min_disks, look)
         if heir := self._relief():
             change = steer(self.replica.number, shard, heir, min_disks, Look(silent=[me]))
         if change:
-            await self.follower.propose(replace(change, nbytes=self.replica.nbytes))
+            cramped += [node for node in shard.cramped if node not in (*cramped, *change.in_sync, *change.joining)]
+            await self.follower.propose(replace(change, nbytes=self.replica.nbytes, cramped=tuple(cramped)))
 
     def _keeps_up(self, link: Follower) -> bool:
         """False for a former learner, until it has the writes that were acknowledged without it and shows them."""
@@ -359,11 +364,14 @@ class Primary:
     def _is_spare(self, node: str) -> bool:
         return self.replica.shard.holder(node).role is Role.JOINING and node not in self._needed()
 
+    def _is_due_a_copy(self, node: str, spares: Container[str] = ()) -> bool:
+        return node not in self.replica.shard.cramped and (node in spares or not self._is_spare(node))
+
     async def _choose_copies(self) -> None:
         has_spares = any(map(self._is_spare, self.replica.shard.joining))
         due = await recruiting.spares_to_fill(self.replica, self._silent()) if has_spares else []
         for node, (link, _) in self._links.items():
-            link.is_due_a_copy = node in due or not self._is_spare(node)
+            link.is_due_a_copy = self._is_due_a_copy(node, due)
 
     def _relief(self) -> str | None:
         """Who should take over because this disk alone holds up the commits, if the shard can do without it."""
@@ -376,7 +384,9 @@ class Primary:
     def _failing_disks(self) -> list[str]:
         """Members whose reserve has gone too. One in sync is given up only if the shard can then be written."""
         rooms = self._rooms()
-        exhausted = [node for node, room in rooms.items() if room.is_exhausted and node != self.env.node]
+        spent = [node for node in self.replica.shard.cramped if node in rooms and rooms[node].spare_bytes <= 0]
+        spent = list(filter(self._is_spare, spent))  # such a spare is of no use once it is down to its reserve
+        exhausted = self._others([node for node, room in rooms.items() if room.is_exhausted or node in spent])
         if all(room.spare_bytes > 0 for node, room in rooms.items() if node not in exhausted):
             return exhausted
         return [node for node in exhausted if node in self.replica.shard.joining]

@@ -3,6 +3,8 @@
 A spare syncs every new write from the start, so each is on as many disks as ever. The older writes are on the disk
 of the replica that is away, and between them the two have all (cluster/control/regrouping.py). So the copy can wait for
 about as long as a restart takes.
+
+A node with no room for the copy is taken only for want of others. The log calls it cramped until the copy fits.
 """
 
 import asyncio
@@ -18,6 +20,8 @@ from efface.shard.replication.startup_comparison import ASK_S, WillCompare
 PROBE_S = 0.4
 BETTER_S = 0.05  # that writes wait for a better node, once enough have answered
 FEW = 4
+NEW_WRITES_BYTES = 1  # any room will do that is above the reserve, and is not set aside for a copy
+ROOM_LOOK_S = 2.0
 RESTART_S = 120.0
 LOADING_S = 900.0
 
@@ -27,8 +31,39 @@ def restart_s(evict_after_s: float) -> float:
     return min(RESTART_S, evict_after_s / 2)
 
 
-async def available(
-    replica: Replica, probations: dict[str, Probation], needed: list[str], sound: list[str], down: Collection[str]
+class Recruiter:
+    def __init__(self, replica: Replica, probations: dict[str, Probation]) -> None:
+        self._replica, self._probations = replica, probations
+        self._next_look_s = 0.0
+
+    async def look(self, needed: list[str], sound: list[str], down: Collection[str]) -> tuple[list[str], list[str]]:
+        """The nodes that could join, the best first, and which of these and of the holders have no room for a copy."""
+        replica, shard, min_disks = self._replica, self._replica.shard, self._replica.state.min_disks
+        nbytes, relieved = replica.nbytes, []
+        if now_s() >= self._next_look_s:
+            relieved, self._next_look_s = [node for node in sound if node in shard.cramped], now_s() + ROOM_LOOK_S
+        whole_bytes = nbytes if shard.trusted else max(nbytes, shard.nbytes)
+        grown = await probed(replica, relieved, whole_bytes) if relieved else []
+        staying = [node for node in sound if node in grown or node not in relieved]
+        found = await _available(replica, self._probations, needed, staying, down, nbytes)
+        cramped = [node for node in shard.cramped if node not in (*grown, *found)]
+        if nbytes and len(sound) + len(found) < min_disks:
+            placed = (node for node in (*shard.holders, *needed) if node not in shard.cramped)
+            but = [*down, *found, *placed]
+            small = await _available(replica, self._probations, [], sound + found, but, NEW_WRITES_BYTES)
+            found, cramped = found + small, list(dict.fromkeys(cramped + small))
+        if owed := [node for node in cramped if node in needed and node not in (*shard.members, *found, *down)]:
+            found += await probed(replica, [n for n in owed if replica.state.usable(n)])  # it may have to be merged
+        return found, cramped
+
+
+async def _available(
+    replica: Replica,
+    probations: dict[str, Probation],
+    needed: list[str],
+    sound: list[str],
+    down: Collection[str],
+    nbytes: int,
 ) -> list[str]:
     """Nodes that should join and answer a probe: those `needed`, and spares if too few members are `sound`."""
     state, shard, nodes = replica.state, replica.shard, replica.state.nodes
@@ -40,9 +75,9 @@ async def available(
     if lacking > 0:
         best, rest = _spares(replica, [name for name in outside if name not in candidates], sound)
         candidates += best
-    found = await probed(replica, candidates, replica.nbytes, lacking) if candidates else []
+    found = await probed(replica, candidates, nbytes, lacking) if candidates else []
     if rest and len(found) < lacking:  # not sooner, since each that agrees sets room aside
-        found += await probed(replica, rest, replica.nbytes)
+        found += await probed(replica, rest, nbytes)
         candidates += rest
     for node in probations.keys() & candidates:
         probations[node].note(node in found)
@@ -72,7 +107,7 @@ async def probed(replica: Replica, nodes: list[str], nbytes: int = 0, enough: in
 async def spares_to_fill(replica: Replica, silent: Collection[str]) -> list[str]:
     """As many as the shard lacks, once those are not expected back. Writes wait for a second whole copy."""
     shard, env = replica.shard, replica.env
-    answering = [node for node in shard.writers if node not in silent]
+    answering = [node for node in shard.writers if node not in (*silent, *shard.cramped)]
     spares = [node for node in answering if node in shard.joining and node not in shard.wanted]
     coming = len(answering) - len(spares)
     if not spares or sum(node in shard.trusted for node in answering) < 2:

@@ -18,6 +18,8 @@ class Look(NamedTuple):
     slow: Collection[str] = ()  # nor are these, and no write waits for one of them if others will do
     unmerged: Collection[str] = ()  # holders that may have writes which the members lack
     late: Collection[str] = ()  # members that may soon be silent
+    cramped: Collection[str] = ()  # members and available nodes that have room only for new writes
+    has_found_room: bool = False  # a member that the log calls cramped has, so the log must be told
 
 
 def needed(shard: Shard, min_disks: int, unmerged: Collection[str] = ()) -> list[str]:
@@ -49,10 +51,14 @@ def steer(number: int, shard: Shard, me: str, min_disks: int, look: Look) -> Con
         return sum(node not in (*silent, *but) for node in (*trusted, *suspect, *joining)) >= min_disks
 
     joining += [node for node in look.available if node in keeps]
-    for passed_over in look.slow, ():  # a slow spare is better than none
+    for passed_over in (*look.slow, *look.cramped), look.slow, ():  # a cramped or slow spare is better than none
         for node in look.available:
             if not has_disks(passed_over) and node not in (*joining, *passed_over):
                 joining.append(node)
+
+    for node in look.cramped:
+        if node in joining and node not in keeps and has_disks([node, *look.slow]):
+            joining.remove(node)
 
     learners: list[str] = []
     for node in (each for each in (*joining, *suspect, *trusted) if each in look.slow and each != me):
@@ -72,7 +78,8 @@ def steer(number: int, shard: Shard, me: str, min_disks: int, look: Look) -> Con
 
     in_sync, joining = (*trusted, *suspect), joining + learners
     before = map(set, (shard.in_sync, shard.joining, shard.suspect, shard.learners))
-    if primary == shard.primary and [*before] == [set(in_sync), set(joining), set(suspect), set(learners)]:
+    is_same = primary == shard.primary and [*before] == [set(in_sync), set(joining), set(suspect), set(learners)]
+    if is_same and not look.has_found_room:
         return None
     return Configure(number, shard.epoch, primary, in_sync, tuple(joining), tuple(suspect), tuple(learners))
 
