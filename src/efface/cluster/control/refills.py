@@ -12,7 +12,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.fields import StateFields
 from efface.cluster.control.holders import Doubt
 from efface.cluster.control.model import merged_from, without
-from efface.cluster.control.regrouping import have_all_writes
+from efface.cluster.control.regrouping import STRIKES_ALL_SINCE, have_all_writes
 from efface.cluster.control.snapshots import Refill
 
 
@@ -25,7 +25,9 @@ def is_emptied(state: StateFields, number: int) -> bool:
     others = [name for name in merged if name not in lacking]
     if len(merged) - len(others) < state.min_disks and any(name in shard.wanted for name in others):
         return False  # each write is on more disks than have lost anything
-    if have_all_writes(state, number, others):  # a former replica may
+    # A former replica and a spare may. A loss strikes a node from the sets, so it was put in these after its last.
+    undamaged = set(merged).difference(shard.doubted(Doubt.INCOMPLETE))
+    if have_all_writes(state, number, undamaged if state.version >= STRIKES_ALL_SINCE else others):
         return False
     return any(number in tenant.shards and not tenant.gone for tenant in state.tenants.values())
 

@@ -14,6 +14,7 @@ from efface.cluster.control.model import Shard, without
 
 DISKS = 3  # where a write needs fewer, no replica is dropped that would leave too few trusted ones
 SINCE = 3  # the version; checkpoints of earlier ones have no sets, and a replay must give the same
+STRIKES_ALL_SINCE = 4  # the version from which a start with no folder of replicas strikes the node too
 
 
 def note_members(state: StateFields, number: int, before: Shard) -> None:

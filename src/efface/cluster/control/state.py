@@ -438,7 +438,8 @@ class ClusterState(StateFields):
         for number, shard in enumerate(self.shards):
             if holder := shard.replicas.get(command.node):
                 self.shards[number] = shard.with_holders({command.node: holder.after_start(*disk, number not in lacks)})
-        regrouping.strike(self, command.node, range(len(self.shards)) if command.old_disk else ())
+        if command.old_disk or (command.is_blank and self.version >= regrouping.STRIKES_ALL_SINCE):
+            regrouping.strike(self, command.node, range(len(self.shards)))
         for number in range(len(self.shards)) if command.is_blank else ():
             if refills.is_emptied(self, number):  # a merge that has waited for this node must not end
                 self._unsettle(self.shards[number].primary, [number], suspect=False)
