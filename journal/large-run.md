@@ -75,3 +75,7 @@ left, and adds the lost zone's replacements at once. This has been [mended since
 5. Are 15 machines filled with 22 GB each, under load, in time for certificates within 15 minutes?
 6. What does a burst cost when 45 nodes with 16 processes each apply every entry?
 7. How fast do followers load, and how long do 50,000 tenants take when each node has its own cores?
+
+Questions 1, 2, 4 and 7 are about one cell, and our one machine has no disk for three full replicas. So single cells come first, at a twelfth
+of the price: one with 3,333 tenants, one that holds only two spread tenants, and the one at 384 dimensions. Questions 3, 5 and 6 need all 45
+servers, and fewer cannot hold the 984 GB.
