@@ -1,11 +1,13 @@
 """A deleted parent is none to rebuild from. A preview and a certificate both say what then comes back."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
+from efface.erasure import census
 from efface.shard.spread.deletions import FindUndeleted, NoteDeletions
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import simulated
@@ -120,3 +122,19 @@ async def test_a_shard_that_does_not_say_what_is_deleted_fails_a_preview_and_hol
     assert await shop.text("both") == "kept"
     assert certificate.get("at_least") and (await shop.ask("get_erasure", id=erasure)).at_least
     assert (await shop.status_after(60, await shop.erase("nobody"))).found is False
+
+
+@simulated()
+async def test_a_replica_that_closes_while_it_counts_the_rebuilt_summaries_counts_them_again(shop, monkeypatch):
+    await shop.store(record("hers", "secret", who="ada"), record("his", "kept"))
+    await shop.store(summary("both", ["hers", "his"], "text"))
+    coming_back = census.coming_back
+
+    def with_failing_disk(slice_, *arguments):
+        monkeypatch.setattr(census, "coming_back", coming_back)
+        monkeypatch.setattr(slice_.segment_store, "get", Mock(side_effect=OSError))
+        return coming_back(slice_, *arguments)
+
+    monkeypatch.setattr(census, "coming_back", with_failing_disk)
+    certificate = await shop.certificate(await shop.erase("ada"))
+    assert (certificate["removed"]["summaries_removed"], certificate["removed"]["summaries_rebuilt"]) == (3, 3)

@@ -4,11 +4,9 @@ The purge queues a build by the door's rule. That build then removes an artifact
 """
 
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import suppress
 
 import numpy as np
 
-from efface.base.errors import Unavailable
 from efface.base.items import Item, Kind, artifact_detail
 from efface.base.tasks import paced, paced_by
 from efface.engine.catalog import Catalog
@@ -63,7 +61,10 @@ def will_rebuild(inside: Surroundings, artifact: Item, has_future: Callable[[byt
 
 
 async def coming_back(slice_: Slice, artifacts: set[bytes], find_undeleted: FindUndeleted) -> set[bytes]:
-    """Those of the artifacts, which erasures have reached, that have been rebuilt since or will be."""
+    """Those of the artifacts, which erasures have reached, that have been rebuilt since or will be.
+
+    Raises Unavailable if the slice closes meanwhile.
+    """
     catalog, verdicts = slice_.catalog, dict[bytes, bool]()
     survivors = Survivors(catalog, slice_, find_undeleted)
 
@@ -73,13 +74,12 @@ async def coming_back(slice_: Slice, artifacts: set[bytes], find_undeleted: Find
     def weight_of(key: bytes) -> int:
         return max(STEP_BYTES // STEP_ITEMS, slice_.stored_bytes(key))
 
-    with suppress(Unavailable):  # the slice has been closed, and the count is a lower bound
-        in_order = catalog.parents_first(sorted(artifacts), along=catalog.waiting.by_key)
-        async for keys in paced(in_order, 16 * STEP_ITEMS):
-            await slice_.segment_store.warm(keys, with_frames=True)
-        async for keys in paced_by(filter(catalog.recipes.__contains__, in_order), STEP_BYTES, weight_of):
-            items = list(map(slice_.stored, keys))
-            kept = await survivors.in_each(list(map(parent_numbers, items)))
-            for key, item, keeps_record in zip(keys, items, kept, strict=True):
-                verdicts[key] = catalog.alive(key) is not None or will_rebuild(slice_, item, has_future, keeps_record)
+    in_order = catalog.parents_first(sorted(artifacts), along=catalog.waiting.by_key)
+    async for keys in paced(in_order, 16 * STEP_ITEMS):
+        await slice_.segment_store.warm(keys, with_frames=True)
+    async for keys in paced_by(filter(catalog.recipes.__contains__, in_order), STEP_BYTES, weight_of):
+        items = list(map(slice_.stored, keys))
+        kept = await survivors.in_each(list(map(parent_numbers, items)))
+        for key, item, keeps_record in zip(keys, items, kept, strict=True):
+            verdicts[key] = catalog.alive(key) is not None or will_rebuild(slice_, item, has_future, keeps_record)
     return set(filter(verdicts.get, artifacts))

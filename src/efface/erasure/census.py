@@ -252,16 +252,17 @@ async def _count_rebuilt(
     async for some in in_steps():
         queued.update(*(count.queued for _, count in some))
     others, known = OtherShards(slice_.context, slice_.tenant), follower.state.tenants[slice_.tenant]
-    is_sure = True
+    keeps_moving = False
 
     async def find_undeleted(keys: list[bytes]) -> list[bytes]:
-        nonlocal is_sure
-        is_sure = False  # it stays so if the records keep moving, which ends the count
-        found = await across_moves(follower, known, partial(others.surely_undeleted, keys))
-        is_sure = others.have_all_answered
-        return found
+        nonlocal keeps_moving
+        with suppress(Unavailable):
+            return [] if keeps_moving else await across_moves(follower, known, partial(others.surely_undeleted, keys))
+        keeps_moving = True
+        return []
 
-    returning = await coming_back(slice_, queued, find_undeleted)
+    returning = await coming_back(slice_, queued, find_undeleted)  # if it fails, the purge's next try counts again
+    is_sure = others.have_all_answered and not keeps_moving
     async for some in in_steps():
         for target, count in some:
             count.copies[_REBUILT] = len(returning.intersection(count.queued))
