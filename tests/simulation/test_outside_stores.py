@@ -239,7 +239,8 @@ async def test_many_keys_come_in_pages_and_the_certificate_has_the_lowest_level(
     erasure = await shop.erase(record="another")
     await confirm(app, (await tasks_of(app))[0].token, level="physical")
     assert await listed(shop, erasure) == [("store", "attested", "physical")]
-    assert await listed(shop, await shop.erase("nobody")) == [("store", "attested", "logical")]
+    await purged(shop, app, erasure := await shop.erase("nobody"))
+    assert await listed(shop, erasure) == [("store", "attested", "logical")]
 
 
 @simulated()
@@ -285,7 +286,9 @@ async def test_a_custodian_that_owes_work_is_only_abandoned_and_later_certificat
     await client.put_custodian("store", ["other"], abandon=True)
     for each in erasure, await shop.erase("bob"):
         assert await listed(shop, each) == [("store", "abandoned", None)]
-    assert await listed(other, await other.erase("bob")) == [("store", "attested", "logical")]
+    erasure = await other.erase("bob")
+    await confirm(app, (await tasks_of(app))[0].token)
+    assert await listed(other, erasure) == [("store", "attested", "logical")]
     await client.retire_custodian("store")
     assert await listed(other, await other.erase("cy")) == []
     assert [grant.role for grant in await client.tokens()] == ["admin"]
@@ -501,6 +504,35 @@ async def test_a_row_that_was_written_without_a_key_is_registered_before_any_tas
     app.write("bob's", [source("b", "bob")], [])
     await purged(shop, app, await shop.erase("ann"))
     assert set(app.rows) == await app.shown() == {"bob's"}
+
+
+@pytest.mark.parametrize(
+    ("name", "target"), [("a", {"subject": "ann"}), ("b", {"subject": "ann"}), ("a", {"record": "a"})]
+)
+@pytest.mark.parametrize("is_checked_first", [False, True])
+@simulated()
+async def test_an_erasure_that_reaches_no_record_still_takes_rows_and_does_not_say_that_it_found_nothing(
+    shop, name, target, is_checked_first
+):
+    await (app := await adopted(shop)).publish("bob's", source("b", "bob"))
+    app.write("ann's", [source(name)], [])
+    async with shop.purges_held():
+        erasure, idle = await shop.erase(**target), await shop.erase("nobody")
+        if is_checked_first:
+            await app.purger.run_once(check=True)
+    assert await is_held(shop, erasure)
+    await purged(shop, app, idle)
+    assert set(app.rows) == {"bob's"}
+    assert [(await shop.ask("get_erasure", id=each)).found for each in (erasure, idle)] == [None, False]
+
+
+@simulated()
+async def test_the_daily_check_takes_a_row_that_has_gained_an_erased_person_under_its_old_key(shop):
+    await (app := await adopted(shop)).publish("row", source(who="bob"))
+    app.write("row", [source()], app.rows["row"]["keys"])
+    await purged(shop, app, await shop.erase("ann"))
+    await app.purger.run_once(check=True)
+    assert not app.rows
 
 
 @pytest.mark.parametrize("subjects", [[], ["a@example.com, b@example.com"], ["x" * 600], [1.5]])

@@ -78,7 +78,9 @@ class AskForWork(Request):
 
 
 class Task(Reply, omit_defaults=True):
-    """Delete every row that carries one of the `keys`, or with `everything`, every row of the tenant."""
+    """Delete every row that carries one of the `keys`, or with `everything`, every row of the tenant.
+
+    Before you confirm it, also sweep the tenant's rows that carry no key. A task with no keys asks only for that."""
 
     token: str
     tenant: str

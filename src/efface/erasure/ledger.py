@@ -15,8 +15,8 @@ A redaction leaves its record, and so casts doubt only on the people whom it dro
 """
 
 from bisect import bisect_right
-from collections.abc import Iterable, Iterator
-from itertools import starmap
+from collections.abc import Container, Iterable, Iterator
+from itertools import chain, starmap
 from operator import add
 from typing import Literal
 
@@ -89,6 +89,13 @@ class Tally(Struct):
     bereft: dict[bytes, None] = {}  # tenants that may have lost records, and nobody can tell whose
     are_all_bereft: bool = False  # also those yet to come: a loss may have taken a whole tenant, whose name looks new
     shared: dict[bytes, int] = {}  # by tenant: the position of the first erasure that may have taken a shared record
+    undercounted: dict[bytes, None] = {}  # while erasures are held: those that have taken more than was counted
+
+
+def _note_undercounted(batches: Iterable[Batch], erasures: Container[bytes]) -> None:
+    for batch in batches:
+        if its := set(filter(erasures.__contains__, unpack(batch.digests))):
+            batch.undercounted = tuple(sorted(its.union(batch.undercounted)))
 
 
 def _is_unvouched(batch: Batch) -> bool:
@@ -358,11 +365,10 @@ class Ledger:
             known[holder] = list(map(max, counts, known[holder])) if holder in known else counts
         for tenant, position in command.shared.items():
             self._note_shared(tenant, position)
-        undercounted = set(command.undercounted)
-        for batches in self.tally.open.values() if undercounted else ():
-            for batch in batches:
-                if its := undercounted.intersection(unpack(batch.digests)):
-                    batch.undercounted = tuple(sorted(its.union(batch.undercounted)))
+        if undercounted := dict.fromkeys(command.undercounted):
+            _note_undercounted(chain(*self.tally.open.values()), undercounted)
+            if self.outside.holds_any:
+                self.tally.undercounted |= undercounted
         for batches in self.tally.open.values() if after < through else ():
             for batch in batches:
                 if command.shard in batch.uncounted and after < batch.position <= through:
@@ -441,6 +447,8 @@ class Ledger:
     def _release(self, entry: c.Entry, released: list[Proven]) -> None:
         """These erasures have their outside stores' receipts too."""
         self.tally.proven += released
+        for proven in released if self.tally.undercounted else ():
+            _note_undercounted(proven.batches, self.tally.undercounted)
         for tenant in {proven.batches[0].tenant: None for proven in released}:
             still_open = self.tally.open.get(tenant)
             self.outside.forget_receipts(tenant, still_open[0].position if still_open else entry.position)
@@ -468,6 +476,7 @@ class Ledger:
             tally.removed.clear()
             tally.records.clear()
             tally.bystanders.clear()
+            tally.undercounted.clear()
 
     def _listed(self, batch: Batch) -> list[Custodian]:
         shards = self.state.tenants[batch.tenant].shards

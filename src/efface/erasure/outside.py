@@ -24,7 +24,7 @@ from efface.proof.completion import Custodian
 from efface.proof.documents import OUTSIDE
 
 KEYS_A_TASK = 1000
-EVERYTHING = b""  # in place of a task's keys
+EVERYTHING = b"*"  # in place of a task's keys
 _RECORD = c.TARGET_KINDS.index("record")
 
 _SCHEMA = """
@@ -87,13 +87,17 @@ class OutsideLedger:
             self.gather(tenant, keys)
 
     def offer(self, entry: c.Entry, tenant: bytes) -> None:
-        """Makes tasks of all that is gathered. The keys of later erasures among it are dead already."""
+        """Makes tasks of all that is gathered. The keys of later erasures among it are dead already.
+
+        With no key there is still a task, since only the purger can look for rows that were never registered.
+        """
         outside, query = self._state.outside, "SELECT keys FROM gathered WHERE tenant = ? ORDER BY rowid"
         gathered = [keys for (keys,) in self._rows(query, tenant)]
         self._db.execute("DELETE FROM gathered WHERE tenant = ?", (tenant,))
         keys = b"".join(dict.fromkeys(unpack(b"".join(gathered))))
         size = DIGEST_BYTES * max(1, KEYS_A_TASK // len(outside.births(tenant)))
-        pages = [EVERYTHING] if EVERYTHING in gathered else [keys[at : at + size] for at in range(0, len(keys), size)]
+        starts = range(0, len(keys) or 1, size)
+        pages = [EVERYTHING] if EVERYTHING in gathered else [keys[at : at + size] for at in starts]
         rows = [
             (name, tenant, entry.position, entry.previous[:8], page) for page in pages for name in outside.of(tenant)
         ]

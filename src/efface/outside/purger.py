@@ -84,7 +84,7 @@ class AsyncPurger:
         self._serial = 0
 
     async def run_once(self, *, check: bool = False) -> Report:
-        """Does all that is owed now. With `check`, or a day after the last pass, it also gates all rows."""
+        """Does all that is owed now. With `check`, or a day after the last pass, it also sweeps all rows."""
         report, saved = Report(), self._store.load_note()
         note = msgspec.json.decode(saved, type=_Note) if saved else _Note()
         if note.serial < self._serial:
@@ -132,7 +132,7 @@ class AsyncPurger:
         for rows in store.pages(wanted if owes_sweep else wanted._replace(unkeyed=covered)):
             if erased := list(filter(wanted.is_erased, rows)):
                 report.deleted += store.delete(erased)
-            begun = self._begin(list(filterfalse(wanted.is_erased, rows)), covered, Sweeper.sweep)
+            begun = self._begin(list(filterfalse(wanted.is_erased, rows)), covered)
             await _collect(begun, report)
             faulty.update({sweeper.tenant: len(sweeper.faults) for sweeper, _ in begun})
         # Before the files are reclaimed, or they might keep a row that somebody else deleted in between.
@@ -174,20 +174,21 @@ class AsyncPurger:
         ahead, cursor = deque[tuple[Page, _Begun]](), note.cursor
         while True:
             page = self._store.page(cursor)
-            ahead.append((page, self._begin(page.rows, covered, Sweeper.sweep if note.sweep else Sweeper.check)))
+            ahead.append((page, self._begin(page.rows, covered)))
             if (cursor := page.next) is None:
                 break
             if len(ahead) >= (PAGES_AT_ONCE if self.threads else 1):
                 yield ahead.popleft()
         yield from ahead
 
-    def _begin(self, rows: list[Row], covered: Covered, how: Callable[[Sweeper, list[Row]], _Work]) -> _Begun:
+    def _begin(self, rows: list[Row], covered: Covered) -> _Begun:
         by_tenant, begun = dict[str, list[Row]](), _Begun()
         for row in rows:
             by_tenant.setdefault(row.tenant or NO_TENANT, []).append(row)
         for tenant, own in by_tenant.items():
             if covered is None or tenant == NO_TENANT or tenant in covered:
-                work = partial(how, sweeper := Sweeper(self._client, self._store, tenant), own)
+                sweeper = Sweeper(self._client, self._store, tenant)
+                work = partial(sweeper.sweep, own)
                 begun.append((sweeper, _on_thread(self.threads, work) if self.threads else work))
         return begun
 

@@ -49,10 +49,6 @@ class Sweeper:
         self.labelled = self.deleted = 0
         self.faults: dict[str, str] = {}  # by the row's id
 
-    async def check(self, rows: list[Row]) -> None:
-        """Registers only the rows that the gate does not allow."""
-        await self.sweep(await self._refused(rows))
-
     async def sweep(self, rows: list[Row]) -> None:
         for _ in range(ROUNDS):
             if not rows:

@@ -106,9 +106,10 @@ class Custodians(Front):
 
     def _task(self, task: Task, token: str) -> o.Task:
         births = list(map(packed_birth, self.state.outside.births(task.tenant)))
-        keys = [key_text(key, birth) for key in unpack(task.keys) for birth in births]
         tenant = self.sealer.open_name(self.state.tenants[task.tenant].sealed_name)
-        return o.Task(token, tenant, keys, task.keys == EVERYTHING)
+        if task.keys == EVERYTHING:
+            return o.Task(token, tenant, [], everything=True)
+        return o.Task(token, tenant, [key_text(key, birth) for key in unpack(task.keys) for birth in births])
 
     async def custodian_receipts(self, name: str, request: o.Receipts) -> o.ReceiptOutcomes:
         """The reply says that the log has the receipts. One that a restore takes back is asked for again."""

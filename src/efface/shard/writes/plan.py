@@ -87,6 +87,7 @@ class Plan:
         self.kept_subjects: dict[bytes, list[bytes]] = {}  # by new key: those that the old version has too
         self.changed: dict[bytes, Item] = {}  # each record as it will be in the end
         self.gained: dict[bytes, bytes] = {}  # the new subjects of records that were there before
+        self.unregistered: list[Head] = []  # refused registrations, of rows that no erasure has counted
         self.outcomes = [] if self.unfinished else list(map(self._decide, drafts))
         for key, (whole, narrow) in self._narrowed.items():
             if whole is not narrow and key in self.changed:
@@ -166,6 +167,8 @@ class Plan:
             return None
         known, is_covered = self.slice.catalog.heads.get(head.key), self._erased and covers(self._erased, head)
         if head.key in self._erased or (known and self.slice.is_erased(known)):
+            if terms.register and not known:
+                self.unregistered.append(head)
             return "merged" if terms.merge and is_covered else "erased", None
         if self._stuck and (head.key in self._stuck or self._staged.get(head.key[:PREFIX_BYTES]) in self._stuck):
             return "unavailable", None
@@ -204,6 +207,7 @@ class Plan:
         if is_redacted:
             return "stale", known.version if known else None
         if is_covered:
+            self.unregistered.append(head)
             return "has_erased_subject" if known and not known.deleted else "erased", None
         if not known:
             return self._accept(None, Item(head, replace(body_of(sent.item), revision=None)), sent)

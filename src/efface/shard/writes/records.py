@@ -105,6 +105,7 @@ class _Write:
         self._outcomes: list[calls.Outcome | None] = []
         self._linked: dict[int, calls.Outcome | None] = {}  # by place: as planned when its record was linked
         self._deletions: list[bytes] = []
+        self._unregistered: list[Head] = []
         self._row_keys: list[str] | None = [] if self._state.outside.covers(call.tenant) else None
         self._framed = {
             frame.key: (frame, draft) for frame, draft in zip(call.frames, call.drafts, strict=True) if frame
@@ -133,6 +134,7 @@ class _Write:
             self._outcomes += plan.outcomes
             self._item_keys += plan.keys
             self._deletions += plan.deletions
+            self._unregistered += plan.unregistered
             self._bundling.note(plan.relisted, plan.shared)
             for key, last in plan.redacted.items():
                 self._bundling.require(key, last.position)
@@ -258,6 +260,7 @@ class _Write:
         redactions = await self._acknowledge_redactions() if self._redactions else []
         if self._row_keys:
             await self._await_births()
+            await self._report_unregistered()
         return replace(self._fence.reply(outcomes), redactions=redactions, row_keys=self._row_keys or [])
 
     async def _await_births(self) -> None:
@@ -266,6 +269,13 @@ class _Write:
             await self._primary.follower.bundled(self._state.outside.keys_since(self._tenant))
         except Unavailable:
             self._outcomes[:] = [("unavailable", None) if is_taken(each) else each for each in self._outcomes]
+
+    async def _report_unregistered(self) -> None:
+        """Before a purger deletes such rows, so that their erasures do not say that they found nothing."""
+        primary = self._primary
+        if self._unregistered:
+            erasures = tuple(sorted(primary.replica.context.door.tombstones(self._tenant, self._unregistered)))
+            await primary.follower.propose(c.Counted(primary.env.node, self._call.shard, {}, undercounted=erasures))
 
     async def _acknowledge_redactions(self) -> list[bytes]:
         decided = {at: redact for at, redact in self._redactions.items() if at < len(self._outcomes)}
