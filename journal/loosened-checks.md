@@ -70,3 +70,9 @@ a shard that regrouped without end at 29cc7f0.
 | `test_a_silent_connection_is_reset_and_replaced` shortens the silence only once it has connected | As strict. The limit is read when a probe begins, so the stall meets the same 0.2 s. It fails without the reset, and without the hang-up. |
 | A test that both of two nodes sign after a `replace` is called off was dropped | It guarded no fix, but no other test called off a `replace` in a cluster of two. It is back, as a case of `test_two_nodes_go_on_signing_together_once_a_third_that_never_started_is_removed`. |
 | `tests/bench/model.py` | It gained a method and checks nothing less. |
+
+## A tester's alarm about `meta`
+
+A model tester's own run once found a summary whose `meta` quoted a ticket that was gone. The tester then excused the quote of an erased ticket's last version, with no proof that this was the cause.
+The summary had been rebuilt without that ticket, which only an erasure or a redacting deletion does. `tests/simulation/test_meta_histories.py` mixes both with chains, spreads and restores, and in 100 histories no
+redaction left a quote. An erasure always leaves it, unless the `meta` names the person. So the narrowed check excuses just what [the manual](../docs/workers.md) says, and no check of `efface chaos` was changed.

@@ -23,7 +23,9 @@ have an index of their own, which exists only in a tenant that has had a custodi
 A serving process remembers such keys, and a reader can skip the question. That saves 0.2 ms of a lone call's 0.7.
 
 **Rows with no key.** The protocol covers only published rows, but an application that still has one old writer would get false receipts. The purger therefore registers such rows before it confirms a task.
-An erasure that reaches no record has no task, so this narrows the gap and does not close it.
+At first an erasure that reached no record had no task, so its certificate said `attested` though no purger had looked. A weaker outcome for that case would have been honest, and would have left the rows.
+It now gets a task with no keys, and so waits for the purger like any other. When a registration is refused for an erasure, the primary logs that before it answers, so the certificate says `at_least` in place of
+"nothing was found". A count in the receipt would have been lost with a purger that died after deleting. The daily check registers every row, since a row may have gained a person under its old key. It therefore costs as much as a later sweep.
 
 **What `physical` checks.** `VACUUM FULL` succeeds while it copies deleted rows that an old snapshot can see, and only warns about a table that the role does not own. The adapter requires new files for the
 table, its long values and its indexes, and a `relfrozenxid` past the deletions. The planner's samples can hold subjects too, so `pg_statistic` is rewritten as well. The purger does not read the files, which would need a superuser; a test does.

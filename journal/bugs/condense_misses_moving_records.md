@@ -17,7 +17,7 @@ the last such change that it knows of, since the serving node may lag the log. T
 **Cost.** During a spread there are more passes, and each may make a small summary of the records written since the last.
 The call ends when a pass fits between two moves.
 
-**Still open.** The nightly job has the same race, since each shard begins its night by itself, and such a record waits for
-the next night (`tests/known_bugs/test_night_in_spread.py`). Two cures were weighed, and neither was built. If every shard
-that saw a move asked the others again, the calls would grow with the square of the shards. If moves waited for the source's night,
-a full disk, which fails the night, would stop the spread that relieves it.
+**The nightly job** had the same race, since each shard begins its night by itself, and such a record waited for the next night.
+If every shard that saw a move asked the others again, the calls would grow with the square of the shards. If moves waited for the source's night,
+a full disk, which fails the night, would stop the spread that relieves it. So the debt moves with the range: the entry that changes its owner notes
+the source's last night, and the target condenses that one tenant again if that night is over. No message is added, and a failover keeps the note.

@@ -1,4 +1,4 @@
-"""`condense` takes the records that move from a shard which has yet to condense to one which has."""
+"""`condense` and the nightly job take the records that move from a shard which is not done to one which is."""
 
 import asyncio
 
@@ -6,6 +6,7 @@ import pytest
 
 from efface.api import schemas as s
 from efface.shard.calls import TakeRecords
+from efface.shard.jobs import nightly
 from efface.shard.jobs.calls import Condense
 from efface.shard.spread import moving
 from tests.set_up import need
@@ -68,3 +69,27 @@ async def test_condense_does_not_wait_for_a_long_spread_to_end(shop, monkeypatch
     await condense(shop, paged=True)
     assert shop.world.etcd.state.spreading
     assert await each_gets_one_summary(shop)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@simulated(nodes=1, shards=3, builtin_workers=True)
+async def test_a_night_takes_the_records_that_move_during_it(shop, monkeypatch, restarts):
+    await fill(shop)
+    condense, has_its_turn, waiting = nightly.condense, asyncio.Event(), []
+
+    async def after_other_tenants(*arguments):
+        waiting.append(arguments)
+        await has_its_turn.wait()
+        return await condense(*arguments)
+
+    monkeypatch.setattr(nightly, "condense", after_other_tenants)
+    shop.world.machines["n1"].skew_ms += nightly.DAY_MS
+    await reach("the night to begin", lambda: waiting)
+    await asyncio.sleep(2 * nightly.CHECK_S)
+    await shop.spread(3)
+    if restarts:
+        shop.world.machines["n1"].kill()
+        shop.world.machines["n1"].start()
+    has_its_turn.set()
+    assert await each_gets_one_summary(shop)
+    assert await within(30, lambda: not shop.world.etcd.state.arrivals)

@@ -271,6 +271,7 @@ class NightsDone(Base):
     shard: int
     nightly_at: str
     at_ms: int
+    seen: int = 0  # the same holds for the ranges that had come to it by this position
 
 
 class Release(Base):

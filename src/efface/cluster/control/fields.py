@@ -1,6 +1,7 @@
 """What the cluster state holds. `state.py` applies commands to it, with rules that see only these fields."""
 
 from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
@@ -37,6 +38,13 @@ class Upgrade(Struct):
         return bool(self.began_at and not self.unlogged_shards)
 
 
+class Arrival(NamedTuple):
+    """Records that have moved to a shard since its last nightly job."""
+
+    done_ms: int  # the shards that they come from owed them no night from before this time
+    position: int  # of the last such move
+
+
 class StateFields(Keyring, Struct):
     shards: list[Shard] = []
     last_term: int = 0
@@ -59,6 +67,7 @@ class StateFields(Keyring, Struct):
     upgrade: Upgrade = msgspec.field(default_factory=Upgrade)
     outside: Outside = msgspec.field(default_factory=Outside)
     expected_chunks: list[int] = []  # by shard, of the tenants whose size was given in advance
+    arrivals: dict[int, dict[bytes, Arrival]] = {}  # by shard and tenant
 
     def note(self, shard: int, event: Event, nodes: Iterable[str]) -> None:
         self.shards[shard] = self.shards[shard].after(event, nodes)

@@ -10,7 +10,17 @@ import msgspec
 from msgspec.structs import replace
 
 from efface.base.era import Era
-from efface.cluster.control import cells, joining, old_checkpoints, ranges, refills, regrouping, revocation, upgrade
+from efface.cluster.control import (
+    cells,
+    joining,
+    nights,
+    old_checkpoints,
+    ranges,
+    refills,
+    regrouping,
+    revocation,
+    upgrade,
+)
 from efface.cluster.control import commands as c
 from efface.cluster.control.admissions import CHANGES
 from efface.cluster.control.fields import StateFields
@@ -150,7 +160,7 @@ class ClusterState(StateFields):
             case c.HandedOver() if command.trusted_at == self.losses.trusted_at:
                 self._handed_over(command)
             case c.NightsDone():
-                self.nights[command.shard] = command.nightly_at, command.at_ms
+                nights.finish(self, command)
             case c.AvoidShards():
                 self.avoided_shards = command.shards
             case c.Stopping() if command.node in self.nodes and self.nodes[command.node].boot == command.boot:
@@ -338,6 +348,7 @@ class ClusterState(StateFields):
             elif isinstance(command, c.FlipMove) and command.move == tenant.move and not tenant.has_flipped:
                 may_lack_copies = 0 < command.seen < self.losses.latest_at
                 if not may_lack_copies:
+                    nights.pass_on(self, command)
                     tenant.former_ranges = ranges.former_ranges(tenant, tenant.move)
                     self._set_ranges(command.tenant, *ranges.after_move(tenant, tenant.move))
 

@@ -140,27 +140,39 @@ async def find_summarised(primary: Primary, call: FindSummarised) -> list[bytes]
 async def run_nightly(primary: Primary) -> NoReturn:
     """The log has the last night that was done. So one that passes in an outage, or fails, is made up for at once."""
     env, shard = primary.env, primary.replica.number
-    looked_ms, begun = env.wall_ms(), None
+    state, looked_ms, begun, seen = primary.state, env.wall_ms(), None, 0
     owed: dict[bytes, None] = {}
     while True:
         nightly_at, now_ms = env.settings.nightly_at, env.wall_ms()
-        was_at, done_ms = primary.state.nights.get(shard, ("", 0))
+        was_at, done_ms = state.nights.get(shard, ("", 0))
         with suppress(Unavailable):
             if nightly_at != was_at:  # no night from before the change is owed
-                await primary.follower.propose(c.NightsDone(shard, nightly_at, looked_ms))
-            elif nightly_at and (night := _night(nightly_at, now_ms)) != _night(nightly_at, done_ms):
-                if night != begun:
+                await primary.follower.propose(c.NightsDone(shard, nightly_at, looked_ms, state.position))
+            elif nightly_at:
+                night = _night(nightly_at, now_ms)
+                is_due = night != _night(nightly_at, done_ms)
+                if is_due and night != begun:
                     await primary.writable()
                     begun, owed = night, dict.fromkeys(primary.replica.tenants())
                     owed.pop(env.digests.tenant(PROBE_TENANT), None)
-                for tenant in list(owed):
-                    with suppress(Refused, Unavailable):
-                        await condense(primary, tenant)
-                        del owed[tenant]
-                if not owed:
-                    await primary.follower.propose(c.NightsDone(shard, nightly_at, now_ms))
+                arrivals = state.arrivals.get(shard, {}).items()
+                late = {tenant: at for tenant, (its_ms, at) in arrivals if _night(nightly_at, its_ms) < night}
+                if is_due or late:
+                    owed |= {tenant: None for tenant, at in late.items() if at > seen}
+                    seen = state.position
+                    await _condense_each(primary, owed)
+                    if not owed:
+                        await primary.follower.propose(c.NightsDone(shard, nightly_at, now_ms, seen))
             looked_ms = now_ms
         await asyncio.sleep(CHECK_S)
+
+
+async def _condense_each(primary: Primary, owed: dict[bytes, None]) -> None:
+    """Leaves in `owed` the tenants that have failed."""
+    for tenant in list(owed):
+        with suppress(Refused, Unavailable):
+            await condense(primary, tenant)
+            del owed[tenant]
 
 
 def _night(nightly_at: str, at_ms: int) -> int:
