@@ -44,7 +44,11 @@ Tokens and connections are the same in both too. A writer gives no name of its o
 Two more ideas were weighed and not built. The cluster could tell models apart by their vectors for a fixed text, but it cannot ask a writer for one.
 It could name the new model by itself, but that starves every running worker as the first fence does, and refuses every search that gives no name.
 
-So the caller has to supply the missing fact, and the refusal is the only sound cure. It would need a way to say that the model is the same one, and an upgrade step.
+A later look added two more. A result that equals the dropped vector of its chunk shows the old model. But one reproduction needs just such results to be stored, and
+a tenant with both simulated and real vectors gives equal and unequal ones from one sound worker. The first embedder after the change could also fix the model for all others, but the old one may come first.
+Neither reaches a query. The third reproduction searches with the old model's vector after the change, and needs an answer, so it asks for a mixed search itself. No cure can keep all three.
+
+So the caller has to supply the missing fact, and [the refusal](../experiments/unnamed_models/refuse.patch) is the only sound cure. It would need a way to say that the model is the same one, and an upgrade step.
 It was left out because the released `efface reembed TENANT` and `Client.reembed(tenant)` had to keep working. The price is this wrong answer, for an operator who
 gives no name and leaves the old model running. The command's warning does not prevent it, and the client and HTTP give none.
 

@@ -6,6 +6,7 @@ from playwright.sync_api import expect
 
 from efface.client import Client
 from tests.console.test_console import sign_in
+from tests.snapshots.living import until
 
 
 def test_a_store_is_waited_for_and_then_shown_with_its_level(page, cluster, tenant):
@@ -17,5 +18,7 @@ def test_a_store_is_waited_for_and_then_shown_with_its_level(page, cluster, tena
         page.evaluate("hash => location.hash = hash", f"#erasure?id={erasure}")
         expect(page.get_by_role("row", name=name)).to_contain_text("has yet to sweep its store")
         client.custodian_receipts(name, [{"token": client.custodian_work(name).sweep, "remaining": 0}])
+        [task] = until(lambda: client.custodian_work(name).tasks)
+        client.custodian_receipts(name, [{"token": task.token, "remaining": 0}])
         expect(page.get_by_role("row", name=f"{name} attested logical")).to_contain_text("write-ahead logs")
         client.retire_custodian(name)
