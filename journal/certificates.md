@@ -46,3 +46,14 @@ A test changes every field of a certificate in several ways and expects each to 
 Every node holds the cluster key, so that a node can be added and can issue certificates without an offline ceremony. A
 receipt therefore shows which node's key signed, but one dishonest node could forge the others'. The certificate guards
 against changes by anyone outside, and against the cluster taking back its word. `docs/proof.md` says so.
+
+## What a certificate costs
+
+`python benchmarks/merkle_log.py`, with 30 million entries, on one core of an AMD EPYC:
+
+| | |
+| --- | --- |
+| Hashing an entry | 4.4 µs |
+| Appending, in bursts of 8,000 | 1.9 µs an entry |
+| On disk | 44 bytes an entry |
+| Issuing a certificate with three custodians | 1.9 ms |

@@ -46,7 +46,7 @@ complete. Previewing, erasing and awaiting 100,000 people took 4.5 to 8.9 s of c
 
 ## Large inputs
 
-The figures are in [the client's page](../docs/client.md#speed). The importer's reading and encoding alone take 13 µs a
+The figures are in [The last section](#the-client-and-the-commands-timed). The importer's reading and encoding alone take 13 µs a
 row for JSON Lines and 18 µs for CSV, and a profile shows no function above 12%. With four batches in flight a first
 import of a million rows waits for the one store process that holds the tenant (45 s, against 22 to 25 s of client CPU),
 so the parser was left as it is. Completing the 100,000 erasures took 53 to 199 s in three runs, nearly all of it in that
@@ -67,3 +67,21 @@ fork without telling the code that made the client.
 `os.getpid()` before each call and forgets its pool. An `AsyncClient` cannot do the same: a child shares the parent's epoll
 set, and closing a transport there would unregister the parent's socket. So it raises, unless its old loop is closed, as
 between two calls of `asyncio.run`. All three tests in `tests/client/test_moved.py` fail on e2178d0.
+
+## The client and the commands, timed
+
+`python benchmarks/client.py` runs three nodes on one machine, with one serving and one store process each, and one
+tenant on one shard. The ranges span two runs on a 32-core AMD EPYC virtual machine that was busy with other work (load
+20 to 50), so wall times are high.
+
+| | Wall time | Client's CPU |
+| --- | --- | --- |
+| `Client.search`, 64 dimensions, 10 hits, one at a time | 0.44 to 0.75 ms | 91 to 158 µs |
+| `AsyncClient.search`, 32 at once | 14,000 to 23,000 a second | 43 to 68 µs |
+| `put_records`, 1 million records with numpy vectors | 63 to 93 s | 6 to 7 s |
+| `efface import`, 1 million rows of CSV | 45 to 46 s | 22 to 25 s, 154 MiB |
+| the same rows again, as JSON Lines | 27 to 33 s | 17 to 20 s |
+| `efface erase --list`, 100,000 people with 500,000 records: the preview | 3.6 to 5.0 s | 1.4 to 1.9 s |
+| the same with `--yes --wait`, until all are complete | 118 to 199 s | 4.5 to 8.9 s, 252 MiB |
+| `efface erasure list` of those: the first page | 0.3 to 0.4 s | 0.3 to 0.4 s |
+| all of them, as a table or as JSON | 2.1 to 3.7 s | 0.9 to 2.1 s, 292 MiB |

@@ -111,3 +111,18 @@ Batches overtake each other, so one id was allowed only once in a file. With rev
 That met the guard for strangers: a later row with a new requester could land first, and its own earlier row was then refused. Exempting repeated ids
 would let them overwrite a stranger, so each such row carries the people of the earlier ones. The columns `revision` and `deleted` are used by default,
 since an export's deleted tickets would otherwise be served, unless another option names them.
+
+## Every kind of id that counts as damaged
+
+| Damage | Examples |
+| --- | --- |
+| Read as a number or a date | `8052.0`, `8.052`, `8,052` (even if a comma parts people), `1.23457E+11`, `3-Mar`, digits grouped by no-break spaces |
+| A missing value | `NULL`, `None`, `undefined`, `unknown`, `NaN`, `N/A`, `\N`, `-`, `-1`, `false`, `anonymous`, `(blank)`, a UUID of zeros |
+| A value that a program has lost | `[object Object]`, `System.Object[]`, `Array`, `ARRAY(0x55d0c8)`, `2147483647`, `{{user.id}}`, `ada@exam...`, `a***@example.com` |
+| An export's brackets, quotes or escapes | `{4417`, `(4417)`, `"ada"`, `b'ada'`, `ObjectId("5f43")`, `CORP\\ada`. A Windows GUID in capitals may keep its braces |
+| A spreadsheet's error, or its mark for text | `#N/A`, `#REF!`, `'8052`, `'+15550142`, `="8052"` |
+| A link's or a mail program's marks | `mailto:ada@example.com`, `'ada@example.com'` |
+| A letter lost in a change of encoding | `renÃ©e`, `groÃŸ`, any id with U+FFFD |
+
+A spreadsheet also rounds a number to 15 digits. The import stops with 2 if its people's longer ids all end in zeros, once six such
+zeros are seen. Fewer of them, and lost leading zeros, cannot be told from the file.

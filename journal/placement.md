@@ -104,3 +104,12 @@ The first simulated start of 120 nodes never became whole: every node raced to a
 entries a second. That looked like a collapse of the design. It was mostly the simulation, which charges every process to
 one processor; with that corrected the old code started in 0.5 s. Nodes outside the control set now start through a control
 node all the same, since it turns 129 contested entries into 15.
+
+## Rolling restarts, timed
+
+From `benchmarks/restarts.py`, with three nodes on one busy 32-core virtual machine.
+
+| Each of 3 nodes in turn is | Slowest write | Slowest search | Failed or partial searches |
+| --- | --- | --- | --- |
+| stopped with SIGTERM | 28 ms | 20 ms | 0 of 3,542 |
+| killed | 2,164 ms | 38 ms | 0 of 2,865 |

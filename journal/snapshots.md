@@ -138,3 +138,31 @@ CPU-s to purge and verify one person in a tenant of 1 million records:
 
 The guess that records were most of the cost was wrong: decoding every summary's sources is the larger part, and remains.
 Listing sources in the directory would take four entries for each record of the whole tenant, sorted in one process.
+
+## What snapshots and rebuilds cost
+
+`python benchmarks/rebuild.py --place s3://BUCKET` runs six nodes and one SeaweedFS on one busy AMD EPYC machine, with
+1 million chunks of 16 dimensions and their summaries. Each figure is from one run, made before snapshots read back what
+they reuse.
+
+| | 2,000 tenants on 12 shards | CPU-s, all nodes; the busiest |
+| --- | --- | --- |
+| First snapshot | 5.5 s | 18; 3.8 |
+| Rebuild | 40 s | 95; 18 |
+| 1,000 erasures in 20 s during a rebuild, to the last certificate | 27 s | |
+
+With 20,000 tenants on 48 shards the first snapshot took 29 s, since each slice is three objects: records, summaries and
+keys. Snapshots and rebuilds on separate machines have not been measured.
+
+`python benchmarks/snapshots.py` times one shard's part alone, in a folder on the same machine: 1 million records of 4 chunks
+with 64 dimensions, 19,000 summaries and 1,000 tenants.
+
+| | CPU-s | Bundle |
+| --- | --- | --- |
+| First snapshot, 1.9 GB | 14 | 1.5 MB |
+| A snapshot with no changes | 5.0 | |
+| Reading everything back | 7.9 | |
+| Purging and verifying one erasure | 0.01 | |
+| The same when one tenant has all the data, on a busier machine | 5.1 | |
+| Purging and verifying 8,000 erasures, a tenth of all records | 5.4 | 21 MB |
+| The largest tenant leaves | 0.03 | |

@@ -62,3 +62,14 @@ earlier command after every step.
 
 All of a tenant's artifacts stay on its first shard, which also keeps a full share of the records. Tenants are never
 gathered onto fewer shards. One range of a tenant moves at a time, so at this rate 100 million chunks take about two hours.
+
+## A spread under load
+
+From `benchmarks/spreading.py`, with three nodes on one busy 32-core virtual machine.
+
+| 300,000 of 400,000 chunks moved, at 14,800 a second | Median | p99 | Slowest |
+| --- | --- | --- | --- |
+| search before | 1.0 ms | 1.9 ms | 3.1 ms |
+| search meanwhile | 1.2 ms | 1.9 ms | 5.8 ms |
+| write of 50 records before | 13 ms | 23 ms | 29 ms |
+| write of 50 records meanwhile | 12 ms | 593 ms | 647 ms |

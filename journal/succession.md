@@ -20,3 +20,15 @@ move with an older log.
 **The check.** `tests/simulation/instants.py` keeps the places as they are before every write, with all that had been
 acknowledged by then, and runs the real restore on every pair of places in every such state. Killing the cluster at chosen
 steps would need a run for each, and would miss the steps that nobody thought of.
+
+## Which bundle a restore takes at each step
+
+| Step | A restore takes |
+| --- | --- |
+| The log and the keys are copied. The new tail points back at the old place | The old place |
+| The old tail is marked, after which nothing is added to it | The new place, and reads the last entries from the old one |
+| The leader, any node or a restore adds those entries to the new tail | The new place |
+
+A move with `--abandon` is refused once a restore has claimed the old snapshots. It first leaves word in each old place that answers, the snapshots' too, and a restore refuses the
+old bundle from then on. A place that is away gets that word within ten seconds of its return. Until one of the two has
+it, nothing can tell a restore from them that the cluster went on.

@@ -37,3 +37,22 @@ A pause of 1 s, 10 to 11 s after the thaw, had been seen in six of six runs of e
 come in two runs of that release with such a client, one with writes and erasures, nor in the runs of today's code.
 Two guesses remain. A node that was heard again kept its old time for the next probe, about 10 s away, so a later doubt could not be
 cleared; that is fixed. And a freeze lines up every node's 10 s checkpoints, which sync on the event loop; that would need a slow disk to show.
+
+## With all of these decisions
+
+- `AsyncClient` sends 128 calls at once of each kind: searches and gets, writes, erasures, and all others. So an erasure never waits
+  behind searches. Tenants whose calls keep failing share 32 turns of their own. When the rest have waited for 0.1 s, three turns of four go to the newest. Beyond 65,536 waiting
+  calls, the oldest raises `Overloaded`.
+- It keeps a connection whose caller has given up, and opens 2 to 16 at a time to each node.
+- A node closes a new connection unanswered if its client has gone, and takes the newest first. While its kept connections
+  are busy, it begins a TLS handshake only every 3 ms. It drops a read or a write whose connection has closed.
+
+`python benchmarks/thaw.py` freezes three local nodes under 2,000 searches a second, with TLS and callers that give up
+after 5 s. It gives the time from the thaw until no search fails and p99 is under 250 ms. On six shared cores:
+
+| Freeze | `AsyncClient` | A pool that drops each connection that it gives up (`--plain`) |
+| --- | --- | --- |
+| 6 s | under 1 s | 4 s |
+| 60 s | 3 s, and 11 s in a run on an overloaded host | 5 s |
+
+A client that drops its connections can still spend its own CPU on handshakes, and never catch up.

@@ -228,3 +228,41 @@ Items are now counted by their lots. Rows scanned for a search, in 16,800 to 25,
 
 `test_the_rows_scanned_do_not_depend_on_the_chunks_a_record` bounds them at 3,500. Its first draft used well-separated clusters, and
 passed without the fix (448 rows against 425): a target of 1 is cheap where every neighbour is in the nearest list.
+
+## The index of 0.2.0 by itself
+
+One thread of an AMD EPYC with AVX-512, on a machine busy with other work. Ranges span the runs. Times are CPU for the
+index alone, reply included, on the reference workload with cold caches: `python benchmarks/index.py`.
+
+| | 4 million chunks x 64 | 2 million x 384 |
+| --- | --- | --- |
+| vector search | 22 to 26 us | 28 to 35 us |
+| recall@10, by size of tenant | 0.970 to 1 | 0.967 to 1 |
+| keyword search, three words | 16 to 28 us | 12 to 14 us |
+| hybrid search | 56 to 72 us | 51 to 70 us |
+| add a record of 4 chunks in a batch | 20 to 23 us | 35 to 43 us |
+| training and merging, for each record added | 15 to 18 us | 23 to 25 us |
+| add one record alone, with its share of those | 140 to 165 us | 180 to 195 us |
+| purge a tenth of all rows, in two passes | 1.0 to 1.1 s | 0.7 to 0.8 s |
+| verify after both | 0.6 to 0.7 s | 0.4 to 0.5 s |
+
+One tenant of a million chunks of 384 dimensions takes about 110 us a search, up to the candidates, and 171 bytes a chunk
+with no text in memory: `python benchmarks/index_growth.py --dim 384 1000000`. Keyword and filtered searches cost in
+proportion to the tenant.
+
+The next table gives the serving process's CPU for one search at a time over HTTP. The tenant has a million chunks of the help-desk
+workload, with 384 dimensions, on one shard. `python benchmarks/keywords.py` times such searches in the index alone.
+
+| Search | CPU, ms |
+| --- | --- |
+| Three words; the same with a range of times | 0.3 to 0.6; 0.7 to 0.9 |
+| A message of 50 to 150 words; the same with a subject; the same after 600 updates | 2.8 to 3.1; 0.9 to 1.0; 3.0 to 3.5 |
+| A vector; the same with a status; the same with a range of times | 0.4 to 0.7; 1.0 to 1.3; 0.8 to 1.5 |
+| A message and its vector; the same with a status | 4.0 to 4.5; 4.9 to 6.6 |
+
+Real text, with queries of a few words and warm caches:
+
+| 20,000 paragraphs of manual pages | recall@10 | rows scanned | scored in full |
+| --- | --- | --- | --- |
+| all-MiniLM-L6-v2 | 0.976 | 6,800 | 26 |
+| e5-small-v2 | 0.982 | 15,500 | 46 |
