@@ -23,7 +23,8 @@ from efface.bench.workload import Workload, tenant_name
 KINDS = "plain", "leave", "slow", "restart", "zone", "rebuild"
 LEAD_S = 4
 OTHER_JOBS = 400  # `efface chaos` keeps about 50 waiting, and leaves about 30 behind in each round
-REPLACE_TRIES = 20
+CHAOS_NODES = 6  # it repeats its reads on every node that it knows: on 15, that was 8,000 a second whatever its rate
+REPLACE_TRIES = 60
 LINE_EVERY_S = 10
 HEALTHY_WITHIN_S = 60
 SLOW_STOPPED_S, SLOW_RUNNING_S = 0.2, 0.05
@@ -139,7 +140,7 @@ class Round:
         layout.set_urls(machine.cluster, [member.url(tls) for member in left])
         lost = f"n{plan.last_zone[machine.rank] + 1}"
         command = [*EFFACE, "cluster", "replace", str(machine.cluster), lost, plan.spares[machine.rank], "--yes"]
-        # It fails while the cluster is still finding out what it has lost, and is safe to repeat.
+        # One node is replaced at a time, so it fails until this machine's turn comes. It is safe to repeat.
         if all(job.outlast(subprocess.Popen(command)) for _ in range(REPLACE_TRIES)):
             raise click.ClickException(f"{lost} could not be replaced; see {job.log}")
         layout.set_urls(machine.cluster, [machine.node.me.url(tls)])
@@ -182,7 +183,12 @@ class Round:
         machine = job.machine
         with machine.client(retry_s=60) as client:
             options = [f"--set=evict_after_s={client.settings()['evict_after_s']}", f"--rate={machine.plan.chaos_rate}"]
-        options += [f"--cluster={machine.client_toml}", f"--history={machine.work / job.name}.history"]
+            urls = [node.url for node in client.cluster().nodes]
+        # From the last server, which has the faults, evenly through the zones.
+        known = shutil.copytree(machine.cluster, machine.work / "chaos", dirs_exist_ok=True)
+        layout.set_urls(known, [*dict.fromkeys(urls[-1 - n * len(urls) // CHAOS_NODES] for n in range(CHAOS_NODES))])
+        options += [f"--cluster={known / layout.CLIENT_FILE}", "--clients=1"]
+        options += [f"--history={machine.work / job.name}.history"]
         with (machine.results / f"{job.name}-chaos.txt").open("wb") as output:
             return subprocess.Popen([*EFFACE, "chaos", "--seconds=86400", *options], stdout=output, stderr=output)
 
