@@ -206,25 +206,30 @@ void probe_of_row(const char *row, uint32_t dim, uint32_t bits, Probe *probe) {
     probe->scale = sqrtf(usual_factor(bits) / squares), probe->sum = sum;
 }
 
+/* Centroids, and the codes of narrow vectors, are few enough to be met again in the caches. */
+INLINE void fetch_codes(const char *from, size_t bytes, uint32_t bits) {
+    bits == CENTROID_BITS ? fetch(from, bytes) : fetch_once(from, bytes);
+}
+
 INLINE void score_with(const char *arena, const Lanes *blocks, size_t count, uint32_t dim, uint32_t bits,
                        const Probe *probe, bool cold, int32_t *scores) {
     size_t width = padded(dim), lines = block_lines(dim, bits), lead = 128 / lines + 1, fields = 8 / bits;
     float scale = probe->scale * level_step(bits) / sqrtf(width) * ONE / 2;
     float step = scale * factor_step(width, bits), least = scale * least_factor(width, bits);
     int32_t top = (1 << bits) - 1, offset = top * probe->sum;
-    FOR(b, cold ? MIN(lead, count) : 0) fetch(arena + (blocks[b] >> 16), LINE * lines - 1);
+    FOR(b, cold ? MIN(lead, count) : 0) fetch_codes(arena + (blocks[b] >> 16), LINE * lines - 1, bits);
     FOR(b, count)
         for (size_t first = 0; first < LANES; first += WIDE) {
             const char *block = arena + (blocks[b] >> 16) + 4 * first,
                        *ahead = arena + (blocks[MIN(b + lead, count - 1)] >> 16);
             const int32_t *fours = (const int32_t *)probe->values;
             Ints sums[4] = {0}, tags = *(const Ints *)block, dots = {0};
-            if (cold && !first) __builtin_prefetch(ahead);
+            if (cold && !first) fetch_codes(ahead, 0, bits);
             for (size_t line = 1; line < lines; line += bits, fours += 8)
 #pragma GCC unroll 8
                 for (size_t i = 0; i < 8; i++) {
                     size_t at = LINE * (line + i / fields), shift = i % fields * bits;
-                    if (cold && !first && !shift) __builtin_prefetch(ahead + at);
+                    if (cold && !first && !shift) fetch_codes(ahead + at, 0, bits);
                     Ints code = *(const Ints *)(block + at);
                     code =
                         SHIFT_LATER ? code & (int32_t)(0x01010101u * top << shift) : code >> shift & 0x01010101 * top;

@@ -56,6 +56,11 @@ INLINE void fetch(const char *from, size_t bytes) {
     FOR(i, bytes / LINE + 1) __builtin_prefetch(from + i * LINE);
 }
 
+/* For what a search reads once. Its 250 KB would else push the interpreter, and other processes, out of the caches. */
+INLINE void fetch_once(const char *from, size_t bytes) {
+    FOR(i, bytes / LINE + 1) __builtin_prefetch(from + i * LINE, 0, 0);
+}
+
 /* If so, nothing that the reader has loaded until now had been wiped. */
 INLINE bool held(const Reader *reader) {
     return __atomic_thread_fence(__ATOMIC_ACQUIRE), LOAD(*reader->pin) == reader->mine;

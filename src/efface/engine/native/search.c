@@ -193,7 +193,7 @@ static void rescore(Scan *scan, int32_t low, uint32_t dim) {
     FOR(i, count) __builtin_prefetch(row_of(reader, work->candidates[places[i]]));
     FOR(i, count + lead) {
         uint64_t coming = i < count ? row_of(reader, work->candidates[places[i]])->place : 0;
-        if (coming && coming < ON_DISK) fetch(reader->arena + (coming >> HIT_BITS) - before, before);
+        if (coming && coming < ON_DISK) fetch_once(reader->arena + (coming >> HIT_BITS) - before, before);
         if (i < lead) continue;
         uint32_t at = places[i - lead];
         const Row *row = row_of(reader, work->candidates[at]);
@@ -440,7 +440,7 @@ static char *render(const Reader *reader, const Found *hits, size_t count, doubl
     char *start = out;
     FOR(i, count) {
         if (!hits[i].place || (hits[i].place | hits[i].origin) >= ON_DISK) return start;
-        fetch(reader->arena + (hits[i].place >> HIT_BITS), MIN(hits[i].place % (1 << HIT_BITS), 512));
+        fetch_once(reader->arena + (hits[i].place >> HIT_BITS), MIN(hits[i].place % (1 << HIT_BITS), 512));
         if (hits[i].origin) fetch(reader->arena + (hits[i].origin >> HIT_BITS) + hits[i].origin % (1 << HIT_BITS) - 128, 127);
     }
     if (room < 2 || !held(reader)) return start;
