@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Callable
 from heapq import heapify, heappop, heappush, heapreplace
 from itertools import count
+from operator import attrgetter
 from typing import Generic, Protocol, TypeVar
 
 SLICE_S = 0.003
@@ -19,13 +20,15 @@ LATE_S = 0.025  # work that has waited longer is refused...
 STANDING_S = 0.25  # ...once some has been that late for so long...
 WORKED_OFF = 0.9  # ...and the queue has not shrunk to this share meanwhile
 SPELLS_FOR_HELP = 4  # times as long while another process has room, since connections are then on their way to it
-DEAR_S = 0.0003  # a tenant whose searches cost more has each of them made, and timed, by itself
+DEAR_S = 0.0003  # in a backlog, a tenant whose searches cost more has each of them made, and timed, by itself
 WIDEST_BATCH = 64
 CREDIT_S = 0.01  # of work that a tenant which has been quiet may have done ahead of the busy ones
 _TURNS_BETWEEN_SLICES = 6  # of the loop; a call between processes takes several, and an erasure makes several calls
 _REST_S = 0.0002  # work that comes sooner after the last belongs to the same slice
 _A_CALL_S = 0.0002  # of the time that one call of `do` takes on cold caches is no tenant's
 _FADING = 0.9  # what is left of a tenant's cost after each cheaper search
+
+_key_of, _is_plain = attrgetter("key"), attrgetter("is_plain")
 
 
 class Work(Protocol):
@@ -77,12 +80,20 @@ class FairQueue(Generic[W]):
         self._is_serving, self._oldest_s, self._serving_since_s = True, now_s, now_s
         if now_s >= self._ended_s + _REST_S:
             self._ends_s = now_s + SLICE_S
-        dear = [each for each in work if not each.is_plain or each.key in self._dear_s]
+        dear = [key for key in map(_key_of, work) if key in self._dear_s] if self._dear_s else []
+        weight = len(work) + sum([self._dear_s[key] for key in dear]) / self._cheap_s if dear else len(work)
         # One batch needs no order, and a small remainder is not worth a slice of its own.
-        if dear or len(work) > 1.5 * self._width(now_s):
+        if weight <= 1.5 * self._width(now_s) and all(map(_is_plain, work)):
+            for key in set(dear):  # a stall may have made it seem so, and no backlog depends on the answer
+                self._note_cost(key, 0.0)
+        else:
             self._line_up(work, now_s)
             work = []
         self._serve(now_s, work)
+
+    def _note_cost(self, key: bytes, spent_s: float) -> None:
+        if (cost_s := max(spent_s, _FADING * self._dear_s.pop(key))) >= DEAR_S:
+            self._dear_s[key] = min(cost_s, SLICE_S)
 
     def _line_up(self, work: list[W], now_s: float) -> None:
         waiting = self._waiting
@@ -147,8 +158,8 @@ class FairQueue(Generic[W]):
         self._do([work])
         spent_s = (now_s := self._now_s()) - began_s
         self._served_s[key] += spent_s - expected_s
-        if is_plain and (cost_s := max(spent_s, _FADING * self._dear_s.pop(key))) >= DEAR_S:
-            self._dear_s[key] = min(cost_s, SLICE_S)
+        if is_plain:
+            self._note_cost(key, spent_s)
         if has_more:
             heappush(self._turns, self._turn_of(own[0], -math.inf))
         return now_s
