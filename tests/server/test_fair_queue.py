@@ -141,3 +141,13 @@ async def test_a_burst_of_searches_that_prove_dear_holds_the_loop_for_only_one_s
     crowd = Crowd(0.001)
     await crowd.offer([0.0] * 200)
     assert crowd.longest_turn_s < 0.01
+
+
+async def test_after_a_stall_a_lot_that_fits_one_slice_is_still_one_batch():
+    crowd = Crowd(0.00004, busy_tenants=8)
+    await crowd.offer([0.0] * 1000)
+    crowd.cost_s = 0.002
+    await crowd.offer([1.0] * 8)
+    crowd.cost_s, crowd.calls = 0.00004, 0
+    await crowd.offer([2 + n // 8 / 100 for n in range(80)])
+    assert crowd.calls == 10

@@ -21,7 +21,7 @@ from efface.base.read_index import ReadIndex
 from efface.server.http.latencies import Histogram
 from efface.server.http.router import SEARCH, Match
 
-SLOW_S = 0.02
+SLOW_S = 0.035  # since it was read. With the longest interval before that, a search is then near the p99's 50 ms.
 DECODED_A_TURN_BYTES = 1 << 20
 _A_SEARCH_BYTES = 2048  # what any search counts for, beside its body
 

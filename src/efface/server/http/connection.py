@@ -81,7 +81,7 @@ class Connection(Peer):
         is_alone = len(running) == 1 and not (self._held or self._intake.ended or self._intake.owes_continue)
         if not is_alone or self._hand_over or len(body) > server_state.capacity.small_reply_bytes:
             return False
-        running.clear()
+        running.pop()
         self._search = None
         server_state.ordinary.requests += 1
         if not reply:

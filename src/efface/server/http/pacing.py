@@ -6,9 +6,8 @@ there is no interval while most connections are in use, or if the rate falls whe
 See journal/search-path.md.
 """
 
-_WORTH_AN_INTERVAL = 2.5  # requests in the time of one
+_WORTH_AN_INTERVAL = 2.5  # requests in the time of one. With more, the intervals grow longer in proportion.
 _SHORT_S = 1.0  # after a slow search or erasure, there is no time to spare for longer intervals
-_A_FULL_INTERVAL = 5  # with more requests in the time of one, the intervals grow longer in proportion
 _INTERVALS_A_COUNT = 5
 _SHY_S = 1.0  # after intervals that slowed the clients
 
@@ -30,7 +29,7 @@ class Pacer:
             self._rate_before = 0.0 if self._is_batching else rate
             least = _WORTH_AN_INTERVAL / 2 if self._is_batching else _WORTH_AN_INTERVAL
             self._is_batching = least <= rate < connections / 2 and now_s >= self._shy_until_s
-            self._stretch = max(1.0, min(rate / _A_FULL_INTERVAL, connections / (2 * rate + 1), self._most_stretch))
+            self._stretch = max(1.0, min(rate / _WORTH_AN_INTERVAL, connections / (2 * rate + 1), self._most_stretch))
         if now_s < slow_at_s + _SHORT_S:
             self._stretch = 1.0
         return self._interval_s * self._stretch if self._is_batching else 0.0
