@@ -11,6 +11,7 @@ from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.index_frames import NO_TRAINING, ListNumbers
 from efface.engine.storage.inspect import inspect
+from efface.engine.storage.overlay import Overlay
 from efface.engine.storage.segment import Segment
 from efface.engine.storage.segment_store import SegmentStore
 from efface.engine.storage.survey import Framed
@@ -180,3 +181,14 @@ async def test_the_room_for_index_frames_takes_no_disk_even_when_the_files_are_d
     before = (tmp_path / (path := segment_paths(disk)[-1])).stat()
     await store.destroy()
     assert 0 < sum(size for name, size in written if name == path) <= 512 * before.st_blocks < before.st_size
+
+
+async def test_torn_records_with_index_frames_are_cut_off_in_files_that_must_not_change() -> None:
+    store = await stocked(disk := MemoryDisk(), count=2)
+    [path] = segment_paths(disk)
+    put(store, *map(sample, range(2, 5)))
+    for number in 2, 4:
+        disk.write(path, disk.read_file(path).index(digest(number)), b"torn")
+    before = contents(disk)
+    assert set(reopen(Overlay(disk))[1]) == {digest(1), digest(3), digest("s")}
+    assert contents(disk) == before

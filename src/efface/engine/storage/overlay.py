@@ -26,6 +26,8 @@ class Overlay:
                 data[low - offset : high - offset] = written[low - start : high - start]
         return bytes(data)
 
+    read_cached = read
+
     def next_data(self, path: str, offset: int) -> int:
         return offset
 
