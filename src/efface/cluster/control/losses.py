@@ -25,6 +25,9 @@ class Losses(Struct):
     restored_term: int = 0  # the first after the last restore
     restored_through: int = 0  # the position of the last loss that was only a part of that restore
     reloading: dict[int, None] = {}  # the shards that have had no trusted replica since they began again
+    regrouping: dict[int, None] = {}  # the same, since a `Regroup`
+    depleted: dict[int, None] = {}  # those with too few trusted replicas ever since a holder was revoked
+    subjects_logged: tuple[int, int] = (0, 0)  # the positions of the first and last `LogSubjects` from version 4 on
 
     def went_back_at(self, shard: int) -> int:
         """The last position at which all of the shard's replicas may have gone back to older records, or 0."""
@@ -37,6 +40,9 @@ class Losses(Struct):
 
     def is_before_restore(self, term: int) -> bool:
         return term < self.restored_term
+
+    def note_subjects(self, position: int) -> None:
+        self.subjects_logged = self.subjects_logged[0] or position, position
 
     def salvage(self, shard: int, position: int) -> None:
         if shard in self.reloading and not self.any_since_restore:
@@ -56,4 +62,5 @@ class Losses(Struct):
         self.latest_at = position
         for shard in shards:
             self.reloaded_at[shard], self.reloading[shard] = position, None
-            self.write_sets.pop(shard, None)
+            for each in self.write_sets, self.regrouping, self.depleted:
+                each.pop(shard, None)

@@ -179,6 +179,8 @@ class ClusterState(StateFields):
                     self.losses.restored_through = self.position
             case c.LogSubjects() | c.LogReached() if command.is_rescued:
                 self.losses.rescue(self.position)
+            case c.LogSubjects(is_backdated=False) if self.version >= regrouping.STRIKES_ALL_SINCE:
+                self.losses.note_subjects(self.position)  # an earlier release also logged those of failed writes
             case c.Uncompared():
                 self.note(command.shard, Event.OWE_MERGE, command.peers)
             case c.Outdated():
