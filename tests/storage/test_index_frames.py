@@ -186,9 +186,9 @@ async def test_the_room_for_index_frames_takes_no_disk_even_when_the_files_are_d
 async def test_torn_records_with_index_frames_are_cut_off_in_files_that_must_not_change() -> None:
     store = await stocked(disk := MemoryDisk(), count=2)
     [path] = segment_paths(disk)
-    put(store, *map(sample, range(2, 5)))
+    put(store, *map(sample, range(2, 6)))
     for number in 2, 4:
         disk.write(path, disk.read_file(path).index(digest(number)), b"torn")
     before = contents(disk)
-    assert set(reopen(Overlay(disk))[1]) == {digest(1), digest(3), digest("s")}
+    assert set(reopen(Overlay(disk))[1]) == set(map(digest, (1, 3, 5, "s")))
     assert contents(disk) == before
