@@ -22,11 +22,11 @@ from tests.http.wire import Recorder, Wire, request, search, until
 PROCESSES = 8
 
 
-def widths(width, rate, looks):
-    """A process costs 0.15 of a core if it searches at all, and 50 µs a search."""
+def widths(width, rate, looks, search_s=50e-6):
+    """A process costs 0.15 of a core if it searches at all."""
     found = []
     for _ in range(looks):
-        busy = ServerLoad(min(1.0, 0.15 + 50e-6 * rate / width.value), rate // width.value)
+        busy = ServerLoad(min(1.0, 0.15 + search_s * rate / width.value), rate // width.value)
         found.append(width.look([busy] * width.value + [ServerLoad(0.01)] * (PROCESSES - width.value)))
     return found
 
@@ -34,6 +34,12 @@ def widths(width, rate, looks):
 @pytest.mark.parametrize(("rate", "wanted"), [(100, 8), (1000, 1), (9000, 1), (12_000, 2), (40_000, 4), (120_000, 8)])
 def test_it_settles_on_the_fewest_that_are_not_too_full(rate, wanted):
     assert set(widths(Width(PROCESSES), rate, 200)[25:]) == {wanted}
+
+
+def test_dear_searches_are_packed_less_tightly():
+    width = Width(PROCESSES)
+    assert widths(width, 670, 25)[-1] == 1
+    assert set(widths(width, 670, 200, search_s=0.001)[25:]) == {3}
 
 
 def test_it_follows_a_load_that_grows_and_narrows_only_after_a_long_calm():

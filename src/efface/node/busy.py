@@ -23,6 +23,6 @@ async def report_busy_share(report: Callable[[float, float], None], queued_s: Ca
 
 
 def _busy_s() -> float:
-    """Time on a CPU, and waiting for one if the kernel keeps count of that."""
+    """Time on a CPU, that of long searches' threads too, and waiting for one if the kernel keeps count of that."""
     waited_ns = int(_SCHEDULER.read_bytes().split()[1]) if _SCHEDULER.exists() else 0
-    return time.thread_time() + waited_ns / 1e9
+    return time.process_time() + waited_ns / 1e9

@@ -25,7 +25,8 @@ from efface.base.tasks import now_s
 
 FILL = 0.7  # of a process's time
 OVERHEAD = 0.1  # the least that one pays for searching at all
-TOO_FULL = 0.8
+TOO_FULL = 0.1  # above the fill
+CHEAP_SEARCH_S = 0.0005  # Dearer ones queue for longer at the same fill, so it falls with their cost, down to half.
 SATURATED = 0.95  # it cannot tell how much more is wanted
 UNEVEN = 0.15  # above the mean of those that take searches
 WORTH_NARROWING = 300  # searches a second, on the node
@@ -100,11 +101,14 @@ class Width:
         self._calm_looks, self._was_too_full = CALM_LOOKS, False
 
     def look(self, loads: Sequence[ServerLoad]) -> int:
-        self._needs.append(need := sum(max(0.0, load.busy - OVERHEAD) for load in loads) / (FILL - OVERHEAD))
+        busy, searches = _mean_busy(loads[: self.value]), sum(load.searches_per_s for load in loads)
+        search_s = sum(load.busy for load in loads) / max(searches, 1)
+        fill = FILL / min(max(search_s / CHEAP_SEARCH_S, 1), 2)
+        self._needs.append(need := sum(max(0.0, load.busy - OVERHEAD) for load in loads) / (fill - OVERHEAD))
         # One saturated process may show only a stall, so it brings one more, and not all.
         any_saturated = any(load.busy >= SATURATED for load in loads[: self.value])
-        busy, searches = _mean_busy(loads[: self.value]), sum(load.searches_per_s for load in loads)
-        stays_too_full, self._was_too_full = self._was_too_full and busy > TOO_FULL, busy > TOO_FULL
+        is_too_full = busy > fill + TOO_FULL
+        stays_too_full, self._was_too_full = self._was_too_full and is_too_full, is_too_full
         if busy >= SATURATED:
             self._change(self._processes, CALM_LOOKS_AFTER_WIDENING)
         elif (stays_too_full or any_saturated) and len(self._needs) >= SETTLING_LOOKS:
