@@ -32,6 +32,8 @@ _FIRST_READ_BYTES = BLOCK_BYTES + 256
 _MOST_FIRST_READ_BYTES = 20 << 10
 _BAD = OSError, InvalidTag, IndexError, struct.error, msgspec.DecodeError
 _TRUSTED_BLOCK_BYTES = 1 << 17
+_MOST_POLLS = 400  # in vain, for one call: one to two milliseconds
+_POLLS_EARNED = 20  # by each call after they have run out, so that a slow disk is hardly polled
 _PLACE_MASK = (1 << PLACE_BITS) - 1
 _OFFSET_MASK = MAX_FILE_BYTES - 1
 
@@ -56,6 +58,7 @@ class ChunkReader:
         self._disk = RealDisk(root) if isinstance(root, Path) else root
         self._open: Callable[[bytes, Any, None], bytes] = cipher.open
         self._first_bytes: dict[str, int] = {}  # by folder, for those whose blocks are longer than most
+        self._polls = _MOST_POLLS
 
     def read(self, folder: str, locator: int) -> StoredChunk | None:
         return self.read_all(folder, [locator], may_wait=True)[0]
@@ -73,29 +76,40 @@ class ChunkReader:
 
     def _opened(self, folder: str, locators: Sequence[int], may_wait: bool) -> list[bytes]:
         """Each one's block, or nothing. The disk is asked for all that it must give before any is awaited."""
-        read, open_, prefix = self._disk.read_cached, self._open, BLOCK_PREFIX.unpack_from
-        size, blocks, later = self._first_bytes.get(folder, _FIRST_READ_BYTES), list[bytes](), []
-        for locator in locators:
-            path, offset, block = _path(folder, locator >> SEGMENT_SHIFT), locator >> PLACE_BITS & _OFFSET_MASK, b""
-            try:
-                length, nonce = prefix(raw) if len(raw := read(path, offset, size)) >= PREFIX_BYTES else (size, b"")
-                if len(raw) == size < length <= _TRUSTED_BLOCK_BYTES:
-                    raw = read(path, offset, length)
-                    size = self._first_bytes[folder] = min(length + 256, size + size // 4, _MOST_FIRST_READ_BYTES)
-                if length <= len(raw):
-                    block = open_(nonce, raw[PREFIX_BYTES:length], None)
-                else:
-                    later.append((len(blocks), path, offset))
-            except _BAD:
-                pass
-            blocks.append(block)
-        if later and not may_wait:
-            raise BlockingIOError
-        for place, path, offset in later:
-            blocks[place] = self._await_block(path, offset, size)
-        return blocks
+        blocks = [self._cached_block(folder, locator) for locator in locators]
+        self._polls = min(self._polls + _POLLS_EARNED, _MOST_POLLS)
+        finish = self._await_block if may_wait else self._poll_block
+        found = [finish(folder, at) if block is None else block for at, block in zip(locators, blocks, strict=True)]
+        if None in blocks:
+            self._polls = _MOST_POLLS
+        return found
 
-    def _await_block(self, path: str, offset: int, size: int) -> bytes:
+    def _cached_block(self, folder: str, locator: int) -> bytes | None:
+        """None if the disk has yet to give it."""
+        path, offset = _path(folder, locator >> SEGMENT_SHIFT), locator >> PLACE_BITS & _OFFSET_MASK
+        size = self._first_bytes.get(folder, _FIRST_READ_BYTES)
+        try:
+            if len(raw := self._disk.read_cached(path, offset, size)) < PREFIX_BYTES:
+                return None
+            length, nonce = BLOCK_PREFIX.unpack_from(raw)
+            if len(raw) == size < length <= _TRUSTED_BLOCK_BYTES:
+                raw = self._disk.read_cached(path, offset, length)
+                self._first_bytes[folder] = min(length + 256, size + size // 4, _MOST_FIRST_READ_BYTES)
+            return self._open(nonce, raw[PREFIX_BYTES:length], None) if length <= len(raw) else None
+        except _BAD:
+            return b""
+
+    def _poll_block(self, folder: str, locator: int) -> bytes:
+        """A fast disk answers in less time than a thread needs to make the search again (journal/cold-reads.md)."""
+        while (block := self._cached_block(folder, locator)) is None:
+            if not self._polls:
+                raise BlockingIOError
+            self._polls -= 1
+        return block
+
+    def _await_block(self, folder: str, locator: int) -> bytes:
+        path, offset = _path(folder, locator >> SEGMENT_SHIFT), locator >> PLACE_BITS & _OFFSET_MASK
+        size = self._first_bytes.get(folder, _FIRST_READ_BYTES)
         try:
             length, nonce = BLOCK_PREFIX.unpack_from(raw := self._disk.read(path, offset, size))
             if length > len(raw):
