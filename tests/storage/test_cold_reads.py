@@ -36,6 +36,7 @@ def test_cold_chunks_are_asked_for_together_and_awaited_only_if_allowed(stored, 
 
 def test_a_disk_that_answers_soon_is_polled_and_not_awaited(stored, monkeypatch):
     disk, reader, locators, warm = stored
+    locators, warm = locators[:3], warm[:3]  # a huge block, as some of the rest are, always goes to the thread
     read, asked = disk.read, Counter()
 
     def read_at_third_try(path, offset, length):
