@@ -46,7 +46,7 @@ complete. Previewing, erasing and awaiting 100,000 people took 4.5 to 8.9 s of c
 
 ## Large inputs
 
-The figures are in [The last section](#the-client-and-the-commands-timed). The importer's reading and encoding alone take 13 µs a
+The figures are in [the last section](#the-client-and-the-commands-timed). The importer's reading and encoding alone take 13 µs a
 row for JSON Lines and 18 µs for CSV, and a profile shows no function above 12%. With four batches in flight a first
 import of a million rows waits for the one store process that holds the tenant (45 s, against 22 to 25 s of client CPU),
 so the parser was left as it is. Completing the 100,000 erasures took 53 to 199 s in three runs, nearly all of it in that
