@@ -1,9 +1,13 @@
 """The options for a trickle of erasures and a backlog of embeddings."""
 
+from collections import Counter
+
 import pytest
 from click.testing import CliRunner
 
+from efface.bench import backlog
 from efface.cli.bench import bench
+from efface.shard.jobs.recipes import embed
 from tests.bench.test_command import run
 
 
@@ -16,6 +20,12 @@ async def test_a_trickle_and_a_backlog_are_measured_and_checked():
     assert min(report["behind_backlog_max_s"], report["backlog_drained_s"]) > 0
     assert 0 <= report["summaries_away_share"] < 1
     assert report["recall_backlog"] >= 0.95
+
+
+@pytest.mark.parametrize("dim", [8, 16, 64])
+def test_fewer_records_of_a_backlog_share_a_vector_than_a_page_has_hits(dim):
+    vectors = Counter(embed(backlog._record(f"old{number}").chunks[0].text, dim) for number in range(3000))
+    assert max(vectors.values()) < 10
 
 
 @pytest.mark.parametrize("options", ["--trickle 1 --erasures 5", "--backlog 10 --part 0/2"])

@@ -4,6 +4,7 @@ The workers are stopped while it is written, and start again with the burst.
 """
 
 import asyncio
+import hashlib
 import itertools
 import time
 
@@ -26,8 +27,9 @@ def _tenant(plan: Plan) -> str:
 
 
 def _record(name: str) -> Record:
-    """Each has words of its own, so that the simulated workers give it a vector of its own."""
-    return Record(name, [name], [Chunk(" ".join(f"{name}-{word}" for word in range(12)))])
+    """Its words are unrelated, so that the simulated workers give it a vector of its own. Their hash is linear, and
+    would give words with a common stem only a few vectors between them, too many of each for one page of hits."""
+    return Record(name, [name], [Chunk(hashlib.blake2b(name.encode(), digest_size=48).digest().hex(" ", 4))])
 
 
 async def pile_up(plan: Plan) -> None:

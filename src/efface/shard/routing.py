@@ -25,7 +25,7 @@ T = TypeVar("T")
 PRIMARY_S = 12.0
 NEW_PRIMARY_S = 5.0
 LATE_S = 1.0
-HEDGE_S = 0.15  # then another replica is asked in any case, and the silent one is shunned
+HEDGE_S = 0.15  # then the silent replica is shunned, and one that is not is asked in any case
 SAVED_HEDGES = 64  # of the earlier ones, beyond a tenth of the calls
 SHUN_S = 3.0
 PROBE_S = 1.0
@@ -192,7 +192,7 @@ class Readers:
         failure = Unavailable(f"no replica of shard {shard} may answer now")
         try:
             while untried or asked:
-                if untried:
+                if untried and (not asked or self._may_hedge_to(untried[0])):
                     node = untried.pop(0)
                     asked[sent := asyncio.ensure_future(send(node))] = node
                     if light_kind and untried and len(asked) == 1 and await self._is_late(light_kind, node, sent):
@@ -212,6 +212,10 @@ class Readers:
             for reply in asked:
                 if not reply.cancel() and not reply.cancelled():
                     reply.exception()
+
+    def _may_hedge_to(self, node: str) -> bool:
+        """If that one has been slow too, perhaps all are overloaded, and a copy of every read would keep them so."""
+        return not self.is_shunned(node, now_s()) or self.early_hedges.spend()
 
     async def _is_late(self, kind: object, node: str, reply: asyncio.Future[Any]) -> bool:
         """Waits for as long as is usual. Returns whether a second replica should be asked now."""

@@ -9,6 +9,7 @@ from efface.base.tasks import attempt, together
 from efface.cluster.control import commands as c
 from efface.shard.jobs import recipes
 from efface.shard.jobs.calls import Ticket
+from efface.shard.jobs.lease import RETRY_S
 from efface.shard.jobs.leases import Jobs
 from efface.shard.jobs.leasing import Ask, Leasing, Work
 from efface.shard.jobs.results import Results
@@ -75,6 +76,8 @@ async def _work_batch(jobs: Jobs, recipe: str) -> int:
             await Results(jobs, tickets[0].tenant, just_leased=True).complete(list(zip(tickets, outputs, strict=True)))
     finally:
         for ticket in tickets:
+            if (lease := jobs.find(ticket)) and not lease.outcome:  # or its job would wait until the lease has expired
+                jobs.end(lease, "expired", RETRY_S)
             jobs.release(ticket.lease)
     return len(tickets)
 

@@ -1,0 +1,54 @@
+"""Stores that are all slow at once must not make their own overload worse, or longer."""
+
+import asyncio
+
+from efface.base.errors import Unavailable
+from efface.shard.hiding import Hiding
+from efface.shard.jobs import builtin
+from efface.shard.replication.primary import Primary
+from efface.shard.routing import HEDGE_S, SAVED_HEDGES
+from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
+
+
+@simulated(builtin_workers=True, shards=1)
+async def test_a_built_in_worker_whose_commit_is_late_gives_its_jobs_back_at_once(shop, monkeypatch):
+    await shop.store(record("first", "a vector"))
+    outputs, committed, is_next_late, late = builtin._outputs, Primary.committed, set(), []
+
+    async def noting_outputs(primary, work):
+        is_next_late.add(asyncio.current_task())
+        return await outputs(primary, work)
+
+    async def once_late(primary):
+        if asyncio.current_task() in is_next_late and not late:
+            late.append(primary)
+            raise Unavailable("the replicas did not confirm in time")
+        await committed(primary)
+
+    monkeypatch.setattr(builtin, "_outputs", noting_outputs)
+    monkeypatch.setattr(Primary, "committed", once_late)
+    await shop.store(record("ticket", "some words", embedded=False))
+    await asyncio.sleep(builtin.LEASE_S / 20)
+    assert late
+    assert await shop.embedded() == {"first", "ticket"}
+
+
+@simulated(builtin_workers=False, shards=1)
+async def test_reads_are_not_tripled_while_every_replica_is_slow(shop, monkeypatch):
+    shop, readers, rounds, reads = shop.through("n1"), 10, 60, []
+    await shop.store(record("ticket", "some words"))
+
+    async def slowly(*_):
+        reads.append(None)
+        await asyncio.sleep(3 * HEDGE_S)
+
+    async def keep_reading():
+        for _ in range(rounds):
+            await shop.ask("get_record", id="ticket")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Hiding, "has", lambda *_: True)
+        patch.setattr(Hiding, "wait", slowly)
+        await asyncio.gather(*(keep_reading() for _ in range(readers)))
+    assert readers * rounds <= len(reads) <= 1.4 * readers * rounds + SAVED_HEDGES
