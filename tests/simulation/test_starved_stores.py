@@ -1,14 +1,18 @@
 """Stores that are all slow at once must not make their own overload worse, or longer."""
 
 import asyncio
+from collections import Counter
 
 from efface.base.errors import Unavailable
+from efface.shard import reads
 from efface.shard.hiding import Hiding
 from efface.shard.jobs import builtin
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import HEDGE_S, SAVED_HEDGES
-from tests.simulation.plain import record
+from tests.simulation.loop import current
+from tests.simulation.plain import record, summary
 from tests.simulation.scripted import simulated
+from tests.simulation.steps import calls_by_step
 
 
 @simulated(builtin_workers=True, shards=1)
@@ -31,16 +35,16 @@ async def test_a_built_in_worker_whose_commit_is_late_gives_its_jobs_back_at_onc
     await shop.store(record("ticket", "some words", embedded=False))
     await asyncio.sleep(builtin.LEASE_S / 20)
     assert late
-    assert await shop.embedded() == {"first", "ticket"}
+    assert await shop.embedded() == {"a vector", "some words"}
 
 
 @simulated(builtin_workers=False, shards=1)
 async def test_reads_are_not_tripled_while_every_replica_is_slow(shop, monkeypatch):
-    shop, readers, rounds, reads = shop.through("n1"), 10, 60, []
+    shop, readers, rounds, tries = shop.through("n1"), 10, 60, []
     await shop.store(record("ticket", "some words"))
 
     async def slowly(*_):
-        reads.append(None)
+        tries.append(None)
         await asyncio.sleep(3 * HEDGE_S)
 
     async def keep_reading():
@@ -51,4 +55,20 @@ async def test_reads_are_not_tripled_while_every_replica_is_slow(shop, monkeypat
         patch.setattr(Hiding, "has", lambda *_: True)
         patch.setattr(Hiding, "wait", slowly)
         await asyncio.gather(*(keep_reading() for _ in range(readers)))
-    assert readers * rounds <= len(reads) <= 1.4 * readers * rounds + SAVED_HEDGES
+    assert readers * rounds <= len(tries) <= 1.4 * readers * rounds + SAVED_HEDGES
+
+
+@simulated(builtin_workers=False, shards=1)
+async def test_a_crowd_of_readers_of_summaries_leaves_turns_of_the_loop_between_them(shop):
+    await shop.store(record("ticket", "some words"))
+    await shop.store(summary("week", ["ticket"], "a summary"))
+    in_this_turn, counts = Counter(), []
+
+    def note(frame):
+        if frame.f_code is reads.get_artifact.__code__:
+            in_this_turn[store := current().name] += 1
+            counts.append(in_this_turn[store])
+            asyncio.get_running_loop().call_soon(in_this_turn.pop, store, None)
+
+    await calls_by_step(shop.world, asyncio.gather(*(shop.text("week") for _ in range(40))), note)
+    assert len(counts) >= 40 and max(counts) == 1

@@ -1,15 +1,34 @@
 """What a replica answers from its rows."""
 
+import asyncio
 from typing import Any
 
 import msgspec
 
 from efface.api import schemas as s
+from efface.base.errors import Overloaded
 from efface.base.items import Item, Kind, record_detail
+from efface.base.tasks import now_s
 from efface.engine.view import View
 from efface.shard import calls
+from efface.shard.routing import READ_S
 from efface.shard.writes.parents import parents_of
 from efface.shard.writes.updates import body_of
+
+
+class Line:
+    """Reads that take milliseconds go one to a turn of the loop. A write needs a dozen turns, and would otherwise wait
+    in each for all the reads that have come."""
+
+    def __init__(self) -> None:
+        self._front = asyncio.Lock()
+
+    async def wait(self) -> None:
+        caller_leaves_s = now_s() + READ_S
+        async with self._front:
+            await asyncio.sleep(0)
+        if now_s() > caller_leaves_s:
+            raise Overloaded("too many reads wait for this replica")
 
 
 def _record(view: View, key: bytes) -> Item | None:

@@ -25,6 +25,7 @@ T = TypeVar("T")
 PRIMARY_S = 12.0
 NEW_PRIMARY_S = 5.0
 LATE_S = 1.0
+READ_S = 3.0
 HEDGE_S = 0.15  # then the silent replica is shunned, and one that is not is asked in any case
 SAVED_HEDGES = 64  # of the earlier ones, beyond a tenth of the calls
 SHUN_S = 3.0
@@ -225,7 +226,7 @@ class Readers:
         return not reply.done() and self.early_hedges.spend()
 
     async def read(
-        self, at: ReadIndex, shard: int, kind: Callable[..., Call[T]], *fields: Any, timeout_s: float = 3.0
+        self, at: ReadIndex, shard: int, kind: Callable[..., Call[T]], *fields: Any, timeout_s: float = READ_S
     ) -> T:
         env, call = self._env, kind(shard, max(at.position, self._state.position), *fields)
         try:

@@ -110,7 +110,7 @@ class Store:
         self.as_reader(calls.GetRecord, reads.get_record, lambda _: None)
         self.as_reader(scanning.ScanRange, scanning.scan_range, scanning.nothing_scanned)
         self.as_reader(scanning.CountRecords, scanning.count_records, lambda _: (0, 0))
-        self.as_reader(calls.GetArtifact, reads.get_artifact, lambda _: None)
+        self.as_reader(calls.GetArtifact, reads.get_artifact, lambda _: None, reads.Line())
         self.as_reader(calls.TopPhrases, reads.top_phrases, lambda _: [])
         self.as_reader(calls.ListPhrases, reads.list_phrases, lambda _: ([], "", 0))
         self.as_reader(calls.CountPhrases, reads.count_phrases, lambda call: [0] * len(call.phrases))
@@ -253,7 +253,11 @@ class Store:
         self.env.detours.handle(kind, handle)
 
     def as_reader(
-        self, kind: type[Read], read: Callable[[View, Read], Any], empty: Callable[[Read], Any]
+        self,
+        kind: type[Read],
+        read: Callable[[View, Read], Any],
+        empty: Callable[[Read], Any],
+        line: reads.Line | None = None,
     ) -> Callable[[Read], Any]:
         """A read that need not wait is answered at once, so the network sees its bytes before it takes the next."""
 
@@ -268,6 +272,9 @@ class Store:
 
         async def later(call: Read) -> Any:
             await self.follower.reach(call.position)
+            if line:
+                await self._hiding.wait(call.shard, call.tenant)
+                await line.wait()
             await self._hiding.wait(call.shard, call.tenant)
             answer = begin(call)
             answer = await answer if inspect.isawaitable(answer) else answer
@@ -277,5 +284,5 @@ class Store:
             must_wait = self.state.position < call.position or self._hiding.has(call.shard, call.tenant)
             return later(call) if must_wait else finish(call, begin(call))
 
-        self.env.detours.handle(kind, handle := later if inspect.iscoroutinefunction(read) else at_once)
+        self.env.detours.handle(kind, handle := later if line or inspect.iscoroutinefunction(read) else at_once)
         return handle
