@@ -104,6 +104,7 @@ class Catalog:
         self.waiting = Waiting(self.heads)
         self.set_aside: dict[bytes, str] = {}  # the recipes of jobs that are no longer offered
         self.unreported: dict[bytes, int] = {}  # records whose descendants have yet to follow a change, with `retried`
+        self.revived: dict[bytes, None] = {}  # as in `RecordDetail`
         self.pending: dict[bytes, None] = {}  # living records that hold the first half of a write
         self.staged: dict[bytes, Held] = {}  # redacted versions that nothing sees until the log names their keys
         self.markers: dict[bytes, Marker] = {}  # deleted records and remote records that no erasure has reached
@@ -224,6 +225,7 @@ class Catalog:
             or self.waiting.by_key
             or self.set_aside
             or self.unreported
+            or self.revived
             or self.pending
             or self.staged
             or self.markers
@@ -276,6 +278,7 @@ class Catalog:
         self.waiting.discard(key)
         self.set_aside.pop(key, None)
         self.unreported.pop(key, None)
+        self.revived.pop(key, None)
         self.pending.pop(key, None)
         self.staged.pop(key, None)
         self.markers.pop(key, None)
@@ -338,7 +341,7 @@ class Catalog:
         self.hidden |= dict.fromkeys(keys)
         for key in self.waiting.among(keys):
             self._forget_work(key)
-        for work in self.set_aside, self.unreported, self.pending, self.staged, self.markers:
+        for work in self.set_aside, self.unreported, self.revived, self.pending, self.staged, self.markers:
             for key in filter(work.__contains__, keys if work else ()):
                 self._forget_work(key)
         self.waiting.by_key |= {key: self.recipes[key] for key in filter(self.recipes.__contains__, keys)}

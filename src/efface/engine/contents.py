@@ -116,6 +116,8 @@ class Contents:
             self._catalog.note_birth(key, detail.birth)
         if detail.pending:
             self._catalog.pending[key] = None
+        if detail.revived:
+            self._catalog.revived[key] = None
         if detail.unreported:
             self._catalog.unreported[key] = detail.retried
 

@@ -28,7 +28,9 @@ def parser_of(language: str) -> int:
 
 
 def is_needed_at_start(detail: RecordDetail) -> bool:
-    return bool(detail.suggest or detail.unreported or detail.pending or detail.birth or detail.redactor)
+    return bool(
+        detail.suggest or detail.unreported or detail.pending or detail.birth or detail.redactor or detail.revived
+    )
 
 
 def frames_of(

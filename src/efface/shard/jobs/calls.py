@@ -69,6 +69,7 @@ class FindSummarised(ToPrimary[list[bytes]]):
     """The reply is those of the records that are in one of this shard's nightly summaries."""
 
     records: list[bytes]
+    only_built: bool = False  # a build under way may have left a record out while that was deleted
 
 
 class Condense(ToPrimary[tuple[bool, int]]):

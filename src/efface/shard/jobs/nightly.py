@@ -3,7 +3,7 @@
 A summary lies beside its records, so the work and the lineage of a large tenant are spread over all its shards. But
 records move, and so do summaries (spread/handover.py), so a loss may take a summary and leave a watermark, or the other
 way round. Once the cluster has had one, the shards are asked which records they have summarised, and after each loss
-about all of them.
+about all of them. They are also asked about a revived record, which may have kept a number below the watermark.
 """
 
 import asyncio
@@ -17,13 +17,13 @@ import numpy as np
 
 from efface.api.limits import PROBE_TENANT
 from efface.base.errors import Refused, Unavailable
-from efface.base.items import Head, Kind
+from efface.base.items import Head, Item, Kind
 from efface.base.tasks import now_s, paced
 from efface.cluster.control import commands as c
 from efface.engine.catalog import RECHECKED_KEY, SUMMARISED, WATERMARK_KEY
 from efface.engine.lineage.sources import parent_numbers
 from efface.shard import calls
-from efface.shard.jobs import refresh, tallies
+from efface.shard.jobs import changes, refresh, tallies
 from efface.shard.jobs.calls import Condense, CountQueued, FindSummarised
 from efface.shard.jobs.recipes import SUMMARY
 from efface.shard.jobs.watermarks import raise_watermark, watermark_of
@@ -31,11 +31,13 @@ from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 from efface.shard.spread.citers import ask_each, citers
 from efface.shard.spread.homes import NIGHTLY, nightly_id
+from efface.shard.writes.updates import with_detail
 
 RECORDS_A_SUMMARY = 200
 READS_A_STEP = 8
 DAY_MS = 86_400_000
 CHECK_S = 5.0
+REVIVED = 2 * SUMMARISED  # plus its seqno names a revived record's summary, since its number may name an earlier one
 
 
 async def condense_now(primary: Primary, call: Condense) -> tuple[bool, int]:
@@ -67,10 +69,8 @@ async def condense(primary: Primary, tenant: bytes, request: str = "", budget_s:
         lost_at = primary.state.losses.latest_at
         rechecks = watermark_of(slice_, RECHECKED_KEY) < lost_at
         ends_s = math.inf if rechecks else now_s() + budget_s  # a recheck would begin again from the first record
-        keys = catalog.numbered_after(0 if rechecks else watermark_of(slice_, WATERMARK_KEY), summarised_too=rechecks)
-        records = (head for head in map(catalog.readable, keys) if head and head.kind is Kind.RECORD)
-        async for group in _groups(primary, tenant, records):
-            name = nightly_id(slice_.shard, group[0].number)
+        await _settle_revived(primary, tenant)
+        async for name, group in _due_summaries(primary, tenant, rechecks):
             key = primary.env.digests.of(tenant, "artifact", name)
             shard = await _shard_for(primary, tenant, key, group)
             while alive := [head.key for head in group if catalog.readable(head.key)]:
@@ -103,22 +103,55 @@ async def _shard_for(primary: Primary, tenant: bytes, summary: bytes, records: l
     return first if await ask_primary(primary.follower, first, calls.FindSources, tenant, [summary]) else here
 
 
-async def _groups(primary: Primary, tenant: bytes, records: Iterator[Head]) -> AsyncIterator[list[Head]]:
+async def _due_summaries(primary: Primary, tenant: bytes, rechecks: bool) -> AsyncIterator[tuple[str, list[Head]]]:
+    """The id and the records of each."""
+    slice_ = primary.slice(tenant)
+    catalog, watermark = slice_.catalog, watermark_of(slice_, WATERMARK_KEY)
+    keys = catalog.numbered_after(0 if rechecks else watermark, summarised_too=rechecks)
+    records = (head for head in map(catalog.readable, keys) if head and head.kind is Kind.RECORD)
+    async for group in _groups(primary, tenant, records, may_be_summarised=False):
+        yield nightly_id(slice_.shard, group[0].number), group
+    revived = filter(None, map(catalog.readable, sorted(catalog.revived)))
+    passed = (head for head in revived if not watermark < head.number < SUMMARISED)
+    async for group in _groups(primary, tenant, passed, may_be_summarised=True):
+        yield nightly_id(slice_.shard, REVIVED + group[0].seqno), group
+
+
+async def _groups(
+    primary: Primary, tenant: bytes, records: Iterator[Head], may_be_summarised: bool
+) -> AsyncIterator[list[Head]]:
     """The records that are in no summary, as many at a time as make one."""
     group: list[Head] = []
     while some := list(islice(records, RECORDS_A_SUMMARY)):
-        if primary.state.losses.latest_at:
-            shares = citers(primary.state.tenants[tenant], [head.key for head in some])
-            found = await ask_each(
-                shares, lambda n, keys: ask_primary(primary.follower, n, FindSummarised, tenant, keys)
-            )
-            done = set[bytes]().union(*found)
+        if may_be_summarised or primary.state.losses.latest_at:
+            done = await _summarised(primary, tenant, [head.key for head in some], only_built=False)
             some = [head for head in some if head.key not in done]
         if len(group := group + some) >= RECORDS_A_SUMMARY:
             yield group[:RECORDS_A_SUMMARY]
             group = group[RECORDS_A_SUMMARY:]
     if group:
         yield group
+
+
+async def _summarised(primary: Primary, tenant: bytes, records: list[bytes], only_built: bool) -> set[bytes]:
+    async def ask(shard: int, keys: list[bytes]) -> list[bytes]:
+        return await ask_primary(primary.follower, shard, FindSummarised, tenant, keys, only_built)
+
+    return set[bytes]().union(*await ask_each(citers(primary.state.tenants[tenant], records), ask))
+
+
+async def _settle_revived(primary: Primary, tenant: bytes) -> None:
+    """A revived record counts as any other once a summary has been built from it."""
+
+    def settled(_: object, record: Item) -> Item | None:
+        return with_detail(record, revived=False) if record.head.version == versions[record.head.key] else None
+
+    known, slice_ = primary.state.tenants[tenant], primary.slice(tenant)
+    async for keys in paced(sorted(slice_.catalog.revived), RECORDS_A_SUMMARY):
+        versions = dict(zip(keys, slice_.catalog.living(keys)[0].tolist(), strict=True))
+        built = await _summarised(primary, tenant, keys, only_built=True)
+        staying = [key for key in keys if key in built and known.writer_of(key) == slice_.shard]
+        await changes.change_all(primary, tenant, staying, settled)
 
 
 async def find_summarised(primary: Primary, call: FindSummarised) -> list[bytes]:
@@ -131,7 +164,8 @@ async def find_summarised(primary: Primary, call: FindSummarised) -> list[bytes]
         async for keys in paced(sorted(catalog.lineage.reached(numbers)), READS_A_STEP):
             for key in keys:
                 item = slice_.stored(key) if catalog.recipes.get(key) == SUMMARY else None
-                if item and item.body and item.body.id.startswith(NIGHTLY):
+                is_unsure = call.only_built and catalog.waiting.get(key) == SUMMARY
+                if item and item.body and item.body.id.startswith(NIGHTLY) and not is_unsure:
                     found += catalog.keys_of(numbers[np.isin(numbers, parent_numbers(item))])
     await primary.committed()
     return found

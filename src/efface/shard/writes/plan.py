@@ -232,6 +232,7 @@ class Plan:
         version = self._primary.next_version(self.slice.tenant, old.version if old else self._reviser.forgotten_version)
         self._seqno += 1
         item = self._reviser.created(draft, version, is_outlived=False)
+        item = with_detail(item, revived=True) if key in self.slice.catalog.revived else item
         item = with_write_size(
             with_writes(item, self._fence.with_write((), self._seqno, terms.write_digest)), len(self._keys)
         )

@@ -103,6 +103,7 @@ def _over(old: Item, draft: Item, next_version: int, may_have_descendants: bool,
         write_size=was.write_size,
         redactor=was.redactor,  # so it is staged again if the log loses the redaction
         birth=was.birth,
+        revived=(was.revived or is_revived) and not draft.head.deleted,
         deleted_ms=now_ms * draft.head.deleted,
     )
     if may_have_descendants and len(detail.set_aside) < len(set_aside):
