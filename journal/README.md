@@ -136,6 +136,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [The simulation](simulation.md)
 - [Splitting the tests](test-tiers.md)
 - [Checking from outside](chaos.md)
+- [Checking the promises before the release](closing-check.md)
 - [Checks that had been loosened](loosened-checks.md)
 - [Bugs found by testing](bugs.md)
 - [A reading of the server against its invariants](review.md)
