@@ -19,6 +19,8 @@ HERE = Path(__file__).parent
 # These use only the CPU and simulated time, so a crowded machine cannot fail them. All other tests are marked `real`.
 COMPUTED = {"base", "columns", "control", "engine", "erasure", "gate", "index", "jobs", "lineage", "placement", "proof"}
 COMPUTED |= {"shard", "simulation", "storage", "test_models.py"}
+# This folder's samples run only on fixed ports, so its tests take turns. One worker starts on them at once.
+SERIAL = "upgrade"
 # These files take minutes, and their tests share no fixture. They go first, and each test goes to any free worker.
 LONG = (
     "cluster/test_damaged_folders.py",
@@ -37,11 +39,12 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     ranks = {}
     for item in items:
         file = item.path.relative_to(HERE)
-        if file.parts[0] not in COMPUTED or "cluster" in getattr(item, "fixturenames", ()):
+        folder = file.parts[0]
+        if folder not in COMPUTED or "cluster" in getattr(item, "fixturenames", ()):
             item.add_marker(pytest.mark.real)
         if str(file) not in LONG:
-            item.add_marker(pytest.mark.xdist_group(file.stem))
-        ranks[item] = str(file) not in LONG, file.parts[0] not in ("cluster", "chaos", "bench", "snapshots", "upgrade")
+            item.add_marker(pytest.mark.xdist_group(folder if folder == SERIAL else file.stem))
+        ranks[item] = folder != SERIAL, str(file) not in LONG, folder not in ("cluster", "chaos", "bench", "snapshots")
     items.sort(key=ranks.__getitem__)
 
 
