@@ -1,0 +1,67 @@
+"""Everything that the control log can say. No command holds an id or content.
+
+A proposal is appended at most once (proposals.py). But one that fails may have been appended, and its proposer may
+propose it anew, so each command is either harmless to repeat or names the state that it expects and does nothing in
+any other.
+"""
+
+# ruff: noqa: F403
+import hashlib
+
+import msgspec
+from msgspec import Struct
+
+from efface.base.versions import SPOKEN
+from efface.cluster.control.commands import admin, erasures, keys, nodes, recovery, shards, snapshots, tenants, upgrade
+from efface.cluster.control.commands.admin import *
+from efface.cluster.control.commands.base import *
+from efface.cluster.control.commands.erasures import *
+from efface.cluster.control.commands.keys import *
+from efface.cluster.control.commands.nodes import *
+from efface.cluster.control.commands.recovery import *
+from efface.cluster.control.commands.shards import *
+from efface.cluster.control.commands.snapshots import *
+from efface.cluster.control.commands.tenants import *
+from efface.cluster.control.commands.upgrade import *
+
+FORMAT = SPOKEN.newest  # an entry's format is the cluster's version when it was written
+
+Command = (
+    tenants.TenantCommand
+    | erasures.ErasureCommand
+    | shards.ShardCommand
+    | nodes.NodeCommand
+    | keys.KeyCommand
+    | admin.AdminCommand
+    | recovery.RecoveryCommand
+    | snapshots.SnapshotCommand
+    | upgrade.UpgradeCommand
+)
+
+# No restore or fork may take these back.
+Irrevocable = erasures.Erase | admin.RemoveToken | recovery.LogSubjects | recovery.LogReached | erasures.SetCustodian
+
+
+class Entry(Struct, array_like=True, frozen=True, omit_defaults=True):
+    format: int
+    position: int
+    previous: bytes  # the link of the entry before
+    at_ms: int  # by the appender's clock; shown to people, and no part of any safety argument
+    author: int  # the appender's boot, so that no two nodes write the same bytes
+    commands: list[Command]
+    proposals: tuple[int, ...] = ()  # the ids of those that the commands came in
+
+
+encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Entry).decode
+
+
+def decode(raw: bytes) -> Entry:
+    entry = _decode(raw)
+    if not 1 <= entry.format <= FORMAT:
+        raise ValueError(f"the control log has format {entry.format}, and this version reads 1 to {FORMAT}")
+    return entry
+
+
+def link_of(raw: bytes) -> bytes:
+    return hashlib.sha256(raw).digest()

@@ -1,0 +1,112 @@
+"""Commands about the recovery bundle, and facts that are logged so that a restore keeps them."""
+
+from typing import ClassVar
+
+from efface.base.config.settings import Member
+from efface.cluster.control.commands.base import Base
+
+
+class ShareBundle(Base):
+    """The nodes share the bundle of this origin, or none. It does nothing if that was decided after `decided_at`."""
+
+    decided_at: int
+    origin: str
+    seen_by: tuple[str, ...]
+
+
+class ClaimBundle(Base):
+    """This history has taken the bundle over, and shut out every other."""
+
+    origin: str
+    generation: int
+
+
+class Bundled(Base):
+    """The recovery bundle holds the log through this position."""
+
+    position: int
+
+
+class RunsOn(Base):
+    """The host on which the node runs now, as base/presence.py names it."""
+
+    since = 4
+
+    node: str
+    host: bytes
+    trace: bytes = b""  # that this start of the node has left there
+    has_moved: bool = False  # the host lacks the trace of the node's last start, so it may be a clone of that one
+
+
+class LeasesLapsed(Base):
+    """Every lease of the bundle that was taken before the bundle held this position has ended."""
+
+    since = 4
+
+    position: int
+
+
+class LogSubjects(Base):
+    """All the committed subjects of records that are written with another list. See losses.py."""
+
+    tenant: bytes
+    subjects: dict[bytes, bytes]  # by record
+    is_backdated: bool = False  # a restore found them in the snapshots, so no tombstone had refused them
+    is_rescued: bool = False  # from a log that has forked from this one
+
+
+class RetractSubjects(Base):
+    """Only in old logs: subjects of writes that were then refused. One that was logged again since `seen` stays."""
+
+    tenant: bytes
+    subjects: dict[bytes, bytes]  # by record
+    seen: int
+
+
+class LogReached(Base):
+    """Records that erasures have reached, whose ids must stay erased after a restore. The snapshots lose their rows."""
+
+    tenant: bytes
+    records: bytes
+    is_rescued: bool = False
+    remote_records: bytes = b""  # only the first shard's rows go, and the ids stay free: their records may be lost
+    after: int = 0  # the erasures that reached them all come after this position
+
+
+class LogForgotten(Base):
+    """Deletions whose markers or remote records are about to be dropped, in a cluster that has had a loss.
+
+    Only a restore from data folders reads it. That could not otherwise tell these records from those that were lost.
+    """
+
+    since: ClassVar[int] = 4
+    tenant: bytes
+    versions: dict[bytes, int]  # of the markers, by key
+    only_remote: bool = False  # the markers stay for now
+
+
+class Restored(Base):
+    """The cluster was lost, and goes on with these nodes. No replica answers or signs before RestoreLoaded."""
+
+    members: list[Member]
+    control: list[str]
+    admin_token_hash: bytes
+    snapshot: str
+    whole: list[str]  # the snapshots that were found whole; the others are forgotten
+    marker: str
+    drill: bool = False  # the cluster lives on elsewhere, and this one must never speak for it
+    abandons_ms: int = 0  # when the lost cluster's archive was given up, if the restore's places do not hold it
+
+
+RecoveryCommand = (
+    ShareBundle
+    | ClaimBundle
+    | Bundled
+    | RunsOn
+    | LeasesLapsed
+    | LogSubjects
+    | RetractSubjects
+    | LogReached
+    | LogForgotten
+    | Restored
+)

@@ -1,0 +1,131 @@
+"""Commands that change a shard's replicas, and bring a lost shard back."""
+
+from efface.cluster.control.commands.base import Base
+from efface.proof.receipt import Receipt
+
+
+class Configure(Base):
+    """Changes a shard's members, if its epoch is still this one. A change of primary raises the term."""
+
+    shard: int
+    epoch: int
+    primary: str
+    in_sync: tuple[str, ...]
+    joining: tuple[str, ...]
+    suspect: tuple[str, ...]
+    learners: tuple[str, ...] = ()  # those of `joining` for which no write waits
+    nbytes: int = 0  # the size of a copy, if the proposer knows it
+    cramped: tuple[str, ...] | None = None  # see `Shard`; None leaves them as they are
+
+
+class Suspect(Base):
+    """This replica may have lost items."""
+
+    shard: int
+    node: str
+    synced: bool = True  # false: only items that it had not synced, as when its disk is full
+    lacks_items: bool | None = None  # whether it lacks some item that it had synced, if it has just looked
+
+
+class Want(Base):
+    """Where a shard's replicas should be, the primary first."""
+
+    shard: int
+    nodes: tuple[str, ...]
+
+
+class GiveUp(Base):
+    """The shard is lost, and begins again on these nodes, if its epoch is still this one."""
+
+    shard: int
+    epoch: int
+    nodes: tuple[str, ...]
+    snapshot: str  # empty if there is none
+    by: str
+    copies: tuple[str, ...] = ()  # holders that are up, whose copies are kept and merged
+
+
+class Regroup(Base):
+    """The shard's trusted replicas are away. These nodes are merged, if between them they have all its writes."""
+
+    shard: int
+    epoch: int
+    nodes: tuple[str, ...]
+
+
+class Emptied(Base):
+    """The node holds nothing from before the shard was given up, or only a kept copy that has passed the door again."""
+
+    shard: int
+    given_up_at: int
+    node: str
+
+
+class Refilled(Base):
+    """Every replica of a shard that was given up has been loaded from the snapshot, or there is none to load."""
+
+    shard: int
+    given_up_at: int
+    lacks_moved: bool = False  # its primary is yet to take the records that the snapshot has on other shards
+
+
+class NightsDone(Base):
+    """The shard owes no nightly job from before this time, for as long as that job is set to this hour."""
+
+    shard: int
+    nightly_at: str
+    at_ms: int
+    seen: int = 0  # the same holds for the ranges that had come to it by this position
+
+
+class Release(Base):
+    """A former member has deleted its replica."""
+
+    shard: int
+    epoch: int
+    receipt: Receipt
+
+
+class Uncompared(Base):
+    """A replica goes on after its start without these peers, which may have writes that its disk has lost."""
+
+    shard: int
+    peers: tuple[str, ...]
+
+
+class Outdated(Base):
+    """The shard has taken a write since these nodes lost their disks, so those are whole no longer."""
+
+    shard: int
+    nodes: tuple[str, ...]
+
+
+class Salvage(Base):
+    """No replica of the shard is trusted. They are merged, and all of them may be old."""
+
+    shard: int
+
+
+class Merged(Base):
+    """The shard's members have synced all that this node's replica had and they lacked."""
+
+    shard: int
+    term: int
+    node: str
+
+
+ShardCommand = (
+    Configure
+    | Suspect
+    | Want
+    | GiveUp
+    | Regroup
+    | Emptied
+    | Refilled
+    | NightsDone
+    | Release
+    | Uncompared
+    | Outdated
+    | Salvage
+    | Merged
+)

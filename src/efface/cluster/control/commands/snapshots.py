@@ -1,0 +1,140 @@
+"""Commands that take, move, delete and load snapshots."""
+
+# ruff: noqa: RUF012  # msgspec copies an empty default for each instance
+from typing import Literal
+
+from msgspec import Struct
+
+from efface.cluster.control.commands.base import Base
+from efface.proof.receipt import Receipt
+
+MoveStage = Literal["copying", "frozen", "switching", "clearing", "ended"]
+
+
+class Loss(Struct, array_like=True, frozen=True):
+    """An object of the archive is damaged or missing, and the snapshots numbered `first` to `last` lack its items."""
+
+    name: str
+    tenant: bytes  # empty if it may have held any
+    items: int  # 0 if that is unknown
+    first: int
+    last: int
+
+
+class TakeSnapshot(Base):
+    id: str
+    at_ms: int
+    by: str | None  # None: the schedule
+
+
+class EndSnapshot(Base):
+    id: str
+    failure: str  # empty if it is ready
+
+
+class DeleteSnapshot(Base):
+    id: str
+    by: str | None
+
+
+class OpenArchive(Base):
+    """The snapshots become a custodian of every shard."""
+
+    marker: str
+    found: list[str] = []  # the markers of abandoned archives that are back in these places, and have been emptied
+
+
+class CloseArchive(Base):
+    """The archive is empty, and stops being a custodian unless more snapshots than these have been begun."""
+
+    receipt: Receipt
+    taken: int
+
+
+class AbandonArchive(Base):
+    """The operator has deleted every snapshot of an archive that no node finds. Nobody has inspected it."""
+
+    marker: str
+    taken: int
+    at_ms: int
+
+
+class ArchiveCommitted(Base):
+    """The bundle's head has had this version, so a head with a lower one is an old copy."""
+
+    archive: str
+    version: tuple[int, int]
+
+
+class ArchiveOutdated(Base):
+    """The head is lost or an old copy. No snapshot up to this number is whole, or purged for certain."""
+
+    through: int
+
+
+class SnapshotsDamaged(Base):
+    losses: list[Loss]
+
+
+class MoveArchive(Base):
+    """Begins to move the snapshots, the bundle or both."""
+
+    id: str
+    places: dict[str, str]  # by the setting's name
+    abandon: bool  # the operator's word that the places which are left are destroyed
+    at_ms: int
+    by: str
+
+
+class AdvanceArchiveMove(Base):
+    """The move has finished this stage, or failed in it."""
+
+    id: str
+    stage: MoveStage
+    failure: str = ""
+    switches: bool = False  # a move that abandons goes through `switching`. In earlier releases it ended at once
+
+
+class ArchiveTrouble(Base):
+    reason: str  # empty when it is over
+
+
+class StartRebuild(Base):
+    id: str
+    snapshot: str
+    by: str
+
+
+class RebuiltShard(Base):
+    id: str
+    shard: int
+
+
+class EndRebuild(Base):
+    id: str
+    failure: str
+    by: str | None = None  # who cancelled it
+
+
+class RestoreLoaded(Base):
+    pass
+
+
+SnapshotCommand = (
+    TakeSnapshot
+    | EndSnapshot
+    | DeleteSnapshot
+    | OpenArchive
+    | CloseArchive
+    | AbandonArchive
+    | ArchiveCommitted
+    | ArchiveOutdated
+    | SnapshotsDamaged
+    | MoveArchive
+    | AdvanceArchiveMove
+    | ArchiveTrouble
+    | StartRebuild
+    | RebuiltShard
+    | EndRebuild
+    | RestoreLoaded
+)
