@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import inspect
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from itertools import islice
 from typing import Any, NoReturn, TypeVar, cast
@@ -104,16 +105,23 @@ async def attempt_all(work: Iterable[Awaitable[T]]) -> list[T | None]:
     pending = list(work)
     if len(pending) == 1:
         return [await attempt(pending[0])]
-    try:
-        return list(await asyncio.gather(*map(attempt, pending)))
-    except asyncio.CancelledError:
-        for call in filter(asyncio.isfuture, pending):  # its task may not have begun, and its failure would be logged
-            call.cancel()
-        raise
+    return await _gather(attempt, pending)
 
 
 async def attempt_all_for_client(work: Iterable[Awaitable[T]]) -> list[T | None]:
-    return list(await asyncio.gather(*map(attempt_for_client, work)))
+    return await _gather(attempt_for_client, list(work))
+
+
+async def _gather(wrap: Callable[[Awaitable[T]], Awaitable[T | None]], pending: list[Awaitable[T]]) -> list[T | None]:
+    try:
+        return list(await asyncio.gather(*map(wrap, pending)))
+    except asyncio.CancelledError:
+        for work in pending:  # a task that is cancelled before it has begun never reaches the work that it wraps
+            if asyncio.isfuture(work):
+                work.cancel()
+            elif inspect.iscoroutine(work) and inspect.getcoroutinestate(work) == inspect.CORO_CREATED:
+                work.close()
+        raise
 
 
 async def together(*work: Coroutine[Any, Any, object]) -> None:
