@@ -85,12 +85,6 @@ async def _write_and_commit(primary: Primary, call: calls.WriteRecords) -> calls
     return await write.reply()
 
 
-async def flush(primary: Primary, _: calls.Flush) -> int:
-    await primary.writable()
-    await primary.committed()
-    return primary.state.position
-
-
 class _Write:
     """One call."""
 
