@@ -18,6 +18,7 @@ from urllib.parse import unquote, urlsplit
 import pytest
 from markdown_it import MarkdownIt
 
+from efface.base.config.settings import Settings
 from efface.cli.exits import Exit
 from efface.cli.main import COMMANDS
 
@@ -101,3 +102,13 @@ def test_every_command_and_exit_code_is_in_the_reference():
     reference = (ROOT / "docs/cli.md").read_text()
     assert [command for command in COMMANDS if f"`efface {command}" not in reference] == []
     assert [code for code in Exit if f"| {code:d} |" not in reference] == []
+
+
+def test_every_setting_is_in_the_reference():
+    reference = (ROOT / "docs/configuration.md").read_text()
+    assert [key for key in Settings.__struct_fields__ if f"`{key}`" not in reference] == []
+
+
+def test_the_readme_lists_every_page():
+    index = (ROOT / "README.md").read_text().partition("## Documents")[2]
+    assert [page for page in map(name, MANUAL[1:]) if f"({page})" not in index] == []
