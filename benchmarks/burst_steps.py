@@ -21,7 +21,7 @@ from efface.bench.workload import Workload
 from efface.cluster.control.model import Tenant
 from efface.engine.purge import _write_stubs, purge
 from efface.engine.rebuilds import coming_back
-from efface.engine.verify import find_leftovers, mark
+from efface.engine.verify import find_leftovers, verify_from
 
 CHUNKS_AN_ERASURE, ERASURES_ON_REPLICAS = 250, 3 * 8000
 
@@ -45,7 +45,7 @@ async def measure(root: Path, workload: Workload) -> None:
         for tenant, person in erased:
             slices[tenant].erase([person])
     for tenant, slice_ in enumerate(slices):
-        rig.erased, before = {person for its, person in erased if its == tenant}, mark(slice_)
+        rig.erased, before = {person for its, person in erased if its == tenant}, verify_from(slice_)
         with timing("judge summaries"):
             await coming_back(slice_, set(slice_.lost_artifacts), lambda keys: asyncio.sleep(0, keys))
         with timing("stubs"):

@@ -127,6 +127,12 @@ class View(PeerView):
             raise KeyError("the item is dead")
         return self._slice.read(self._slice.segment_store.get_id, key)
 
+    def get_ids(self, records: list[bytes]) -> list[str]:
+        """Of living ones."""
+        if not self.catalog.hidden.keys().isdisjoint(records):
+            raise KeyError("the item is dead")
+        return self._slice.read(self._slice.segment_store.get_ids, b"".join(records))
+
     def outline(self, artifact: bytes) -> Item | None:
         """The id, recipe and lineage of one that is alive or will be rebuilt, without its content."""
         if artifact not in self.catalog.artifact_keys or not self.catalog.has_future(artifact):

@@ -54,7 +54,7 @@ def get_artifact(view: View, call: calls.GetArtifact) -> calls.ReadArtifact | No
     records, artifacts = parents_of(view.catalog, item, body_of(item))
     records = [key for key in records if key not in view.catalog.markers]
     parents = [(view.get_id(key), version) for key, version in artifacts]
-    return calls.ReadArtifact(item, list(map(view.get_id, records)), parents)
+    return calls.ReadArtifact(item, view.get_ids(records), parents)
 
 
 async def top_phrases(view: View, call: calls.TopPhrases) -> list[tuple[str, int]]:

@@ -5,7 +5,7 @@ between chunks, so that a search hit costs the same in a record of any size.
 """
 
 import struct
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, TypeVar
 
 import msgspec
@@ -43,6 +43,7 @@ BLOCK_PREFIX = struct.Struct("<I12s")  # the length of the whole block, its nonc
 PREFIX_BYTES = BLOCK_PREFIX.size
 _BLOCK_CHUNKS = 1 << PLACE_BITS
 _Whole = TypeVar("_Whole", int, NDArray[Any])
+_BAD_BLOCK = InvalidTag, UnicodeDecodeError, struct.error, msgspec.DecodeError
 _KINDS = {int(kind): kind for kind in Kind}
 
 
@@ -188,11 +189,16 @@ def unpack_body(frame: bytes, cipher: Cipher, key: bytes) -> Body | None:
     return Body(block.id, block.label, block.chunks, block.detail, block.version_and_revision()[1])
 
 
-def unpack_id(read: Callable[[int], bytes], length: int, cipher: Cipher, key: bytes) -> str:
-    """The id in the frame of this key, from its first block. `read` gives the frame's first bytes. Raises Corrupt."""
-    start = read(min(length, 2 * BLOCK_BYTES))
-    size = min(length, int.from_bytes(start[:4], "little"))
-    return _open_blocks(start[:size] if size <= len(start) else read(size), cipher, key)[0].id or ""
+def unpack_id(start: bytes, cipher: Cipher, key: bytes) -> str:
+    """The id in the frame of this key, from bytes that begin with its whole first block. Raises Corrupt."""
+    try:
+        size, nonce = BLOCK_PREFIX.unpack_from(start)
+        block = _decode_first(cipher.open(nonce, start[PREFIX_BYTES:size], None))
+    except _BAD_BLOCK:
+        raise Corrupt("a block fails its checksum") from None
+    if block.key != key:
+        raise Corrupt("a frame holds a block of another item")
+    return block.id or ""
 
 
 def _open_blocks(frame: bytes, cipher: Cipher, key: bytes, locator: int = 0) -> tuple[_FirstBlock, Locators]:
@@ -212,7 +218,7 @@ def _open_blocks(frame: bytes, cipher: Cipher, key: bytes, locator: int = 0) -> 
                 if locator:
                     locators += range(first := locator + (at << PLACE_BITS), first + len(more.chunks))
                 at += size
-    except (InvalidTag, UnicodeDecodeError, struct.error, msgspec.DecodeError):
+    except _BAD_BLOCK:
         raise Corrupt("a block fails its checksum") from None  # a decoder's message can quote content
     if at != len(frame) or block.key != key:
         raise Corrupt("a frame holds a block of another item")

@@ -20,7 +20,7 @@ from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.files import SegmentFiles
-from efface.engine.storage.frames import Locators, unpack_body, unpack_id
+from efface.engine.storage.frames import BLOCK_BYTES, Locators, unpack_body, unpack_id
 from efface.engine.storage.index_frames import IndexFrame, ListNumbers, Whereabouts
 from efface.engine.storage.layout import SLOT_BYTES, Extent, slot_offset
 from efface.engine.storage.loader import Loader, Stored
@@ -34,6 +34,7 @@ from efface.engine.table import Table
 from efface.engine.table_rows import PLACE, Place
 
 _PAGE_BYTES = 4096
+_USUAL_BLOCK_BYTES = BLOCK_BYTES + 256  # with its id and its other fields
 _FEW = 64  # items, which the loop reads in one step even off a cold disk
 _WORTH_MOVING_BYTES = 64 << 10
 _ROOMY_SHARE = 0.1  # five times the reserve at which writes stop
@@ -200,12 +201,24 @@ class SegmentStore:
 
     def get_id(self, key: bytes) -> str:
         """Only an item's id, at the same cost whatever its size. Raises KeyError or Corrupt."""
-        segment, _, _, offset, length = self._place(key)
+        return self._id_at(key, self._place(key))
+
+    def get_ids(self, keys: bytes) -> list[str]:
+        """As `get_id`, for concatenated keys, which are looked up together."""
+        places = self._table.places_at(rows := self._table.find(column := keys_in(keys)))
+        if not self._table.placed_at(rows).all():
+            raise KeyError("no item has this key")
+        return list(map(self._id_at, column.tolist(), places.tolist()))
+
+    def _id_at(self, key: bytes, place: Place) -> str:
+        segment, _, _, offset, length = place
         if not length:
             return ""
-        return unpack_id(
-            partial(self._disk.read, self._files.segments[segment].path, offset), length, self._cipher, key
-        )
+        path = self._files.segments[segment].path
+        start = self._disk.read(path, offset, min(length, _USUAL_BLOCK_BYTES))
+        if (size := int.from_bytes(start[:4], "little")) > len(start):
+            start = self._disk.read(path, offset, min(length, size))
+        return unpack_id(start, self._cipher, key)
 
     def put(self, items: Sequence[Item], index_frames: Sequence[IndexFrame | None] = ()) -> list[Locators]:
         """Appends without syncing. An item replaces the one with its key. After an error, nothing has changed."""
