@@ -49,12 +49,13 @@ def count_parses(monkeypatch, loop):
     return by_step
 
 
-def test_no_step_parses_more_than_one_chunk_of_a_long_record(monkeypatch):
+@pytest.mark.parametrize("nodes", [("n1", "n1"), ("n1", "n2"), ("n2", "n3"), ("n3", "n1")], ids="-".join)
+def test_no_step_parses_more_than_one_chunk_of_a_long_record(nodes, monkeypatch):
     @scenario(builtin_workers=False)
     async def script(clients):
-        plain = Tenant(clients).through("n1")  # another node's first try would be fenced, and sent again
         parses = count_parses(monkeypatch, clients.world.loop)
-        for texts in chinese("new"), chinese("updated"):
+        for node, texts in zip(nodes, [chinese("new"), chinese("updated")], strict=True):
+            plain = Tenant(clients).through(node)
             await plain.store(record("long", *texts, embedded=False))
             assert [hit.text for hit in (await plain.ask("search", s.Search(text=texts[5][:9], k=1))).hits] == [
                 texts[5]
@@ -62,7 +63,8 @@ def test_no_step_parses_more_than_one_chunk_of_a_long_record(monkeypatch):
         while jobs := (await plain.ask("lease_jobs", s.Lease(["embed"]))).jobs:
             await plain.ask("complete_jobs", s.CompleteJobs(list(map(result_of, jobs))))
         assert await plain.embedded() == set(texts)
-        assert sum(parses.values()) // 21_000 == 3 * 8  # once for each change, and on no backup
+        fenced = nodes[0] != nodes[1]  # the first try of a node that has not seen the earlier write
+        assert sum(parses.values()) // 21_000 == (3 + fenced) * 8  # once for each change, and on no backup
         assert max(parses.values()) == 21_000
 
     script()

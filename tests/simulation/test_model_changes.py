@@ -301,6 +301,9 @@ async def test_a_change_and_an_erasure_in_it_outlast(shop, event, model):
     await complete(shop, model, held)
     await reach("the summary to be built", lambda: work_until(shop, model, "roll-up"), 0.05)
     await finish(shop, model, [*NAMES[1:], "built", "roll-up"])
+    await asyncio.sleep(STALE_S)
+    for node in shop.world.machines:  # the query that was repeated during the change
+        assert await search(shop.through(node), model, k=999) == ({*NAMES[1:], "built", "roll-up"}, False)
     await shop.certificate(erasure)
     assert (await shop.put(*[s.Record("r0", ["of r0"], [s.Chunk("ticket")])])).results[0].status == "erased"
 

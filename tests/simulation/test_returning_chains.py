@@ -8,7 +8,7 @@ from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_inherited_lineage import extend_chain, groups_of_records, post, roll_up
 
-LINKS = 100
+LINKS = 1000
 
 
 async def build_next(shop):
@@ -34,14 +34,15 @@ async def test_a_chain_comes_back_by_one_build_of_each_link_from_the_erased_one_
 
 @simulated()
 async def test_an_erasure_further_down_a_chain_undoes_no_build_before_it(shop):
-    [last] = await extend_chain(shop, await groups_of_records(shop, LINKS, 2), ())
+    links = 100
+    [last] = await extend_chain(shop, await groups_of_records(shop, links, 2), ())
     await shop.erase("p0")
     builds = 0
     while not await shop.text(last.artifact):
         builds += await build_after_hold(shop)
-        if builds % 10 == 5 and builds < LINKS - 10:
+        if builds % 10 == 5 and builds < links - 10:
             await shop.erase(f"p{2 * (builds + 3)}")
-    assert builds == LINKS
+    assert builds == links
 
 
 @simulated(builtin_workers=True)

@@ -7,6 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from efface.api import schemas as s
+from efface.bundle.stores.folder import TIMEOUT_S
+from efface.bundle.stores.objects import ArchiveError
 from efface.snapshots.take import saving
 from tests.set_up import need
 from tests.simulation.plain import record, summary
@@ -113,3 +115,22 @@ async def test_artifacts_that_are_posted_again_between_the_steps_keep_the_ancest
         await shop.erase(f"p{person}")
         for name, text in restored.items():
             assert await shop.text(name) == (text if text and not people[text] & erased else None)
+
+
+@simulated(nodes=1)
+async def test_an_erasure_completes_while_every_write_of_another_tenants_slice_hangs(shop, monkeypatch):
+    async def hang(step, items, write=saving._Step._write):
+        if step._tenant == shop.world.digests.tenant("large"):
+            is_saving.set()
+            await asyncio.sleep(TIMEOUT_S)  # after which a real store gives a call up
+            raise ArchiveError("the folder does not answer")
+        await write(step, items)
+
+    is_saving = asyncio.Event()
+    for tenant in shop, shop.other("large"):
+        await tenant.store(record("r", "text", who="ada"))
+    monkeypatch.setattr(saving._Step, "_write", hang)
+    await shop.ask("create_snapshot")
+    await reach("the slice's save to begin", is_saving.is_set)
+    status = await shop.status_after(600, await shop.erase("ada"))
+    assert status.state == "complete", status.waiting_on
