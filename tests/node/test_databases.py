@@ -1,14 +1,18 @@
 """No damaged page of a node's databases is believed, wherever it lies."""
 
 import contextlib
+import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import patch
 
 import apsw
 import pytest
 
-from efface.cluster.control.local_log import empty_write_ahead_log
+from efface.cluster.control import commands as c
+from efface.cluster.control.local_log import LocalLog, empty_write_ahead_log
 from efface.node.databases import FOLDER, Databases
-from efface.node.page_checks import PAGE_BYTES
+from efface.node.page_checks import PAGE_BYTES, _WriteAheadLog
 
 ROWS = [(number, bytes([number + 1]) * 300 * number) for number in range(24)]
 
@@ -143,6 +147,29 @@ def test_a_write_ahead_log_may_be_gone_only_if_all_of_it_was_copied(tmp_path, is
         assert not is_condemned_without_it()
 
 
+def test_a_checkpoint_by_another_thread_notes_how_far_the_log_must_be_sound(tmp_path):
+    (live := tmp_path / "live").mkdir()
+    with contextlib.closing(filled(live)) as db, contextlib.closing(Quiet(live).open("log")) as copier:
+        for number in 1, 2:
+            db.execute("UPDATE rows SET value = randomblob(9000) WHERE number = ?", (number,))
+            with ThreadPoolExecutor() as thread:
+                thread.submit(copier.pragma, "wal_checkpoint", "passive").result()
+            log = after_crash(live, crashed := tmp_path / "crashed")
+            assert not Quiet(crashed).is_condemned()
+            os.truncate(log, PAGE_BYTES)
+            assert Quiet(crashed).is_condemned()
+
+
+def test_half_a_minute_of_a_burst_is_appended_with_no_sync(tmp_path):
+    with contextlib.closing(Quiet(tmp_path).open("log")) as db:
+        log = LocalLog(db)
+        with patch("os.fdatasync") as sync:
+            for position in range(1, 600):
+                erasures = [c.Erase(bytes(16), b"", os.urandom(16), b"\0", None, "") for _ in range(6)]
+                log.append([(entry := c.Entry(c.FORMAT, position, b"", 0, 0, erasures), c.encode(entry))])
+        assert sync.call_count == 0
+
+
 def test_a_power_cut_may_take_the_frames_after_a_checkpoint(tmp_path):
     with held_back(live := tmp_path / "live") as log, contextlib.closing(Quiet(live).open("log")) as db:
         synced = log.stat().st_size
@@ -155,3 +182,12 @@ def test_a_power_cut_may_take_the_frames_after_a_checkpoint(tmp_path):
         db.execute("DELETE FROM later")
         after_crash(live, crashed).write_bytes(bytes(PAGE_BYTES))
     assert not Quiet(crashed).is_condemned() and rows(crashed) == ROWS
+
+
+def test_sqlite_writes_a_frames_header_after_its_page(tmp_path):
+    """The note of a commit relies on that."""
+    spy = patch.object(_WriteAheadLog, "xWrite", autospec=True, side_effect=_WriteAheadLog.xWrite)
+    with contextlib.closing(filled(tmp_path)) as db, spy as write:
+        db.execute("DELETE FROM rows WHERE number = 1")
+    page_at, header_at = (call.args[2] for call in write.call_args_list[-2:])
+    assert header_at < page_at

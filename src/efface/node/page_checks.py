@@ -12,6 +12,7 @@ import functools
 import math
 import os
 import struct
+import threading
 import zlib
 from collections.abc import Callable
 from pathlib import Path
@@ -34,6 +35,7 @@ _SALT_AT, _FRAME_SALT_AT = slice(16, 24), slice(8, 16)  # it is new whenever the
 _NOTE = struct.Struct(">8sQ")  # a salt and a length, before their checksum
 _NOTHING_COPIED = _NOTE.pack(b"", 0)
 
+_committed: dict[str, bytes] = {}  # by database: the note of its last commit. Any connection may make the checkpoint
 _synced: dict[str, bytes] = {}  # by database: the note that a checkpoint would have to leave now
 
 
@@ -66,7 +68,17 @@ class _CheckedVfs(apsw.VFS):
 class _File(apsw.VFSFile):
     def __init__(self, vfs: str, name: str | apsw.URIFilename, flags: list[int]) -> None:
         super().__init__(vfs, name, flags)
-        self._database = (name if isinstance(name, str) else name.filename()).removesuffix("-wal")
+        self._path = name if isinstance(name, str) else name.filename()
+        self._database = self._path.removesuffix("-wal")
+        self._descriptor: int | None = None  # never closed, since that would drop this process's locks on the file
+
+    def xSync(self, flags: int) -> None:
+        """apsw's own holds the GIL, so a thread would stop the event loop. Its first call also syncs the folder."""
+        if self._descriptor is not None:
+            return os.fdatasync(self._descriptor)
+        if threading.current_thread() is not threading.main_thread():
+            self._descriptor = os.open(self._path, os.O_RDONLY)
+        return super().xSync(flags)
 
 
 class _Database(_File):
@@ -88,28 +100,26 @@ class _Database(_File):
 
 class _WriteAheadLog(_File):
     _uncommitted_at = math.inf  # this connection's frames from here on may get their checksums only at the commit
-    _committed = _committing = b""  # notes of its last commit, and of one whose page has yet to be written
 
     def xWrite(self, data: Any, offset: int) -> None:
         if not offset:  # the database has all that it held
-            self._committed = b""
+            _committed[self._database] = b""
             _write_note(self._database, _NOTHING_COPIED)
-        committing, self._committing = self._committing, b""
         super().xWrite(data, offset)
-        self._committed = committing or self._committed
-        if len(data) == _FRAME_HEADER.size:
+        if len(data) == _FRAME_HEADER.size:  # it comes after its page, in which `cksumvfs` must first put a checksum
             commits = _FRAME_HEADER.unpack(data)[1]
             self._uncommitted_at = math.inf if commits else min(offset, self._uncommitted_at)
             if commits:
-                self._committing = _NOTE.pack(bytes(data[_FRAME_SALT_AT]), offset + _FRAME_BYTES)
+                _committed[self._database] = _NOTE.pack(bytes(data[_FRAME_SALT_AT]), offset + _FRAME_BYTES)
 
     def xTruncate(self, newsize: int) -> None:
         _write_note(self._database, _NOTHING_COPIED)
         super().xTruncate(newsize)
 
     def xSync(self, flags: int) -> None:
+        note = _committed.get(self._database, b"")  # first, since another thread may commit meanwhile
         super().xSync(flags)
-        _synced[self._database] = self._committing or self._committed  # a header that is rewritten comes last
+        _synced[self._database] = note
 
     def xRead(self, amount: int, offset: int) -> bytes:
         start = offset - _FRAME_HEADER.size

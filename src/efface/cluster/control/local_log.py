@@ -26,6 +26,9 @@ PAGE_ENTRIES = 1000
 UNINDEXED_ROW_BYTES = 4096
 ROWS_A_SORT = 1024
 INDEXED_A_STEP = 256
+# SQLite's own checkpoint takes five syncs on the loop, and all nodes reach it at the same entry. It is a last resort.
+WRITE_AHEAD_PAGES = 16_000
+WRITE_AHEAD_KEPT_BYTES = 4 << 20
 
 _NO_SIEVE = Sieve(memoryview(b""))
 
@@ -60,6 +63,8 @@ def entries_in(db: apsw.Connection) -> PackedRows:
 class LocalLog:
     def __init__(self, db: apsw.Connection, sieve: Sieve = _NO_SIEVE) -> None:
         self._db, self._sieve = db, sieve
+        db.pragma("wal_autocheckpoint", WRITE_AHEAD_PAGES)
+        db.pragma("journal_size_limit", WRITE_AHEAD_KEPT_BYTES)
         db.execute(_SCHEMA + redactions.SCHEMA)
         self._entries = entries_in(db)
         self._entries.create_blocks()
@@ -135,8 +140,12 @@ class LocalLog:
 
     def checkpoint(self, state: ClusterState) -> None:
         """Saves the state, and syncs every entry before it."""
+        self._db.execute("REPLACE INTO checkpoint VALUES (1, ?)", (state.encode(),))
+        self.sync()
+
+    def sync(self) -> None:
         with self._synced():
-            self._db.execute("REPLACE INTO checkpoint VALUES (1, ?)", (state.encode(),))
+            _touch(self._db)
         empty_write_ahead_log(self._db)
 
     def last_checkpoint(self) -> ClusterState:
@@ -159,7 +168,12 @@ def empty_write_ahead_log(db: apsw.Connection) -> None:
     """
     _, frames, moved = db.pragma("wal_checkpoint", "passive")
     if frames == moved > 0:
-        db.pragma("user_version", db.pragma("user_version"))
+        _touch(db)
+
+
+def _touch(db: apsw.Connection) -> None:
+    """A commit that changes nothing."""
+    db.pragma("user_version", db.execute("PRAGMA user_version").get)
 
 
 class Tombstones:

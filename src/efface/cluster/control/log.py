@@ -46,6 +46,7 @@ PEER_S = 0.5
 REPLY_BYTES = 16 << 10
 CHECKPOINT_S = 10.0
 PURGE_S, LONGEST_UNSYNCED_S, UNSYNCED_BYTES = 30.0, 120.0, 4 << 20  # how long a purge may put a checkpoint off
+TENANTS_A_COMMAND = 5  # saving so many takes about as long as replaying one command at a start
 RESCUED = "control/rescued"  # erasures that a forked control store has lost
 
 
@@ -64,9 +65,10 @@ class Log:
         self._env, self._store, self._disk_is_current = env, store, disk_is_current
         sieve = sieve_of(env)
         self.local_log, self._log_ids = local_log.LocalLog(env.open_database(local_log.DATABASE), sieve), LogIds.of(env)
+        self._copier = env.open_database(local_log.DATABASE)  # for a thread, so that appends go on beside it
         self._indexing = Indexing(self.local_log, sieve)
         self.state = self.local_log.last_checkpoint()
-        self._durable = self.state.position
+        self._durable, self._unsaved_commands = self.state.position, 0
         self._is_store_outside = bool(env.config.settings.etcd_endpoints)
         self._introductions = Introductions(env, store, self._know_the_end)
         self._acceptor, self._proposer = Acceptor(env, self._stand_at, self._may_forget_vote), Proposer(env)
@@ -123,6 +125,7 @@ class Log:
 
     def _apply(self, entry: c.Entry) -> None:
         self.state.position = entry.position
+        self._unsaved_commands += len(entry.commands)
         for command in entry.commands:
             apply(self._env, self.state, command)
             if isinstance(command, c.Restarted) and command.old_disk:  # as a node says after it has left a fork
@@ -574,10 +577,16 @@ class Log:
             self._save()
 
     def _save(self) -> None:
-        self.local_log.checkpoint(self.state)
+        if self._unsaved_commands >= len(self.state.tenants) // TENANTS_A_COMMAND:
+            self.local_log.checkpoint(self.state)
+            self._unsaved_commands = 0
+        else:
+            self.local_log.sync()
         self._durable, self._unsynced_bytes = self.state.position, 0
 
     async def _checkpoint(self) -> None:
+        if self._durable < self.state.position:
+            await self._env.disk.run(partial(self._copier.pragma, "wal_checkpoint", "passive"))
         # An fsync among a purge's can take a second, and a round that waits for the next entry would wait as long.
         purging = now_s() < min(self._purged_s + PURGE_S, self._checkpointed_s + LONGEST_UNSYNCED_S)
         if self._durable < self.state.position and not (purging and self._unsynced_bytes < UNSYNCED_BYTES):
