@@ -114,3 +114,12 @@ async def test_a_batch_that_fails_is_searched_one_by_one(batched, caplog):
     assert (await batched.ask(search())).body == b'{"endpoint": "search"}'
     assert "KeyError" in caplog.text and "ada@x" not in caplog.text
     assert (await batched.ask(request("GET", "/healthz"))).status == 200
+
+
+async def test_a_lone_search_needs_neither_its_connections_queues_nor_its_intake(batched, monkeypatch):
+    wire = await batched.connect()
+    assert (await wire.ask(search("z"))).status == 200
+    with monkeypatch.context() as patch:
+        for name in "_running", "_held", "_intake":
+            patch.delattr([*batched.server._connections][-1], name)
+        assert [(await wire.ask(search(text))).body for text in "ab"] == [found("a"), found("b")]

@@ -9,7 +9,7 @@ from collections import deque
 from efface.api.routes import JSON
 from efface.server.http.batches import Search
 from efface.server.http.exchange import OK, OVERLOADED, Exchange, ServerState, exchange_of
-from efface.server.http.intake import Intake
+from efface.server.http.intake import Intake, lone_search
 from efface.server.http.peer import PIECE_BYTES, Peer
 from efface.server.http.responses import failure
 from efface.server.http.router import SEARCH, Match
@@ -18,19 +18,19 @@ from efface.server.http.stream import SWITCHED, Stream
 _TOO_SLOW = failure(408, "too_slow", "the request did not arrive in time")
 _HELD_OVERHEAD_BYTES = 1024  # the objects of a request that waits for its turn
 _NOTHING = memoryview(b"")
-_FRAMED = b"%b%bContent-Length: %d\r\n\r\n%b"
+_HEAD = b"%b%bContent-Length: %d\r\n\r\n"
 
 
 class Connection(Peer):
+    __slots__ = ("_is_at_rest", "_search")
+
     def __init__(self, server_state: ServerState, peers: dict[Peer, None]) -> None:
         super().__init__(server_state, peers)
         self._held: deque[Exchange] = deque()
         self._running: deque[Exchange] = deque()
         self._intake = Intake(server_state, self._held, self._advance)
-        self._in_batch = Exchange(
-            server_state, OVERLOADED, b"", lambda: None
-        )  # stands in for a search with no exchange
-        self._search: Search | None = None  # which is this one
+        self._search: Search | None = None  # one that has no exchange
+        self._is_at_rest = True  # but for that search, so that it touches none of the objects above
         self._exclusive = self._advancing = self.abandoned = self._has_hung_up = False
         self._backlog_bytes = 0  # not 0: requests are held, and reading is paused
         self._unsent = _NOTHING  # of the first response, once its head has gone
@@ -50,15 +50,14 @@ class Connection(Peer):
 
     def data_received(self, data: bytes) -> None:
         server_state = self._server_state
-        is_at_rest = not (self._running or self._held or self._is_stalled)
-        if is_at_rest and server_state.ordinary.requests > 0 and (lone := self._intake.lone_search(data)):
+        is_free = not (self._search or self._is_stalled)
+        may_batch = is_free and self._is_at_rest and server_state.ordinary.requests > 0
+        if may_batch and (search := lone_search(server_state, self, data)):
             server_state.ordinary.requests -= 1
-            self._exclusive, self.has_searched = False, True
-            self._running.append(self._in_batch)
-            self._search = search = Search(self, *lone)
+            self._search, self.has_searched = search, True
             server_state.batches.add(search)
             return
-        self._intake.may_upgrade = is_at_rest and not server_state.draining
+        self._intake.may_upgrade = is_free and not (self._running or self._held or server_state.draining)
         self._intake.feed(data)
         if (token := self._intake.upgraded) is not None:
             self._become_stream(token)
@@ -76,26 +75,32 @@ class Connection(Peer):
 
     def answer(self, search: Search, reply: bytes | None) -> bool:
         """Ends the search that has no exchange, unless more is to be done than to send a small reply or a refusal."""
-        server_state, running = self._server_state, self._running
+        server_state = self._server_state
         head, body = (OK[JSON], reply) if reply else (OVERLOADED.head, OVERLOADED.body)
-        is_alone = len(running) == 1 and not (self._held or self._intake.ended or self._intake.owes_continue)
-        if not is_alone or self._hand_over or len(body) > server_state.capacity.small_reply_bytes:
+        if not self._is_at_rest or len(body) > server_state.capacity.small_reply_bytes:
             return False
-        running.pop()
         self._search = None
         server_state.ordinary.requests += 1
         if not reply:
             server_state.replies[SEARCH.name, OVERLOADED.status] += 1
         self._active_s = server_state.now_s
-        self._transport.write(_FRAMED % (head, b"", len(body), body))
+        self._transport.write(_HEAD % (head, b"", len(body)) + body)
         return True
 
     def single(self, search: Search) -> Exchange:
         """Gives that search an exchange after all."""
+        self._stir()
         exchange, self._search = exchange_of(self._server_state, search, self._advance), None
         if not self.abandoned:
             self._running[0] = exchange
         return exchange
+
+    def _stir(self) -> None:
+        """Ends the rest. A stand-in keeps the place of the search that has no exchange."""
+        self._is_at_rest = False
+        if self._search and not (self._running or self.abandoned):
+            self._exclusive = False
+            self._running.append(Exchange(self._server_state, OVERLOADED, b"", lambda: None))
 
     def hung_up(self) -> None:
         """A client that has given up on a write looks no different from one that only has no more to say."""
@@ -105,6 +110,7 @@ class Connection(Peer):
             self.connection_lost(None)  # at once: the write's freshness round may end before the transport says so
 
     def eof_received(self) -> bool:
+        self._stir()
         self._intake.end()
         self.hung_up()
         if self.abandoned or not self._transport.can_write_eof():  # TLS has no half-open state
@@ -114,7 +120,7 @@ class Connection(Peer):
 
     def _check_quiet(self, quiet_s: float) -> None:
         capacity, now_s, intake = self._server_state.capacity, self._server_state.now_s, self._intake
-        if self._running:
+        if self._running or self._search:
             return
         if intake.began_s is not None:
             # Time spent waiting for earlier replies is not the client's fault.
@@ -140,6 +146,7 @@ class Connection(Peer):
         if self._advancing:
             return
         self._advancing = True
+        self._stir()
         server_state, held, running, transport, intake = (
             self._server_state,
             self._held,
@@ -159,7 +166,7 @@ class Connection(Peer):
                     if self._hand_over and not transport.can_write_eof() and self._is_between_requests(answering=1):
                         intake.end()
                     last = b"Connection: close\r\n" if intake.ended and len(running) == 1 and not held else b""
-                    transport.write(_FRAMED % (response.head, last, size, body))
+                    transport.write(_HEAD % (response.head, last, size) + body)
                 self._active_s = server_state.now_s
                 if not self._unsent:
                     server_state.reply_bytes -= running.popleft().reply_bytes
@@ -188,7 +195,7 @@ class Connection(Peer):
                     if not transport.get_write_buffer_size() and hand_over(transport.get_extra_info("socket"), None):
                         self.abort()  # this closes only its own copy
                 break
-        self._advancing = False
+        self._advancing, self._is_at_rest = False, self._is_between_requests() and not self._hand_over
 
     def _when_answered(self) -> None:
         if self._intake.owes_continue:
@@ -205,7 +212,7 @@ class Connection(Peer):
         return len(self._running) == answering and not self._held and intake.began_s is None and not intake.ended
 
     def _is_busy(self) -> bool:
-        is_answered = bool(self._running) and not self._is_stalled
+        is_answered = bool(self._running or self._search) and not self._is_stalled
         return is_answered or len(self._intake.body) > self._server_state.capacity.unchecked_body_bytes
 
     def _token(self) -> bytes:

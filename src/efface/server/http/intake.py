@@ -11,6 +11,7 @@ import httptools
 
 from efface.api import limits, stream
 from efface.base.errors import Refused
+from efface.server.http.batches import Asker, Search
 from efface.server.http.exchange import OVERLOADED, Exchange, ServerState
 from efface.server.http.responses import Response, failure
 from efface.server.http.router import SEARCH, Match
@@ -29,6 +30,16 @@ class _NoMoreRequests(Exception):
 def _token_in(headers: dict[bytes, bytes]) -> bytes:
     credentials = headers.get(b"authorization", b"")
     return credentials[7:].strip() if credentials[:7].lower() == b"bearer " else b""
+
+
+def lone_search(server_state: ServerState, asker: Asker, data: bytes) -> Search | None:
+    """If these bytes, which begin a request, are exactly one search with a known head. Others are for an `Intake`."""
+    head, _, body = data.partition(_END_OF_HEAD)
+    if known := server_state.known_heads.get(head):
+        match, token, body_bytes = known
+        if match.route is SEARCH and 0 < body_bytes == len(body):
+            return Search(asker, match, token, body)
+    return None
 
 
 class Intake:
@@ -50,15 +61,6 @@ class Intake:
         self._chunked = self._keep_alive = False
         self._unparsed_bytes = 0
         self._new_head = b""
-
-    def lone_search(self, data: bytes) -> tuple[Match, bytes, bytes] | None:
-        """Its match, token and body, if these bytes are exactly one search with a known head. Else `feed` them."""
-        head, _, body = data.partition(_END_OF_HEAD)
-        if self.began_s is None and not self.ended and (known := self._server_state.known_heads.get(head)):
-            match, token, body_bytes = known
-            if match.route is SEARCH and 0 < body_bytes == len(body):
-                return match, token, body
-        return None
 
     def feed(self, data: bytes) -> None:
         if self.ended:

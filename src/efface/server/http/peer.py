@@ -23,6 +23,8 @@ def _acknowledged(client: socket.socket) -> int:
 
 
 class Peer(Client, ABC):
+    # What every search needs lies in the object itself, since each further line of memory is a cache miss.
+    __slots__ = ("_active_s", "_is_stalled", "_server_state", "_transport", "has_searched")
     _transport: asyncio.Transport
 
     def __init__(self, server_state: ServerState, peers: dict["Peer", None]) -> None:

@@ -81,6 +81,8 @@ class Sockets:
 
 
 class Plain(asyncio.Transport):
+    __slots__ = ("__dict__", "_is_closing", "_socket", "_take", "_unsent")  # as in `Peer`
+
     def __init__(self, sockets: Sockets, client: socket.socket, protocol: Client) -> None:
         self._sockets, self._socket, self._fd, self._protocol = sockets, client, client.fileno(), protocol
         self._loop = asyncio.get_running_loop()
