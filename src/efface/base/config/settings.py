@@ -67,7 +67,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     bundle_path: str = "../recovery/bundle"
     bundle_lease_s: Annotated[float, Meta(gt=0, le=_CENTURY_S)] = 900.0
     # Simulated workers need no model, which suits demos, benchmarks and tests. They are off because their vectors mean
-    # nothing beside a real model's (journal/jobs.md).
+    # nothing beside a real model's. Turn them on to try efface without one (journal/jobs.md).
     builtin_workers: bool = False
     refresh_after_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 600.0
     deleted_keep_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 604_800.0
@@ -79,6 +79,8 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     audit_pause_s: Annotated[float, Meta(gt=0, le=_CENTURY_S)] = 3600.0
     listen: str = ""  # the address to listen on; empty: the node's own
     encrypt: bool = True
+    # TLS keeps tokens and content from the network. It is off on loopback, where it costs CPU and needs a CA in each
+    # client. `efface init` turns it on for any other address; do so too on a shared machine (journal/identity.md).
     tls: bool = False
     etcd_bin: Path | None = None
     etcd_endpoints: list[str] = []
