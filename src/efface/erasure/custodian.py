@@ -89,16 +89,19 @@ class NodeCustodian:
     def _owed(self) -> tuple[list[int], list[Debt]]:
         """The position of each receipt, in order, and the debts through the last."""
         ledger, me = self._ledger, self._env.node
-        due = []
-        for tenant, batches in ledger.tally.open.items():
-            for shard in self._state.tenants[tenant].shards:
-                signed = ledger.signed_through(me, shard)
-                if (
-                    signed < batches[-1].position
-                    and shard not in self._busy
-                    and self._state.shards[shard].holder(me).role in (Role.TRUSTED, Role.LEARNER)
-                ):
-                    due += [(shard, batch) for batch in batches if batch.position > signed]
+        signed = {
+            number: ledger.signed_through(me, number)
+            for number, shard in enumerate(self._state.shards if ledger.tally.open else ())
+            if number not in self._busy and shard.holder(me).role in (Role.TRUSTED, Role.LEARNER)
+        }
+        due = [
+            (shard, batch)
+            for tenant, batches in (ledger.tally.open.items() if signed else ())
+            for shard in self._state.tenants[tenant].shards
+            if shard in signed and signed[shard] < batches[-1].position
+            for batch in batches
+            if batch.position > signed[shard]
+        ]
         owed: dict[int, list[Batch]] = {}
         positions, position, share = list[int](), 0, 0
         for shard, batch in sorted(due, key=lambda each: (each[1].position, each[0])):
