@@ -98,3 +98,4 @@
 | Simulation: a summary was said to have outdated text | The checker's: the text had come through a parent that was gone, and was current. A scenario then showed that such a summary never followed an edit | The checker compares with the record that the text came from, and a parent that is gone counts as changed | `test_an_edit_is_followed_through_a_parent_that_is_gone` |
 | Reading the code, then a scenario: a snapshot kept an artifact's earlier `meta`, which named an erased person | The row that is kept for a rebuild went only if the live artifact would not be rebuilt, and that one had other `meta` by then | The row went with those whom its `meta` named by address or id, which missed a plain name. Now `meta` has a row of its own, which goes with any erased source unless the living artifact has the same `meta` | `test_no_snapshot_keeps_earlier_meta_that_tells_of_her_only_by_name` |
 | A model tester: after a repair and a spread, replicas differed for good | A node that had found damage marked an empty remote record as purged once an erasure had reached its record elsewhere, and its peers did not | The door leaves such a record as it is | `tests/simulation/test_repair_after_a_spread.py` |
+| `efface bench` on starved cores: a write was not searchable within 60 s | Hedged reads of summaries filled every turn of the stores' loops, and the built-in worker left its leases when a commit timed out | [Such reads take turns, and the leases go back](starved-stores.md) | `tests/simulation/test_starved_stores.py` |

@@ -122,6 +122,9 @@ The earlier figures are from a profile at 64 dimensions, whose frames are a quar
 The aim of 34 was missed. The whole burst took 292 CPU-seconds, write p99 was 80 ms, and `blocked` p99 was 89 ms.
 Every step costs two to four times as much in the run as in process. Hiding meets cold caches at each erasure.
 
+Reading a summary now looks its parents' places up together. With 200 parents that takes 1.3 ms in process, in three runs, where it took 1.8 to 2.2. That helps the audit and
+readers more than the burst, in which most summaries are away.
+
 ## Why a real run is dearer
 
 For overwriting, the suspects were the interpreter's lock and pages that had left the cache. A profile of Linux showed something else: 16 of the 25 CPU-seconds
@@ -131,22 +134,32 @@ And this machine needs 150 ns to reach memory beyond 4 MB, so work that comes ba
 | A purge of four slices, in process | CPU, ms: median and range |
 | --- | --- |
 | Before | 268 (250 to 340) |
-| **Near dead frames are zeroed in one write, with the living bytes between them** | 242 (211 to 286) |
+| Near dead frames are zeroed in one write, with the living bytes between them (since undone) | 242 (211 to 286) |
 | **And the work rests only once it owes 70 ms** | 224 (177 to 271) |
 | **And its threads take turns while its share is under a core** | 216 (206 to 290) |
 
-The ranges overlap, and the last step's gain is not shown by them. The first has a price: the nodes write 2.6 bytes for each erased one, where they wrote 1.2.
-It is done only where all the pages are cached, and never over a hole, which would need free space.
+The ranges overlap, and the last step's gain is not shown by them. The first had a price: the nodes wrote 2.6 bytes for each erased one, in place of 1.2.
 
 In one profiled full run each, the shredding thread went from 30 to 12 CPU-seconds and the stores' share of the burst from 219 to 169. The second run
 had a day's other changes too, and hiding, which none of them touched, was a tenth cheaper in it.
 
 **Two smaller pairs of runs, which differed only in these changes and those to imports and opened parents, showed no gain.** At a quarter of the size, one after the other
 on a crowded machine, the burst took 57 CPU-seconds before and 72 after, and etcd, which had not changed, took 70% more too. At 3% of the size, side by side, it took 12.5 and 12.1.
-A comparison at full size on a quiet machine is still owed, and should decide whether the merged write stays.
+
+**So the merged write was measured by itself, and undone** (`experiments/merged_zeroing.patch`). In one full-size reference run it was switched off in every second
+store process, so that replicas of the same shards did the same work in the same minutes.
+
+| CPU-seconds, multiplied up to the whole cluster | Merged | Not merged |
+| --- | --- | --- |
+| Overwriting in process, three alternating runs | 12.4, 14.4, 16.6 | 14.6, 12.8, 14.7 |
+| Overwriting in the full-size run | 17.3 | 18.8 |
+| The same processes' syncs of writes; their verification. The switch is in neither | 19.9; 11.5 | 23.3; 14.9 |
+
+Overwriting took 1.5 CPU-seconds less, of that burst's 324. The other work differed by more, so the two groups were not alike, and no gain is shown. The bytes written doubled.
 
 | Tried and dropped | Result |
 | --- | --- |
 | Sealing a batch's blocks in one call | Within 2% |
+| Finding an erased record's newest summaries with `bytes.find` in place of numpy | 1% of hiding, in three runs that alternated by erasure on cold caches |
 | Debian's Python, which is built with profile guidance | No gain |
 | Huge pages for the heap | In one run, 12% off bulk writes and nothing off small ones |

@@ -51,6 +51,27 @@ The gain of each change alone was within the noise: the single call of a thread 
 gave 13.5, 10.8 and 15.3 for 13.8, 10.3 and 12.7. Of the stores' time for ten new records, the interpreter now takes 56%, Linux 22% and our C 4%.
 The syncs alone take 6%. A write cannot get much cheaper without running much less Python on each of three replicas.
 
+### The budget of a help-desk write
+
+This is one record of 16 KB, from a profile of a full-size help-desk run with 300 writes a second on 14 crowded cores. The floors are estimates, from the rates of bulk
+work on this page and from `experiments/commit_journal.py`.
+
+| On three nodes, ms | Measured | Floor |
+| --- | --- | --- |
+| Adding to the index and the catalog | 2.4 | 0.3 |
+| Six syncs, and their calls of a thread | 2.0 | 1.0 |
+| Messages and the stores' loops | 1.6 | 0.3 |
+| Sealing and appending | 1.1 | 0.1 |
+| The primary's rules, which read the old version | 0.7 | 0.1 |
+| Parsing | 0.4 | 0.1 |
+| The door, the room on the disks, the commit and the rest of the stores' work | 2.7 | |
+| The serving process | 1.0 | 0.2 |
+| **All** | **11.9** | **about 2** |
+
+No line of Python takes more than 3% of that. `efface bench` reported 16.4 ms for this run. Its figure also has whatever else
+the nodes did in those seconds, such as writing the list numbers of the import. Reaching 8 ms needs fewer calls of the index for each write, which
+means showing several writes together, and so later than today. That was not built.
+
 ### No journal of content
 
 The plan was a small journal in front of each replica's files, so that a commit needs one durable write, not two syncs. A trial had saved a

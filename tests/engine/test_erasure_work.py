@@ -42,7 +42,7 @@ async def test_a_lone_erasure_takes_one_call_to_overwrite_and_one_to_verify(rig)
     rig.slice.admit([record(number, f"p{number % 20}") for number in range(1, 41)])
     size = rig.slice.segment_store.nbytes
     for person in "p1", "p7":
-        assert await work_of_erasing(rig, person) == {"run": 2, "sync": 2, "write": 2, "read": 4}
+        assert await work_of_erasing(rig, person) == {"run": 2, "sync": 2, "write": 3, "read": 3}
     assert rig.slice.segment_store.nbytes == size
 
 
@@ -77,3 +77,15 @@ async def test_a_slices_lineage_is_measured_again_only_after_a_change(rig):
     assert (before := lineage_bytes(rig.slice.catalog)) is lineage_bytes(rig.slice.catalog)
     await work_of_erasing(rig, "ada")
     assert lineage_bytes(rig.slice.catalog)[1] < before[1]
+
+
+async def test_many_ids_take_one_read_each_unless_the_first_block_is_long(rig, monkeypatch):
+    items = [record(number, "ada") for number in range(1, 201)]
+    items[7] = Item(items[7].head, replace(items[7].body, id="long" * 1000))
+    rig.slice.admit(items)
+    store, read, reads = rig.slice.segment_store, rig.disk.read, []
+    monkeypatch.setattr(rig.disk, "read", lambda *asked: reads.append(asked) or read(*asked))
+    assert store.get_ids(b"".join(item.head.key for item in items)) == [item.body.id for item in items]
+    assert len(reads) == len(items) + 1
+    with pytest.raises(KeyError):
+        store.get_ids(items[0].head.key + digest("unknown"))

@@ -254,20 +254,13 @@ async def test_a_bad_frame_is_not_served_and_hides_no_other(disk: Disk, cipher: 
     assert segment_store.damaged and items == by_key([record(1), record(3)])  # nor does its old version come back
 
 
-@pytest.mark.parametrize("is_cached", [True, False])
-async def test_near_frames_are_zeroed_by_one_write_unless_that_would_read_the_disk_or_fill_a_hole(
-    is_cached, monkeypatch
-):
+async def test_a_shred_writes_no_living_frame_again(monkeypatch):
     segment_store, _ = reopen(disk := MemoryDisk())
     segment_store.put(items := [record(number, dim=96) for number in range(20)])
-    segment_store.drop([digest(10)])
-    await segment_store.shred()  # whose zeros could as well be a hole
-    [segment], write, offsets = segment_store.segments, disk.write, []
-    monkeypatch.setattr(disk, "write", lambda path, at, data: offsets.append(at) or write(path, at, data))
-    if not is_cached:
-        monkeypatch.setattr(disk, "read_cached", lambda *_: b"")
+    [segment], write, written = segment_store.segments, disk.write, {}
+    monkeypatch.setattr(disk, "write", lambda path, at, data: written.update({at: data}) or write(path, at, data))
     segment_store.drop(map(digest, range(1, 20, 2)))
     await segment_store.shred()
-    assert sum(at >= segment.start for at in offsets) == (2 if is_cached else 10)
-    assert reopen(disk)[1] == by_key(items[:10:2] + items[12::2])
+    assert [any(data) for at, data in written.items() if at >= segment.start] == [False] * 10
+    assert reopen(disk)[1] == by_key(items[::2])
     assert (await inspect(disk, FOLDER, PLAIN, b"", audit=True)).clean

@@ -1,11 +1,11 @@
 """One segment file: what its owner remembers of it, how it is overwritten, and how it is read back at a start."""
 
 import threading
-from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Set
 from itertools import groupby
 
 from efface.base.digests import DIGEST_BYTES
-from efface.base.disk import STEP_BYTES, ZEROS, Disk, near_ranges, write_zeros
+from efface.base.disk import STEP_BYTES, ZEROS, Disk, write_zeros
 from efface.base.items import Item
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
@@ -19,7 +19,6 @@ Range = tuple[int, int]
 
 _READ_AHEAD_BYTES = 1 << 18
 _SLOTS_A_WRITE = 256
-_ZEROS, _BLANK_SECTOR = memoryview(ZEROS), bytes(512)
 
 
 def coalesce(ranges: Iterable[Range]) -> list[Range]:
@@ -119,36 +118,11 @@ class Segment:
         return bytes(old)
 
     def zero(self, disk: Disk, places: Iterable[Place]) -> int:
-        written, left = 0, list[Range]()
-        for near in near_ranges(coalesce([(offset, offset + length) for _, _, _, offset, length in places])):
-            if len(near) > 1 and (together := self._zero_together(disk, near)):
-                written += together
-            else:
-                left += ((start, end) for start, end in near)
-        disk.prefetch(self.path, left)  # part of a page that is not cached must be read before it is written
-        for start, end in left:
-            with self.rewriting:
-                write_zeros(disk, self.path, start, end)
-        return written + sum(end - start for start, end in left)
-
-    def _zero_together(self, disk: Disk, near: list[Sequence[int]]) -> int:
-        """Writes the living bytes between them again, if all is cached. A sync pays for each range that it sends to the
-        disk, and far more than for those bytes. Blank ones are left out, since writing over a hole needs free space."""
-        first, size = near[0][0], near[-1][1] - near[0][0]
-        with self.rewriting:
-            if len(data := bytearray(disk.read_cached(self.path, first, size))) < size:
-                return 0
-            pieces = [[0, 0]]
-            for start, end in near:
-                start, end = start - first, end - first
-                data[start:end] = _ZEROS[: end - start]
-                if data.find(_BLANK_SECTOR, pieces[-1][1], start) < 0:
-                    pieces[-1][1] = end
-                else:
-                    pieces.append([start, end])
-            for start, end in pieces:
-                disk.write(self.path, first + start, bytes(memoryview(data)[start:end]))
-        return sum(end - start for start, end in pieces)
+        ranges = coalesce([(offset, offset + length) for _, _, _, offset, length in places])
+        disk.prefetch(self.path, ranges)  # part of a page that is not cached must be read before it is written
+        for start, end in ranges:
+            write_zeros(disk, self.path, start, end)
+        return sum(end - start for start, end in ranges)
 
 
 class Recovery:

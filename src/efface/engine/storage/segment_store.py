@@ -204,7 +204,7 @@ class SegmentStore:
         return self._id_at(key, self._place(key))
 
     def get_ids(self, keys: bytes) -> list[str]:
-        """As `get_id`, for concatenated keys, which are looked up together."""
+        """As `get_id`, for concatenated keys that have heads in the table. They are looked up together."""
         places = self._table.places_at(rows := self._table.find(column := keys_in(keys)))
         if not self._table.placed_at(rows).all():
             raise KeyError("no item has this key")
