@@ -74,6 +74,20 @@ async def test_a_silent_store_does_not_hold_up_the_acknowledgement(clients):
 
 
 @scenario()
+async def test_the_wait_for_a_silent_store_is_not_added_to_that_for_the_log(clients):
+    plain, loop, times_s = Plain(clients), clients.world.loop, []
+    await plain.store(record("r", "ticket", who="ada"), record("s", "ticket", who="bob"))
+    delay(clients, 0.08, lambda _, __, call: is_a(call, "Propose"))
+    for person in "ada", "bob":
+        await asyncio.sleep(5)
+        began_s = loop.now_s
+        await plain.ask("erase", s.Erase(subjects(person)))
+        times_s.append(loop.now_s - began_s)
+        delay(clients, 2, lambda _, __, call: is_a(call, "Matched"))
+    assert times_s[1] < times_s[0] + MATCHED_WAIT_S / 2
+
+
+@scenario()
 async def test_a_second_reference_is_kept_and_a_repeat_shows_the_true_state(clients):
     plain = Plain(clients)
     await plain.store(record("r", "ticket", who="ada"))

@@ -14,7 +14,7 @@ from efface.base.net.rpc import Address
 from efface.base.read_index import ReadIndex
 from efface.base.references import ReferenceText
 from efface.base.spellings import may_be_capitals_of, names_several, parts_between_capital_is
-from efface.base.tasks import attempt, attempt_all, paced
+from efface.base.tasks import attempt, attempt_all, now_s, paced
 from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Follow
 from efface.erasure import calls
@@ -27,8 +27,8 @@ from efface.server.previewing import TARGETS_A_STEP, Previewing
 from efface.shard.calls import ListNear, Question
 from efface.shard.routing import across_moves
 
-# How long an acknowledgement waits to hear what its targets matched, after it could have been sent.
-MATCHED_WAIT_S, MATCHED_WAIT_A_TARGET_S = 0.05, 2e-5
+# How long the shards have to say what the targets matched. It passes while the log takes the tombstones.
+MATCHED_WAIT_S, MATCHED_WAIT_A_TARGET_S = 0.06, 2e-5
 LOG_S = 10.0
 
 
@@ -52,11 +52,13 @@ class Erasing(Previewing, Noting):
         fields = key, sealed_name, b"".join(digests), kinds, request.reference, grant.id
         command = c.Erase(*fields, self.names.match(key), await self._sought_for(key, request, digests))
         matching = asyncio.ensure_future(self.matched(key, digests))
+        matched_by_s = now_s() + MATCHED_WAIT_S
         try:
             position = await self.decide(command)
             await self._outlast_predecessor(position)
             earlier = await self._earlier(digests, position)
-            await asyncio.wait([matching], timeout=MATCHED_WAIT_S + MATCHED_WAIT_A_TARGET_S * len(digests))
+            left_s = max(matched_by_s - now_s(), 0) + MATCHED_WAIT_A_TARGET_S * len(digests)
+            await asyncio.wait([matching], timeout=left_s)
             matches = matching.result() if matching.done() else [None] * len(digests)
         finally:
             matching.cancel()
