@@ -111,6 +111,7 @@ def test_next_removal(voters, learners, wanted, alive, stuck, leaving):
         (1, "write wal/0.tmp: no space left on device", True, Ending.HINDERED),
         (2, "panic: runtime error: invalid memory address", False, Ending.HINDERED),
         (1, "bind: address already in use", True, Ending.HINDERED),
+        (1, "error validating peerURLs {...}: member count is unequal", True, Ending.OVERTAKEN),
         (1, "walpb: crc mismatch", True, Ending.CRASHED),
     ],
 )

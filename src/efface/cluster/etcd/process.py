@@ -53,6 +53,7 @@ class Ending(enum.Enum):
     KILLED = "was killed"
     HINDERED = "lacks disk space or another resource"
     FORGOT = "has lost entries that it had acknowledged"
+    OVERTAKEN = "could not join, since the list of members changed meanwhile"
     CRASHED = "stopped"
 
 
@@ -62,6 +63,8 @@ def diagnose(returncode: int, output: str, has_room: bool) -> Ending:
         return Ending.FORGOT
     if returncode < 0:
         return Ending.KILLED
+    if "error validating peerURLs" in output:
+        return Ending.OVERTAKEN
     if not has_room or any(cause in output for cause in _OUTSIDE_CAUSES):
         return Ending.HINDERED
     return Ending.CRASHED
