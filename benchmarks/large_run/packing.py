@@ -13,7 +13,7 @@ LAUNCHER = """#!/bin/sh
 kit=$(cd "$(dirname "$0")" && pwd)
 export PATH="$kit/bin:$PATH" PYTHONPATH="$kit/app:$kit/lib" OPENBLAS_NUM_THREADS=1
 export PYTHONPYCACHEPREFIX="${{XDG_CACHE_HOME:-$HOME/.cache}}/efface/bytecode" no_proxy='*' NO_PROXY='*'
-unset http_proxy https_proxy all_proxy HTTP_PROXY HTTPS_PROXY ALL_PROXY
+unset PYTHONDONTWRITEBYTECODE http_proxy https_proxy all_proxy HTTP_PROXY HTTPS_PROXY ALL_PROXY
 python=$(command -v '{python}' || command -v python{version} || echo python3)
 exec "$python" "$kit/app/large_run" on "$kit" "$@"
 """

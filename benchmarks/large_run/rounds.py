@@ -159,6 +159,8 @@ class Round:
         self._await_fault(job)
         rebuild: Future | None = ThreadPoolExecutor().submit(_rebuild, machine) if self.kind == "rebuild" else None
         while True:
+            with contextlib.suppress(Unavailable):
+                _use_present_nodes(machine)
             is_healthy = timeline.note()
             has_ended = timeline.now_s > schedule.window_ends_s - schedule.burst_at_s and self._is_certified(machine)
             is_overdue = timeline.now_s > CERTIFIED_WITHIN_S
@@ -201,7 +203,7 @@ class Round:
 
 
 def _use_present_nodes(machine: Machine) -> None:
-    """An earlier round may have replaced some."""
+    """A round may have replaced some."""
     with machine.client(retry_s=60) as client:
         layout.set_urls(machine.cluster, [node.url for node in client.cluster().nodes])
 
