@@ -39,7 +39,8 @@ class Recruiter:
     async def look(self, needed: list[str], sound: list[str], down: Collection[str]) -> tuple[list[str], list[str]]:
         """The nodes that could join, the best first, and which of these and of the holders have no room for a copy."""
         replica, shard, min_disks = self._replica, self._replica.shard, self._replica.state.min_disks
-        nbytes, relieved = replica.nbytes, []
+        may_probe = shard.cramped or len(sound) < min_disks or set(needed).difference(shard.members)
+        nbytes, relieved = replica.nbytes if may_probe else 0, []  # that walks over all its tenants
         if now_s() >= self._next_look_s:
             relieved, self._next_look_s = [node for node in sound if node in shard.cramped], now_s() + ROOM_LOOK_S
         whole_bytes = nbytes if shard.trusted else max(nbytes, shard.nbytes)
