@@ -45,6 +45,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Writes that wait for no slow or dead member](slow-members.md)
 - [Copying only for a node that stays away](spares.md)
 - [A spare with no room for a copy](cramped-spares.md)
+- [When the disks of a write are old, empty or down](last-copies.md)
 - [Starved stores, and writes that seemed unsearchable](starved-stores.md)
 - [What a write costs, and what it waits for](write-path.md)
 - [Late writes](late-writes.md)

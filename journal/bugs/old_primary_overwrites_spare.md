@@ -21,8 +21,8 @@ committed, so they pass the same filter as a late merge, which keeps a dead item
 took 3.6 s of simulated time instead of 1.0 s. With one that loaded for 40 s it took 40.1 s instead of 0.5 s. And a write that failed on a
 former primary now takes effect if that node is being filled at the start, as a call that got 503 may.
 
-**What is left.** If the third disk is down too, so that each disk of the write is old or away, the shard answers without the write until
-that disk returns. It is then merged. By reading, a wanted replica is still left out if it joined with no spare and was dropped again,
-since the log may not list its set of writers apart from the first.
+**What was left.** If the third disk was down too, the shard answered without the write until that disk returned. And a wanted replica was
+still left out if it had joined with no spare and was dropped again. [A later change](../last-copies.md) ended the second gap, and the first
+for a write that adds a subject.
 
 **Tests.** `tests/simulation/test_spares_and_old_disks.py`, `tests/simulation/test_unfilled_holders.py`

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from efface.cluster.control import commands as c
 from efface.cluster.control import model
 from efface.cluster.control.log import Log
+from efface.shard.replication import logged_subjects
 from efface.shard.spread import linking
 from efface.upgrade import passes
 from tests.simulation.scripted import Tenant, reach, simulated
@@ -17,6 +18,9 @@ from tests.simulation.scripted import Tenant, reach, simulated
 _LEFT_OUT = {1: (c.LogSubjects, c.LogReached), 2: (), 3: ()}
 _FLAGS = {1: ("stray_key", "unvouched", "trusted"), 2: ("trusted",), 3: ()}
 _acting = contextlib.ExitStack()
+
+# Decorates a test in which a shard goes on from an old disk, as it does if an earlier release logged what that lacks.
+with_earlier_subjects = patch.object(logged_subjects, "COMMITTED_SINCE", c.FORMAT + 1)
 
 
 def _only_on_the_first_shard(tenant: model.Tenant, shard: int, _: bytes) -> bool:

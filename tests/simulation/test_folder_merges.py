@@ -176,8 +176,9 @@ def test_later_folders_take_nothing_from_those_of_a_shard_that_was_given_up(encr
         await shop.spread(2 if then == "spread" else 1)
         if then == "reembed":  # which gives the old versions later seqnos
             await shop.ask("reembed", s.Reembed())
-            shop.start_worker()
+            worker = shop.start_worker()
             await asyncio.sleep(10)
+            worker.cancel()  # or it would race with the searches to rebuild a restored summary
         await shop.erase("ada")
         await restore_folders(shop, before, but(Backup(shop.world), *lost))
         assert await shop.found("new old secret") == EARLY[1:] + LATE[1:]

@@ -11,6 +11,7 @@ from efface.shard.writes.fence import Fence
 from tests.set_up import need
 from tests.simulation import inspection
 from tests.simulation.bundling import Backup
+from tests.simulation.earlier import with_earlier_subjects
 from tests.simulation.plain import record, summary
 from tests.simulation.scenarios import is_a
 from tests.simulation.scripted import reach, simulated
@@ -72,6 +73,7 @@ def test_a_write_that_was_never_committed_takes_nothing_that_an_erasure_has_left
     run()
 
 
+@with_earlier_subjects
 @simulated()
 async def test_an_acknowledged_subject_that_an_old_disk_has_lost_still_takes_its_record(shop):
     old, behind, whole = await begin(shop)

@@ -8,6 +8,7 @@ from efface.base.tasks import attempt, insist
 from efface.cluster.control import commands as c
 from efface.cluster.etcd.calls import Standing
 from tests.simulation.bundling import Backup, bundle_away, bundle_store, bundled, running_on
+from tests.simulation.earlier import with_earlier_subjects
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import TENANT, scenario, summarise, write
 from tests.simulation.settling import owes_merges
@@ -75,6 +76,7 @@ async def test_a_bare_majority_goes_on_and_the_last_node_joins_it(clients):
     await world.until(lambda: owes_merges(world), 30)
 
 
+@with_earlier_subjects
 @scenario()
 async def test_a_replica_that_was_away_is_merged_and_not_overwritten(clients):
     world, history, changed = clients.world, clients.history, await write(clients)

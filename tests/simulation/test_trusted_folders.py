@@ -13,6 +13,7 @@ from efface.shard import regaining
 from tests.set_up import need
 from tests.simulation import inspection
 from tests.simulation.bundling import Backup
+from tests.simulation.earlier import with_earlier_subjects
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_bystanders import NOTHING, restart, trust_old_folders
@@ -55,6 +56,7 @@ def test_an_erasure_takes_the_records_that_gained_its_person_after_the_backup(no
     run()
 
 
+@with_earlier_subjects
 @simulated()
 async def test_replicas_that_had_loaded_before_the_trusted_start_get_those_subjects_too(shop):
     """They have the same versions as the trusted one, so no comparison sends them anything."""

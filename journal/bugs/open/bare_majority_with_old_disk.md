@@ -7,6 +7,7 @@ copy of its disk that is younger than its stamp in the bundle, which is a few se
 shard's three crash, and one returns on a copy from under 200 ms before.
 
 **What holds.** No erasure is lost. The write returns with a node that has it, unless that node has been revoked.
+A shard [does not answer](../../last-copies.md) without a write that added a subject to a stored record, since the log shows that one.
 
 ## The attempt
 
@@ -28,6 +29,9 @@ other nodes and one replica r of M. R is a majority too.
 Every disk of R and the bundle hold the same bytes in both, and clocks may be wrong. So the nodes act alike. Whatever they wait
 for, be it time, more stamps or the control log, they must go on in A, and so they miss the write in B. More witnesses among the
 nodes do not help, since the write must be acknowledged without them. To answer `partial` until the rest are revoked only puts it off.
+
+The same holds while a shard has two whole replicas and a spare, with r as either of the two. A second old disk, or an empty one, in R
+changes nothing, since it can be old or empty in both histories.
 
 ## What is left to try
 

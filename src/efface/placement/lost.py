@@ -11,8 +11,9 @@ from efface.base.notices import Knock
 from efface.base.tasks import attempt, attempt_all, every
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.holders import Doubt
 from efface.cluster.control.placement import REPLICAS, Pool
-from efface.cluster.control.refills import is_emptied, is_lost
+from efface.cluster.control.refills import is_lost
 from efface.cluster.control.regrouping import have_all_writes
 from efface.cluster.control.snapshots import LOSSES_KEPT, Refill, Snapshot
 from efface.cluster.keys.vault import Vault
@@ -95,11 +96,12 @@ class LostShards:
 
     async def _regroup(self, number: int) -> None:
         state, epoch = self._state, self._state.shards[number].epoch
-        if is_emptied(state, number) or not have_all_writes(state, number, copies := self._copies(number)):
+        copies, damaged = self._copies(number), state.shards[number].doubted(Doubt.INCOMPLETE)
+        if not have_all_writes(state, number, set(copies).difference(damaged)):
             return
         others = [name for name in self._homes() if name not in copies][: max(state.min_disks - len(copies), 0)]
         nodes = tuple(filter(None, await attempt_all(self._probe(number, name) for name in [*copies, *others])))
-        if len(nodes) >= state.min_disks and have_all_writes(state, number, nodes):
+        if len(nodes) >= state.min_disks and have_all_writes(state, number, set(nodes).difference(damaged)):
             log.warning("the replicas in sync of shard %d are away, and it is made whole from the others", number)
             await attempt(self._follower.propose(c.Regroup(number, epoch, nodes)))
 

@@ -5,6 +5,7 @@ repair a replica that had left it out. Until it is done, the replica neither ans
 """
 
 import asyncio
+from collections.abc import AsyncIterator
 from typing import NoReturn
 
 from efface.base.digests import united
@@ -30,12 +31,18 @@ async def regain_subjects(replica: Replica) -> NoReturn:
         await asyncio.sleep(PAUSE_S)
 
 
+async def keys_in_steps(slice_: Slice) -> AsyncIterator[list[bytes]]:
+    catalog = slice_.catalog
+    async for buckets in paced(range(BUCKETS), max(1, KEYS_A_STEP * BUCKETS // max(len(catalog.heads), 1))):
+        slice_.require_open()
+        yield list(catalog.states(buckets))
+
+
 async def _regain(replica: Replica, slice_: Slice) -> bool:
     """Nothing is synced, since each load is followed by this."""
     catalog, door = slice_.catalog, slice_.context.door
-    async for buckets in paced(range(BUCKETS), max(1, KEYS_A_STEP * BUCKETS // max(len(catalog.heads), 1))):
-        slice_.require_open()
-        gained = door.gained_subjects(slice_, list(catalog.states(buckets)))
+    async for some in keys_in_steps(slice_):
+        gained = door.gained_subjects(slice_, some)
         living = filter(None, map(catalog.alive, gained))
         keys = [head.key for head in living if united(head.subjects, gained[head.key]) != head.subjects]
         while keys:

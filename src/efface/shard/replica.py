@@ -18,6 +18,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.holders import Doubt
 from efface.cluster.control.model import Shard, without
+from efface.cluster.control.regrouping import writers_while_short
 from efface.engine.catalog import BUCKETS
 from efface.engine.loading import load
 from efface.engine.parsing import Frames
@@ -64,7 +65,7 @@ class Replica:
         self.uncompared = without(self.shard.trusted + self._unfilled, self.env.node)  # they may show its disk is old
         self.unregained: dict[Slice, int] = {}  # those that may lack subjects logged before a position (regaining.py)
         self._compared = 0
-        self._is_caught_up = True  # false once it has loaded items, since files do not say which were committed
+        self.is_caught_up = True  # false once it has loaded items, since files do not say which were committed
         self.changed = Signal()  # its members, or whether it is open or vouched for
         self.heard, self.heard_s = 0, now_s()  # the calls from its primary, and the time of the last
         self.short_since_s = math.inf  # since when the shard has had fewer whole copies than a write has disks
@@ -92,7 +93,7 @@ class Replica:
             self.shard.holder(self.env.node).role,
             has_subjects=not self.unregained,
             is_compared=self.is_compared,
-            is_caught_up=self._is_caught_up,
+            is_caught_up=self.is_caught_up,
         )
 
     @property
@@ -133,8 +134,8 @@ class Replica:
 
     def _unfilled_counted_on(self) -> tuple[str, ...]:
         """The holders, present members or not, that writes have waited for while too few replicas were whole."""
-        shard, write_sets = self.shard, self.state.losses.write_sets.get(self.number, [])
-        written = set(shard.writers).union(*write_sets[1:]).difference(shard.in_sync)
+        shard = self.shard
+        written = writers_while_short(self.state, self.number).difference(shard.in_sync)
         return tuple(filter(written.__contains__, shard.holders)) if len(shard.trusted) < self.state.min_disks else ()
 
     def note_compared(self) -> None:
@@ -142,7 +143,7 @@ class Replica:
         self.publish()
 
     def note_caught_up(self) -> None:
-        self._is_caught_up = True
+        self.is_caught_up = True
         self.publish()
 
     def note_merged(self, node: str) -> None:
@@ -242,7 +243,7 @@ class Replica:
         if damaged or self.is_listed_incomplete:  # the files may be back
             await self.report_damage()
         self.unread += [slice_ for slice_ in loaded if slice_.has_unread_content]
-        self._is_caught_up &= not loaded
+        self.is_caught_up &= not loaded
         self.doubt_subjects(loaded)
         self.has_loaded = True
         self._set_files(Files.OPEN)

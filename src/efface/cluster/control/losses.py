@@ -27,7 +27,7 @@ class Losses(Struct):
     reloading: dict[int, None] = {}  # the shards that have had no trusted replica since they began again
     regrouping: dict[int, None] = {}  # the same, since a `Regroup`
     depleted: dict[int, None] = {}  # those with too few trusted replicas ever since a holder was revoked
-    subjects_logged: tuple[int, int] = (0, 0)  # the positions of the first and last `LogSubjects` from version 4 on
+    subjects_logged_at: int = 0  # the position of the last `LogSubjects`, from version 4 on
 
     def went_back_at(self, shard: int) -> int:
         """The last position at which all of the shard's replicas may have gone back to older records, or 0."""
@@ -42,7 +42,7 @@ class Losses(Struct):
         return term < self.restored_term
 
     def note_subjects(self, position: int) -> None:
-        self.subjects_logged = self.subjects_logged[0] or position, position
+        self.subjects_logged_at = position
 
     def salvage(self, shard: int, position: int) -> None:
         if shard in self.reloading and not self.any_since_restore:

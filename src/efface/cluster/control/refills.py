@@ -17,14 +17,17 @@ from efface.cluster.control.snapshots import Refill
 
 
 def is_emptied(state: StateFields, number: int) -> bool:
-    """Whether all its replicas have come back empty, old or damaged. A merge would pass for a repair."""
-    shard = state.shards[number]
-    if shard.trusted or not (lacking := set(shard.doubted(Doubt.LACKING))).issuperset(shard.in_sync):
+    """Whether every disk of some write may be empty, old, damaged or revoked. A merge would pass for a repair."""
+    if (shard := state.shards[number]).trusted:
         return False
-    merged = merged_from(shard, state.min_disks)
+    lacking, merged = set(shard.doubted(Doubt.LACKING)), merged_from(shard, state.min_disks)
     others = [name for name in merged if name not in lacking]
-    if len(merged) - len(others) < state.min_disks and any(name in shard.wanted for name in others):
-        return False  # each write is on more disks than have lost anything
+    if number not in state.losses.regrouping:  # whose members never had all, so that only the sets can tell
+        if not lacking.issuperset(shard.in_sync):
+            return False
+        are_few = len(merged) - len(others) < state.min_disks and number not in state.losses.depleted
+        if are_few and any(name in shard.wanted for name in others):
+            return False  # each write is on more disks than have lost anything
     # A former replica and a spare may. A loss strikes a node from the sets, so it was put in these after its last.
     undamaged = set(merged).difference(shard.doubted(Doubt.INCOMPLETE))
     if have_all_writes(state, number, undamaged if state.version >= STRIKES_ALL_SINCE else others):

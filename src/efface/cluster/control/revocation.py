@@ -50,7 +50,7 @@ def revoke_replicas(state: StateFields, command: c.RevokeReplicas) -> None:
 
 def _take_out(state: StateFields, node: Node) -> None:
     name, term = node.member.name, state.next_term()
-    regrouping.strike(state, name, (number for number in range(len(state.shards)) if number not in node.kept))
+    regrouping.note_revoked(state, name, [number for number in range(len(state.shards)) if number not in node.kept])
     for number, shard in enumerate(state.shards):
         if name in shard.members and number not in node.kept:
             primary = without(shard.trusted, name)[0] if shard.primary == name else shard.primary

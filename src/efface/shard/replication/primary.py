@@ -33,6 +33,7 @@ from efface.shard import calls
 from efface.shard.replica import Replica
 from efface.shard.replication import late_merge, recruiting
 from efface.shard.replication.follower import TICK_S, Follower
+from efface.shard.replication.logged_subjects import step_down_if_old
 from efface.shard.replication.lookout import Lookout
 from efface.shard.replication.steering import Look, heirs, needed, steer
 from efface.shard.replication.turns import Publishing, Turns
@@ -77,6 +78,7 @@ class Primary:
         self._epoch, self._configured_at, self._confirmable_at_epoch = -1, 0, 0
         self._read_index = carried(0)  # no call yet: built-in workers hand out nothing, and their results meet the door
         self._whole = False  # it has every write that was ever acknowledged
+        self._is_checked = False  # neither a peer nor the log shows that its disk is old
         self._is_tidy = False  # of what earlier terms have left: orphans, and writes that are half made
         self._uncommitted: deque[tuple[calls.Change, int, int]] = deque()
         self._uncommitted_bytes = 0
@@ -162,6 +164,7 @@ class Primary:
 
     async def _become_whole(self, finish_writes: Callable[["Primary"], Awaitable[None]]) -> None:
         """A trusted replica is whole. If none is trusted, each may have lost something else, so all are merged."""
+        has_unchecked_files = not self.replica.is_caught_up
         if not self.replica.shard.trusted:
             while not all(node in self._links and self._links[node][0].merged for node in self._to_merge()):
                 await self._progress.wait(1.0)
@@ -170,7 +173,16 @@ class Primary:
             await insist(self._retire_strays)
             while self._synced < self._ticket:
                 await self._progress.wait(1.0)
+            if await insist(partial(step_down_if_old, self.replica, [self.env.node, *self._to_merge()])):
+                return
+            has_unchecked_files = False
         self._whole = True
+        self._progress.notify()
+        while not self.replica.is_compared:
+            await self._progress.wait(1.0)
+        if has_unchecked_files and await insist(partial(step_down_if_old, self.replica, [self.env.node])):
+            return
+        self._is_checked = True
         self._progress.notify()
         # Of two nodes no spare can copy this one. But it is never dropped either, so the other merges it if it leads.
         await self._until_trusted_have_all(but_silent=self.state.size == 2)
@@ -257,7 +269,7 @@ class Primary:
                 await insist(partial(link.merge, partial(self._adopt_late, link.node, artifacts)))
         if link.merged:
             self.replica.note_merged(link.node)
-        while not self.replica.is_compared:  # or an old copy might overwrite the member
+        while not self._is_checked:  # or an old copy might overwrite the member
             await self._progress.wait(1.0)
         if self._confirmable:  # it may have held a record back since before it was dropped
             await insist(partial(self._show_on, link, self._confirmable))

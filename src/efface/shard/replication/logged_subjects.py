@@ -1,0 +1,53 @@
+"""The control log can show a replica to be old when no other disk can.
+
+A subject is logged only once every trusted replica has committed it, and a record never loses a logged subject. So a
+living record that lacks one is from an old disk, and an erasure of that person would miss it.
+"""
+
+import logging
+
+from efface.base.digests import unpack
+from efface.base.items import Head, Kind
+from efface.cluster.control import commands as c
+from efface.engine.slice import Slice
+from efface.shard.regaining import keys_in_steps
+from efface.shard.replica import Replica
+
+log = logging.getLogger(__name__)
+
+COMMITTED_SINCE = 4  # the format of an entry. An earlier release also logged the subjects of writes that then failed
+
+
+async def step_down_if_old(replica: Replica, nodes: list[str]) -> bool:
+    """Whether it is. The replica has merged all that `nodes` hold, so the log is told that they are all old."""
+    for slice_ in replica.slices():
+        if await _lacks_a_subject(slice_):
+            log.error("shard %d lacks a write that the control log names, on %s", replica.number, ", ".join(nodes))
+            doubts = (c.Suspect(replica.number, node, True) for node in nodes)
+            await replica.follower.propose(*doubts, c.Outdated(replica.number, tuple(nodes)))
+            return True
+    return False
+
+
+async def _lacks_a_subject(slice_: Slice) -> bool:
+    state, logged = slice_.context.state, slice_.context.door.logged
+    # What was logged before a shard went back is regained (regaining.py), or is lost with its record.
+    since = max(map(state.losses.went_back_at, state.tenants[slice_.tenant].shards), default=0)
+    if (last := state.losses.subjects_logged_at) > since:
+        async for keys in keys_in_steps(slice_):
+            for key, subject, position in logged.subjects(keys, last):
+                head = slice_.catalog.alive(key) if position > since else None
+                is_lacking = head and subject not in unpack(head.subjects) and _is_kept_current(slice_, head)
+                if is_lacking and logged.entry(position).format >= COMMITTED_SINCE:
+                    return True
+    return False
+
+
+def _is_kept_current(slice_: Slice, head: Head) -> bool:
+    """A remote record gains a subject later than its record, and a link stands in for that meanwhile."""
+    state = slice_.context.state
+    tenant, links = state.tenants[slice_.tenant], state.links.get(slice_.tenant)
+    if tenant.shard_of(head.key) == slice_.shard:
+        return head.kind is Kind.RECORD
+    is_linked = links and (head.key in links.pending or head.key in links.struck)
+    return head.kind is Kind.REMOTE_RECORD and not is_linked and slice_.catalog.lineage.is_used(head.number)
