@@ -36,7 +36,7 @@ async def timed(shop, person):
     return shop.world.loop.now_s - began_s
 
 
-async def burst(shop, count):
+async def burst(shop, count, timed=timed):
     """At 133 a second. Returns the times to `blocked` in order."""
     rng, asked = random.Random(1), []
     for number in range(count):
@@ -93,3 +93,17 @@ async def test_an_erasure_is_announced_by_its_server_if_the_log_appender_cannot(
     meter = Meter(shop.world)
     assert await timed(shop, "ada") < 0.2 and meter.calls["serve", "Announce"] == 3
     assert not await shop.found("secret")
+
+
+@simulated(**SHAPE)
+async def test_a_burst_of_redactions_waits_out_no_long_gap_and_has_no_node_sync_its_log(shop):
+    async def redact(shop, name):
+        began_s = shop.world.loop.now_s
+        await shop.store(record(name, "less", revision=2, redact=True))
+        return shop.world.loop.now_s - began_s
+
+    await shop.store(*(record(f"p{number}", "text") for number in range(200)))
+    meter = Meter(shop.world)
+    took_s = await burst(shop, 200, redact)
+    assert not meter.calls["log", "Keep"]
+    assert took_s[197] < 0.09 and meter.entries() < 220

@@ -120,7 +120,7 @@ class OutsideWitness:
 
         async def slow_or_failed(node: str) -> int:
             await asyncio.wait([first], timeout=TURN_S)  # spares every node a sync
-            return await kept_by(node)
+            return 0 if first.done() and first.result() else await kept_by(node)
 
         first = asyncio.ensure_future(attempt(bundled()))
         if not await _add_up_to(majority(len(nodes)), [first, *map(slow_or_failed, nodes)]):

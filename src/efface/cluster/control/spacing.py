@@ -2,7 +2,7 @@
 
 Erasures wait only while they overlap, so a lone one never does, nor a client that sends one after another. They then
 wait for as long as the limit on `blocked` allows, given how long entries have lately taken (journal/log-entries.md).
-A redaction has spent that time on its link and its commit already.
+A redaction needs two entries with a commit between them, so neither waits long.
 """
 
 import math
@@ -10,12 +10,14 @@ from collections import deque
 
 from efface.base.tasks import now_s
 from efface.cluster.control import commands as c
+from efface.cluster.control.links import NO_SHARD
 
 BURST_OVERLAPS, BURST_S = 4, 0.5  # so many erasures that come before an earlier one is answered make a burst
 BUDGET_S = (
     0.055  # of the 100 ms for `blocked`. The rest is for the way to the log appender and back, and for busy cores
 )
 LEAST_GAP_S = 0.025
+REDACTION_GAP_S = 0.008
 QUIET_S = 0.025  # when no erasure has come for so long, their senders may all be waiting
 REPORT_S = 0.025  # the replicas of a shard take each step of a purge at about the same time
 FULL_BYTES = 16 << 10  # a report of this size may be one of many that are sent in turn
@@ -25,6 +27,11 @@ _REPORTS = c.Progress | c.LogReached | c.Counted | c.Receipted
 
 def erases(commands: list[c.Command]) -> bool:
     return bool(commands) and isinstance(commands[0], c.Erase)
+
+
+def _redacts(commands: list[c.Command]) -> bool:
+    first = commands[0] if commands else None
+    return isinstance(first, c.Redact) or (isinstance(first, c.LinkSubjects) and first.shard == NO_SHARD)
 
 
 class Spacing:
@@ -48,7 +55,9 @@ class Spacing:
             self._unanswered, self._quiet_s = self._unanswered + 1, now + QUIET_S
         is_burst = now - self._overlaps_s[0] < BURST_S
         gap_s = max(BUDGET_S - self._mean_s - 2 * self._deviation_s, LEAST_GAP_S)
-        if size < FULL_BYTES and erases(commands) and not isinstance(commands[0], c.Redact):
+        if _redacts(commands):
+            due_s = max(now, self.began_s + REDACTION_GAP_S * is_burst)
+        elif size < FULL_BYTES and erases(commands):
             due_s = now + gap_s * is_burst
         elif size < FULL_BYTES and commands and all(isinstance(command, _REPORTS) for command in commands):
             due_s = now + (gap_s if is_burst else REPORT_S)
