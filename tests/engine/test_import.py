@@ -20,6 +20,10 @@ def with_head(item: Item, **fields) -> Item:
     return Item(replace(item.head, **fields), item.body)
 
 
+def chunkless(item: Item) -> Item:
+    return Item(replace(item.head, chunks=0), replace(item.body, chunks=[]))
+
+
 LAST = RECORDS[-1]
 ODD_ONES = {
     "none": LAST,
@@ -56,8 +60,9 @@ async def outcome_of(parts: list[list[Item]], earlier: list[Item]) -> list[objec
 
 @pytest.mark.parametrize("earlier", [[], [artifact("early", 1, 2)]], ids=["plain", "with an artifact that waits"])
 @pytest.mark.parametrize("odd_one", ODD_ONES)
-async def test_a_step_leaves_what_its_records_would_one_by_one(odd_one, earlier):
-    items = [*RECORDS[:-1], ODD_ONES[odd_one]]
+@pytest.mark.parametrize("has_chunks", [True, False])
+async def test_a_step_leaves_what_its_records_would_one_by_one(odd_one, earlier, has_chunks):
+    items = [item if has_chunks else chunkless(item) for item in [*RECORDS[:-1], ODD_ONES[odd_one]]]
     with patch.object(Catalog, "enter_new_records", autospec=True, side_effect=Catalog.enter_new_records) as columns:
         together = await outcome_of([items], earlier)
     assert together == await outcome_of([[item] for item in items], earlier)
@@ -68,3 +73,4 @@ async def test_a_batch_of_small_records_that_are_parsed_already_is_one_step():
     frames = frames_of_drafts((rig := Rig()).slice.context.env.digests, TENANT, RECORDS, "")
     rig.close()
     assert [len(list(steps(RECORDS, given))) for given in ({each.key: each for each in frames}, {})] == [1, 4]
+    assert len(list(steps(list(map(chunkless, RECORDS))))) == 2

@@ -6,13 +6,13 @@ from concurrent.futures import Future, ThreadPoolExecutor
 import click
 
 from efface.api.schemas import Filter, WriteResult
-from efface.cli.exporting import pages, parse_filter, running_count
+from efface.cli.exporting import PARTS, pages, parse_filter, running_count
 from efface.cli.options import json_option, tenant_argument, with_client
 from efface.cli.output import counted, print_json, say
 from efface.client import Client
 from efface.client.expiring import Expired, deletions
 
-IN_FLIGHT = 4  # batches
+MOST_PARTS = 16
 
 
 @click.command()
@@ -34,13 +34,17 @@ def expire(client: Client, tenant: str, narrowing: Filter, dry_run: bool, as_jso
     This is no erasure: there is no certificate, snapshots keep the records, and their ids can be written again.
     """
     tally, in_flight = Expired(), deque[Future[list[WriteResult]]]()
+    info = client.get_tenant(tenant)
+    parts = min(
+        max(info.shards if info else 1, PARTS), MOST_PARTS
+    )  # a page lies on one shard, and keeps only that busy
     try:
-        with ThreadPoolExecutor(IN_FLIGHT) as pool, running_count("Matched" if dry_run else "Deleted") as show:
-            for records in filter(None, pages(client, tenant, narrowing)):
+        with ThreadPoolExecutor(parts) as pool, running_count("Matched" if dry_run else "Deleted") as show:
+            for records in filter(None, pages(client, tenant, narrowing, parts=parts)):
                 tally.matched += len(records)
                 if not dry_run:
                     in_flight.append(pool.submit(client.put_records, tenant, deletions(records)))
-                if len(in_flight) > IN_FLIGHT:
+                if len(in_flight) > parts:
                     tally.add(in_flight.popleft().result())
                 show(tally.matched if dry_run else tally.deleted)
         while in_flight:

@@ -36,9 +36,11 @@ def parse_filter(_ctx: click.Context, _param: click.Parameter, text: str | None)
         raise click.BadParameter(f"{problem}. A filter has one or both parts of {shape}") from error
 
 
-def pages(client: Client, tenant: str, narrowing: Filter | None, vectors: bool = False) -> Iterator[list[StoredRecord]]:
+def pages(
+    client: Client, tenant: str, narrowing: Filter | None, vectors: bool = False, parts: int = PARTS
+) -> Iterator[list[StoredRecord]]:
     """Of several parts in turn, which are fetched while the caller works. A tenant that is not there is an error."""
-    parts = 1 if narrowing and narrowing.subject else PARTS
+    parts = 1 if narrowing and narrowing.subject else parts
     options: dict[str, Any] = {"limit": limits.BATCH, "vectors": vectors, "packed": True, "parts": parts}
     if narrowing:
         options |= {"subject": narrowing.subject or None, "meta": narrowing.meta or None}

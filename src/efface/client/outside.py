@@ -27,6 +27,12 @@ async def _result(value: T | Awaitable[T]) -> T:
     return cast(T, await value if isawaitable(value) else value)
 
 
+def _as_registration(record: Record | Mapping[str, Any]) -> Record | Mapping[str, Any]:
+    if not isinstance(record, Record):
+        return {**record, "register": True}
+    return record if record.register else msgspec.structs.replace(record, register=True)
+
+
 def _path(name: str, rest: str = "", abandon: bool = False) -> str:
     return with_query(f"/v1/custodians/{segment(name)}{rest}", abandon="true" if abandon else None)
 
@@ -97,11 +103,7 @@ class OutsideCalls:
 
     async def register(self, tenant: str, records: Records) -> list[WriteResult]:
         """Gets the keys of records by their `id`, `subjects` and `revision`. It changes no content."""
-        flagged = (
-            msgspec.structs.replace(each, register=True) if isinstance(each, Record) else {**each, "register": True}
-            for each in records
-        )
-        return await self._write(tenant, flagged)
+        return await self._write(tenant, map(_as_registration, records))
 
     async def _write(self, tenant: str, records: Records) -> list[WriteResult]:
         return await self._writer.write(tenant_path(tenant, "/records"), b"records", records, WriteResult, tenant)

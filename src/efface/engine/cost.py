@@ -41,9 +41,12 @@ def parsing_us(item: Item, frame: IndexFrame | None = None) -> int:
         )
     if (body := item.body) is None:
         return 0
+    effort = len(body.detail) if item.head.kind is Kind.RECORD else 0
+    if not body.chunks:
+        return effort
     texts = [chunk.text for chunk in body.chunks]
     whole = " | ".join(texts)
-    effort = _A_NUMBER_US * count_numbers(whole) + (len(body.detail) if item.head.kind is Kind.RECORD else 0)
+    effort += _A_NUMBER_US * count_numbers(whole)
     if whole.isascii() and not ("@" in whole or may_have_escapes(whole) or says_base64(whole)):
         return effort
     effort += sum(map(words_us, texts))

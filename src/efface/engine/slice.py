@@ -26,7 +26,7 @@ from efface.engine.contents import Contents
 from efface.engine.cost import STEP_US, parsing_us
 from efface.engine.door import Door, artifact_stub, record_stub
 from efface.engine.heads import Heads, Mask
-from efface.engine.index.framing import parser_of
+from efface.engine.index.framing import is_needed_at_start, parser_of
 from efface.engine.index.writer import IndexHeap
 from efface.engine.lineage.encoding import Numbers
 from efface.engine.lineage.sources import cited_in, key_of
@@ -51,6 +51,7 @@ STEP_BYTES = 256 << 10
 HIDDEN_AT_ONCE = 8192
 STEP_HIDDEN = 512  # of the rest. Another tenant's write takes dozens of turns, and each may have a few such steps
 _PARSED_ITEMS = 4 * STEP_ITEMS
+_CHUNKLESS_ITEMS = 2 * STEP_ITEMS
 _LEAST_AS_COLUMNS = 100  # fewer records enter sooner one by one
 _SHOWN_CHUNKS = 1024  # of records that are parsed already
 
@@ -67,11 +68,23 @@ def size_of(item: Item) -> int:
     return size
 
 
+def _is_chunkless(item: Item) -> bool:
+    """As a marker is, or a record that is only registered."""
+    return not item.head.chunks and item.head.kind is Kind.RECORD and item.body is not None
+
+
+def _needs_only_head(item: Item, frame: IndexFrame | None) -> bool:
+    if frame:
+        return not frame.detail
+    return item.body is not None and _is_chunkless(item) and not is_needed_at_start(record_detail(item.body.detail))
+
+
 def cost_us(item: Item, frame: IndexFrame | None = None, parsing: int | None = None) -> int:
     """A step has room for STEP_ITEMS, or for STEP_BYTES of what needs no parsing. With frames, four times as much."""
     size = size_of(item) // 4 if frame else size_of(item)
     parsing = parsing_us(item, frame) if parsing is None else parsing
-    return max(STEP_US // (_PARSED_ITEMS if frame else STEP_ITEMS), size * STEP_US // STEP_BYTES + parsing)
+    most = _PARSED_ITEMS if frame else _CHUNKLESS_ITEMS if _is_chunkless(item) else STEP_ITEMS
+    return max(STEP_US // most, size * STEP_US // STEP_BYTES + parsing)
 
 
 def steps(items: Sequence[Item], frames: Mapping[bytes, IndexFrame] = {}) -> Iterator[slice]:
@@ -286,7 +299,7 @@ class Slice:
 
     def _as_new_columns(self, items: list[Item], frames: list[IndexFrame | None], new: New) -> Heads | None:
         """Of a step of an import: many new records, of which the catalog needs nothing but their heads."""
-        if len(items) < _LEAST_AS_COLUMNS or not all(f and not f.detail for f in frames):
+        if len(items) < _LEAST_AS_COLUMNS or not all(map(_needs_only_head, items, frames)):
             return None
         if len(new.keys() & [item.head.key for item in items]) < len(items):
             return None

@@ -127,6 +127,8 @@ class Sweeper:
 
         If that is refused, each row's own subjects decide, so that no row goes for another's erased person.
         """
+        if len({record.id for record in records}) == len(records):
+            return await self._results(records)
         alike: dict[tuple[str, int | None], list[Record]] = {}
         for record in records:
             alike.setdefault((record.id, record.revision), []).append(record)
