@@ -17,6 +17,7 @@ from efface.base.errors import Refused
 # Far below the server's limit, so that one batch never holds up a node's other calls for long.
 BATCH_BYTES = 2 * limits.MIB
 _BINARY = (bytes, bytearray, memoryview)
+_SETTLED = frozenset([str, int, bool, type(None)])
 _ERASURE_ID = re.compile(r"[0-9a-fA-F]{32}")
 _PLAIN_NAME = re.compile(r"[A-Za-z0-9_-][A-Za-z0-9_.-]*")
 
@@ -75,7 +76,7 @@ def _settle(value: Any, field: str = "the request", in_meta: bool = False) -> An
 
     It would carry NaN as null, which leaves a value, a condition or a filter out.
     """
-    if type(value) is str:
+    if type(value) in _SETTLED:
         return value
     if isinstance(value, Decimal):  # msgspec would send text, which filters compare by its letters
         value = int(value) if value.is_finite() and value == value.to_integral_value() else float(value)
