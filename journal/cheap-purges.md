@@ -156,6 +156,7 @@ store process, so that replicas of the same shards did the same work in the same
 | The same processes' syncs of writes; their verification. The switch is in neither | 19.9; 11.5 | 23.3; 14.9 |
 
 Overwriting took 1.5 CPU-seconds less, of that burst's 324. The other work differed by more, so the two groups were not alike, and no gain is shown. The bytes written doubled.
+A full-size help-desk run that was split in the same way gave 19.0 CPU-seconds merged and 19.5 not. That run was not valid: its `blocked` p99 was 91 ms, but one window's search p99 was 255 ms.
 
 | Tried and dropped | Result |
 | --- | --- |
