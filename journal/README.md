@@ -63,6 +63,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [The path of a search](search-path.md)
 - [One queue for searches](search-queue.md)
 - [The search stream](search-stream.md)
+- [Where a search's CPU goes](search-budget.md)
 - [Why searches failed at full size, and why they cost more there](search-balance.md)
 - [The index for large tenants](vector-index.md)
 - [Recall on data that the rule was not made for](recall.md)
