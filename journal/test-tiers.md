@@ -41,3 +41,19 @@ the soak is not optional.
 
 A restore refuses to run while anything answers at a lost node's address. A test that had stopped its cluster gave up those ports, and
 another worker's node took one. A test now keeps its ports reserved until it ends.
+
+## When CI had grown to 14 minutes
+
+Of 849 s, the real tier took 429 and the rest 294. Installation, lint and the demo from a wheel took the other 126.
+
+| Cause | Measured, once each | Change |
+| --- | --- | --- |
+| The image sets `PYTHONDONTWRITEBYTECODE`, so every node, command and test worker compiled all of its modules | A node's imports took 2.5 s, and 1.4 s with bytecode. Collecting the tests took 29 s, and 13 s with it | `./dev` unsets the variable |
+| The upgrade tests take turns on fixed ports. They began only after `tests/cluster` and `tests/snapshots`, on three workers that waited for each other | They take 222 s in a row, with bytecode | One worker runs them all, from the start |
+| The demo from a wheel ran last, alone | Not timed apart | It runs beside the lint |
+
+A profile of the schedules showed nothing worth removing: the largest entry was reading the clock, at 7%. More workers for the real
+tier were not tried, since its tests keep time by the wall clock.
+
+The measuring run also had a failure by chance. `efface chaos --fault=restore_frozen` broke no promise, but was judged too idle. Only two of
+the 30 summaries that erasures had hit were owed back at the end, and three are needed. That is not cured.
