@@ -73,3 +73,19 @@ searches took over 0.5 s. We did not trace that. Probably the peers stalled and 
 
 **Cost.** An idle coordinator process used 8.9 and 10.9 ms of CPU a second, against 6.9 to 7.7 without the probes. For three nodes that is about one CPU-second in the benchmark's 90 s.
 Each node also syncs one page twice a second. The routing adds one sample of a latency to each search that is passed to another node, and one comparison to each call of the client. We did not time those.
+
+## Beside busy peers
+
+**A starved node.** Its writes wait for up to 4 s until it is named, so the slow writes above came from a late verdict. A trace of the tests
+showed why it is late. Beside three busy loops the node's result was 5 to 7, and its busy peers' 0.4 to 1.6. That is close to four times,
+and each narrow miss began the verdict again. A result over 4 now also stands out if both peers pass their own tests. In the simulation,
+a node at 5 beside peers at 1.5 is now named within 5 s, which the old rule could never do.
+
+On real nodes the gain is **not shown**. With the load above on four cores, the old code named the node after 2.7 and 3.7 s, and then the new
+code after 3.7 and 2.1 s. From 5 s on, the writes' p99 was 163 and 61 ms, and then 59 and 37 ms. At a more crowded time the old code had needed
+4.8 and 2.6 s, with 472 and 207 ms. On two cores for all, the peers fail their tests too, and the node is not named.
+
+**A lossy node is still not named if its processes keep stalling.** We stopped every simulated node for about 50 ms in each 300. A loss of 20% was then
+named within 15 s in none of 16 runs. The peers do not excuse the node, as we had guessed. It passes its own test: a resent ping takes 200 ms,
+so it nearly always overlaps a stall, and is discarded. Counting the part of such a trip that came after the stall also named none in 16 runs, and was not kept.
+To subtract the length of both ends' stalls, or to compare the kernels' shares of resent packets, is left to try.

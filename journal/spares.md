@@ -56,3 +56,18 @@ with the copies. So the copies no longer cause the failures, and a node of one c
 windows of 5 s also had a p99 of 1 to 2.4 s, which we did not trace.
 
 Giving way makes copies slow. In the last run they ended 175 s after the loss, and in the run before it only after the load had stopped.
+
+### At a load that the other zones can carry
+
+Two later runs killed a zone of the same six nodes, with 600,000 chunks, on a more crowded machine. We did not measure its peak.
+
+| Searches a second | Failed | Over 0.5 s | Copied |
+| --- | --- | --- | --- |
+| 7,200, at which the cores were 70 to 75% busy before the loss | **33%** in 60 s | 47% | 61 MB |
+| 3,600 | none in 70 s | 0.58%, nine tenths of them in the first 5 s | 434 MB |
+
+In the first run the cores were full before any copy began. The serving process got about 35% of each, the store 35%, mostly for 100 small writes a
+second, and etcd and the log 15 to 20%. So the failures come from too little CPU, and neither from the failover nor from the copies.
+
+A profile of a whole copy showed no cheap gain either. On two cores, 600,000 chunks of 100 tenants, or 1.2 GB, took 21.7 s with the new node's start. The sender used
+8.3 s of CPU and the receiver 19.3 s. Of the receiver's samples, a quarter stored parcels, 19% trained the index and 11% read the content back.

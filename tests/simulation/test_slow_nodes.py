@@ -168,3 +168,16 @@ async def test_a_node_whose_peers_have_the_same_narrow_disks_is_cleared(clients)
         with slow_disk(world.machines["n1"], sync_s=0.3):
             await world.until(lambda: thought_slow(world) != {("n1",)}, 5)
         await world.until(lambda: thought_slow(world) != {()}, 20)
+
+
+@pytest.mark.parametrize(("peers_rivals", "is_named"), [(1.5, True), (2.5, False)])
+def test_a_starved_node_is_named_beside_busy_peers_that_pass_their_tests(peers_rivals, is_named):
+    async def script(clients):
+        patient, *peers = (world := clients.world).machines.values()
+        for peer in peers:
+            peer.sensors.rivals = peers_rivals
+        patient.sensors.rivals, patient.sensors.rates = 5, Totals(0.4, 2.0)
+        await (world.until(lambda: thought_slow(world) != {("n1",)}, 5) if is_named else never_slow(world, 15))
+        patient.sensors.rivals = 0
+
+    scenario()(script)()

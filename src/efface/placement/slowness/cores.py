@@ -24,7 +24,7 @@ class _Sample(NamedTuple):
 
 class Cores:
     notice = Notice("slow_cpu", "it is slow: its processes wait far longer for a core than other nodes' do", True)
-    good_result, heavy_load, times_peers_load = 2.0, 0.5, 0.8
+    good_result, bad_result, heavy_load, times_peers_load = 2.0, 4.0, 0.5, 0.8
 
     def __init__(self, sensors: Sensors, stalls: Stalls) -> None:
         self._sensors, self._stalls = sensors, stalls

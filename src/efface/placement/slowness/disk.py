@@ -17,7 +17,7 @@ TEST_SYNCS, TEST_S = 6, 0.25  # a throttled disk may have saved up for the first
 
 class Disk:
     notice = Notice("slow_disk", "it is slow: its disk takes far longer than other nodes' disks do", True)
-    good_result, heavy_load, times_peers_load = 0.04, 16e6, 0.8
+    good_result, bad_result, heavy_load, times_peers_load = 0.04, 0.16, 16e6, 0.8
 
     def __init__(self, sensors: Sensors, stalls: Stalls) -> None:
         self._sensors, self._stalls = sensors, stalls

@@ -55,7 +55,7 @@ class _Path:
 
 class Link:
     notice = Notice("slow_network", "it is slow: its link to the other nodes is late, lossy or unsteady", True)
-    good_result, heavy_load, times_peers_load = 0.1, 8e6, 2.0
+    good_result, bad_result, heavy_load, times_peers_load = 0.1, WORST_S, 8e6, 2.0
 
     def __init__(
         self, env: Environment, stalls: Stalls, peers: Callable[[], list[str]], rates: Callable[[], Totals]

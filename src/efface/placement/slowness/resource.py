@@ -13,6 +13,7 @@ class Resource(Protocol):
 
     notice: Notice
     good_result: float  # a test with this result is passed, whatever the peers' results are
+    bad_result: float  # a worse one stands out beside peers that pass, however narrowly they do
     # Under at least this load a second, and this multiple of the peers' load, the node only waits for its own work.
     heavy_load: float
     times_peers_load: float

@@ -179,4 +179,6 @@ class Slowness:
 
 def _stands_out(resource: Resource, own: Result, usual: Result) -> bool:
     is_overloaded = own.load >= max(resource.heavy_load, resource.times_peers_load * usual.load)
-    return not is_overloaded and own.value > max(resource.good_result, TIMES_THE_PEERS * usual.value)
+    is_far_worse = own.value > max(resource.good_result, TIMES_THE_PEERS * usual.value)
+    is_bad_alone = own.value > resource.bad_result and usual.value <= resource.good_result
+    return not is_overloaded and (is_far_worse or is_bad_alone)
