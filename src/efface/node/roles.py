@@ -180,7 +180,11 @@ async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[by
     Mover(store)
     Handovers(store)
     replicas.take_part(store)
-    _report(env, lambda: upkeep.gauges(store), jobs.gauges)
+
+    async def stats(_: Stats) -> dict[str, float]:
+        return await upkeep.gauges(store) | jobs.gauges() | dict(env.metrics)
+
+    env.net.handle(Stats, stats)
     chores = keep_up(
         env,
         indexing=partial(upkeep.build_indexes, store),

@@ -4,12 +4,13 @@ import asyncio
 from functools import partial
 from typing import NoReturn
 
-from efface.base.tasks import attempt, every, together
+from efface.base.tasks import attempt, every, paced, together
 from efface.engine.footprint import lineage_bytes
 from efface.engine.list_numbers import lacks_list_numbers, write_list_numbers
 from efface.engine.loading import read_content
 from efface.engine.purge import compact, is_sparse, needs_purge
 from efface.engine.slice import Slice
+from efface.shard.replica import Replica
 from efface.shard.store import Store
 
 SWEEP_S = 60.0
@@ -18,6 +19,7 @@ MENDED_S = 0.2
 LONG_STEP_S = 1.0
 UNREAD_S = 1.0
 COPIES_S = 0.25
+SLICES_A_STEP = 256
 
 
 async def build_indexes(store: Store) -> None:
@@ -110,9 +112,17 @@ async def sweep(store: Store) -> NoReturn:
     raise AssertionError("unreachable")
 
 
-def gauges(store: Store) -> dict[str, float]:
-    catalogs = [slice_.catalog for _, slice_ in store.slices()]
-    led = [slice_.catalog for replica, slice_ in store.slices() if replica.number in store.primaries]
+async def gauges(store: Store) -> dict[str, float]:
+    totals = _gauges_of(store, [])
+    async for some in paced(store.slices(), SLICES_A_STEP):
+        for name, value in _gauges_of(store, [each for each in some if not each[1].closed]).items():
+            totals[name] += value
+    return totals | {"efface_primaries": len(store.primaries)}
+
+
+def _gauges_of(store: Store, slices: list[tuple[Replica, Slice]]) -> dict[str, float]:
+    catalogs = [slice_.catalog for _, slice_ in slices]
+    led = [slice_.catalog for replica, slice_ in slices if replica.number in store.primaries]
     lineages = list(map(lineage_bytes, catalogs))
     return {
         "efface_records": sum(catalog.records for catalog in catalogs),
@@ -121,5 +131,4 @@ def gauges(store: Store) -> dict[str, float]:
         'efface_lineage_bytes{where="memory"}': sum(in_memory for in_memory, _ in lineages),
         'efface_lineage_bytes{where="disk"}': sum(on_disk for _, on_disk in lineages),
         "efface_jobs_waiting": sum(len(catalog.waiting) for catalog in led),
-        "efface_primaries": len(store.primaries),
     }
