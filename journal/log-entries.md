@@ -97,3 +97,24 @@ One thread for etcd took an entry from 7.5 to 6.0 ms, and syncing its database o
 With a budget of 70 ms, full-size runs on 14 cores had a `blocked` p99 of 87, 87, 89, 92, 93 and 113 ms, against a limit of 100. The budget is now 55 ms.
 In the simulated burst with zones 2 ms apart, the p99 is then 69 ms, and 1,000 erasures take 242 entries where they took under 210.
 The test's bound on the time went from 90 to 75 ms, and its bound on entries from 210 to 260. The tables above are of the larger budget.
+
+## Stalls with 50,000 tenants
+
+Fifteen nodes with 50,000 tenants had a `blocked` p99 of 95 ms. A timer on each process's CPU time named every step of over 16 ms.
+All figures here are single runs on a crowded machine.
+
+| Stall | Change | Measured |
+| --- | --- | --- |
+| SQLite's own checkpoint, on the loop of every log process at the same entry | A thread copies the pages every 10 s | In one process, a minute of a burst had about 20 stalls of 5 to 23 ms. Beside the thread, the longest pause was 5 ms |
+| Saving the whole state every 10 s | It is saved after one command for every five tenants, and otherwise the entries are only synced | A save takes 65 to 130 ms. That is now rarer, but still on the loop |
+| Each primary weighed all its slices once a second | It does so only when it may need a spare | The calm stores of 15 nodes used 1.65 cores before, and 1.2 after |
+| The 50 ms for `found` began once the log had the erasure | It has 60 ms from the question | The simulation shows the gain, and real nodes did not. `found` may be null more often in a burst |
+| A scrape of the metrics walked over all slices in one step | Steps of 256 slices | Not measured |
+
+Only raising SQLite's limit made one stall of 125 to 160 ms out of the many short ones. A thread alone did not help either, since
+apsw holds the GIL through a sync when the VFS is written in Python. The write-ahead log may now reach 64 MB.
+
+**We guessed that the wait for `found` set the p99, and that was not confirmed.** On 14 cores, `blocked` p99 was 264 ms before that change
+and 435 ms after it, while the way through the log appender had a p99 of only about 100 ms. An append and a write to the bucket each took
+7 ms at the median and about 32 at the p99. The rest was not traced. One suspect is the coordinator, which is asked whenever a target has matched nothing:
+`Ledger._counted` walks over all open erasures for each count, and its checkpoint is on its loop too.
