@@ -86,3 +86,14 @@ Memory rose by 2% from the twentieth minute to the fiftieth, so a slow growth is
   with the old `meta`. The vectors are an estimated fifth of a patch, and were left.
 - A deleted artifact's stub stays for ever, as an erased one's does.
 - An artifact whose only other parents are markers counts as rebuilt in a certificate, though it then goes.
+
+## A second look
+
+`efface expire` now scans as many parts as the tenant has shards, from 4 to 16, and a step takes 128 records with no chunks. With `--shards 8 --set stores=4`, one run on a million records
+expired 19,800 a second for 425 µs of the stores each, and a neighbour's p99 was 9 ms. The old code was not run with those settings, so a part of the gain may be theirs.
+In that run an update cost the stores 973 µs, a patch 710 and a deletion 283.
+
+A second hour at a steady size listed each process's anonymous memory. The stores' rose from 335 to 395 MB while other work starved their cores, and then stayed between 389 and 398 MB for 28 minutes.
+The log processes' rose by about 3 MB an hour each, for a cause that was not found, and the small files by 2 MB an hour. In the simulation, `tracemalloc` found nothing of the product that grows with the records.
+
+`benchmarks/events.py` sent 109,584 late and repeated events to a million records, through three kills and a spread. All 991,947 records that should be left were right.

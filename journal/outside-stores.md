@@ -76,3 +76,11 @@ The target of 50,000 is missed. A first sweep is bound by the write path, in whi
 ## What it costs elsewhere
 
 A tenant with no custodian pays two tests of an empty collection for each write call, one flag for each record, and one row of the ledger's database for each redaction. That was not timed.
+
+## Later attempts at speed
+
+Records with no chunks now enter the catalog as columns. A registration's CPU on three simulated nodes fell from 147 to 114 µs, in one noisy run each. On real nodes with three shards, a first sweep made
+34,000 rows a second with four rows a record and 9,500 with one, and a later sweep 44,000 and 28,000. The daily check, which now registers every row, made 44,000 and 31,000.
+
+Two changes to the gate were built and not kept. One sent a message to each store process in place of each shard. The other compared the first four links of all hash chains at once, which took a look-up of 100 keys from about 75 to 44 µs.
+Together they gave 1.37 million checks a second at 100 keys a call, which is within the earlier range.

@@ -59,3 +59,13 @@ So these are the function calls in all processes of three simulated nodes, after
 | A search | 608 | 612 | 608 |
 
 A store process that meets a tenant with redactions keeps 1 MB of flags, which spare nearly all other keys a query.
+
+## A burst of redactions
+
+At 133 a second, each of the two entries waited 26 to 31 ms, and a third of the log processes' samples were in checkpoints. The fallback for a slow bundle also woke
+when the bundle answered, so every link had all nodes sync their logs. In the simulation, 200 redactions caused 324 such calls, and now cause none. The gap before a redaction's entries also fell from 25 to 8 ms,
+which raised the entries from 67 to 173. The two changes were not measured apart.
+
+On a million records, the first round's median and p99 went from 85 and 139 ms to 64 and 106 ms. That is one run each, of different lengths, and only the earlier one was instrumented.
+Later rounds still have a p99 of about 470 ms, even at 50 a second. They probably meet the rebuilds of the round before, but that is not confirmed.
+Making the link durable during the commit left the simulated p99 as it was, and was not kept.
