@@ -2,7 +2,7 @@
 
 16.7 million chunks of 384 dimensions on one node, with one summary over each record where the reference has four. The
 machine's load average was 20 to 120 on 32 cores, so wall times are upper bounds. The results are in
-[docs/scaling.md](../docs/scaling.md); this page has what broke.
+[the earlier figures](earlier-scale-figures.md); this page has what broke.
 
 ## Verification read the whole tenant, slowly
 

@@ -239,7 +239,7 @@ The same faults at 6f2ff30, with seed 1653730431, passed too, with 777,245 repli
 Each start removed the node's stamp from shared memory, as a reboot would. The logs had no error.
 
 Seven and nine machines of 2 cores came next, with TLS, the bundle in SeaweedFS and real power loss.
-[scaling.md](../docs/scaling.md#faults-on-separate-machines-measured) lists the faults, which were the same in all four runs. Those
+[The earlier figures](earlier-scale-figures.md#faults-on-separate-machines-measured) list the faults, which were the same in all four runs. Those
 at 010dc3a had the older load, to which the newer checkers do not apply.
 
 | Commit | Seed | Nodes | Replies checked | Erasures | Verdict |

@@ -21,3 +21,17 @@ each search (6%), and 47,000 context switches a second, since the loop and the t
 
 A call may poll 400 times in vain, which is one to two milliseconds. If that is not enough, the search goes to the thread as before, and
 each later call earns only 20 polls until one succeeds. So a slow disk costs under 0.1 ms of polling a search.
+
+## What it gains by itself
+
+One run each on the same three machines, with 16.7 GB of data, 5 GB of memory and 2,000 searches a second. They were not alternated.
+
+| | Before | After |
+| --- | --- | --- |
+| CPU a search, ms | 4.7 | 2.9 |
+| With no erasures: p50; p99, ms | 761; 1,396 | 12; 28 |
+| In the burst: p99 of the worst 10 s, ms | 2,142 | 203 |
+| Searches that failed | 9.2% | none |
+
+The run is still not valid ([single cells](large-run.md#single-cells)). A warm read now makes one more Python call for each row, and we did not
+time that, nor a disk that is too slow to poll.

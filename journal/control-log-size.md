@@ -3,7 +3,7 @@
 `benchmarks/tombstones.py` sent 30 million people through the public API of a one-node cluster, in calls of 10,000, and
 waited until each had its certificate. That took 1,428 s. The people had no data, though their 20 tenants did. The folder
 was in memory (tmpfs), to spare a shared disk the writes, so no figure here includes a cold read or a real fsync. The
-machine's load average was 40 to 120 on 32 cores. The results are in [docs/scaling.md](../docs/scaling.md).
+machine's load average was 40 to 120 on 32 cores. The results are in [the earlier figures](earlier-scale-figures.md).
 
 ## One pass for each 15,000 erasures
 

@@ -1,6 +1,6 @@
 # Preparing the run of 2 billion chunks
 
-**The run has not been made, and no rehearsed round has been valid yet.** [docs/large-run.md](../docs/large-run.md) describes the script.
+**The run has not been made, and no round on a machine's full share has been valid.** [docs/large-run.md](../docs/large-run.md) describes the script.
 All figures are single runs on AMD EPYC virtual machines. Those with 133 million chunks are from a quiet one with 32 cores.
 
 ## One server's share
@@ -79,3 +79,33 @@ left, and adds the lost zone's replacements at once. This has been [mended since
 Questions 1, 2, 4 and 7 are about one cell, and our one machine has no disk for three full replicas. So single cells come first, at a twelfth
 of the price: one with 3,333 tenants, one that holds only two spread tenants, and the one at 384 dimensions. Questions 3, 5 and 6 need all 45
 servers, and fewer cannot hold the 984 GB.
+
+## Single cells
+
+Three cells ran side by side on 18 machines with 85 cores. No round leaked or lost anything, and none was valid. Each row is one run.
+
+| Cell and round | Build | Searches a CPU-second: calm; burst | Worst p99, ms | Failed | `blocked` p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 3,333 tenants, plain | 22178cd | 214; 201 | 115 | 0 | 56 |
+| The same, one node restarted | Polling, all processes | 182; 131 | 69 | 0 | 97 |
+| Two tenants, just after a start | Polling, all processes | 107; 148 | 1,605 | 5,087, all before the burst | 83 |
+| 384 dimensions | 22178cd | 197; 146 | 2,142 | 9.2% | 109 |
+| The same | Polling | 308; 183 | 203 | 0 | 89 |
+
+One more round served only for a profile, and was stopped. A last round of each cell was started, but the machines were lost before we had
+fetched its results. The backlog and the rebuild from a snapshot were not run.
+
+- Question 1: **Searches do not stay under 50 ms.** They miss the page cache, and that path [cost 4.7 ms](cold-reads.md). A node also kept its searches on
+  two of six processes at 120% each, since a thread's time did not count as load. With both changed, most 3 s windows have a p99 of 20 to 45 ms.
+  The rest came while a node was starting, and in the last half minute before the certificates. We suspect that purges and verification take
+  the disk and the page cache, which the pace of background work does not count. We did not confirm it.
+- Question 2: **The cell of the largest tenants is the worst.** It needed 30 s after a start to catch up, and reached 470 ms while 18 of its 24 cores were busy.
+  Its nightly job took over 11 minutes, since each shard posts one summary at a time. Posting several at once would change which ids a retry
+  uses, so we left it.
+- Question 4: **A restart takes 92 to 111 s,** against 49 s on faster cores with a warm cache.
+- Question 7: A cell loads 138,000 chunks a second, so the whole cluster should load in about 17 minutes, and build its summaries in 5 to 12 more.
+
+Questions 3, 5 and 6 stay open. We did not start the 45 machines: no cell was valid, there was time left for only one round, and the load
+alone costs about 210 core-hours. Four more rehearsals on 15 crowded local nodes were not valid either ([log entries](log-entries.md)).
+
+Before the next try, mend the end of `load`. It waits up to 600 s for nodes to use under a quarter of a core, and with 50,000 tenants they idled at 0.3.

@@ -8,7 +8,7 @@ Three gaps were known, none with a test. Each reproduced in the simulation, and 
 | A wanted replica joined with no spare, took a write, and was dropped. Two such old disks were not compared with it, and the write was lost for good. | By reading |
 | Two whole replicas lost their folders after their spare had been revoked. The shard came back from the third without the last writes. | Yes |
 | The same two lost their folders after the *third* had been revoked. The shard came back from its unfilled successor, **with none of its older records**. | No |
-| A spare lost its folder during a regrouping, which went on without its writes. | No |
+| A regrouping could go on without the writes of a spare that lost its folder. We found this by reading, and never saw it happen. | No |
 
 ## A record that lacks a logged subject
 

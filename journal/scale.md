@@ -1,7 +1,7 @@
 # Running on separate machines
 
 The machines were virtual, with tunnelled networking (a round trip of up to 3 ms) and processors of varying speed. The
-figures are in [docs/scaling.md](../docs/scaling.md). This page has every run and what limited it.
+figures are in [the earlier figures](earlier-scale-figures.md). This page has every run and what limited it.
 
 ## Runs of `efface bench`
 
