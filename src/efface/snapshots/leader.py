@@ -335,5 +335,5 @@ class SnapshotLeader:
         return hashlib.blake2b(name.encode(), key=config.cluster_secret, digest_size=32).digest()
 
 
-class _Ended(Unavailable):
-    """A step has ended, or what it began for has changed. `together` lets no `Unavailable` hide a cancellation."""
+class _Ended(Exception):
+    """A step has ended, or what it began for has changed."""
