@@ -90,7 +90,7 @@ All on idle 32-core EPYC virtual machines. Each pair alternated on one machine, 
 two sides of a pair compare. `e2178d0` is the previous release.
 
 `efface bench --calm-s 10 --rate 60000`, at full size. All six runs were valid, and
-[docs/performance.md](../docs/performance.md#vector-search) has their other figures.
+[a later section](#vector-search) has their other figures.
 
 | | `e2178d0` | `a243ea4` |
 | --- | --- | --- |
@@ -126,7 +126,7 @@ verdict was cut from the saved output; it had no leak, lost write or failed sear
 ## What the fixes of the fourth release cost
 
 `efface bench --scale 0.1 --rate 20000 --calm-s 5 --burst-s 20`, against 1d888f0, three alternating valid runs each. Each row is from
-another machine of one kind, and gives the ratio of the medians. [The manual](../docs/performance.md) has the runs of the last.
+another machine of one kind, and gives the ratio of the medians. The next section has the runs of the last.
 
 | Commit | Searches a CPU-second | CPU for the whole run | Ingest |
 | --- | --- | --- | --- |
@@ -241,3 +241,145 @@ they had given 3,819 to 4,255 and 4,152 to 4,743. The two versions were not run 
 6,558 to 6,832 in the same runs. Twice that leaves 75 µs for each search, writes and the burst included, and a streamed search alone takes 94 or more.
 
 The one run that was not valid also waited longest for the host's CPUs: 62 s, against 2 to 11. We have not shown that to be the cause.
+
+## Figures of earlier releases
+
+These are of 1d888f0 or, where they say so, of e2178d0, on idle virtual machines with 32 EPYC cores. They were counted up to the
+last certificate, and not over 90 s.
+
+### Vector search
+
+`efface bench --calm-s 10 --rate 60000` on 4M × 64, three runs each, alternating with e2178d0. The last column
+is from another day, with `--dim 384 --rate 45000` on 2M chunks. All nine runs were valid: none leaked, lost a write or failed
+a search. [The journal](#the-third-release) has the other runs.
+
+| | 1d888f0 | e2178d0 | e2178d0, 384 |
+| --- | --- | --- | --- |
+| **Searches a CPU-second, in the burst** | **5,211; 5,146; 5,405** | 5,893; 6,175; 6,094 | 4,366; 4,473; 4,737 |
+| The same, up to the last rebuilt summary | 5,264; 5,212; 5,449 | 5,744; 5,968; 6,059 | 4,382; 4,497; 4,783 |
+| The same, with no erasures | 5,769; 8,450; 4,897 | 7,503; 8,370; 7,442 | 6,559; 5,747; 6,505 |
+| p99 of the burst's worst 10 s, ms (limit 50) | 19; 16; 16 | 19; 18; 18 | 22; 20; 19 |
+| p99 with no erasures, ms | **58**; 15; 16 | 18; 16; 17 | |
+| p50, ms | 9.1 to 9.3 | 9.7 to 10 | 10 to 11 |
+| Recall@10, large and small tenants, at least | 0.974, 0.983 | 0.978, 0.982 | 0.975, 0.982 |
+| Request to `blocked`, p99 ms | 52 to 54 | 45 to 46 | 45 to 46 |
+| Write p99, ms | 93; **338; 579** | 72 to 78 | **1,100 to 1,320** |
+| A write is searchable, p99 s | 0.02 | 0.02 | 0.02 |
+| End of the burst to the last certificate, s | 41 to 50 | 27 to 29 | 38 to 42 |
+| Rebuilds for each summary | 1.04 | 1.04 | 1.05 |
+| A bystander goes without a summary, median s | 91 to 94 | 86 to 89 | 90 to 91 |
+| The person in 500 summaries has them back, s | 3.1 to 3.7 | 3.0 to 3.1 | 4.0 to 4.5 |
+| 8,000 targets in one call, s | 0.13 to 0.31 | 0.10 to 0.12 | 0.11 to 0.12 |
+| Bytes written for each byte erased | 1.15 to 1.22 | 1.12 to 1.17 | 1.04 |
+| Memory and disk, bytes a stored chunk | 860 to 864, 492 | 845 to 854, 488 | 1,874 to 1,912, 1,853 |
+| Repeated searches from the cache, a CPU-second | 18,100 to 21,600 | 8,500 to 14,800 | 8,400 to 12,900 |
+| Ingest, thousand chunks a second | 174 to 206 | 142 to 247 | 84 to 91 |
+
+**The main figure is 14% lower than that of e2178d0,** and certificates, `blocked` and the slowest writes take longer.
+Which change costs what has not been measured, nor why the rate with no erasures varies so much. Summaries stay away that
+long because their rebuilds wait for the burst and its purge to end, which is why nearly each is rebuilt only once.
+
+Three more runs at 384 dimensions fell on a crowded host, which kept eight of the machine's cores waiting on average. **None
+was valid:** one did not finish in 270 s, and in two 12 to 14% of the searches timed out. Those two leaked and lost nothing
+([journal](#on-a-crowded-host)).
+
+### Keyword and hybrid search
+
+Release e2178d0: one run each of `python benchmarks/timeline.py --calm-s 10` with `--rate` and `--mode`, on 4M × 64. Both were valid.
+
+| | Keyword, 45,000 a second | Hybrid, 25,000 a second |
+| --- | --- | --- |
+| **Searches a CPU-second, in the burst** | **5,762** | **2,856** |
+| The same, with no erasures | 8,403 | 3,798 |
+| p50; p99 of the worst 10 s, ms | 8.1; 16 | 9.7; 20 |
+| Write p99, ms | 637 | 88 |
+
+### Against the peers
+
+Searches a CPU-second. Each peer's figure is its best of all runs, with one node and no writes or erasures; Qdrant has no
+network either. The ratios are those of e2178d0, which then gave 5,781 at 64 dimensions. Qdrant had no
+quantisation here; [later ratios](../docs/performance.md#the-reference-workload-at-384-dimensions) are lower. [The journal](peers.md) has the tuning and the other runs.
+
+| | Vector, 64 | Vector, 384 | Keyword | Hybrid |
+| --- | --- | --- | --- | --- |
+| PostgreSQL, with pgvector or full text | 1,330 | 2,030 | 571 | 368 |
+| **efface over PostgreSQL** | **4.3** | **2.2** | **10** | **7.8** |
+| Qdrant's engine, in process | 4,965 | 4,557 | | |
+| **efface over Qdrant** | **1.2** | **1.0** | | |
+
+Qdrant ran alone on the same kind of machine as efface. PostgreSQL ran on another 32-core EPYC virtual machine, on which
+efface 0.1.0 was 14 to 22% faster than here and Qdrant, among other work, up to 17% slower.
+
+### Targets
+
+| What | Target | |
+| --- | --- | --- |
+| Against PostgreSQL, all four searches | 2 times | met by e2178d0, narrowly at 384 dimensions; not measured again |
+| Against Qdrant's engine | 2 times | **missed**: 0.6 to 0.7 at ead3147 |
+| The burst's rate over the calm one | 0.85 | **missed**: 0.61. Two runs gave 0.90 and 1.10 only because their calm rate was low |
+| 60,000 searches a second on one machine | p99 under 25 ms | met in the burst; **missed** in one calm phase of three |
+| The gate and its round | under 5% of CPU, and 1 ms | **missed** under load, where a request waits for a beat |
+| Request to `blocked`, one target | p99 under 20 ms | **missed** during the burst |
+| 8,000 targets in one call | 1 s | met |
+| End of the burst to the last certificate | 60 s | met |
+| Rebuilds for each summary | 1.5 | met |
+| The person in 500 summaries has them back | 5 s | met |
+| Ingest at 64 dimensions | 300,000 chunks a second | **missed** |
+| A write is searchable | p99 under 1 s | met |
+| Failover of searches, erasures and writes | 1 s, 2 s, 5 s | **missed** in 4 of 24 faults ([below](#when-a-node-fails)) |
+
+Why the misses, by profiles of e2178d0:
+
+- **A search** among 600,000 chunks spends under a third of its CPU in the index. A quarter goes to Linux, mostly to send
+  the reply, and the rest to Python, in no one place ([journal](search-path.md)). Qdrant's figure includes no HTTP.
+- **The burst** adds about 1.2 cores while erasures arrive, for etcd, the log and applying tombstones. Its purge then
+  costs about 100 CPU-seconds. Neither shrinks as search gets cheaper.
+- **`blocked`** waits up to 25 ms in a burst so that erasures share log entries, which saves about a core
+  ([journal](control-log.md)).
+- **The round** is cheap because requests wait to share it. A busy serving process takes them up every 6 ms. An idle one
+  does so at once, and its round takes 0.1 ms ([journal](freshness.md)).
+- **Ingest** costs each replica about 20 µs a record to store and index, besides decoding and replication
+  ([journal](catalog.md)).
+
+### When a node fails
+
+`python benchmarks/failover.py --share 0.6 --repeats 1 --nodes N` kills, freezes, cuts off and destroys the largest minority,
+once each, and probes the other nodes every 20 ms. It ran twice for each size, with all nodes on one machine's ext4 disk,
+shortly before the index of 1d888f0 was merged.
+
+The load is that of `efface chaos`: reads, writes and erasures on little data, with two serving processes a node. Its peak is
+the rate that more clients no longer raise. The cluster set it: the clients were under a quarter busy, and the machine at most
+38% with three nodes and 83% with more. A failed node's share of the load does not move to the others.
+
+The table gives the worst of eight faults: the time until the last probe that failed or took over 250 ms. In brackets is the
+longest that a tenant waited for any such call to succeed.
+
+| | Target | 1 of 3 | 3 of 7 | 4 of 9 |
+| --- | --- | --- | --- | --- |
+| Peak, thousand calls a second | | 14.7; 17.9 | 24.4; 22.5 | 26.0; 24.8 |
+| Load, as a share of it | 60% | 55%; 55% | 63%; 65% | 64%; 55% |
+| Search, s | 1 | **4.7** (0.17) | **1.7** (0.19) | 0.47 (0.21) |
+| Erasure, s | 2 | 1.1 (0.81) | **2.4** (0.84) | 1.4 (0.94) |
+| Write with two replicas left, s | 5 | 2.6 (2.6) | **7.7 (7.7)** | 3.3 (3.3) |
+| Write with one left, which waits for a copy, s | | | 10.1 (10.1) | 9.7 (9.6) |
+
+Each bold figure is one fault, and the other 20 met all three targets. The 4.7 s is a single search that was refused with
+429, as one also was with no fault. The 1.7 s and the 2.4 s came with three nodes frozen, and the 7.7 s with three cut off.
+At 71 to 89% of the peak, single searches failed or were slow in every run, and writes missed their target twice
+([journal](failover.md#at-a-share-of-the-peak)).
+
+### Other calls
+
+`python benchmarks/calls.py`, medians of one run of e2178d0.
+
+| | 100,000 chunks | 1 million |
+| --- | --- | --- |
+| Get a record; a summary, ms | 0.9; 2.5 | 1.1; 3.4 |
+| Suggest, ms | 0.8 | 1.0 |
+| Lineage of a person; of the one in most summaries; a preview of 100, ms | 2.1; 2.9; 13 | 4.6; 12; 28 |
+| Status; a list of 100; a certificate, ms | 0.7; 2.6; 1.7 | 1.1; 3.6; 2.4 |
+| Lease 10 jobs; complete them, ms | 5.2; 8.9 | 5.7; 11 |
+| Snapshot; rebuild of every replica, s | 1.0; 4.5 | 6.0; 37 |
+| Restart one node; all, until healthy, s | 3.7; 4.2 | 7.7; 8.1 |
+
+A rebuild takes one replica on each node at a time, however many cores are idle.
