@@ -73,6 +73,20 @@ Each number counts the replies, or items in replies, that were judged. **None br
 
 To test the checker, 49 false replies were planted in the three nodes' record, one at a time, and at least one for each promise. It caught all 49.
 
+## The repeat before the release
+
+The three runs were repeated once at c07fd033, with the new seed 826. **No promise broke**, and the checker again caught all 49 planted replies.
+
+| What was counted | 3 nodes | 5 nodes | 9 nodes |
+| --- | --- | --- | --- |
+| Judgements, over all 30 promises | 314,478 | 390,653 | 372,356 |
+| Those of reads after `blocked` | 17,073 | 19,535 | 23,104 |
+| Those of reads after `complete` | 11,578 | 13,921 | 16,014 |
+| Those of acknowledged writes | 11,103 | 15,566 | 17,966 |
+| Those of a restore | 9,180 | 10,021 | 10,249 |
+| Those of an erasure's completion | 836 | 956 | 1,055 |
+| Faults | 15 | 15 | 18 |
+
 ## What it found
 
 Four more runs, on three and five nodes that shared two cores, showed one bug: [a record that was written again after its deletion got no nightly
