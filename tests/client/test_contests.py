@@ -1,12 +1,14 @@
 """Concurrent writes of one record by one client share their tries, against a node with the real fence's rule."""
 
 import asyncio
+import multiprocessing
 
 import msgspec
 import pytest
 
 from efface.api.schemas import WriteResult
 from efface.base.errors import Refused
+from efface.client.tries import with_nonce, without_nonce
 from efface.client.writing import Writer
 
 
@@ -32,7 +34,7 @@ class FencingSession:
         if min(numbers) < 0:
             raise Refused(400, "invalid_request", "a bad record")
         results = [{"id": "hot", "status": "unavailable"}] * len(numbers)
-        if not self.stored or request["seen"] == f"after {len(self.stored)}":
+        if not self.stored or without_nonce(request["seen"]) == f"after {len(self.stored)}":
             self.stored += numbers
             results = [{"id": "hot", "status": "stored", "version": number} for number in numbers]
         return msgspec.convert({"results": results, "seen": f"after {len(self.stored)}"}, kind)
@@ -52,6 +54,26 @@ async def test_writes_that_come_faster_than_round_trips_do_not_pile_up():
     results = await asyncio.gather(*await session.start(range(300)))
     assert [result.version for [result] in results] == sorted(session.stored) == list(range(300))
     assert len(session.requests) <= 60
+
+
+async def test_a_forked_child_neither_sends_nor_waits_for_its_parents_writes():
+    async def write_in_child() -> None:
+        sent = len(session.requests)
+        await asyncio.wait_for(asyncio.gather(*await session.start([100])), 10)
+        assert {number for _, numbers in session.requests[sent:] for number in numbers} == {100}
+
+    session = FencingSession()
+    writes = await session.start(range(57))
+    child = multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(write_in_child()))
+    child.start()
+    child.join()
+    await asyncio.gather(*writes)
+    assert child.exitcode == 0
+
+
+def test_two_conditional_writes_of_one_record_share_no_nonce():
+    first, twin, other = b'{"id":"a","if_version":3}', b'{"if_version":3,"id":"a"}', b'{"id":"b","if_version":3}'
+    assert with_nonce("token", [first, twin]) == "token" != with_nonce("token", [first, other])
 
 
 async def test_a_bad_record_fails_only_its_own_call():

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from efface import Client
-from efface.client import Artifact, Chunk, Parent, Record, Refused, Unavailable
+from efface.client import Artifact, Chunk, NotRedacted, Parent, PartlyRefused, Record, Refused, Unavailable
 from efface.client.worker import Content, Worker
 from efface.node.local import LocalCluster
 from tests.set_up import need
@@ -30,7 +30,7 @@ def direct(real):
 def lossy(real, node, connect):
     losses = []
 
-    def start(loses, meanwhile=lambda: None, arrives=True, token=real.token):
+    def start(loses, meanwhile=lambda: None, arrives=True, token=real.token, connect=connect):
         """A client that gets no reply to the first request of which `loses(request, reply)` holds."""
         losses.append(lost := [])
 
@@ -71,6 +71,9 @@ class Records:
     def put(self, client, text):
         return client.put_records(self.tenant, [Record("x", ["ada"], [Chunk(text)])])[0]
 
+    def delete(self, client):
+        return client.put_records(self.tenant, [Record("x", deleted=True)])[0]
+
     def text(self, client):
         return client.get_record(self.tenant, "x").chunks[0].text
 
@@ -78,6 +81,9 @@ class Records:
 class Artifacts(Records):
     def put(self, client, text):
         return client.put_artifacts(self.tenant, [Artifact("x", "note", [Parent(record="parent")], text=text)])[0]
+
+    def delete(self, client):
+        return client.put_artifacts(self.tenant, [{"id": "x", "deleted": True}])[0]
 
     def text(self, client):
         return client.get_artifact(self.tenant, "x").text
@@ -107,6 +113,104 @@ def test_a_write_that_nobody_disturbs_is_stored_once(lossy, direct, item, earlie
     result = item.put(lossy(is_stored if arrives else is_change, arrives=arrives), "mine")
     assert (result.status, item.text(direct)) == ("stored", "mine")
     assert not versions or result.version == versions[-1] + 1
+
+
+@pytest.mark.parametrize("has_token", [False, True], ids=["a new client", "one that has written"])
+@pytest.mark.parametrize("deletes", [False, True], ids=["a post", "a deletion"])
+@pytest.mark.parametrize("later", [1, 12])
+def test_a_write_that_was_stored_does_not_come_back_over_an_ids_next_life(
+    lossy, direct, item, has_token, deletes, later
+):
+    def delete_and_post():
+        item.delete(direct)
+        for number in range(later, 0, -1):
+            item.put(direct, f"later {number}")
+
+    if deletes:
+        item.put(direct, "earlier")
+    client = lossy(lambda request, reply: is_stored(request, reply) and "'x'" in str(reply), delete_and_post)
+    if has_token:
+        client.put_records(item.tenant, [Record("other", ["ada"])])
+    with pytest.raises(Unavailable, match="written again since"):
+        item.delete(client) if deletes else item.put(client, "mine")
+    assert item.text(direct) == "later 1"
+
+
+def test_a_post_that_an_erasure_has_taken_is_not_judged_again_after_the_next_post(lossy, direct, tenant):
+    def post(client, parent, text):
+        return client.put_artifacts(tenant, [Artifact("x", "note", [Parent(record=parent)], text=text)])
+
+    direct.put_records(tenant, [Record("hers", ["ada"]), Record("his", ["ben"])])
+    client = lossy(is_stored, lambda: [direct.erase(tenant, "ada").wait(60), post(direct, "his", "later")])
+    with pytest.raises(Unavailable, match="written again since"):
+        post(client, "hers", "mine")
+
+
+def redact(client, tenant, revision):
+    return client.put_records(tenant, [Record("x", ["ada"], [Chunk("[removed]")], revision=revision, redact=True)])
+
+
+@pytest.mark.parametrize("redactions", [1, 2])
+def test_a_write_that_was_stored_and_then_redacted_is_not_called_stale(lossy, direct, tenant, redactions):
+    client = lossy(is_stored, lambda: [redact(direct, tenant, 2 + number) for number in range(redactions)])
+    with pytest.raises(Unavailable, match="written again since"):
+        client.put_records(tenant, [Record("x", ["ada"], [Chunk("hunter2")], revision=1)])
+
+
+def test_a_write_that_never_arrived_is_stored_after_a_redaction(lossy, direct, tenant):
+    Records(tenant).put(direct, "hunter2")
+    client = lossy(is_change, lambda: redact(direct, tenant, 2), arrives=False)
+    assert client.put_records(tenant, [Record("x", ["ada"], [Chunk("mine")], revision=3)])[0].status == "stored"
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"chunks": [{"text": "mine"}]},
+        {"deleted": True},
+        {"patch": True, "meta": {"n": 1}},
+        {"revision": 2, "redact": True},
+    ],
+    ids=["an update", "a deletion", "a patch", "a redaction"],
+)
+def test_a_conditional_write_does_not_conflict_with_its_own_try(lossy, direct, tenant, change):
+    write = {"id": "x", "subjects": ["ada"], "if_version": Records(tenant).put(direct, "old").version, **change}
+    assert lossy(is_stored).put_records(tenant, [write])[0].status == "stored"
+    assert direct.put_records(tenant, [write])[0].status == "conflict"
+
+
+def test_of_two_equal_conditional_writes_of_one_client_only_one_is_stored(lossy, tenant):
+    def increment():
+        results.extend(client.put_records(tenant, [Record("x", ["ada"], [Chunk("2")], if_version=version)]))
+
+    results = []
+    with lossy(lambda request, _: "if_version" in str(request.body), increment, False, connect=Client) as client:
+        version = Records(tenant).put(client, "1").version
+        increment()
+    assert [result.status for result in results] == ["stored", "conflict"]
+
+
+def test_a_write_that_was_stored_before_a_change_of_model_is_not_said_to_have_changed_nothing(lossy, direct, tenant):
+    direct.put_records(tenant, [Record("x", ["ada"], [Chunk("old", [1, 0])])])
+    client = lossy(is_stored, lambda: direct.reembed(tenant, model="larger", dim=3))
+    with pytest.raises(PartlyRefused, match="may have taken effect") as refusal:
+        client.put_records(tenant, [Record("x", ["ada"], [Chunk("new", [1, 0])])])
+    assert (refusal.value.code, Records(tenant).text(direct)) == ("wrong_model", "new")
+
+
+def test_a_late_redaction_does_not_hide_another_record_that_was_not_written(direct, tenant):
+    direct.put_records(tenant, [Record("x", ["ada"], revision=5), Record("y", ["ben"]), Record("z", ["eve"])])
+    direct.erase(tenant, "eve")
+    writes = [Record("x", ["ada"], revision=4, redact=True), Record("y", ["ben", "eve"]), Record("new", ["ben"])]
+    with pytest.raises(NotRedacted, match="would gain an erased person") as refusal:
+        direct.put_records(tenant, writes)
+    assert refusal.value.ids == ["x", "y"]
+
+
+def test_a_malformed_write_has_changed_nothing_however_often_it_was_tried(lossy, tenant):
+    with pytest.raises(Refused) as refusal:
+        lossy(is_change).put_records(tenant, [{"id": "x", "subjects": 7}])
+    assert type(refusal.value) is Refused
 
 
 def test_a_write_that_never_arrived_is_stored_after_anothers(lossy, direct, item):

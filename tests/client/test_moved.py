@@ -3,6 +3,7 @@
 import asyncio
 import multiprocessing
 import pickle
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -35,6 +36,24 @@ def test_forked_workers_get_their_own_replies(cluster):
         for worker in workers:
             worker.join()
         assert [worker.exitcode for worker in workers] == [0, 0, 0]
+
+
+def test_a_child_does_not_keep_its_parents_connection_open():
+    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor() as pool:
+        client = Client(urls=[f"http://127.0.0.1:{server.getsockname()[1]}"], token="token", retry_s=0)
+        call = pool.submit(client.put_tenant, "acme")
+        with server.accept()[0] as connection:
+            connection.settimeout(20)
+            connection.recv(1 << 16)
+            child = FORK.Process(target=(may_end := FORK.Event()).wait)
+            child.start()
+            try:
+                connection.sendall(b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 2\r\n\r\n{}")
+                call.result()
+                assert connection.recv(1) == b""
+            finally:
+                may_end.set()
+                child.join()
 
 
 @pytest.mark.parametrize(

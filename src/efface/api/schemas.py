@@ -36,6 +36,7 @@ Cursor = Annotated[str, Meta(max_length=limits.CURSOR_BYTES, description="The `n
 PageSize = Annotated[int, Meta(ge=1, le=limits.PAGE)]
 HitCount = Annotated[int, Meta(ge=1, le=limits.HITS)]
 Version = Annotated[int, Meta(ge=0, le=limits.VERSION)]
+NONCE = ".fff-"  # in a `seen`, before random hex digits that only the tries of one request share
 Seen = Annotated[
     str,
     Meta(

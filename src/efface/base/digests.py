@@ -6,6 +6,7 @@ from typing import Literal
 
 DIGEST_BYTES = 16
 WRITE_DIGEST_BYTES = 6
+SENDER_DIGEST_BYTES = 4
 PREFIX_BYTES = 8  # that all item keys of one record share. They choose its shard, and are a scan's cursor
 
 Named = Literal["subject", "record", "artifact", "everything", "redaction"]
@@ -27,6 +28,9 @@ class Digests:
     def of_write(self, sender: str, item: bytes) -> bytes:
         """A digest that is the same for each try of one write."""
         return self._digest(b"write\0%b\0%b" % (sender.encode(), item))[:WRITE_DIGEST_BYTES]
+
+    def of_sender(self, sender: str) -> bytes:
+        return self._digest(b"sender\0%b" % sender.encode())[:SENDER_DIGEST_BYTES]
 
     def _digest(self, message: bytes) -> bytes:
         state = self._keyed.copy()

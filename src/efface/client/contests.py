@@ -9,20 +9,14 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import Any
 
-import msgspec
 from msgspec.structs import replace
 
 from efface.api import limits
 from efface.base.errors import Refused
 from efface.base.parts import in_parts
+from efface.client.tries import Try, id_of, with_nonce
 
 SHARED_BYTES = limits.MIB
-
-
-@dataclass
-class Try:
-    seen: str | None
-    is_doubted: bool = False  # it may have been stored though no reply says so
 
 
 @dataclass(eq=False)
@@ -35,15 +29,19 @@ class _Entrant:
 @dataclass
 class _Contest:
     waiting: list[_Entrant] = field(default_factory=list)
-    is_sending: bool = False
+    sender: _Entrant | None = None
+    taken: list[_Entrant] = field(default_factory=list)  # those that it sends for
 
-
-class _Named(msgspec.Struct):
-    id: Any = None
+    def leave(self, entrant: _Entrant, its_try: Try) -> None:
+        """Wherever a signal has interrupted a sender, the others go on."""
+        if self.sender is entrant:
+            for each in self.taken:
+                each.last = its_try
+            self.sender, self.taken = None, []
+        self.waiting = [each for each in self.waiting if each is not entrant]
 
 
 Send = Callable[[list[bytes], Try], Awaitable[Any]]
-_decode_named = msgspec.json.Decoder(_Named).decode
 
 
 class Contests:
@@ -62,33 +60,35 @@ class Contests:
     ) -> tuple[Try, Any]:
         """One try, by this caller or another, and its reply. No earlier try of the item may be in doubt."""
         name, entrant = _name(scope, item), _Entrant(item)
-        with self._lock:
-            (contest := self._open.setdefault(name, _Contest())).waiting.append(entrant)
+        contest, shared = _Contest(), Try(None)
         try:
+            with self._lock:
+                (contest := self._open.setdefault(name, contest)).waiting.append(entrant)
             while entrant.last is None:
-                shared = Try(newest_seen())  # before any of its callers can have given up
+                shared.seen = newest_seen()  # before any of its callers can have given up
                 if some := self._take(contest, entrant):
-                    await _send_for(contest, some, shared, send)
-                else:
-                    await self._pause()
+                    shared.seen = with_nonce(shared.seen, [each.item for each in some])
+                    await _send_for(some, shared, send)
+                    return shared, entrant.reply
+                await self._pause()
+            return entrant.last, entrant.reply
         finally:
             with self._lock:
-                contest.waiting = [each for each in contest.waiting if each is not entrant]
-                if not (contest.waiting or contest.is_sending) and self._open.get(name) is contest:
+                contest.leave(entrant, shared)
+                if not (contest.waiting or contest.sender) and self._open.get(name) is contest:
                     del self._open[name]
-        return entrant.last, entrant.reply
 
     def _take(self, contest: _Contest, sender: _Entrant) -> list[_Entrant]:
         """The oldest, if the sender is among them. So a failure that it raises is one of its own write."""
         with self._lock:
-            first = [] if contest.is_sending else contest.waiting[: limits.BATCH]
+            first = [] if contest.sender else contest.waiting[: limits.BATCH]
             if sender not in (some := next(in_parts(first, SHARED_BYTES, lambda each: len(each.item)), [])):
                 return []
-            contest.is_sending, contest.waiting = True, contest.waiting[len(some) :]
+            contest.sender, contest.taken, contest.waiting = sender, some, contest.waiting[len(some) :]
             return some
 
 
-async def _send_for(contest: _Contest, some: list[_Entrant], shared: Try, send: Send) -> None:
+async def _send_for(some: list[_Entrant], shared: Try, send: Send) -> None:
     try:
         reply = await send([each.item for each in some], shared)
         for each, result in zip(some, reply.results, strict=True):
@@ -98,11 +98,7 @@ async def _send_for(contest: _Contest, some: list[_Entrant], shared: Try, send: 
     except BaseException:
         shared.is_doubted = True
         raise
-    finally:
-        contest.is_sending = False
-        for each in some:
-            each.last = shared
 
 
 def _name(scope: bytes, item: bytes) -> tuple[bytes, str]:
-    return scope, str(_decode_named(item).id) if item.startswith(b"{") else ""
+    return scope, id_of(item)

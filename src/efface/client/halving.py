@@ -10,7 +10,7 @@ Send = Callable[[list[bytes]], Awaitable[T]]
 
 
 class PartlyRefused(Refused):
-    """The rest of a batch was refused after some of it had taken effect."""
+    """A call was refused after an earlier part of it, or a try that got no answer, may have taken effect."""
 
 
 def after_some(refusal: Refused) -> Refused | Unavailable:
@@ -19,7 +19,9 @@ def after_some(refusal: Refused) -> Refused | Unavailable:
         return Unavailable("the token is no longer valid, and part or all of the call may have taken effect before")
     if isinstance(refusal, PartlyRefused):
         return refusal
-    return PartlyRefused(refusal.status, refusal.code, f"{refusal.message}; some of this batch has taken effect")
+    return PartlyRefused(
+        refusal.status, refusal.code, f"{refusal.message}; part or all of the call may have taken effect before"
+    )
 
 
 async def send_in_parts(batches: Iterable[list[bytes]], send: Send[T]) -> list[T]:

@@ -5,18 +5,24 @@ from typing import Any
 
 from efface.api.schemas import WriteResult
 from efface.base.errors import Refused
+from efface.client.merging import HasErasedSubject
 
 
 class NotRedacted(Refused):
-    """The records in `ids` were not redacted. All others of the call were written, and `results` has every result."""
+    """The records in `ids` keep their old content. All others of the call were written, and `results` has every result.
+
+    They are the redactions that came too late, and any records that would have gained an erased person.
+    """
 
     def __init__(self, results: list[WriteResult], ids: list[str]) -> None:
-        self.results, self.ids = results, ids
+        others = HasErasedSubject(results)
+        self.results, self.ids = results, ids + others.ids
         super().__init__(
             409,
             "not_redacted",
             f"{len(ids)} of {len(results)} records were not redacted, since a redaction needs a higher `revision` "
-            "than is stored. Send them again with a higher one",
+            "than is stored. Send them again with a higher one"
+            + (f". Besides, {others.message}" if others.ids else ""),
         )
 
 

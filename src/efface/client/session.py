@@ -1,7 +1,8 @@
 """Makes a call succeed if any node can answer it: failover, back-off and deadlines.
 
 A call ends in a reply, in Refused (a 4xx: it is wrong, and is never repeated) or, once `retry_s` has passed, in
-Unavailable. One that is not safe to repeat blindly is told of each try whose fate is unknown.
+Unavailable. One that is not safe to repeat blindly is told of each try whose fate is unknown. A refusal that follows
+such a try is PartlyRefused.
 """
 
 import functools
@@ -21,6 +22,7 @@ from efface.base.latency import Budget
 from efface.client.access import Node
 from efface.client.attempts import READ_PATIENCE_S, SAVED_TRIES, SILENCE_S, Attempts, Call
 from efface.client.encoding import tenant_path
+from efface.client.forks import PerProcess
 from efface.client.halving import after_some
 from efface.client.lookout import Lookout
 from efface.client.response import Response
@@ -50,9 +52,7 @@ T = TypeVar("T")
 class Session:
     def __init__(self, nodes: Sequence[Node], transport: Transport, retry_s: float) -> None:
         self.transport = transport
-        lookout = Lookout(nodes, transport)
-        self._router = Router(nodes, lookout)
-        self._attempts = Attempts(self._router, lookout, transport)
+        self._routing = PerProcess(functools.partial(_routing, nodes, transport))
         self._failovers = Budget(SAVED_TRIES)
         self.retry_s = retry_s
 
@@ -79,9 +79,10 @@ class Session:
         at once or out of order, as those of any read may. `is_fenced` says that it carries `seen`. `after_doubt` comes
         between a try that may have taken effect and the next. Calls of the lane `read` are hedged.
         """
-        if tenant is not None and self._router.wants_route(tenant):
+        router, attempts = self._routing()
+        if tenant is not None and router.wants_route(tenant):
             await self._look_up(tenant)
-        call, ailing = Call(method, path, body, tenant, lane), self._attempts.ailing
+        call, ailing = Call(method, path, body, tenant, lane), attempts.ailing
         # Before a node is chosen, or calls would queue for one that has since gone. The wait is no part of `retry_s`.
         turn = await self._take_turn(call)
         deadline = time.monotonic() + self.retry_s
@@ -91,21 +92,22 @@ class Session:
         self._failovers.earn()
         untrusted: set[Node] = set()
         partial: T | None = None
-        maybe_done, may_redial, rounds, pauses = False, True, 0, 0
+        doubted: set[Node] = set()  # where a try may have taken effect
+        may_redial, rounds, pauses = True, 0, 0
         is_read = is_read or lane == "read" or method == b"GET"
         silence_s = SILENCE_S if may_overlap or is_read else WRITE_SILENCE_S if is_fenced else math.inf
         try:
-            node = await self._router.choose(tenant, tried, lane)
+            node = await router.choose(tenant, tried, lane)
             while True:
                 failure: Exception | None = None
                 wait_s = min(patience_s, max(ends - time.monotonic(), LAST_TRY_S))
                 try:
-                    response = await self._attempts.make(call, node, wait_s, silence_s)
+                    response = await attempts.make(call, node, wait_s, silence_s)
                     if response.status < 500:
                         ailing.discard(call)
                     answer = _decode(response, reply)
                 except Refused as refusal:
-                    raise after_some(refusal) if refusal.status == 401 and maybe_done else refusal from None
+                    raise refusal if _holds_for(doubted, refusal, node) else after_some(refusal) from None
                 except Unavailable as error:
                     failure, cause = error, str(error)
                     if isinstance(error, Overloaded):
@@ -126,25 +128,25 @@ class Session:
                         return answer
                     partial, cause = answer, "the reply was partial"
                 if not is_read and not isinstance(failure, _UNSENT):
-                    maybe_done = True
+                    doubted.add(node)
                     if after_doubt:
                         await after_doubt()
                 if isinstance(failure, KeptConnectionLost) and may_redial:
                     may_redial = False
                     tried.pop()
                     continue
-                node = await self._router.choose(tenant, tried, lane)
+                node = await router.choose(tenant, tried, lane)
                 out_of_time = time.monotonic() >= min(deadline, ends) and node in tried
                 if partial is not None and (out_of_time or len(tried) >= PARTIAL_ATTEMPTS):
                     return partial
-                if out_of_time or len(untrusted) == len(self._router.nodes):
+                if out_of_time or len(untrusted) == len(router.nodes):
                     raise Unavailable(f"no node could answer; the last one tried was {tried[-1].url}: {cause}")
                 if (is_new_round := tried.count(node) > rounds) or not self._failovers.spend():
                     rounds, pauses = rounds + is_new_round, pauses + 1
                     turn.end()
                     await self.pause(pauses)
                     turn = await self._take_turn(call)
-                    node = await self._router.choose(tenant, tried, lane)
+                    node = await router.choose(tenant, tried, lane)
                 elif call in ailing:
                     turn.end()
                     turn = await self._take_turn(call)
@@ -152,19 +154,21 @@ class Session:
             turn.end()
 
     async def _take_turn(self, call: Call) -> Turn:
-        is_ailing = call in self._attempts.ailing
+        _, attempts = self._routing()
+        is_ailing = call in attempts.ailing
         await (turn := self.transport.turn(call.lane, is_ailing)).take()
-        if not is_ailing and call in self._attempts.ailing:  # it was found out while this call waited
+        if not is_ailing and call in attempts.ailing:  # it was found out while this call waited
             turn.end()
             await (turn := self.transport.turn(call.lane, True)).take()
         return turn
 
     async def _look_up(self, tenant: str) -> None:
+        router, attempts = self._routing()
         call = Call(b"GET", tenant_path(tenant), b"", tenant, "read")
         try:
-            node = await self._router.choose(tenant, (), call.lane)
-            response = await self._attempts.make(call, node, READ_PATIENCE_S, SILENCE_S)
-            self._router.learn(tenant, _decode(response, TenantInfo).urls)
+            node = await router.choose(tenant, (), call.lane)
+            response = await attempts.make(call, node, READ_PATIENCE_S, SILENCE_S)
+            router.learn(tenant, _decode(response, TenantInfo).urls)
         except (Refused, Unavailable, OSError) as error:
             if isinstance(error, OSError) and is_interruption(error):
                 raise
@@ -172,6 +176,16 @@ class Session:
     async def pause(self, rounds: int) -> None:
         longest_s = min(LONGEST_PAUSE_S, FIRST_PAUSE_S * 2 ** min(rounds - 1, 10))
         await self.transport.sleep(longest_s * random.uniform(0.5, 1))
+
+
+def _routing(nodes: Sequence[Node], transport: Transport) -> tuple[Router, Attempts]:
+    router = Router(nodes, lookout := Lookout(nodes, transport))
+    return router, Attempts(router, lookout, transport)
+
+
+def _holds_for(earlier: set[Node], refusal: Refused, node: Node) -> bool:
+    """Whether the earlier tries were refused just as this node's was. Each node's proxy has its own limit on a body."""
+    return not earlier or refusal.code == "invalid_request" or (refusal.status == 413 and earlier == {node})
 
 
 _decoder = cast("Callable[[type[T]], msgspec.json.Decoder[T]]", functools.cache(msgspec.json.Decoder))

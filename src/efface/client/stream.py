@@ -59,6 +59,10 @@ class Stream(asyncio.Protocol):
             raise ConnectionRefusedError("the search stream was declined")
         return stream
 
+    def fileno(self) -> int:
+        connection = None if self.closed.is_set() else self._transport.get_extra_info("socket")
+        return int(connection.fileno()) if connection else -1
+
     async def search(self, search: Search, timeout_s: float, vigil: Vigil) -> Response:
         answered: asyncio.Future[Response | None] = self._loop.create_future()
         number = self.send(search, answered)

@@ -26,6 +26,7 @@ from typing import Protocol, get_args
 
 from efface.base.net.reset import reset_on_close
 from efface.client.access import Node
+from efface.client.forks import keep_from_children
 from efface.client.pool import CONNECT_TIMEOUT_S, DialPace, Pool
 from efface.client.response import Response
 from efface.client.streams import Streams
@@ -175,14 +176,25 @@ def _dial(node: Node, timeout_s: float) -> socket.socket:
     began = time.monotonic()
     try:
         stream = socket.create_connection((node.host, node.port), timeout_s)
+        keep_from_children(stream)
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if node.tls:
-            stream = node.tls.wrap_socket(stream, server_hostname=node.host)
+            stream = _with_tls(stream, node.tls, node.host)
     except TimeoutError:
         if time.monotonic() < began + timeout_s:
             raise
         raise timed_out() from None
     stream.setblocking(False)
+    return stream
+
+
+def _with_tls(plain: socket.socket, tls: ssl.SSLContext, host: str) -> socket.socket:
+    keep_from_children(stream := tls.wrap_socket(plain, server_hostname=host, do_handshake_on_connect=False))
+    try:
+        stream.do_handshake()
+    except BaseException:
+        stream.close()
+        raise
     return stream
 
 
@@ -276,6 +288,7 @@ class AsyncioTransport:
         task.add_done_callback(self._chores.discard)
 
     async def sleep(self, seconds: float) -> None:
+        self._check_loop()
         await asyncio.sleep(seconds)
 
     def close(self) -> None:

@@ -5,7 +5,6 @@ whose fate is unknown goes again with the same `seen`, so that no item is stored
 """
 
 import functools
-import secrets
 import time
 from collections.abc import Iterable
 from typing import Any, Protocol, TypeVar
@@ -13,11 +12,14 @@ from typing import Any, Protocol, TypeVar
 import msgspec
 
 from efface.api import limits
+from efface.api.schemas import NONCE
 from efface.base.errors import Refused, Unavailable
-from efface.client.contests import Contests, Try
+from efface.client.contests import Contests
 from efface.client.encoding import batches
+from efface.client.forks import PerProcess
 from efface.client.halving import after_some, change_in_parts
 from efface.client.session import Session
+from efface.client.tries import Try, blank_token, with_nonce, without_nonce
 
 FENCED_PAUSES = 3  # that grow. With more, a writer that keeps losing a record to others would get ever fewer chances
 FENCED_ROUNDS = 3  # that a batch gets whatever `retry_s` is: a new `seen` is no failure of a node
@@ -39,7 +41,7 @@ class Writer:
         self._session = session
         self._seen: dict[str, str] = {}  # by tenant
         self._forgotten_at = time.monotonic()
-        self._contests = Contests(functools.partial(session.pause, 1))
+        self._contests = PerProcess(lambda: Contests(functools.partial(session.pause, 1)))
 
     async def write(
         self,
@@ -55,12 +57,7 @@ class Writer:
 
         async def check(part: list[bytes]) -> int | None:
             # With the same `seen` as the write, so that it is no smaller.
-            body = _body(
-                field,
-                part,
-                None if tenant is None else self._tokens().get(tenant) or _blank_token(),
-                more + b',"check":true',
-            )
+            body = _body(field, part, self._first_seen(tenant, part), more + b',"check":true')
             reply = await self._session.call(b"POST", path, _results_of(result), body, tenant=tenant, is_read=True)
             dim: int | None = reply.dim
             return dim
@@ -73,11 +70,14 @@ class Writer:
             self._seen, self._forgotten_at = {}, time.monotonic()
         return self._seen
 
+    def _first_seen(self, tenant: str | None, items: list[bytes]) -> str | None:
+        return None if tenant is None else with_nonce(self._tokens().get(tenant) or blank_token(), items)
+
     async def _settle(
         self, path: str, field: bytes, result: type[Result], tenant: str | None, more: bytes, batch: list[bytes]
     ) -> list[Result]:
         session, tokens = self._session, self._tokens()
-        seen = None if tenant is None else tokens.get(tenant) or _blank_token()
+        seen, contests = self._first_seen(tenant, batch), self._contests()
         settled: dict[int, Result] = {}
         waiting = list(range(len(batch)))
         doubted: set[int] = set()  # those that a try with this `seen` may have stored
@@ -98,9 +98,9 @@ class Writer:
 
         while True:
             rounds, last, reply = rounds + 1, Try(seen), None
-            if may_share and not doubted and (rounds > 1 or self._contests.is_open(scope, batch[0])):
+            if may_share and not doubted and (rounds > 1 or contests.is_open(scope, batch[0])):
                 newest_seen = functools.partial(tokens.get, tenant or "", seen)
-                last, reply = await self._contests.enter(scope, batch[0], newest_seen, send)
+                last, reply = await contests.enter(scope, batch[0], newest_seen, send)
                 if reply is None and last.is_doubted:
                     seen, doubted = last.seen, set(waiting)
                     continue
@@ -112,6 +112,8 @@ class Writer:
                 ) from None
             doubted.update(waiting if last.is_doubted else ())
             settled.update(zip(waiting, reply.results, strict=True))
+            if NONCE not in (seen or "") and any(settled[index].status == "conflict" for index in doubted):
+                raise Unavailable("a record's `if_version` may have failed because of a try whose reply was lost")
             if not (left := [index for index in waiting if settled[index].status == "unavailable"]):
                 return list(settled.values())
             if len(left) < len(waiting):
@@ -125,19 +127,14 @@ class Writer:
                 )
             unanswered = [index for index in waiting if doubts[index] == "unanswered"]
             doubted.update(unanswered)
-            if is_fresh := not unanswered and seen not in (None, reply.seen):
-                seen = reply.seen
+            if is_fresh := not unanswered and seen is not None and without_nonce(seen) != reply.seen:
+                seen = with_nonce(reply.seen, batch)
                 doubted.clear()
             if time.monotonic() >= deadline and not (is_fresh and rounds <= FENCED_ROUNDS):
                 raise Unavailable(f"{len(waiting)} of a batch of {len(batch)} are still unavailable")
             # An item that was fenced goes again at once, while its `seen` is fresh. A crowd needs pauses too.
             if not (is_fresh and rounds % 2):
                 await session.pause(min((rounds + 1) // 2, FENCED_PAUSES) if is_fresh else rounds)
-
-
-def _blank_token() -> str:
-    """Of no tenant, so it counts as "". But a node can tell this call's tries from another's of the same item."""
-    return secrets.token_hex(6)
 
 
 def _body(field: bytes, items: list[bytes], seen: str | None, more: bytes) -> bytes:

@@ -122,7 +122,8 @@ class Writing(Erasing):
     def _write_digester(self, token: str | None) -> Callable[[s.Record | s.Artifact], bytes]:
         """The tries of one write share a `seen`, or else this request."""
         sender = f"{self.env.me} {now_s()}" if token is None else token
-        return lambda item: self.digests.of_write(sender, msgspec.msgpack.encode(item))
+        of_sender = self.digests.of_sender(sender)
+        return lambda item: self.digests.of_write(sender, msgspec.msgpack.encode(item)) + of_sender
 
     async def write_records(self, grant: s.Grant, tenant: str, request: s.WriteRecords) -> s.WriteResults:
         writing = self._write_records(grant, tenant, request)
@@ -156,7 +157,7 @@ class Writing(Erasing):
         outcomes = await self._send(
             key,
             seen,
-            request.seen is None,
+            request.seen,
             calls.WriteRecords,
             lambda at: known.writer_of(drafts[at].head.key),
             [draft.head.key for draft in drafts],
@@ -192,7 +193,7 @@ class Writing(Erasing):
         self,
         key: bytes,
         seen: Seqnos,
-        retries_fenced: bool,
+        token: str | None,
         kind: Callable[..., Call[calls.Written]],
         shard_of: Callable[[int], int | None],
         keys: list[bytes],
@@ -205,7 +206,7 @@ class Writing(Erasing):
         A client that sends `seen` must do its own retries: this request may be one that it has long given up.
         Items with `sizes` do not depend on each other, and go in parts.
         """
-        known = self.state.tenants[key]
+        known, retries_fenced = self.state.tenants[key], token is None
         outcomes: list[Outcome] = [UNANSWERED] * len(keys)
         failures: list[Unavailable] = []
         moving: list[int] = []
@@ -233,7 +234,8 @@ class Writing(Erasing):
         async def write_part(shard: int, places: list[int], before: Seqnos, earlier: calls.Earlier) -> int:
             """Returns how many the primary has taken on, and adds them to `earlier`."""
             fields = [key, before.get(shard, 0), earlier, *([column[at] for at in places] for column in columns)]
-            fields += [before] * (kind is calls.WriteRecords)  # only records move between shards
+            # Only records move between shards, or have `if_version`.
+            fields += [before, s.NONCE in (token or "")] * (kind is calls.WriteRecords)
             retried: list[None] = []
             reply = await ask_primary(self.follower, shard, kind, *fields, on_retry=lambda: retried.append(None))
             seen[shard] = self._seen.setdefault(key, {})[shard] = reply.seen
@@ -303,7 +305,7 @@ class Writing(Erasing):
         named = (name for each in artifacts for name in (each.id, *(parent.artifact or "" for parent in each.parents)))
         await gather_on_first_shard(self.follower, key, named)
         outcomes = await self._send(
-            key, seen, request.seen is None, calls.WriteArtifacts, lambda _: known.shards[0], keys, drafts
+            key, seen, request.seen, calls.WriteArtifacts, lambda _: known.shards[0], keys, drafts
         )
         _require_model(known, (draft.content for draft in drafts if draft.content))
         return s.WriteResults(list(map(_result, (a.id for a in artifacts), outcomes)), encode_seen(key, seen))

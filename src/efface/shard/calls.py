@@ -159,6 +159,7 @@ class WriteRecords(ToPrimary[Written]):
     terms: list[Terms]
     frames: list[IndexFrame | None]  # of the drafts that have been parsed
     seen_by_shard: dict[int, int] | None = None  # for records that have moved here since an earlier try
+    has_nonce: bool = False  # then only the tries of one write share a digest
 
 
 class TakeRecords(ToPrimary[None]):

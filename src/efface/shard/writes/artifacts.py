@@ -25,7 +25,7 @@ from efface.shard.spread.homes import own_version
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.budget import WriteBudget
 from efface.shard.writes.citing import next_sources
-from efface.shard.writes.fence import Fence
+from efface.shard.writes.fence import Fence, writes_of_stub
 from efface.shard.writes.former_ancestors import former_ancestors
 from efface.shard.writes.updates import body_of, with_writes, writes_of
 
@@ -71,7 +71,7 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
             outcomes.append(("unavailable", None))
         elif is_late or any(key in fenced for key, _ in draft.artifacts):
             fenced.add(draft.key)
-            outcomes.append(fence.refusal(draft.key, _writes_for_fence(slice_, draft), draft.write_digest))
+            outcomes.append(fence.refusal(draft.key, _writes_of(slice_, draft.key), draft.write_digest))
         elif at in outdated:
             outcomes.append((_refusal(slice_, draft, remote) or "stale_parent", None))
         elif draft.deleted:
@@ -201,13 +201,10 @@ def _repeated(slice_: Slice, new: Item) -> Item | None:
 
 
 def _writes_of(slice_: Slice, key: bytes) -> Writes:
-    return writes_of(slice_.stored(key)) if key in slice_.catalog.heads else ()
-
-
-def _writes_for_fence(slice_: Slice, draft: calls.ArtifactDraft) -> Writes:
-    """A deleted artifact's stub remembers no writes, so any may have been stored before it."""
-    head = slice_.catalog.heads.get(draft.key)
-    return ((slice_.shard, head.seqno, draft.write_digest),) if head and head.deleted else _writes_of(slice_, draft.key)
+    if key not in slice_.catalog.heads:
+        return ()
+    stored = slice_.stored(key)
+    return writes_of(stored) if stored.body else writes_of_stub(slice_.shard, stored.head)
 
 
 def _repeats(old: Item, new: Item) -> bool:

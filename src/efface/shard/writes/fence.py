@@ -7,17 +7,35 @@ A sender whose reply was lost must not take a newer `seen` if its try was stored
 item remembers the digests of its latest writes, and of its first, which is the only one that a try with no seqno
 can be. Of those between, it keeps the last seqno in each shard, with an empty digest.
 
+That history outlives the content. A digest is of the write and then of its sender, and a redaction keeps the second
+part. A stub has no room for either, so it stands for any write up to its seqno: a first entry with an empty digest.
+
 A write counts as stored from its first half on (pending.py), since it can no longer be refused.
 """
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
+from efface.base.digests import WRITE_DIGEST_BYTES
 from efface.base.items import Head, Item, Writes
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 
 WRITES_KEPT = 8
+
+
+def without_content(writes: Writes) -> Writes:
+    """A whole digest would let whoever has the key test guesses at what was written."""
+    return tuple((shard, seqno, _sender_in(its)) for shard, seqno, its in writes)
+
+
+def _sender_in(write_digest: bytes) -> bytes:
+    """Empty for a digest of an earlier release."""
+    return write_digest if len(write_digest) < WRITE_DIGEST_BYTES else write_digest[WRITE_DIGEST_BYTES:]
+
+
+def writes_of_stub(shard: int, stub: Head) -> Writes:
+    return ((shard, stub.seqno, b""),)
 
 
 class Fence:
@@ -31,8 +49,9 @@ class Fence:
         earlier: calls.Earlier,
         keys: Iterable[bytes] = (),
         by_shard: dict[int, int] | None = None,
+        has_nonce: bool = False,
     ) -> None:
-        self._primary, self._tenant = primary, tenant
+        self._primary, self._tenant, self._has_nonce = primary, tenant, has_nonce
         self._seen = seen if seen <= self._last_seqno() else 0  # a higher one is from another history
         self._seen_by_shard = (by_shard or {}) | {primary.replica.number: seen}
         self._own = set(earlier.own)  # a call may name an id twice
@@ -46,12 +65,27 @@ class Fence:
         """A write that changes nothing can undo nothing. But another of the call could then pass behind it."""
         return self._named[key] == 1
 
+    def conflict(
+        self, key: bytes, stored: Head | None, writes: Writes, write_digest: bytes, version: int
+    ) -> calls.Outcome | None:
+        """For a write whose `if_version` has failed. None if its own earlier try is the cause.
+
+        Without a nonce nobody can tell, since another caller's write may have the same digest.
+        """
+        if not (self._has_nonce and self.refuses(stored) and self._may_have_landed(writes, write_digest)):
+            return "conflict", version or None
+        return None if any(its == write_digest for _, _, its in writes) else self.refusal(key, writes, write_digest)
+
+    def _may_have_landed(self, writes: Writes, write_digest: bytes) -> bool:
+        for at, (shard, seqno, its) in enumerate(writes):
+            seen = self._seen_by_shard.get(shard, 0)
+            if its in write_digest if its else seen < seqno and (seen > 0 or at == 0):
+                return True
+        return False
+
     def refusal(self, key: bytes, writes: Writes, write_digest: bytes) -> calls.Outcome:
         """Notes for the reply whether an earlier try may have landed."""
-        if any(
-            its == write_digest if its else 0 < self._seen_by_shard.get(shard, 0) < seqno
-            for shard, seqno, its in writes
-        ):
+        if self._may_have_landed(writes, write_digest):
             self._replaced[key] = None
         return calls.FENCED
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from efface.api.limits import SUBJECTS_IN_ALL
 from efface.base.digests import DIGEST_BYTES, PREFIX_BYTES, united, unpack
-from efface.base.items import Head, Item, record_detail
+from efface.base.items import Head, Item, Writes, record_detail
 from efface.base.row_keys import key_text, packed_birth
 from efface.cluster.control.links import Links
 from efface.engine.catalog import SUMMARISED, WATERMARK_KEY
@@ -16,7 +16,7 @@ from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.writes.drafts import Draft, completed, is_stale, only_subjects, outgrows_meta, under
-from efface.shard.writes.fence import Fence
+from efface.shard.writes.fence import Fence, without_content
 from efface.shard.writes.pending import first_half
 from efface.shard.writes.updates import (
     Reviser,
@@ -190,12 +190,14 @@ class Plan:
             return "unrelated", None
         shown = old.head.version if old and is_living else 0  # a marker passes as absent, and by its own version
         if terms.if_version not in (None, shown, old.head.version if old else 0):
-            return "conflict", shown or None
+            writes = writes_of(old) if old else ()
+            if conflict := self._fence.conflict(self._id_digest(head.key), known, writes, terms.write_digest, shown):
+                return conflict
         redact = None if last and revision == last.revision else terms.redact  # its repeat is an ordinary write
         if old and (is_stale(old, draft) or (redact and revision == body_of(old).revision)):
             return self._take_subjects(old, sent)
         if redact:
-            return self._stage(known, with_detail(draft, redactor=redact.by), terms)
+            return self._stage(known, with_detail(draft, redactor=redact.by), terms, writes_of(old) if old else ())
         if old and terms.patch and outgrows_meta(old, sent.item, draft):
             return "too_large", None
         return self._accept(old, draft, sent)
@@ -222,8 +224,8 @@ class Plan:
     def _id_digest(self, key: bytes) -> bytes:
         return self.redacted[key].record if key in self.redacted else key
 
-    def _stage(self, old: Head | None, draft: Item, terms: calls.Terms) -> calls.Outcome:
-        """A redacted version is a new record, which takes nothing from the old one but its place among the versions."""
+    def _stage(self, old: Head | None, draft: Item, terms: calls.Terms, writes: Writes) -> calls.Outcome:
+        """A redacted version is a new record, which takes from the old one only its place among versions and writes."""
         key, record = draft.head.key, self._id_digest(draft.head.key)
         self.rekeyed[key] = new_key = self._new_keys[record]
         had, kept = united(old.subjects if old else b"", self._forgotten.get(key, b"")), {*unpack(draft.head.subjects)}
@@ -234,7 +236,8 @@ class Plan:
         item = self._reviser.created(draft, version, is_outlived=False)
         item = with_detail(item, revived=True) if key in self.slice.catalog.revived else item
         item = with_write_size(
-            with_writes(item, self._fence.with_write((), self._seqno, terms.write_digest)), len(self._keys)
+            with_writes(item, self._fence.with_write(without_content(writes), self._seqno, terms.write_digest)),
+            len(self._keys),
         )
         head = replace(item.head, key=new_key, seqno=self._seqno, version=version, number=self._number_in_place_of(old))
         self.changed[new_key], self._relisted[new_key] = Item(head, item.body), None

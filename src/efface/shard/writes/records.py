@@ -92,7 +92,9 @@ class _Write:
         self._primary, self._state, self._turn = primary, primary.state, turn
         self._call, self._tenant = call, call.tenant
         self._keys = [draft.head.key for draft in call.drafts]
-        self._fence = Fence(primary, call.tenant, call.seen, call.earlier, self._keys, call.seen_by_shard)
+        self._fence = Fence(
+            primary, call.tenant, call.seen, call.earlier, self._keys, call.seen_by_shard, call.has_nonce
+        )
         self._item_keys: list[bytes] = []  # of the drafts that are decided. A redacted record's is not its id's digest
         self._redactions = {at: terms.redact for at, terms in enumerate(call.terms) if terms.redact}
         self._bundling = Bundling(primary, call.tenant)
