@@ -18,6 +18,8 @@ from efface.base.config import layout
 from efface.client import Target
 from efface.cluster.control.log import CHECKPOINT_S, PURGE_S
 from efface.node.local import NodeGroup
+from efface.outside import Fields, Purger
+from efface.outside.memory import MemoryStore
 from tests.snapshots.living import until
 from tests.upgrade import sample
 from tests.upgrade.sample import record
@@ -43,6 +45,52 @@ def fill(client: Client) -> None:
     client.put_artifacts("plain", [derived("queued", 7, 8, recipe="outside")])
     client.put_tenant("spread", shards=3)
     until(lambda: not client.get_tenant("spread").spreading)
+
+
+def follow(client: Client) -> None:
+    """Gives one tenant a record in each state that a source's events can leave."""
+
+    def send(number: int, revision: int | None, edition: str = "first", **fields: object) -> None:
+        is_whole = not fields.keys() & {"patch", "deleted"}
+        event = record("followed", number, edition=edition) if is_whole else {"id": f"r{number}"}
+        assert client.put_records("followed", [event | {"revision": revision} | fields])[0].status == "stored"
+
+    for number in range(sample.FOLLOWED):
+        send(number, 5)
+    client.put_artifacts("followed", [derived("summary", 0, 4, recipe="summary")])
+    until(lambda: client.get_artifact("followed", "summary"))
+    send(1, 7, patch=True, meta={"state": "closed"})
+    send(2, None, "second")
+    send(3, 7, deleted=True)
+    send(4, 7, "second", redact=True)
+    send(5, 7, deleted=True, redact=True)
+    send(6, 6, "second", redact=True)
+    send(6, 7, "third")
+
+
+def quote(client: Client) -> None:
+    """Erases a person whose words are in the `meta` of her record's summary, and of that summary's roll-up."""
+    client.put_records("quoted", [record("quoted", number) for number in range(4)])
+    hers, other = {"headline": sample.QUOTED}, {"headline": "nobody's words"}
+    client.put_artifacts("quoted", [derived("week", 0, 1, recipe="summary", meta=hers)])
+    client.put_artifacts("quoted", [derived("other", 2, 3, recipe="summary", meta=other)])
+    week = until(lambda: client.get_artifact("quoted", "week"))
+    parents = [{"artifact": "week", "version": week.version}, {"record": "r2"}]
+    client.put_artifacts("quoted", [derived("month", recipe="summary", parents=parents, meta=hers)])
+    until(lambda: client.get_artifact("quoted", "month") and client.get_artifact("quoted", "other"))
+    client.erase("quoted", "u0").wait(120)
+    until(lambda: client.get_artifact("quoted", "week") and client.get_artifact("quoted", "month"))
+
+
+def sweep_a_store(client: Client) -> dict:
+    """Returns what the store holds once its purger has swept it."""
+    client.put_tenant("outside", shards=1)
+    client.put_custodian("table", ["outside"])
+    rows = {f"row{number}": {"ticket": f"r{number}", "person": f"u{number}", "edit": 5} for number in range(4)}
+    store = MemoryStore(rows, Fields(tenant="outside", record="ticket", subjects=("person",), revision="edit"))
+    purger = Purger(client, "table", store)
+    until(lambda: purger.run_once() and not client.custodian("table").owes_sweep)
+    return {"rows": store.rows, "notes": store.notes}
 
 
 def age(group: NodeGroup, client: Client) -> None:
@@ -88,6 +136,10 @@ def main(folder: Path, release: str) -> None:
     with sample.running(folder) as group, Client(group.client_toml) as client:
         fill(client)
         age(group, client)
+        follow(client)
+        quote(client)
+        table = sweep_a_store(client)
+        until(lambda: client.count_erasures() == client.count_erasures(state="complete"))
         time.sleep(PURGE_S + 2 * CHECKPOINT_S)  # until each node has a checkpoint
         client.create_snapshot()
         client.put_settings({"evict_after_s": 3600})
@@ -97,7 +149,7 @@ def main(folder: Path, release: str) -> None:
         (waiting,) = client.erase("waiting", "u1").ids
         until(lambda: [one.name for one in client.erasure(waiting).waiting_on] == ["n3"])
         answers = {"contents": sample.contents(client), "accounts": sample.accounts(client)}
-        answers |= {"reader": reader.token, "waiting": waiting}
+        answers |= {"reader": reader.token, "waiting": waiting, "followed": sample.followed(client), "table": table}
         group.stop()
     (folder / "answers.json").write_text(json.dumps(answers))
     pack(folder, sample.HERE / f"{release}.tar.xz")

@@ -19,6 +19,8 @@ HERE = Path(__file__).parent
 # The log and etcd both name the nodes' addresses, so a sample runs only on these.
 HOST, PORTS = "127.0.83.1", (9700, 9750, 9800)
 RECORDS = {"plain": 120, "spread": 40, "waiting": 4, "left": 3}
+# From 7b6c808b on, a sample also has the tenants `followed`, `quoted` and `outside`.
+FOLLOWED, QUOTED = 7, "my divorce in zanzibar"
 
 
 def record(tenant: str, number: int, *subjects: str, edition: str = "first") -> dict:
@@ -48,6 +50,10 @@ def contents(client: Client) -> dict:
             "reached": [sorted(reached.records), sorted(reached.artifacts)],
         }
     return plain(found)
+
+
+def followed(client: Client) -> list:
+    return plain([client.get_record("followed", f"r{number}") for number in range(FOLLOWED)])
 
 
 def accounts(client: Client) -> dict:

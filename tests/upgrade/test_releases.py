@@ -20,7 +20,7 @@ from tests.upgrade import sample
 from tests.upgrade.sample import record
 
 EARLY_RELEASES = ["0.1.0", "e2178d0"]  # with one signing key for all nodes, unsealed slots, and only `exact` tenants
-RELEASES = [*EARLY_RELEASES, "1d888f0", "e656f5a"]
+RELEASES = [*EARLY_RELEASES, "1d888f0", "e656f5a", "7b6c808b"]
 
 
 @pytest.fixture(params=RELEASES)
@@ -72,6 +72,16 @@ def check_pass(folder, release):
     backdated = (command for command in commands if isinstance(command, c.LogSubjects) and command.is_backdated)
     gained = {key: len(packed) // DIGEST_BYTES for each in backdated for key, packed in each.subjects.items()}
     assert list(gained.values()) == ([4, 4] if release in EARLY_RELEASES else [])  # r1 of `plain` and of `spread`
+
+
+def check_followed(client, before):
+    """Its records, markers and redactions keep their place among their source's events."""
+    assert as_far_as(before, sample.followed(client)) == before
+    assert [one and one["revision"] for one in before] == [5, 7, 5, None, 7, None, 7]
+    for revision, status in ((4, "stale"), (8, "stored")):
+        events = [record("followed", n, edition="late") | {"revision": revision} for n in range(sample.FOLLOWED)]
+        assert {result.status for result in client.put_records("followed", events)} == {status}
+        assert (as_far_as(before, sample.followed(client)) == before) == (status == "stale")
 
 
 def unsealed_slots(folder) -> int:
@@ -136,7 +146,9 @@ def test_the_cluster_opens_whole_and_goes_on(tmp_path, release, answers):
         assert len(job.inputs) == 2
         [stranger] = client.erase(old.tenant, "stranger").wait()
         # Releases before e656f5a did not log whose records their erasures took.
-        assert stranger.found is (False if release == "e656f5a" else None)
+        assert stranger.found is (False if release in ("e656f5a", "7b6c808b") else None)
+        if "followed" in answers:
+            check_followed(client, answers["followed"])
 
         for tenant in ("plain", "spread"):
             version = client.get_record(tenant, "r4").version
@@ -152,7 +164,8 @@ def test_the_cluster_opens_whole_and_goes_on(tmp_path, release, answers):
         assert client.create_snapshot().state == "ready"
         group.stop()
         assert not unsealed_slots(tmp_path)
-        check_pass(tmp_path, release)
+        if release != "7b6c808b":  # which needs none
+            check_pass(tmp_path, release)
         for node in range(3):
             group.start(node)
         group.wait_healthy()
