@@ -58,7 +58,8 @@ An artifact whose every version has a child then grows. 9481f4a refused posts be
 - Being dead is not final in the graph. A replica may get an older record or parent from its primary, and a retained lineage is never sent
   again by itself. So the graph counts each lineage's causes, and takes them away too.
 - A merge may meet a child before its parent, so it offers the refused ones again (`shard/replication/second_offers.py`).
-- A redaction takes the `meta` of every descendant, also of one that is waiting for a rebuild. So a dead lineage stays while such an artifact descends from it.
+- A redaction takes the `meta` of every descendant, also of one that is waiting for a rebuild. So a dead lineage stayed while such an artifact descended from it, until
+  [every erasure came to take the `meta`](bugs/artifact_meta_keeps_erased_words.md).
 
 Verification shares no state with the graph. It judges each stored lineage by its own records, and follows the citations from there
 (`engine/lineage/tracing.py`). That found the one real mistake, in the twentieth random schedule: an erasure hid all descendants but did

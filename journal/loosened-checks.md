@@ -76,3 +76,4 @@ a shard that regrouped without end at 29cc7f0.
 A model tester's own run once found a summary whose `meta` quoted a ticket that was gone. The tester then excused the quote of an erased ticket's last version, with no proof that this was the cause.
 The summary had been rebuilt without that ticket, which only an erasure or a redacting deletion does. `tests/simulation/test_meta_histories.py` mixes both with chains, spreads and restores, and in 100 histories no
 redaction left a quote. An erasure always leaves it, unless the `meta` names the person. So the narrowed check excuses just what [the manual](../docs/workers.md) says, and no check of `efface chaos` was changed.
+The excuse went with [the fix](bugs/artifact_meta_keeps_erased_words.md): an erasure now takes the `meta` too.

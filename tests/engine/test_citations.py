@@ -5,11 +5,14 @@ from itertools import permutations
 import pytest
 from msgspec.structs import replace
 
-from efface.base.items import Item
+from efface.base.items import ArtifactDetail, Item, encode_detail
+from efface.engine import catalog, door
 from efface.engine.lineage.graph import LineageGraph
 from efface.engine.purge import purge
+from efface.engine.slice import Slice
 from efface.engine.verify import find_leftovers, verify_from
 from efface.snapshots.format.content import to_rebuild
+from tests.engine import rig as rigs
 from tests.engine.rig import Rig, artifact, child, record
 
 PARENT = artifact("parent", 1)
@@ -62,8 +65,29 @@ async def test_verification_finds_the_descendants_that_hiding_has_missed(rig, mo
     if has_notes:
         assert await find_leftovers(verify_from(rig.slice), b"") == {}
     monkeypatch.setattr(LineageGraph, "kill", lambda *_: {PARENT.head.key})
-    monkeypatch.setattr(LineageGraph, "take_changes", lambda _: ([], [], []))
+    monkeypatch.setattr(LineageGraph, "take_changes", lambda _: ([], []))
     rig.erase("ada")
     before = verify_from(rig.slice)
     await purge(rig.slice)
     assert (await find_leftovers(before, b""))["row"] == 2
+
+
+@pytest.mark.parametrize("has_notes", [False, True])
+@pytest.mark.parametrize("field", ["meta", "id", "kind", "recipe"])
+async def test_verification_finds_her_in_each_field_that_a_faulty_purge_keeps(rig, monkeypatch, field, has_notes):
+    names = {"id": "a", "kind": "a", "recipe": "a"} | {field: "ada@example.com"}
+    detail = ArtifactDetail(names["recipe"], None, [], meta=b'{"quote":"hers"}' if field == "meta" else b"")
+    ada, hers = rig.slice.traces.contacts("ada@example.com")[0], record(1, "ada")
+    made = artifact("a", 1, 2)
+    body = replace(made.body, id=names["id"], label=names["kind"], detail=encode_detail(detail))
+    rig.slice.admit([Item(replace(hers.head, subjects=ada), hers.body), record(2, "bob"), Item(made.head, body)])
+    if has_notes:
+        assert await find_leftovers(verify_from(rig.slice), b"") == {}
+    monkeypatch.setattr(Slice, "names_erased_person", lambda *_: False)
+    monkeypatch.setattr(door, "outline_of", lambda body: replace(body, chunks=[]))
+    monkeypatch.setattr(catalog, "artifact_detail", lambda _: replace(detail, meta=b""))
+    monkeypatch.setattr(rigs, "digest", lambda _: ada)
+    rig.erase("ada")
+    before = verify_from(rig.slice)
+    await purge(rig.slice)
+    assert (await find_leftovers(before, ada))["row"] == 1

@@ -88,19 +88,15 @@ def has_stale_death(graph, artifacts, is_dead):
 def test_questions_about_each_link_of_a_chain_do_not_each_walk_the_rest_of_it(monkeypatch):
     catalog, keys, walked, generations = Catalog(), [n.to_bytes(16) for n in range(1, 101)], [], graphs.generations
 
-    def enter(key, parent=None, meta=b""):
+    def enter(key, parent=None):
         sources = pack(lineage_of(encode([key[-1]]), {catalog.lineage.current(parent): 1} if parent else {}))
-        body = Body("", "", [], encode_detail(ArtifactDetail("summary", None, [], meta=meta)))
+        body = Body("", "", [], encode_detail(ArtifactDetail("summary", None, [])))
         catalog.enter(Item(Head(key, Kind.ARTIFACT, 1, 1, sources=sources), body))
 
-    enter(KEYS[0], meta=b"{}")
     for key, parent in zip(keys, [None, *keys], strict=False):
         enter(key, parent)
     monkeypatch.setattr(
         graphs, "generations", lambda *given: (walked.append(1) or each for each in generations(*given))
     )
-    refs = list(map(catalog.lineage.current, keys))
-    assert all(catalog.lineage.is_used(key[-1]) for key in keys) and not any(map(catalog.lineage.decides_on_meta, refs))
+    assert all(catalog.lineage.is_used(key[-1]) for key in keys)
     assert len(walked) <= 2 * len(keys)
-    enter(KEYS[1], keys[-1], meta=b"{}")
-    assert all(map(catalog.lineage.decides_on_meta, refs))

@@ -208,7 +208,8 @@ class Clients:
         sources = history.origins_of([*records, *(word for parent in artifacts for word in words_in(parent.text))])
         word = history.word("d", tenant, sources)
         text = f"{word} {COMMON}" if with_content else None
-        post = Post(s.Artifact(name, "summary", parents, recipe, text, text and vector_of(text)), sources)
+        artifact = s.Artifact(name, "summary", parents, recipe, text, text and vector_of(text), meta={"word": word})
+        post = Post(artifact, sources)
         posts, began = history.posts.setdefault(name, []), history.tick()
         posts.append(post)
         history.attempts[name].append(post)

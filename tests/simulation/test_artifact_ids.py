@@ -4,12 +4,15 @@ import asyncio
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from efface.api import schemas as s
 from efface.erasure.custody import ReplicaCustodian
 from tests.set_up import need
+from tests.simulation.folders import remains_on_disks
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import simulated
+from tests.simulation.words import make_word
 
 ADA = "ada@example.com"
 NAMED = f"notes on {ADA}"
@@ -89,3 +92,39 @@ async def test_a_new_id_may_not_hold_an_erased_address_but_may_hold_a_longer_one
     await shop.store(summary(f"notes on Mary.{ADA}", ["marys"], "kept"))
     assert await shop.found("kept") == ["marys", f"notes on Mary.{ADA}"]
     assert (await shop.put(summary(f"mary.{ADA}/{ADA}", ["marys"], "kept"))).results[0].status == "erased"
+
+
+@pytest.mark.parametrize(
+    ("who", "names", "is_hers"),
+    [
+        ("ada@example.com", {"kind": "about ada@example.com"}, True),
+        ("ada@example.com", {"recipe": "for ada@example.com"}, True),
+        ("u17", {"kind": "profile-u17"}, True),
+        ("cus_9f8", {"id": "weekly-CUS_9F8-digest"}, True),
+        ("ada", {"id": "profile/ada"}, True),
+        ("ada", {"id": "ada"}, True),
+        ("summary", {"id": "summary of may"}, False),
+        ("17", {"id": "week/17"}, False),
+        ("u1", {"id": "profile-u17"}, False),
+    ],
+)
+@simulated(nodes=1)
+async def test_no_name_that_outlives_a_rebuild_stands_for_her(shop, who, names, is_hers):
+    await shop.store(record("hers", "secret", who=who), record("his", "kept"))
+    await shop.store(post := replace(summary("digest", ["hers", "his"], "secret"), **names))
+    assert (await shop.ask("preview", s.Preview([s.Target(subject=who)]))).lost_artifacts == [post.id] * is_hers
+    await shop.certificate(await shop.erase(who))
+    assert bool((await shop.ask("list_jobs", s.JobsQuery())).waiting) != is_hers
+
+
+@simulated()
+async def test_her_erasure_finds_an_id_whose_lineage_an_earlier_erasure_has_cut(shop):
+    who = f"{make_word('t', 1)}@example.com"
+    await shop.store(record("hers", "secret", who=who), record("his", "kept"), record("third", "other"))
+    [day] = (await shop.put(summary("day", ["hers", "his", "third"], "text"))).results
+    await shop.store(replace(summary(who, [], "text", s.Parent(artifact="day", version=day.version)), recipe="slow"))
+    await shop.certificate(await shop.erase("of third"))
+    await shop.work(5)
+    assert await shop.text("day") == "secret + kept"
+    await shop.certificate(await shop.erase(who))
+    assert not remains_on_disks(shop, make_word("t", 1))

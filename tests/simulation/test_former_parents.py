@@ -1,4 +1,4 @@
-"""A rebuild keeps an artifact's `meta`, which may tell of a record that the rebuild has left out."""
+"""The rebuild after a deletion keeps an artifact's `meta`, which may tell of a record that it has left out."""
 
 import pytest
 from msgspec.structs import replace
@@ -49,7 +49,7 @@ async def rebuild_without(shop, is_remote, depth, way) -> str:
 @simulated(shards=2, deleted_keep_s=2.0)
 async def test_a_record_that_a_rebuild_has_left_out_still_reaches_the_meta(shop, is_remote, depth, way, then):
     name = await rebuild_without(shop, is_remote, depth, way)
-    await shop.certificate(await shop.erase("of third"))
+    await shop.store(record("third", "edited"))
     await shop.work(10)  # another rebuild, and time for the marker to be forgotten
     top = await shop.ask("get_artifact", id="top")
     assert top.meta == META and s.Parent(name) not in top.parents
@@ -59,7 +59,7 @@ async def test_a_record_that_a_rebuild_has_left_out_still_reaches_the_meta(shop,
     assert not remains_on_disks(shop, CARD)
     assert CARD not in await words_in_snapshots(shop.world, unshown=True)
     assert "top" not in await shop.found("clean")
-    assert ("top" in await shop.found("kept")) == (then == "redaction")
+    assert "top" in await shop.found("kept")
 
 
 @simulated(shards=2, purge_interval_s=30.0)
@@ -86,10 +86,11 @@ def test_each_link_of_a_chain_with_meta_looks_only_at_its_own_parent(monkeypatch
         await shop.store(first_version("t"), record("other", "kept"), record("third", "more"))
         parents = [s.Parent("t"), s.Parent("other"), s.Parent("third")]
         for day in range(12):
-            posted = await result_of(shop, replace(summary(f"day {day}", [], CARD, *parents), meta=META))
+            meta = META if day else {}  # so the first link's lineage changes, and with it all the others
+            posted = await result_of(shop, replace(summary(f"day {day}", [], CARD, *parents), meta=meta))
             parents = [s.Parent(artifact=posted.id, version=posted.version)]
-        await shop.store(s.Record("t", revision=2, deleted=True))
-        await shop.certificate(await shop.erase("of third"))
+        await shop.store(s.Record("t", revision=2, deleted=True), s.Record("third", deleted=True))
+        await shop.ask("condense")  # which reports the deletions
         await shop.serve()
         assert (await shop.text("day 11"), len(looks)) == ("kept", 11)
         await shop.restore(await shop.snapshot())

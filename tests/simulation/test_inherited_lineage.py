@@ -163,7 +163,7 @@ async def test_a_snapshot_has_the_parent_that_a_child_has_come_to_cite_while_it_
 @pytest.mark.parametrize("before", ["nothing", "an erasure", "an erasure and a power cut"])
 @pytest.mark.parametrize("is_redacted", [False, True])
 @simulated(nodes=1)
-async def test_a_redaction_takes_the_meta_of_a_descendant_even_while_that_waits(shop, before, is_redacted):
+async def test_any_erasure_takes_the_meta_of_a_descendant_even_while_that_waits(shop, before, is_redacted):
     await groups_of_records(shop, 1, 1)
     await shop.store(first_version("ticket"))
     week = await post(shop, "week", [], [await post(shop, "day", ["r0", "ticket"])])
@@ -177,4 +177,6 @@ async def test_a_redaction_takes_the_meta_of_a_descendant_even_while_that_waits(
     if is_redacted:
         await shop.certificate(await redact(shop, "ticket"))
     await shop.work(30)
-    assert (await shop.ask("get_artifact", id="month")).meta == ({} if is_redacted else {"card": CARD})
+    assert (await shop.ask("get_artifact", id="month")).meta == (
+        {} if is_redacted or before != "nothing" else {"card": CARD}
+    )

@@ -1,7 +1,4 @@
-"""Random histories of artifacts whose `meta` quotes a parent. A redaction must take the quote, whatever else happens.
-
-An erasure takes only `meta` that names its person, which test_artifact_meta.py checks.
-"""
+"""Random histories of artifacts whose `meta` quotes a parent. No quote may outlive its erasure or redaction."""
 
 import asyncio
 import random
@@ -19,7 +16,7 @@ TICKETS = 8
 
 @pytest.mark.parametrize("seed", range(4))
 @simulated(shards=3, purge_interval_s=2.0)
-async def test_no_meta_quotes_a_redacted_version(shop, seed):
+async def test_no_meta_quotes_an_erased_or_redacted_version(shop, seed):
     chance, revisions, redacted = random.Random(seed), dict.fromkeys(range(TICKETS), 1), set()
 
     def quote(number):
@@ -44,6 +41,7 @@ async def test_no_meta_quotes_a_redacted_version(shop, seed):
     async def erase(number):
         if len(revisions) > 3:
             await (shop.erase(f"of t{number}") if chance.random() < 0.5 else shop.erase(record=f"t{number}"))
+            redacted.add(quote(number))
             del revisions[number]
 
     async def restore(_):

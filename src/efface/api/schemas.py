@@ -325,7 +325,8 @@ class Parent(Request):
 class Artifact(Request):
     """Has content (`text`, `vector` or both), a `recipe` that builds it, or both.
 
-    Filters test its `meta`, which a rebuild keeps. With `deleted` it is removed, and needs only its `id`."""
+    Filters test its `meta`, which goes when an ancestor is erased or redacted.
+    With `deleted` it is removed, and needs only its `id`."""
 
     id: Id
     kind: Annotated[str, Meta(max_length=limits.LABEL_BYTES)] = ""

@@ -38,11 +38,6 @@ class Digests:
         return state.digest()
 
 
-def meta_digest(artifact: bytes, meta: bytes) -> bytes:
-    """Tells one artifact's `meta` from any other. It could confirm a guess, so it must not outlive that `meta`."""
-    return hashlib.blake2b(meta, key=artifact, digest_size=DIGEST_BYTES).digest()
-
-
 def redaction_name(record: str, revision: int) -> str:
     return f"{revision} {record}"
 

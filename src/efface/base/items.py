@@ -102,7 +102,7 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
     retried: bool = False
     behind: bool = False
     early: bool = False
-    meta: bytes = b""  # JSON, as it was last posted; a build keeps it
+    meta: bytes = b""  # JSON, as it was last posted; a build keeps it, and an erasure of any ancestor takes it
     ancestors_since: int = 0  # if not 0, its lineage has every living record of its versions from this one on
 
 
@@ -112,5 +112,17 @@ source_detail = msgspec.msgpack.Decoder(RemoteDetail).decode
 artifact_detail = msgspec.msgpack.Decoder(ArtifactDetail).decode
 
 
-def without_meta(artifact: Body) -> Body:
-    return replace(artifact, detail=encode_detail(replace(artifact_detail(artifact.detail), meta=b"")))
+def outline_of(artifact: Body) -> Body:
+    """All that outlives an erasure of an ancestor. Nobody can tell whether its `meta` quotes that one, so it goes."""
+    detail = replace(artifact_detail(artifact.detail), meta=b"")
+    return Body(artifact.id, artifact.label, [], encode_detail(detail))
+
+
+def names_of(artifact: Body) -> tuple[str, str, str]:
+    """Its id, kind and recipe: all of its outline that a client has written."""
+    return artifact.id, artifact.label, artifact_detail(artifact.detail).recipe
+
+
+def has_words(artifact: Item) -> bool:
+    """Whether it holds more than its outline."""
+    return bool((body := artifact.body) and (body.chunks or artifact_detail(body.detail).meta))

@@ -18,6 +18,7 @@ from efface.chaos.requests import Json, Request
 from efface.chaos.wire import Nodes
 from efface.chaos.worker import Tenant
 
+_QUOTED = 20  # words of its ancestors, in an artifact's `meta`
 _RECENT = 24
 _RESENDERS = 4
 _Item = TypeVar("_Item")
@@ -265,6 +266,7 @@ class Writer:
         if not parents:
             return
         body: Json = {"id": artifact, "kind": "summary", "parents": parents} | ({"recipe": recipe} if recipe else {})
+        body["meta"] = {"quote": words[:_QUOTED]}
         is_new = artifact not in self._revisions
         text = " ".join(dict.fromkeys([self._next_word(artifact), *words]))
         if not (recipe and is_new and self._rng.random() < 0.3):

@@ -11,7 +11,6 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from efface.base.digests import meta_digest
 from efface.base.items import SET_ASIDE, Head, Item, Kind, artifact_detail, record_detail
 from efface.base.row_keys import packed_birth
 from efface.cluster.control.model import Move
@@ -19,7 +18,7 @@ from efface.engine.births import Births
 from efface.engine.heads import Heads, Rows, keys_in
 from efface.engine.lineage.edges import Edges
 from efface.engine.lineage.encoding import Numbers
-from efface.engine.lineage.graph import LineageGraph, Redacted
+from efface.engine.lineage.graph import LineageGraph
 from efface.engine.table import Table
 from efface.engine.unconfirmed import Held
 from efface.engine.waiting import Waiting
@@ -89,7 +88,7 @@ class DeadNumbers:
 
 
 class Catalog:
-    def __init__(self, redacted: Redacted = lambda *_: ()) -> None:
+    def __init__(self) -> None:
         self.heads = Table()  # without `sources`, which `lineage` holds more compactly
         self.hidden: dict[bytes, None] = {}
         self.naming_stubs: dict[bytes, None] = {}  # purged records that still name the people who were erased
@@ -97,8 +96,8 @@ class Catalog:
         self.dead_numbers = DeadNumbers(self.heads)
         self.artifact_keys: dict[bytes, bytes] = {}  # each to itself, so that all that names it shares one object
         self.recipes: dict[bytes, str] = {}
-        self.meta_digests: dict[bytes, bytes] = {}  # of the artifacts whose `meta` a rebuild would keep
-        self.lineage = LineageGraph(self.heads, redacted, self.meta_digests)
+        self.with_meta: dict[bytes, None] = {}  # of the artifacts with a recipe
+        self.lineage = LineageGraph(self.heads)
         self.declared = Edges[bytes]()  # the parents that artifacts name among artifacts, whichever version was read
         self.parents, self.children = self.declared.parents, self.declared.children
         self.waiting = Waiting(self.heads)
@@ -138,6 +137,11 @@ class Catalog:
         head = self.heads.get(key)
         is_unready = head and head.kind is Kind.ARTIFACT and (not head.chunks or key in self.withheld)
         return None if head is None or self.is_dead(head) or head.deleted or is_unready or key in self.staged else head
+
+    def has_words(self, artifact: bytes) -> bool:
+        """Whether it is readable, or waits for a build that will show its `meta`."""
+        is_waiting = artifact in self.with_meta and self.alive(artifact) and artifact not in self.withheld
+        return bool(is_waiting or self.readable(artifact))
 
     def alive(self, key: bytes) -> Head | None:
         """The head, unless an erasure has reached it. A marker is alive, since its lineage and subjects still count."""
@@ -304,7 +308,7 @@ class Catalog:
             if detail.recipe:
                 self.recipes[key] = sys.intern(detail.recipe)
                 if detail.meta:
-                    self.meta_digests[key] = meta_digest(key, detail.meta)
+                    self.with_meta[key] = None
             if detail.artifacts:
                 self.declared.link(key, (self.artifact_keys.get(parent, parent) for parent, _ in detail.artifacts))
         if not (old and head.purged and (old.seqno, old.number) == (head.seqno, size)):  # a purge keeps the lineage
@@ -319,7 +323,7 @@ class Catalog:
         self.encoded_sources_bytes -= old.number
         self.withheld.discard(key)
         self.recipes.pop(key, None)
-        self.meta_digests.pop(key, None)
+        self.with_meta.pop(key, None)
         self.declared.unlink(key)
         return old
 

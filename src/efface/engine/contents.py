@@ -3,13 +3,16 @@
 from collections.abc import Callable, Iterable, Sequence
 from itertools import chain, filterfalse, zip_longest
 
+from efface.base.digests import unpack
 from efface.base.items import Kind, RecordDetail, record_detail
 from efface.engine.catalog import Catalog
 from efface.engine.door import Door
 from efface.engine.index.writer import SliceIndex
+from efface.engine.lineage.edges import Edges
 from efface.engine.opened import Opened
 from efface.engine.phrases import Phrases
 from efface.engine.storage.index_frames import IndexFrame
+from efface.engine.traces import Traces
 from efface.engine.unconfirmed import New, Stored, Unconfirmed
 from efface.engine.untagged import Untagged
 
@@ -23,10 +26,12 @@ class Contents:
         index: SliceIndex,
         opened: Opened,
         door: Door,
+        traces: Traces,
         read: Callable[[bytes], Stored],
     ) -> None:
         self._catalog, self._lineage, self._index, self._opened = catalog, catalog.lineage, index, opened
-        self._door, self._read = door, read
+        self._door, self._traces, self._read = door, traces, read
+        self._named = Edges[bytes]()  # from people to the purged artifacts that name them and await a rebuild
         self.phrases, self.untagged, self.unconfirmed = Phrases(), Untagged(), Unconfirmed()
         self.lost_with: dict[bytes, tuple[int, int]] = {}  # the phrases and jobs of each hidden record with any
         self.lost_artifacts: set[bytes] = set()  # the hidden ones that still have content
@@ -53,6 +58,7 @@ class Contents:
                 self.phrases.remove(key)
                 self.lost_with.pop(key, None)
                 self.lost_artifacts.discard(key)
+                self._named.unlink(key)
                 searchable.pop(key, None)
                 framed.pop(key, None)
                 hidden.append(key)
@@ -88,6 +94,10 @@ class Contents:
                 on_jobs([key])
             if head.kind is Kind.ARTIFACT and not body:
                 gone.append(key)
+            elif body and head.purged and head.kind is Kind.ARTIFACT:
+                self._named.link(key, self._traces.people_named(body))
+                if key in catalog.with_meta:  # as earlier releases left it
+                    refused[key] = None
         for size, numbers in to_embed.items():
             catalog.waiting.note_write(numbers, loading, size)
         # Their children may have no parent left now. Only after the whole batch, which may hold a child's next version.
@@ -98,8 +108,8 @@ class Contents:
         self._opened.discard(hidden)
         if not loading:
             self._lineage.note_records(item.head.number for item, _ in stored)
-        fallen, redacted, unsettled = self._lineage.take_changes()
-        if fallen := [*filter(catalog.alive, fallen), *filter(catalog.meta_digests.__contains__, redacted)]:
+        fallen, unsettled = self._lineage.take_changes()
+        if fallen := list(filter(catalog.alive, fallen)):
             refused, killed = refused | dict.fromkeys(fallen), killed or not loading
         self.hide(list(refused), died, on_jobs)
         if not loading and catalog.artifact_keys:
@@ -108,6 +118,11 @@ class Contents:
         self._index.hide([key for key in hidden if key not in shown])
         self._index.add(list(shown.values()), framed)
         return killed
+
+    def outlines_naming(self, people: bytes) -> list[bytes]:
+        """The lineage of one that awaits its rebuild may be cut, so an erasure finds it by its names too."""
+        named = self._named.children
+        return sorted({key for person in unpack(people) for key in named.get(person, ())}) if named else []
 
     def note_detail(self, key: bytes, detail: RecordDetail) -> None:
         if detail.suggest:
@@ -126,13 +141,13 @@ class Contents:
         catalog, lacking = self._catalog, []
         for key in artifacts:
             if self._lineage.is_incomplete(key):
-                if catalog.readable(key):
+                if catalog.has_words(key):
                     catalog.withheld.add(key)
                     searchable.pop(key, None)
                     lacking.append(key)
             elif key in catalog.withheld:
                 catalog.withheld.discard(key)
-                if catalog.readable(key):
+                if catalog.has_words(key):
                     searchable[key] = self._read(key)
         return lacking
 
@@ -144,6 +159,7 @@ class Contents:
         self.lost_artifacts.difference_update(keys)
         for key in keys:
             self._catalog.remove(key)
+            self._named.unlink(key)
             self.phrases.remove(key)
 
     def hide(self, keys: list[bytes], died: list[int], on_jobs: OnJobs) -> set[bytes]:

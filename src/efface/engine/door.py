@@ -11,7 +11,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from efface.base.digests import united, unpack
-from efface.base.items import Body, Head, Item, Kind, artifact_detail, without_meta
+from efface.base.items import Body, Head, Item, Kind, artifact_detail, outline_of
 from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.redactions import Redaction
 from efface.cluster.control.state import ClusterState
@@ -35,8 +35,8 @@ class Surroundings(Protocol):
     def has_future(self, artifact: bytes) -> bool:
         """Whether the item is alive, will be rebuilt or has yet to come."""
 
-    def holds_erased_address(self, id_: str, meta: bytes = b"") -> bool:
-        """Whether an artifact's id spells out an erased e-mail address, or its `meta` an erased person."""
+    def names_erased_person(self, artifact: Body) -> bool:
+        """Whether its id, kind or recipe does."""
 
     def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
         """As `Door.redacted`."""
@@ -192,25 +192,15 @@ def artifact_stub(inside: Surroundings, item: Item) -> Item:
     """A job that holds no content if it can be rebuilt, and else a head with no body."""
     head, body = item.head, item.body
     if body and can_rebuild(inside, item, inside.has_future):
-        detail, outline = artifact_detail(body.detail), Body(body.id, body.label, [], body.detail)
-        if detail.meta and inside.lineage.judge(head).is_redacted:  # nobody can tell whether it quotes what is gone
-            outline = without_meta(outline)
-        return Item(replace(head, job=detail.recipe, purged=True), outline)
-    graph = inside.lineage
-    sources = for_stub(
-        head.sources, is_erased=graph.judge(head).is_dead and not graph.decides_on_meta(graph.current(head.key))
-    )
+        return Item(replace(head, job=artifact_detail(body.detail).recipe, purged=True), outline_of(body))
+    sources = for_stub(head.sources, is_erased=inside.lineage.judge(head).is_dead)
     return Item(replace(head, sources=sources, job="", purged=True), None)
 
 
 def can_rebuild(inside: Surroundings, artifact: Item, has_future: Callable[[bytes], bool]) -> bool:
-    """A rebuild needs a recipe and a parent. It keeps the id and `meta`, which must not tell who was erased."""
+    """A rebuild needs a recipe and a parent. It keeps the artifact's names, which must not tell who was erased."""
     body = artifact.body
-    if (
-        body is None
-        or not (detail := artifact_detail(body.detail)).recipe
-        or inside.holds_erased_address(body.id, detail.meta)
-    ):
+    if body is None or not (detail := artifact_detail(body.detail)).recipe or inside.names_erased_person(body):
         return False
     records = parent_numbers(artifact)
     if not inside.dead_numbers.issuperset(records) or any(has_future(key) for key, _ in detail.artifacts):

@@ -157,7 +157,7 @@ class Slice:
     def __init__(self, context: EngineContext, shard: int, tenant: bytes) -> None:
         self.context, self.shard, self.tenant = context, shard, tenant
         self.folder = f"{context.folder}/{shard}/{tenant.hex()}"
-        self.catalog = Catalog(partial(context.door.redacted, tenant))
+        self.catalog = Catalog()
         listing = Listing(context.manifest(shard), tenant)
         self.segment_store = SegmentStore(context.env.disk, self.folder, context.cipher, self.catalog.heads, listing)
         self.traces = Traces(context.env.digests, tenant)
@@ -166,7 +166,7 @@ class Slice:
         # No part may refer back to the slice, or an erased tenant's would stay in memory until a full collection.
         waiting, located = self.catalog.waiting, partial(_read_renewed, self.segment_store, context.state, tenant)
         self.opened = Opened(context.opened, lambda: len(waiting.by_key) > 1)
-        self._contents = contents = Contents(self.catalog, self.index, self.opened, context.door, located)
+        self._contents = contents = Contents(self.catalog, self.index, self.opened, context.door, self.traces, located)
         self.phrases, self.untagged, self.unconfirmed = contents.phrases, contents.untagged, contents.unconfirmed
         self.lost_with, self.lost_artifacts = contents.lost_with, contents.lost_artifacts
         self.dead_numbers, self.has_future = self.catalog.dead_numbers, self.catalog.has_future
@@ -445,7 +445,7 @@ class Slice:
             rows = heads.covering(tombstones)[1]
             keys = list(dict.fromkeys(heads.keys_at(rows[~heads.dead_at(rows)]))) if len(rows) else []
             self._unhidden += keys[:-HIDDEN_AT_ONCE]
-            artifacts = self._hide(keys[-HIDDEN_AT_ONCE:])
+            artifacts = self._hide(keys[-HIDDEN_AT_ONCE:] + self._contents.outlines_naming(tombstones))
             self.context.on_change(self)
         except Exception as error:
             raise self._fail(error) from error
@@ -580,8 +580,13 @@ class Slice:
         )
 
     def holds_erased_address(self, id_: str, meta: bytes = b"") -> bool:
-        addresses = self.traces.contacts(id_, meta)
-        return bool(addresses and self.context.door.logged.among(addresses, self.context.state.position))
+        return self._is_any_erased(self.traces.contacts(id_, meta))
+
+    def names_erased_person(self, artifact: Body) -> bool:
+        return self._is_any_erased(self.traces.people_named(artifact))
+
+    def _is_any_erased(self, people: list[bytes]) -> bool:
+        return bool(people and self.context.door.logged.among(people, self.context.state.position))
 
     def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
         return self.context.door.redacted(self.tenant, self.catalog.heads, numbers)

@@ -4,12 +4,13 @@ A mention's tag is made from the digest of an address or a number, so a report c
 longer knows either (journal/spellings.md).
 """
 
+import re
 from collections.abc import Callable, Iterator
 
 import msgspec
 
 from efface.base.digests import Digests
-from efface.base.items import Body, Head, Kind, RecordDetail, record_detail
+from efface.base.items import Body, Head, Kind, RecordDetail, names_of, record_detail
 from efface.base.mail import base64_bodies, says_base64
 from efface.base.mentions import addresses_in, count_at_signs, readings_of
 from efface.base.near import forms_of, is_plain, sought_in_text
@@ -22,6 +23,9 @@ from efface.engine.storage.frames import meta_of
 MOST_MARKS, MOST_READINGS = 1 << 16, 1 << 17
 _MARKS_A_NUMBER = 4
 UNPARSED = tag(b"unparsed", b"")
+_PATH_MARK, _WORD = re.compile(r"[/:=#|]"), re.compile(r"[^\W_]+")
+_LETTER, _DIGIT = re.compile(r"[^\W\d_]"), re.compile(r"\d")
+_WORDS_A_CODE = 6  # as in a UUID with a prefix
 
 
 def near_tag(form: str) -> bytes:
@@ -136,6 +140,14 @@ class Traces:
         addresses = [*self.addresses(id_, is_id=True), *self.addresses(" | ".join(texts))]
         return [*addresses, *map(self._digest, phones + texts)]
 
+    def people_named(self, artifact: Body) -> list[bytes]:
+        """The digests of the subjects for whom its id, kind or recipe may stand."""
+        names = names_of(artifact)
+        written = [artifact.id, *(each for name in names for each in _ids_in(name))]
+        ids = dict.fromkeys([*written, *map(lower_case, written)])
+        contacts = (digest for name in names for digest in self.contacts(name))
+        return [*contacts, *map(self._digest, filter(_LETTER.search, ids))]  # a bare number may mean anything
+
     def parts_of_longer(self, id_: str, is_somebodys: Callable[[bytes], bool]) -> set[bytes]:
         """Those of an id's `contacts` that are only a part of somebody's address, as in `mary.ada@x.org`."""
         found = {each for written in addresses_in(id_, is_id=True) for each in (written, lower_case(written))}
@@ -152,6 +164,17 @@ class Traces:
 
     def _digest(self, subject: str) -> bytes:
         return self._digests.of(self._tenant, "subject", subject)
+
+
+def _ids_in(name: str) -> Iterator[str]:
+    """The later parts of a path, as in `profile/ada`, and codes with a digit, as in `profile-u17`.
+
+    Any other word is passed over, or the erasure of a user called "summary" would take every summary for good.
+    """
+    yield from map(str.strip, _PATH_MARK.split(name)[1:])
+    words = list(_WORD.finditer(name)) if _DIGIT.search(name) else []
+    for at, first in enumerate(words):
+        yield from filter(_DIGIT.search, (name[first.start() : last.end()] for last in words[at : at + _WORDS_A_CODE]))
 
 
 def _numbers(text: str) -> set[str]:

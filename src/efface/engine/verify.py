@@ -5,15 +5,17 @@ all that they do not show alive, and after an incremental one those that have di
 """
 
 from collections.abc import Callable
+from itertools import chain
 from typing import NamedTuple
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.disk import Disk
 from efface.base.errors import Unavailable
+from efface.base.items import Body
 from efface.base.tasks import paced
 from efface.engine.keyset import KeySet
 from efface.engine.phrase_inspection import miscounted, supporters, unbalanced
-from efface.engine.slice import EngineContext, Slice
+from efface.engine.slice import STEP_ITEMS, EngineContext, Slice
 from efface.engine.storage.inspect import Findings, inspect
 from efface.engine.storage.layout import Extent
 
@@ -79,8 +81,9 @@ async def _scan(before: Baseline, tombstones: bytes, bytes_per_s: float | None) 
     known = slice_.segment_store.notes.take()
     context.env.metrics["efface_verified_bytes_total"] += files.bytes_read
     doubtful = await _doubtful(context.env.disk, files, audit)
+    named = files.named + await _people_named(slice_, files.outlines)
     found = {
-        "row": len(files.erased) + files.leftovers + await _ever_erased(before, files.named),
+        "row": len(files.erased) + files.leftovers + await _ever_erased(before, named),
         "corruption": files.corrupt,
         "vector": await _index_orphans(slice_, doubtful, audit, before.hides) + _stale_addresses(slice_),
         "cache": await _stale_inputs(slice_) + sum(not slice_.catalog.alive(key) for key in slice_.catalog.staged),
@@ -89,6 +92,11 @@ async def _scan(before: Baseline, tombstones: bytes, bytes_per_s: float | None) 
     }
     slice_.segment_store.notes.known = None if any(found.values()) else known
     return found
+
+
+async def _people_named(slice_: Slice, outlines: list[Body]) -> list[bytes]:
+    people_named = slice_.traces.people_named
+    return [b"".join(chain.from_iterable(map(people_named, some))) async for some in paced(outlines, STEP_ITEMS)]
 
 
 async def _doubtful(disk: Disk, files: Findings, audit: bool) -> Doubtful:

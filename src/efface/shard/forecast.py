@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from efface.base.items import Body
 from efface.base.tasks import paced, paced_by
 from efface.cluster.control.redactions import Redaction
 from efface.engine.catalog import Catalog, DeadNumbers
@@ -61,10 +62,9 @@ class _Afterwards:
         heads = {number: catalog.heads.get(last.key) for number, last in found.items()}
         return {n: found[n] for n, head in heads.items() if not (head and self.dead_numbers.issuperset([head.number]))}
 
-    def holds_erased_address(self, id_: str, meta: bytes = b"") -> bool:
-        return not self._targets.isdisjoint(self._traces.contacts(id_, meta)) or self._view.holds_erased_address(
-            id_, meta
-        )
+    def names_erased_person(self, artifact: Body) -> bool:
+        is_target = not self._targets.isdisjoint(self._traces.people_named(artifact))
+        return is_target or self._view.names_erased_person(artifact)
 
 
 async def lost_with(view: View, targets: set[bytes], find_undeleted: FindUndeleted) -> Lost:

@@ -74,7 +74,6 @@ class Targets(Struct, array_like=True, frozen=True):
     gone_artifacts: bytes  # the keys of dead artifacts that will not be rebuilt
     reached: bytes  # the keys of the records and remote records that the log says were reached
     signed: dict[int, str]  # for each of the tenant's other shards, a replica that has signed for them, if any has
-    kept_metas: bytes  # the digests of the `meta` that artifacts with a recipe have now
 
 
 class Purged(Changed):
@@ -190,7 +189,6 @@ class ListErased(ReadRanges[ErasedPage]):
 
 class GoneArtifacts(Struct, array_like=True):
     keys: bytes
-    kept_metas: bytes
     next_bucket: int  # 0 after the last page
 
 

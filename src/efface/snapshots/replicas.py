@@ -26,7 +26,7 @@ class SnapshotService:
         store.as_reader(
             calls.ListErased, _list_erased, lambda c: calls.ErasedPage({}, len(c.tombstones) // DIGEST_BYTES, 0)
         )
-        store.as_reader(calls.ListGoneArtifacts, _list_gone_artifacts, lambda _: calls.GoneArtifacts(b"", b"", 0))
+        store.as_reader(calls.ListGoneArtifacts, _list_gone_artifacts, lambda _: calls.GoneArtifacts(b"", 0))
         self._env.net.handle(calls.Load, lambda call: self._env.pace.run(self._load(call)))
 
     async def _export(self, view: View, call: calls.Export) -> tuple[list[Item], int]:
@@ -117,11 +117,10 @@ def _lives_on(view: View, stub: Head) -> bool:
 
 
 async def _list_gone_artifacts(view: View, call: calls.ListGoneArtifacts) -> calls.GoneArtifacts:
-    catalog, gone, metas = view.catalog, list[bytes](), list[bytes]()
+    catalog, gone = view.catalog, list[bytes]()
     end = _page_end(call.first_bucket, len(catalog.artifact_keys))
     async for keys in paced(list(catalog.artifact_keys), SCAN_HEADS):
         page = [key for key in keys if call.first_bucket <= bucket_of(key) < end]
-        metas += filter(None, map(catalog.meta_digests.get, page))
         heads = (head for head in map(catalog.heads.get, page) if head and not _lives_on(view, head))
         gone += [head.key for head in heads if head.purged and not catalog.has_future(head.key)]
-    return calls.GoneArtifacts(b"".join(gone), b"".join(metas), end % BUCKETS)
+    return calls.GoneArtifacts(b"".join(gone), end % BUCKETS)

@@ -9,7 +9,7 @@ from itertools import islice
 import numpy as np
 from numpy.typing import NDArray
 
-from efface.base.items import Item, artifact_detail
+from efface.base.items import Item, artifact_detail, has_words
 from efface.bundle.copies import Damaged
 from efface.cluster.control.commands import Loss
 from efface.engine.lineage.sources import Ref, current_ref, unpack
@@ -109,7 +109,7 @@ async def _traceable(site: Site, keys: KeyFile, number: int) -> set[Ref]:
 def _if_traceable(item: Item, known: set[Ref]) -> list[Item | None]:
     """What a restore gets of an artifact. None stands for a loss."""
     head, body = item.head, item.body
-    if not (body and body.chunks) or current_ref(head.key, head.sources) in known:
+    if not (body and has_words(item)) or current_ref(head.key, head.sources) in known:
         return [item]
     if artifact_detail(body.detail).recipe:
         return [content.to_rebuild(head, body)]

@@ -2,19 +2,16 @@
 
 A lineage is
 - *dead* if one of its records is, or one that it cites is dead or has been given up by its artifact;
-- *incomplete* while an ancestor has yet to reach this replica, since no erasure of that ancestor could find it;
-- *redacted* if an ancestor has died of a redaction, which takes an artifact's `meta` too.
+- *incomplete* while an ancestor has yet to reach this replica, since no erasure of that ancestor could find it.
 
 These pass down to the children when something changes, so no read ever walks the graph. They can also end, since a
 replica that is compared with its primary may get an older version of an item in place of its own.
 """
 
-from collections.abc import Callable, Collection, Iterable, Sequence
-from itertools import filterfalse, islice
+from collections.abc import Callable, Iterable, Sequence
+from itertools import filterfalse
 from sys import getsizeof
 from typing import NamedTuple
-
-import numpy as np
 
 from efface.base.items import Head
 from efface.engine.lineage.ancestry import Ancestry
@@ -27,12 +24,9 @@ from efface.engine.table import Table
 class Verdict(NamedTuple):
     is_dead: bool = False
     is_incomplete: bool = False
-    is_redacted: bool = False
 
 
 _WHOLE, _DEAD, _INCOMPLETE = Verdict(), Verdict(is_dead=True), Verdict(is_incomplete=True)
-
-Redacted = Callable[[Table, Numbers], Collection[int]]  # those of the numbers that a redaction has retired
 
 
 class _Flaw:
@@ -75,41 +69,21 @@ class _Flaw:
 
 class LineageGraph:
     __slots__ = (
-        *(
-            "_absent",
-            "_artifact_of",
-            "_ancestry",
-            "_awaited",
-            "_citations",
-            "_current",
-            "_dead",
-            "_heads",
-            "_incomplete",
-        ),
-        *(
-            "_flaws",
-            "_records",
-            "_redacted",
-            "_redacted_among",
-            "_released",
-            "_retained",
-            "_with_meta",
-            "_above_no_meta",
-        ),
+        *("_absent", "_artifact_of", "_ancestry", "_awaited", "_citations", "_current", "_dead", "_heads"),
+        *("_incomplete", "_flaws", "_records", "_released", "_retained"),
     )
 
-    def __init__(self, heads: Table, redacted: Redacted, with_meta: Collection[bytes]) -> None:
-        self._heads, self._redacted_among, self._with_meta = heads, redacted, with_meta
+    def __init__(self, heads: Table) -> None:
+        self._heads = heads
         self._current: dict[bytes, Ref] = {}  # by artifact
         self._artifact_of: dict[Ref, bytes] = {}  # the reverse, which spares an erasure a slice and a hash for each
         self._retained: dict[bytes, dict[Ref, None]] = {}
         self._absent: dict[bytes, dict[Ref, int]] = {}  # by artifact: what is cited and not here, with its `read_at`
         self._ancestry, self._citations = Ancestry(), Edges[Ref]()
-        self._dead, self._incomplete, self._redacted = self._flaws = [_Flaw(self._citations) for _ in _WHOLE]
+        self._dead, self._incomplete = self._flaws = [_Flaw(self._citations) for _ in _WHOLE]
         self._records: dict[Ref, bytes] = {}  # of those that are retained or lack a record, to judge them again
         self._awaited = Edges[int]()  # for each of those that is flawed, a record whose arrival would matter
         self._released: dict[Ref, int] = {}  # the seqno at which a living child last ceased to cite it
-        self._above_no_meta: set[Ref] = set()  # some from which no artifact with `meta` descends
 
     # Questions
 
@@ -144,19 +118,7 @@ class LineageGraph:
             has_living_child = not all(map(dead.__contains__, self._citations.children.get(ref, ())))
             return has_living_child or (ref in released and not is_final(released[ref]))
 
-        return {ref for ref in self._refs_of(artifact) if (self.decides_on_meta(ref) if ref in dead else is_cited(ref))}
-
-    def decides_on_meta(self, ref: Ref | None) -> bool:
-        """Whether another artifact with `meta` descends from it. A redaction must reach that, even while it is dead."""
-        if not self._with_meta or ref not in self._citations.children or ref in self._above_no_meta:
-            return False
-        below: set[Ref] = set()
-        for refs in islice(generations(self._citations, {ref}), 1, None):
-            if any(map(self._with_meta.__contains__, self._artifacts(refs))):
-                return True
-            below |= refs
-        self._above_no_meta |= below  # or each link of a chain would walk the rest of it
-        return False
+        return {ref for ref in self._refs_of(artifact) if ref not in dead and is_cited(ref)}
 
     def is_cited_after(self, artifact: bytes, seqno: int) -> bool:
         """Whether an artifact with a later seqno cites one of its lineages."""
@@ -183,12 +145,12 @@ class LineageGraph:
 
     def _judge_records(self, numbers: Numbers) -> Verdict:
         alive, dead = self._heads.tally(numbers)
-        return Verdict(dead > 0, alive + dead < len(numbers), bool(dead and self._redacted_among(self._heads, numbers)))
+        return Verdict(dead > 0, alive + dead < len(numbers))
 
     def _judge_cited(self, ref: Ref, read_at: int) -> Verdict:
         """An artifact gives a lineage up only when that is dead, or nothing alive cites it."""
         if self._has(ref):
-            return Verdict(ref in self._dead.causes, ref in self._incomplete.causes, ref in self._redacted.causes)
+            return Verdict(ref in self._dead.causes, ref in self._incomplete.causes)
         return _DEAD if (head := self._heads.get(key_of(ref))) and head.seqno >= read_at else _INCOMPLETE
 
     def _artifacts(self, refs: Iterable[Ref]) -> set[bytes]:
@@ -214,8 +176,6 @@ class LineageGraph:
         if others:
             self._retained[key] = dict.fromkeys(ref for ref, _ in others)
         for ref, lineage in lineages.items():
-            if lineage.citations and (key in self._with_meta or (ref not in old and ref in self._citations.children)):
-                self._above_no_meta.clear()
             if ref not in old:
                 self._add(ref, lineage)
             if ref not in old or ref in self._incomplete.own or ref in self._dead.own:  # a whole one hears of a death
@@ -236,7 +196,6 @@ class LineageGraph:
             self._ancestry.remove(ref)
             self._awaited.unlink(ref)
             self._records.pop(ref, None)
-            self._above_no_meta.discard(ref)
             if ref not in self._dead.causes:
                 self._released |= dict.fromkeys(filter(self._has, self.cited_by(ref)), seqno)
             if ref in self._citations.children:
@@ -288,7 +247,6 @@ class LineageGraph:
     def _set(self, ref: Ref, own: Verdict) -> None:
         self._dead.set_own(ref, own.is_dead)
         self._incomplete.set_own(ref, own.is_incomplete)
-        self._redacted.set_own(ref, own.is_redacted)
 
     # Changes of records
 
@@ -327,20 +285,17 @@ class LineageGraph:
             self._look_at_records(ref, self._records[ref])
         self._dead.add_own(list(filterfalse(self._dead.own.__contains__, listing)))
         del self._dead.changed[told:]
-        if listing and (redacted := self._redacted_among(self._heads, np.array(numbers, np.uint64))):
-            for ref in self._ancestry.reached(list(redacted)):
-                self._redacted.set_own(ref, True)
         return self._artifacts(with_descendants(self._citations, listing))
 
-    def take_changes(self) -> tuple[list[bytes], list[bytes], list[bytes]]:
-        """The artifacts that since the last call have died, been redacted, and become complete or incomplete."""
-        dead, incomplete, redacted = self._flaws
-        if not (dead.changed or incomplete.changed or redacted.changed):
-            return [], [], []
-        died, lost_meta = (sorted(self._artifacts(filter(flaw.causes.get, flaw.changed))) for flaw in (dead, redacted))
+    def take_changes(self) -> tuple[list[bytes], list[bytes]]:
+        """The artifacts that since the last call have died, and those that have become complete or incomplete."""
+        dead, incomplete = self._flaws
+        if not (dead.changed or incomplete.changed):
+            return [], []
+        died = sorted(self._artifacts(filter(dead.causes.get, dead.changed)))
         others = sorted(self._artifacts(incomplete.changed))
-        dead.changed, incomplete.changed, redacted.changed = [], [], []
-        return died, lost_meta, others
+        dead.changed, incomplete.changed = [], []
+        return died, others
 
     @property
     def nbytes(self) -> int:

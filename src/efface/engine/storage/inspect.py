@@ -16,7 +16,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from efface.base.disk import Disk, count_unblank, is_zero
-from efface.base.items import Item, Kind
+from efface.base.items import Body, Item, Kind, has_words
 from efface.engine.heads import KEY, Keys
 from efface.engine.lineage.encoding import Numbers, decode
 from efface.engine.lineage.sources import Lineage, Ref, by_ref, key_of, unpack
@@ -25,7 +25,7 @@ from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.index_frames import IndexRegion
 from efface.engine.storage.layout import SLOT_BYTES, SLOT_FIELDS, Extent, slot_offset
-from efface.engine.storage.notes import FRAMES_A_STEP, Known, Noted, Notes, Rows, has_content, read_frame
+from efface.engine.storage.notes import FRAMES_A_STEP, Known, Noted, Notes, Rows, read_frame
 from efface.engine.storage.sieves import Runs, ShortHashes
 from efface.engine.storage.slot_table import SlotTable
 
@@ -57,6 +57,7 @@ class Findings(Struct):
     living: list[bytes] = []  # for each file, the concatenated keys of its unpurged records and artifacts with a body
     dead: list[bytes] = []  # and those of its other items
     named: list[bytes] = []  # in an audit scan, for each file: the keys and subjects of the items that are not stubs
+    outlines: list[Body] = []  # of the purged artifacts that await a rebuild, as far as their frames were read
 
     @property
     def clean(self) -> bool:
@@ -370,7 +371,9 @@ class _Scan:
         for at, offset in enumerate(artifacts[:, 2].tolist()):
             self.known.segments[segment].unused.add(offset)
             for item in self._check_frames(segment, artifacts[at : at + 1]):
-                is_deferred = item.head.purged and not has_content(item) and not _may_retain(item.head.sources)
+                if item.head.purged and item.body:
+                    self.findings.outlines.append(item.body)
+                is_deferred = item.head.purged and not has_words(item) and not _may_retain(item.head.sources)
                 (self._deferred if is_deferred else found).append((segment, offset, item))
         self._trace(found)
 
@@ -379,7 +382,7 @@ class _Scan:
         listed: list[Numbers] = []
         for segment, offset, item in artifacts:
             for at, (ref, lineage, numbers) in enumerate(_lineages_in(item)):
-                is_shown = at == 0 and has_content(item)
+                is_shown = at == 0 and has_words(item)
                 if numbers is None or not sieves.all_within(numbers, self._usable):
                     self.findings.erased += [item.head.key] * is_shown
                 elif lineage:

@@ -37,11 +37,6 @@ def read_frame(disk: Disk, cipher: Cipher, path: str, segment: int, frame: Seque
     return unpack_frame(slots, disk.read(path, offset, length), cipher, segment)[0]
 
 
-def has_content(artifact: Item) -> bool:
-    """One that waits for a rebuild has a body, to name its parents, but no content."""
-    return bool(artifact.body and artifact.body.chunks)
-
-
 class Uses:
     """For each record number, how many lineages list it. A count that reaches 255 stays there."""
 

@@ -279,6 +279,8 @@ class Leasing:
         awaited = [record for record, refusal in refusals.items() if refusal == "unavailable"]
         if refusals:
             draft.records = [record for record in draft.records if record not in refusals]
+        if "erased" in refusals.values():  # which the lineage may not show yet
+            draft.meta = b""
         if inputs.unembedded and not awaited:
             unembedded = list(filter(inputs.unembedded.__contains__, draft.records))
             awaited = self._to_await(lease, unembedded, inputs.version_of, is_read=True)
@@ -316,4 +318,4 @@ def _goes_for_good(slice_: Slice, draft: ArtifactDraft, has_erased_parent: bool)
     is_erased = slice_.catalog.is_dead(head) or has_erased_parent
     if not draft.records and not draft.artifacts:
         return is_erased or not head.chunks
-    return is_erased and slice_.holds_erased_address(draft.id, draft.meta)
+    return is_erased and slice_.names_erased_person(body_of(slice_.stored(draft.key)))

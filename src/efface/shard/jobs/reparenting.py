@@ -46,9 +46,8 @@ def reparent(primary: Primary, slice_: Slice, artifact: bytes) -> None:
     ):
         return
     item = slice_.stored(artifact)
-    if not slice_.lineage.judge(item.head).is_redacted:
+    if not (redacted := slice_.redacted(declared := parent_numbers(item))):
         return
-    redacted = slice_.redacted(declared := parent_numbers(item))
     keys = {number: last.key for number, last in redacted.items() if not last.is_deletion}
     _add_remote_records(primary, slice_, dict.fromkeys(keys.values()))
     numbers = {old: head.number for old, key in keys.items() if (head := catalog.heads.get(key)) and head.number}

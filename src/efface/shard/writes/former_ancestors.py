@@ -14,7 +14,7 @@ from efface.shard.writes.updates import body_of
 
 
 def former_ancestors(slice_: Slice, old: Item, numbers: Numbers, parents: list[bytes]) -> Numbers:
-    """The living records that `old` descends from, and its build from these records and artifacts may not.
+    """The records that `old` descends from, and its build from these records and artifacts may not.
 
     It follows only the citations that have changed, and compares each with its artifact's current lineage.
     """
@@ -38,9 +38,8 @@ def former_ancestors(slice_: Slice, old: Item, numbers: Numbers, parents: list[b
         lost.append(records)
         queue += graph.cited_by(ref)
     found = np.unique(np.concatenate(lost))
-    rows = heads.rows_numbered(found)
-    living: Numbers = found[(rows != 0) & ~heads.dead_at(rows)]
-    return living
+    known: Numbers = found[heads.rows_numbered(found) != 0]  # a dead one too, for which the door would take the `meta`
+    return known
 
 
 def _own_records(artifact: Item) -> Numbers:

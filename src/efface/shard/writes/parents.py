@@ -36,7 +36,8 @@ def draft_of(catalog: Catalog, item: Item, body: Body) -> tuple[calls.ArtifactDr
         keys = dict(zip(living.tolist(), records, strict=True))
         stored = [*map(keys.get, numbers.tolist()), *(key for key, _ in detail.artifacts)]
         order = list(filter(None, map(stored.__getitem__, places.tolist())))
+    meta = b"" if catalog.is_dead(item.head) else detail.meta  # a build may come before the purge
     draft = calls.ArtifactDraft(
-        item.head.key, body.id, body.label, detail.recipe, records, artifacts, None, order, meta=detail.meta
+        item.head.key, body.id, body.label, detail.recipe, records, artifacts, None, order, meta=meta
     )
     return draft, living

@@ -168,14 +168,13 @@ class ArchiveCustodian:
         return verdict(debt, {"snapshot": found})
 
     async def _still_gone(self, debt: Debt, baseline: Targets) -> Targets:
-        """The purge rightly leaves an id or a `meta` that has been posted again since the verifier's first look."""
+        """The purge rightly leaves an id that has been posted again since the verifier's first look."""
         kept = dict(baseline)
         for tenant, marked in baseline.items():
-            if marked and (marked.gone_artifacts or marked.kept_metas) and not self._state.tenants[tenant].gone:
-                keys, metas = await self._gone_artifacts(debt, tenant)
-                gone = b"".join(filter(set(unpack(keys)).__contains__, unpack(marked.gone_artifacts)))
-                metas = metas if metas == marked.kept_metas else marked.kept_metas + metas
-                kept[tenant] = replace(marked, gone_artifacts=gone, kept_metas=metas)
+            if marked and marked.gone_artifacts and not self._state.tenants[tenant].gone:
+                keys = set(unpack(await self._gone_artifacts(debt, tenant)))
+                gone = b"".join(filter(keys.__contains__, unpack(marked.gone_artifacts)))
+                kept[tenant] = replace(marked, gone_artifacts=gone)
         return kept
 
     def _may_hold(self, shard: int) -> bool:
@@ -189,9 +188,9 @@ class ArchiveCustodian:
         async def of(tenant: bytes) -> tuple[bytes, calls.Targets | None]:
             if self._state.tenants[tenant].gone:
                 return tenant, None
-            gone, metas = await self._gone_artifacts(debt, tenant) if self._may_hold(debt.shard) else (b"", b"")
+            gone = await self._gone_artifacts(debt, tenant) if self._may_hold(debt.shard) else b""
             keys = b"".join(reached.get(tenant, ()))
-            return tenant, calls.Targets(debt.tombstones(tenant), gone, keys, signed[tenant], metas)
+            return tenant, calls.Targets(debt.tombstones(tenant), gone, keys, signed[tenant])
 
         return dict(await for_each(debt.erasures, of))
 
@@ -212,15 +211,14 @@ class ArchiveCustodian:
         await self._await_bundle(max(positions, default=0))  # or a restore would lack both the row and its erasure
         return keys
 
-    async def _gone_artifacts(self, debt: Debt, tenant: bytes) -> tuple[bytes, bytes]:
-        """Their keys, and the digests of the other artifacts' `meta`."""
+    async def _gone_artifacts(self, debt: Debt, tenant: bytes) -> bytes:
         replica = self._env.store_of(self._signed_replica(debt.shard, debt.position), debt.shard)
         pages, bucket = list[calls.GoneArtifacts](), 0
         while not pages or bucket:
             call = calls.ListGoneArtifacts(debt.shard, self._state.position, tenant, bucket)
             page = await self._env.net.call(replica, call, ASK_S)
             pages, bucket = [*pages, page], page.next_bucket
-        return b"".join(page.keys for page in pages), b"".join(page.kept_metas for page in pages)
+        return b"".join(page.keys for page in pages)
 
     def _signed_replica(self, shard: int, through: int) -> str:
         if not (node := self._one_that_signed(shard, through)):
@@ -251,8 +249,8 @@ def _parts(targets: Targets) -> Iterator[Targets]:
                 yield part
                 part, size = {}, 0
             gone, reached = whole.gone_artifacts[at : at + PART_BYTES], whole.reached[at : at + PART_BYTES]
-            part[tenant] = calls.Targets(b"" if at else whole.tombstones, gone, reached, whole.signed, whole.kept_metas)
-            size += len(gone) + len(reached) + len(whole.kept_metas)
+            part[tenant] = calls.Targets(b"" if at else whole.tombstones, gone, reached, whole.signed)
+            size += len(gone) + len(reached)
     yield part
 
 

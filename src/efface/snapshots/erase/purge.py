@@ -2,7 +2,6 @@
 
 A row goes when a tombstone names its key or one of its subjects; when its record was reached in a later version
 (reach.py); or when it is a version of an artifact with an ancestor that has no row left, whoever that was about.
-Its `meta` goes likewise, unless the living artifact has the same.
 
 Nobody can tell whose rows are in a file whose index is lost, so the whole file goes, once a whole snapshot does without
 it. Until then its keys may open the last copies of its rows, in some copy of the snapshots. A snapshot that shows only
@@ -164,7 +163,7 @@ class _Search:
 
     def __init__(self, erased: Erased) -> None:
         self.removed: Counter[bytes] = Counter()
-        self._tombstones, self._kept_metas = erased.tombstones, erased.kept_metas
+        self._tombstones = erased.tombstones
         self._by_key: dict[bytes, Sequence[bytes]] = dict.fromkeys(content.digests(erased.gone_artifacts), ())
         self._by_key |= {digest: [digest] for digest in erased.tombstones}
         self._by_key |= erased.records
@@ -187,7 +186,7 @@ class _Search:
     def condemned(self, file: ContentFile, index: Index) -> list[int]:
         causes, is_open = self._named(index), _open_rows(file, index)
         if file.artifacts:
-            for row, ref in index.made_from(file.tree.held(), self._kept_metas).items():
+            for row, ref in index.made_from(file.tree.held()).items():
                 if ref in self._by_lineage:
                     causes.setdefault(row, set()).update(self._by_lineage[ref])
         else:

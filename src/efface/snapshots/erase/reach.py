@@ -39,7 +39,6 @@ class Erased:
     tombstones: frozenset[bytes]  # those of the tenant that the archive has not been purged of
     records: Mapping[bytes, Sequence[bytes]]  # the keys that they have reached, with the tombstones known to have
     gone_artifacts: bytes  # the keys of the tenant's dead artifacts that will not be rebuilt
-    kept_metas: frozenset[bytes] = frozenset()  # the digests of the `meta` that its artifacts with a recipe have now
 
     @property
     def size(self) -> int:
@@ -79,8 +78,7 @@ class Reach:
                     causes[record].append(subject)
         async for records in paced(unpack(targets.reached), RECORDS_A_STEP):
             causes |= {record: [] for record in records if record not in causes}
-        kept_metas = frozenset(content.digests(targets.kept_metas))
-        return Erased(frozenset(unpack(targets.tombstones)), causes, targets.gone_artifacts, kept_metas)
+        return Erased(frozenset(unpack(targets.tombstones)), causes, targets.gone_artifacts)
 
     def _lost_shards(self, shards: Sequence[int]) -> set[int]:
         """Those that are no longer waited for, since other tenants would wait too. The log answers for them."""

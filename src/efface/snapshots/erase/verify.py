@@ -109,7 +109,6 @@ class _Audit:
     def __init__(self, erased: Erased, artifacts: list[Index]) -> None:
         self._artifacts, self._traceable, self.is_traced = artifacts, set[bytes](), False
         self._banned = erased.tombstones.union(erased.records, content.digests(erased.gone_artifacts))
-        self._kept_metas = erased.kept_metas
         self._prefixes = np.sort(content.prefixes(b"".join(self._banned)))
         self._open, self._dead = [np.zeros(0, np.uint64)], [np.zeros(0, np.uint64)]  # the numbers of records
 
@@ -120,7 +119,7 @@ class _Audit:
         is_erased[self._banned_places(index.keys)] = True
         is_erased[content.column(index.subject_ends).searchsorted(naming.astype(np.uint64), "right")] = True
         if file.artifacts:
-            derived = index.made_from(held, self._kept_metas)
+            derived = index.made_from(held)
             is_erased[[row for row, ref in derived.items() if ref not in self._traceable]] = True
         else:
             self._open.append(content.column(index.numbers)[held & (starts < ends)])

@@ -2,12 +2,11 @@
 
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
-from functools import partial
 
 from msgspec.structs import replace
 
 from efface.base.digests import Digests
-from efface.base.items import Item, Kind, record_detail
+from efface.base.items import Body, Item, Kind, record_detail
 from efface.base.tasks import paced
 from efface.cluster.control.redactions import Redaction
 from efface.cluster.control.state import ClusterState
@@ -31,12 +30,12 @@ class MergedSlice:
         self.tenant, self.shard, self._door, self._chosen = tenant, shard, door, chosen
         self._known, self._position = state.tenants[tenant], state.position
         self._linked = state.links[tenant].pending if tenant in state.links else {}
-        self._catalog, self._traces = Catalog(partial(door.redacted, tenant)), Traces(digests, tenant)
+        self._catalog, self._traces = Catalog(), Traces(digests, tenant)
         self.dead_numbers, self.has_future = self._catalog.dead_numbers, self._catalog.has_future
         self.lineage = self._catalog.lineage
 
-    def holds_erased_address(self, id_: str, meta: bytes = b"") -> bool:
-        return bool(self._door.logged.among(self._traces.contacts(id_, meta), self._position))
+    def names_erased_person(self, artifact: Body) -> bool:
+        return bool(self._door.logged.among(self._traces.people_named(artifact), self._position))
 
     def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
         return self._door.redacted(self.tenant, self._catalog.heads, numbers)

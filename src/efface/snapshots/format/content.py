@@ -5,15 +5,14 @@ decoding any item. It alone has the subjects, each masked under its row's key, s
 nobody's. With encryption off a frame is the plain body and a checksum, and a purge zeroes it and marks it as erased.
 Every row needs the heads and the index, so a spare copy of both ends the file, and damage costs only its own rows.
 
-An artifact that can be rebuilt takes two rows: itself, and its outline (id, recipe and parents, but no content). An
+An artifact that can be rebuilt takes two rows: itself, and its outline (no content and no `meta`). An
 erased parent takes the first and leaves the second, so that a restored cluster can build it again for the bystanders.
-One with `meta` has two outlines, with it and without. An erased parent takes the first too, unless the living artifact
-still has that very `meta`. The digest that tells this stands in the place of the row's subjects, and so goes with it.
+Version 0.2.0 put a third row between the two, which has only the `meta`. An erased parent takes that too.
 """
 
 import contextlib
 import zlib
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import count, takewhile
 from typing import Any, TypeVar
@@ -26,8 +25,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from efface.base.digests import DIGEST_BYTES, meta_digest
-from efface.base.items import Body, Head, Item, Kind, artifact_detail, without_meta
+from efface.base.digests import DIGEST_BYTES
+from efface.base.items import Body, Head, Item, Kind, artifact_detail, has_words, outline_of
 from efface.bundle.copies import Damaged
 from efface.bundle.sealing import new_key, seal, unseal
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
@@ -94,7 +93,7 @@ class Index(Struct, array_like=True, frozen=True):
     sources: dict[int, bytes]  # by row, for artifacts with content or `meta`
     outlines: list[int]  # they follow their artifact's row
     deleted: list[int] = []  # the rows that stand for what a client has deleted
-    metas: list[int] = []  # the rows with no content that hold an artifact's `meta`
+    metas: list[int] = []  # only in files of version 0.2.0: the rows with no content that hold an artifact's `meta`
     other_sources: dict[int, bytes] = {}  # by row, for artifacts without content, which others may cite
 
     def frames(self) -> tuple[NDArray[np.uint64], NDArray[np.uint64]]:
@@ -102,20 +101,15 @@ class Index(Struct, array_like=True, frozen=True):
         ends = column(self.frame_ends)
         return np.concatenate([np.array([len(_FORMAT)], np.uint64), ends[:-1]]), ends
 
-    def meta_digests(self) -> dict[int, bytes]:
-        """By row."""
-        return dict(zip(self.metas, digests(self.subjects), strict=True)) if self.metas else {}
-
     def lineages(self) -> dict[Ref, Lineage]:
         """Those of all rows, whether or not a row still has its key."""
         keys, rows = digests(self.keys), self.sources | self.other_sources
         return {ref: its for row, sources in rows.items() for ref, its in by_ref(keys[row], sources).items()}
 
-    def made_from(self, is_held: NDArray[np.bool_], kept_metas: Container[bytes]) -> dict[int, Ref]:
-        """The lineage of each held row with an artifact's content, or with `meta` that the artifact no longer has."""
-        keys, held, metas = digests(self.keys), is_held.tolist(), self.meta_digests()
-        rows = (row for row in self.sources if held[row] and metas.get(row, b"") not in kept_metas)
-        return {row: current_ref(keys[row], self.sources[row]) for row in rows}
+    def made_from(self, is_held: NDArray[np.bool_]) -> dict[int, Ref]:
+        """The lineage of each held row with an artifact's content or `meta`."""
+        keys, held = digests(self.keys), is_held.tolist()
+        return {row: current_ref(keys[row], sources) for row, sources in self.sources.items() if held[row]}
 
     def subject_counts(self) -> NDArray[np.int64]:
         return np.diff(np.frombuffer(bytes(8) + self.subject_ends, "<i8"))
@@ -163,19 +157,14 @@ class NumberSet:
 
 def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, bytes]:
     rows: list[Item] = []
-    sources, outlines, metas = dict[int, bytes](), list[int](), list[int]()
+    sources, outlines = dict[int, bytes](), list[int]()
     for item in items:
-        if item.head.kind is not Kind.ARTIFACT or item.body is None:
-            rows.append(item)
-            continue
-        first = len(rows)
-        rows += _rows_of_artifact(item.head, item.body)
-        outlines += range(first + 1, len(rows))
-        for at, row in enumerate(rows[first:], first):
-            if row.head.subjects:
-                metas.append(at)
-            if row.head.subjects or (row.body and row.body.chunks):
-                sources[at] = item.head.sources
+        rows.append(item)
+        if item.head.kind is Kind.ARTIFACT and item.body and has_words(item):
+            sources[len(rows) - 1] = item.head.sources
+            if artifact_detail(item.body.detail).recipe:
+                outlines.append(len(rows))
+                rows.append(Item(item.head, outline_of(item.body)))
     tree, index_key = KeyTree.new(len(rows)), new_key()
     frames = [
         b"" if row.body is None or key is None else _frame(_encode(row.body), key, plain)
@@ -193,7 +182,6 @@ def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, by
         sources=sources,
         outlines=outlines,
         deleted=[row for row, head in enumerate(heads) if head.deleted],
-        metas=metas,
         other_sources={row: head.sources for row, head in enumerate(heads) if head.sources and row not in listed},
     )
     heads, index = [replace(head, subjects=b"") for head in heads], _with_masks_flipped(index, tree)
@@ -203,17 +191,6 @@ def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, by
     index_at, bodies = size - len(sealed_index), sum(item.body is not None for item in items)
     heads_at, artifacts = index_at - len(sealed_heads), heads[0].kind is Kind.ARTIFACT
     return ContentFile(name, plain, artifacts, bodies, heads_at, index_at, size, index_key, tree, True), data
-
-
-def _rows_of_artifact(head: Head, body: Body) -> list[Item]:
-    """Each holds less than the one before."""
-    if not (detail := artifact_detail(body.detail)).recipe:
-        return [Item(head, body)]
-    rows, outline = [Item(head, body)] if body.chunks else [], replace(body, chunks=[])
-    if detail.meta:
-        rows.append(Item(replace(head, subjects=meta_digest(head.key, detail.meta)), outline))
-        outline = without_meta(outline)
-    return [*rows, Item(head, outline)]
 
 
 async def read(store: ObjectStore, file: ContentFile) -> bytes:
@@ -311,7 +288,7 @@ def lineage_only(artifact: Head) -> Item:
 
 def to_rebuild(head: Head, body: Body) -> Item:
     """An artifact with a recipe, as a job that holds no content."""
-    return Item(replace(head, purged=True, job=artifact_detail(body.detail).recipe), replace(body, chunks=[]))
+    return Item(replace(head, purged=True, job=artifact_detail(body.detail).recipe), outline_of(body))
 
 
 def _heads(file: ContentFile, data: bytes, index: Index) -> tuple[list[Head], bytes]:
@@ -336,7 +313,7 @@ def _with_masks_flipped(index: Index, tree: KeyTree) -> Index:
 
 
 def _with_subjects(file: ContentFile, heads: list[Head], index: Index) -> list[Head]:
-    """A head whose subjects have gone with its key is that of a stub. An artifact's are only for the purge."""
+    """A head whose subjects have gone with its key is that of a stub."""
     if file.artifacts or not (file.is_masked and index.subjects):
         return heads
     subjects, ends = index.subjects, (column(index.subject_ends) * DIGEST_BYTES).tolist()
