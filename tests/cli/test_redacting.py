@@ -23,7 +23,7 @@ def desk(client):
 
 
 def test_the_client_raises_once_the_other_records_are_written(client, desk):
-    records = (Record(name, ["ann"], [Chunk("card")], revision=n, redact=True) for name, n in [("t1", 5), ("t2", 6)])
+    records = (Record(name, ["ann"], [Chunk("card")], revision=n, redact=True) for name, n in [("t1", 4), ("t2", 6)])
     with pytest.raises(NotRedacted) as raised:
         client.put_records(desk, records)
     refusal = pickle.loads(pickle.dumps(raised.value))
@@ -53,7 +53,7 @@ def test_a_search_that_overlaps_a_redaction_finds_the_record_once(client, desk):
 
 
 def test_an_import_redacts_by_a_column_and_fails_for_a_row_that_redacts_nothing(efface, client, desk):
-    Path("events.csv").write_text(f"{HEADER}t1,ann,card,6,yes\nt2,ann,card,5,yes\nt3,ann,card,,yes\nt4,ann,card,1,\n")
+    Path("events.csv").write_text(f"{HEADER}t1,ann,card,6,yes\nt2,ann,card,4,yes\nt3,ann,card,,yes\nt4,ann,card,1,\n")
     efface("import", desk, "events.csv", "--dry-run", code=Exit.BAD_ROWS)
     assert not list(client.erasures(tenant=desk))
     said = efface("import", desk, "events.csv", code=Exit.BAD_ROWS)

@@ -260,7 +260,7 @@ async def test_many_updates_of_records_with_many_subjects_cost_little_more_than_
 
 
 def test_subjects_that_an_update_does_not_list_count_towards_the_limit(monkeypatch):
-    monkeypatch.setattr("efface.shard.writes.plan.SUBJECTS_IN_ALL", 4)
+    monkeypatch.setattr("efface.shard.writes.working_copy.SUBJECTS_IN_ALL", 4)
 
     @scenario(nodes=1)
     async def script(clients):

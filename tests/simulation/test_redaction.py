@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from efface.api import schemas as s
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.bundling import Backup
+from tests.simulation.clients import vector_of
 from tests.simulation.folders import remains_on_disks, restore_folders
 from tests.simulation.plain import record, summary
 from tests.simulation.redactions import CARD, first_version, open_shop, redact, redacted, result_of, ticket
@@ -75,17 +76,50 @@ async def test_a_build_that_comes_before_the_purge_reads_the_new_version_and_dro
 
 
 @simulated(nodes=1)
-async def test_it_needs_a_higher_revision_and_a_repeat_is_an_ordinary_write(shop):
+async def test_it_is_refused_below_a_later_text_and_a_repeat_names_the_same_erasure(shop):
     await shop.store(first_version("t"))
-    for revision in 0, 1:
-        refused = await result_of(shop, replace(redacted("t"), revision=revision))
-        assert (refused.status, refused.erasure, await shop.text("t")) == ("stale", None, CARD)
+    refused = await result_of(shop, replace(redacted("t"), revision=0))
+    assert (refused.status, refused.erasure, await shop.text("t")) == ("stale", None, CARD)
     first = await result_of(shop, redacted("t"))
     assert await result_of(shop, redacted("t")) == first
     await shop.store(ticket("t", "later", 3, "ann"))
     late = await result_of(shop, redacted("t"))
     assert (late.status, late.erasure, await shop.text("t")) == ("stale", first.erasure, "later")
     assert len((await shop.ask("list_erasures", s.ErasureQuery())).erasures) == 1
+
+
+@simulated(nodes=1)
+async def test_only_its_repeat_or_its_vectors_are_taken_at_its_revision(shop):
+    await shop.store(first_version("t"))
+    erasure = await redact(shop, "t")
+    old_text, more = replace(first_version("t"), revision=2), redacted("t", "cleaner")
+    vectors = replace(redacted("t"), chunks=[s.Chunk("clean", vector_of("other"))], redact=False)
+    results = (await shop.put(old_text, more, redacted("t"), vectors)).results
+    said = [(result.status, result.erasure) for result in results]
+    assert said == [("stale", None), ("stale", None), ("stored", erasure), ("stored", None)]
+    assert results[3].version > results[2].version
+    assert (await shop.text("t"), (await shop.ask("get_record", id="t")).subjects) == ("clean", ["ann", "right"])
+
+
+@layouts
+@simulated(shards=2)
+async def test_one_that_a_patch_has_overtaken_keeps_the_patch_and_bars_readers_of_the_old_text(shop, is_remote):
+    name = await open_shop(shop, is_remote)
+    await shop.store(first_version(name))
+    await shop.store(s.Record(name, ["cc"], meta={"status": "solved"}, revision=3, patch=True))
+    await shop.snapshot()
+    erasure = await redact(shop, name)
+    after = await shop.ask("get_record", id=name)
+    assert (after.subjects, after.meta) == (["ann", "right", "cc"], {"note": "clean", "status": "solved"})
+    for revision, text, status in (3, CARD, "stale_parent"), (after.revision, "clean", "stored"):
+        answer = s.Artifact("answer", "answer", [s.Parent(name, revision=revision)], text=text)
+        assert (await result_of(shop, answer)).status == status
+    await shop.certificate(erasure)
+    await assert_is_gone(shop)
+    await shop.store(ticket(name, "next", 4, "ann"))
+    assert await shop.text(name) == "next"
+    await shop.erase("cc")
+    assert await shop.text(name) is None
 
 
 @pytest.mark.parametrize("redaction", [redacted("t"), s.Record("t", revision=2, deleted=True, redact=True)])

@@ -79,12 +79,17 @@ def _check_none_of(flag: str = "deleted", /, **fields: object) -> None:
         raise ValueError(f"`{flag}` takes no `{given[0]}`")
 
 
+def is_meta_too_large(meta: dict[str, Any], most_bytes: int = limits.META_BYTES) -> bool:
+    """MessagePack gives every decimal number nine bytes, and JSON every digit one. The shorter of them counts."""
+    return len(msgspec.msgpack.encode(meta)) > most_bytes and len(msgspec.json.encode(meta)) > most_bytes
+
+
 def _check_meta(meta: dict[str, Any], most_bytes: int = limits.META_BYTES) -> None:
     try:
-        size = len(msgspec.msgpack.encode(meta))  # which gives every decimal number nine bytes
+        is_too_large = is_meta_too_large(meta, most_bytes)
     except OverflowError:
         raise ValueError("`meta` holds an integer of more than 64 bits") from None
-    if size > most_bytes and len(msgspec.json.encode(meta)) > most_bytes:
+    if is_too_large:
         raise ValueError(f"`meta` is larger than {most_bytes} bytes")
     level: list[Any] = [meta]
     for _ in range(limits.META_DEPTH):
@@ -180,12 +185,16 @@ class Record(Request):
 
     `if_related`: refuse to replace a stored record that has none of these subjects and another text.
 
-    `revision`: the source's own order. A write with a lower one than is stored gets `stale`, and adds only subjects.
+    `revision`: the source's own order. Each field keeps what the highest has set. A write that can set none gets
+    `stale`, and adds only subjects.
 
     `deleted`: remove the record. `patch`: keep the fields that are left out, and merge `meta` by key, where null
     removes one. Only these two need no `subjects`.
 
-    `redact`: erase all earlier versions, their subjects included. It needs a `revision` above any that is stored.
+    `upsert`, with `patch`: create the record if it is absent or deleted.
+
+    `redact`: erase all earlier versions, their subjects included. It needs a `revision`, and gets `stale` with no
+    `erasure` if a higher one has replaced the text, or another redaction has the same.
 
     `register`: only add the subjects, and create the record empty if it is absent."""
 
@@ -202,6 +211,7 @@ class Record(Request):
     patch: bool = False
     redact: bool = False
     register: bool = False
+    upsert: bool = False
 
     def __post_init__(self) -> None:
         if self.register:
@@ -210,6 +220,8 @@ class Record(Request):
                 patch=self.patch, redact=self.redact, merge=self.merge, if_related=self.if_related,
                 if_version=self.if_version is not None,
             )  # fmt: skip
+        if self.upsert and not (self.patch and self.subjects):
+            raise ValueError("`upsert` needs `patch`, and at least one id in `subjects`")
         if self.redact and self.revision is None:
             raise ValueError("`redact` needs a `revision`, by which late writes of the old text are refused")
         if self.redact and (self.patch or self.merge):

@@ -82,6 +82,7 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     redactor: str = ""  # under a key that a redaction has made: the id of its token (shard/writes/redacting.py)
     birth: int = 0  # the last loss before it was created, in a tenant that has had a custodian (row_keys.py)
     revived: bool = False  # written again after its deletion, and the nightly job has yet to see that it has a summary
+    stamps: bytes = b""  # the order of its parts, unless one event has set them all (shard/writes/drafts.py)
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False):

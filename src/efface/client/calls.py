@@ -102,7 +102,7 @@ class AsyncClient(OutsideCalls):
         """Writes any number of records, in batches. No result is `unavailable`: those are sent again.
 
         Raises HasErasedSubject, once all the others are written, if a living record would have gained an erased person.
-        Raises NotRedacted likewise if a redaction's `revision` is not above the stored one.
+        Raises NotRedacted likewise if a later text, or another redaction with its `revision`, has overtaken one.
         """
         path = tenant_path(tenant, "/records")
         records = (redactions := Redactions()).noting(records)

@@ -24,5 +24,5 @@ class Expired(Struct):
 
 
 def deletions(records: Iterable[StoredRecord]) -> list[Record]:
-    """Each keeps the record's revision, so the source's next change of it is stored."""
-    return [Record(record.id, deleted=True, revision=record.revision, if_version=record.version) for record in records]
+    """With no revision, each comes after the record's last event and before the source's next."""
+    return [Record(record.id, deleted=True, if_version=record.version) for record in records]

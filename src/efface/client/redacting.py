@@ -20,8 +20,8 @@ class NotRedacted(Refused):
         super().__init__(
             409,
             "not_redacted",
-            f"{len(ids)} of {len(results)} records were not redacted, since a redaction needs a higher `revision` "
-            "than is stored. Send them again with a higher one"
+            f"{len(ids)} of {len(results)} records were not redacted, since each has had another text at that "
+            "`revision` or a later one. Redact its current text, with a `revision` above the stored one"
             + (f". Besides, {others.message}" if others.ids else ""),
         )
 

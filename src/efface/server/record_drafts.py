@@ -121,7 +121,9 @@ def _framing_us(draft: Item, language: str) -> int:
 
 
 def _patch(record: s.Record) -> calls.Patch | None:
-    return calls.Patch(record.chunks == s.LEFT_OUT, record.suggest == s.LEFT_OUT) if record.patch else None
+    if not record.patch:
+        return None
+    return calls.Patch(record.chunks == s.LEFT_OUT, record.suggest == s.LEFT_OUT, record.upsert)
 
 
 def _weight(record: s.Record) -> int:

@@ -171,8 +171,8 @@ class Writing(Erasing):
         results = list(map(_result, (record.id for record in records), outcomes))
         for at, row_key in row_keys.items():
             results[at].key = row_key if results[at].status == "stored" else UNSET
-        for result, terms in zip(results, made.terms, strict=True) if redactions else ():
-            if terms.redact and terms.redact.erasure in redactions and result.status not in ("unavailable", "erased"):
+        for result, terms, (status, _) in zip(results, made.terms, outcomes, strict=True) if redactions else ():
+            if terms.redact and terms.redact.erasure in redactions and status in ("stored", "stale"):
                 result.erasure = terms.redact.erasure.hex()
         if merged := [result for result, outcome in zip(results, outcomes, strict=True) if outcome[0] == "merged"]:
             await attempt_for_client(self._erase_merged(grant, tenant, merged))
@@ -386,4 +386,4 @@ def _result(name: str, outcome: Outcome) -> s.WriteResult:
         return s.WriteResult(name, "unavailable", doubt="replaced")
     if status == "unavailable" or status == "merged":
         return s.WriteResult(name, "unavailable", version, doubt="unanswered")
-    return s.WriteResult(name, status, version)
+    return s.WriteResult(name, "stale" if status == "not_redacted" else status, version)

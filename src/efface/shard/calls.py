@@ -102,7 +102,8 @@ class Weigh(Call[Weights]):
 # To a primary
 
 # `fenced`: the item has changed since the call's `seen`. `merged`: the record is to be erased with its subject.
-Outcome = tuple[Literal[WriteStatus, "fenced", "merged"], int | None]  # and the version
+# `not_redacted`: stale, and no repeat of a redaction that has its revision.
+Outcome = tuple[Literal[WriteStatus, "fenced", "merged", "not_redacted"], int | None]  # and the version
 FENCED: Outcome = ("fenced", None)
 
 
@@ -125,6 +126,7 @@ class Patch(Struct, array_like=True, frozen=True, gc=False):
 
     keeps_chunks: bool
     keeps_suggest: bool
+    upserts: bool = False
 
 
 class Redact(Struct, array_like=True, frozen=True, gc=False):

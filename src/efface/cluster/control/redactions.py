@@ -21,6 +21,7 @@ CREATE TABLE IF NOT EXISTS redactions (
 CREATE INDEX IF NOT EXISTS redactions_by_record ON redactions (record, revision);
 CREATE INDEX IF NOT EXISTS redactions_by_erasure ON redactions (erasure);
 CREATE INDEX IF NOT EXISTS deletions_by_record ON redactions (record, revision) WHERE is_deletion;
+CREATE TABLE IF NOT EXISTS late_redactions (new BLOB PRIMARY KEY, shown INTEGER NOT NULL) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS dropped_subjects (subject BLOB PRIMARY KEY, position INTEGER NOT NULL) WITHOUT ROWID;
 """
 _LATEST = """(
@@ -30,7 +31,7 @@ _LATEST_BY_OLD_KEY = f"""
 SELECT value, last.record, last.revision, last.new, last.position, EXISTS (
     SELECT 1 FROM redactions INDEXED BY deletions_by_record
     WHERE is_deletion AND record = own.record AND revision >= own.revision AND position <= ?2
-)
+), coalesce((SELECT shown FROM late_redactions WHERE new = last.new), last.revision)
 FROM carray(?1) CROSS JOIN redactions AS own ON own.old = value AND own.position <= ?2
 CROSS JOIN redactions AS last ON last.rowid = {_LATEST.format("own.record")}
 """
@@ -55,6 +56,7 @@ class Redaction(NamedTuple):
     key: bytes
     position: int
     is_deletion: bool  # any, from the one that retired the key which was asked for to this one
+    shown: int  # the lowest revision that no read has shown with the redacted text
 
 
 def index(db: apsw.Connection, command: c.Redact, position: int) -> None:
@@ -64,6 +66,8 @@ def index(db: apsw.Connection, command: c.Redact, position: int) -> None:
         old = current if revision < new.revision else new.key
         row = new.record, new.revision, new.key, position, new.is_deletion, erasure, old
         db.execute("INSERT OR IGNORE INTO redactions VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+        if new.shown > new.revision:
+            db.execute("INSERT OR IGNORE INTO late_redactions VALUES (?, ?)", (new.key, new.shown))
         dropped = [(subject, position) for subject in unpack(new.dropped)]
         db.executemany("INSERT OR IGNORE INTO dropped_subjects VALUES (?, ?)", dropped)
 

@@ -103,7 +103,7 @@ async def _with_current_parents(primary: Primary, call: calls.WriteArtifacts) ->
                 continue
             records, order = (door.current_keys(call.tenant, keys) for keys in (draft.records, draft.order))
             drafts[at] = replace(draft, records=list(dict.fromkeys(records)), order=order)
-            is_behind = any(draft.revisions.get(key, -1) < last.revision for key, last in redactions.items())
+            is_behind = any(draft.revisions.get(key, -1) < last.shown for key, last in redactions.items())
             if is_behind and (draft.content or draft.meta):
                 outdated.add(at)
     return replace(call, drafts=drafts), outdated

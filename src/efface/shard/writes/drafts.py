@@ -1,21 +1,33 @@
-"""Turns what a client has sent for a stored record into a whole draft, which says all that the record is to hold.
+"""Between items and events.py: what a client has sent becomes an event, and their result becomes one whole draft.
 
 A chunk of a draft needs no vector where its text is stored already: updates.py keeps that vector, and its job.
 """
 
-from typing import NamedTuple
+from collections.abc import Iterable
+from typing import Any, NamedTuple
 
 import msgspec
+from msgspec import Struct
 from msgspec.structs import replace
 
-from efface.api.limits import META_BYTES
-from efface.base.items import Item, record_detail
+from efface.base.digests import unpack
+from efface.base.items import EMBED, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail, record_detail
+from efface.engine.renewal import renewed_chunk
 from efface.shard import calls
-from efface.shard.writes.updates import body_of, with_detail
-
-_decode_meta = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
-_encode_meta = msgspec.json.Encoder(order="sorted").encode
-_NULL = msgspec.Raw(b"null")
+from efface.shard.writes.events import (
+    CHUNKS,
+    LIFE,
+    PHRASES,
+    UNORDERED,
+    Event,
+    Floor,
+    Part,
+    Rank,
+    Record,
+    Stamp,
+    digest_of,
+)
+from efface.shard.writes.updates import body_of
 
 
 class Draft(NamedTuple):
@@ -23,44 +35,120 @@ class Draft(NamedTuple):
     terms: calls.Terms
 
 
+class _Content(NamedTuple):
+    chunks: list[Chunk]
+    suggest: list[str]
+    meta: bytes
+
+
+class Stamps(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
+    """What a record's detail holds of `events.Record`, which gives the fields' meanings."""
+
+    rest: Stamp
+    written: Stamp
+    parts: list[tuple[Stamp, list[Part]]] = []
+    redaction: bytes = b""
+    named: dict[str, tuple[bytes, Stamp]] = {}
+    hidden: _Content | None = None  # a marker's values
+
+
+_decode_stamps = msgspec.msgpack.Decoder(Stamps).decode
+_decode_meta = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+_encode_meta = msgspec.json.Encoder(order="sorted").encode
+_NULL = msgspec.Raw(b"null")
+_NO_CONTENT = _Content([], [], b"{}")
+
+
 def under(key: bytes, item: Item) -> Item:
     return item if key == item.head.key else Item(replace(item.head, key=key), item.body)
 
 
-def is_stale(old: Item, sent: Item) -> bool:
-    stored, given = body_of(old).revision, body_of(sent).revision
-    return stored is not None and given is not None and given < stored
+def event_of(sent: Draft) -> Event:
+    head, body, terms = sent.item.head, body_of(sent.item), sent.terms
+    detail = record_detail(body.detail)
+    subjects = dict(zip(detail.subjects, unpack(head.subjects), strict=True))
+    if terms.register:
+        return Event(Rank.WRITE, body.revision, {LIFE: True}, subjects, is_registration=True)
+    if head.deleted:
+        rank = Rank.REDACTING_DELETION if terms.redact else Rank.DELETION
+        return Event(rank, body.revision, {LIFE: None}, subjects, is_whole=True, is_expiry=bool(terms.if_version))
+    values = _values(_Content(body.chunks, detail.suggest, detail.meta))
+    if not (patch := terms.patch):
+        rank = Rank.REDACTION if terms.redact else Rank.WRITE
+        return Event(rank, body.revision, {LIFE: True, CHUNKS: None, **values}, subjects, is_whole=True)
+    values = {part: None if value == _NULL else value for part, value in values.items()}
+    for part, is_left_out in (CHUNKS, patch.keeps_chunks), (PHRASES, patch.keeps_suggest):
+        if not is_left_out:
+            values.setdefault(part, None)
+    if patch.upserts:
+        return Event(Rank.WRITE, body.revision, {LIFE: True, **values}, subjects)
+    return Event(Rank.PATCH, body.revision, values, subjects)
 
 
-def completed(old: Item, sent: Draft) -> Item:
-    """With the stored revision if it has none, and with all that a patch leaves out."""
-    draft = _patched(old, sent.item, sent.terms.patch) if sent.terms.patch else sent.item
-    revision = body_of(old).revision
-    if revision is None or body_of(draft).revision is not None:
-        return draft
-    return Item(draft.head, replace(body_of(draft), revision=revision))
+def record_in(stored: Item, events: Iterable[Event], floor: Floor | None, model: int) -> Record:
+    """With only those of its subjects that the events name, so that each costs its own size and not the record's."""
+    head, body = stored.head, body_of(stored)
+    detail = record_detail(body.detail)
+    stamps = _decode_stamps(detail.stamps) if detail.stamps else _implied_stamps(body.revision, head.deleted)
+    if hidden := stamps.hidden:
+        values = _values(hidden._replace(chunks=[renewed_chunk(chunk, model) for chunk in hidden.chunks]))
+    else:
+        values = {} if head.deleted else {LIFE: True, **_values(_Content(body.chunks, detail.suggest, detail.meta))}
+    redaction = stamps.redaction
+    if floor and floor.revision == body.revision and not detail.stamps:  # earlier releases kept no digest
+        redaction = digest_of(values, unpack(head.subjects))
+    names = set(detail.subjects)
+    subjects = {name: digest for event in events for name, digest in event.subjects.items() if name in names}
+    by_part = {part: stamp for stamp, parts in stamps.parts for part in parts}
+    return Record(values, subjects, body.revision, by_part, stamps.rest, stamps.written, stamps.named, redaction)
 
 
-def only_subjects(old: Item, sent: Item) -> Item:
-    """All that a stale write brings."""
-    body, names = body_of(old), record_detail(body_of(sent).detail).subjects
-    head = replace(sent.head, deleted=old.head.deleted)
-    kept = Item(head, replace(body, chunks=[replace(chunk, vector=None) for chunk in body.chunks]))
-    return with_detail(kept, subjects=names)
+def whole_draft(record: Record, key: bytes, name: str, subjects: bytes, stored: Item | None) -> Item:
+    is_living = LIFE in record.values
+    chunks, suggest, meta = _content(record.values) if is_living else _NO_CONTENT
+    if stored:
+        kept = set(map(id, body_of(stored).chunks))
+        chunks = [replace(chunk, vector=None) if id(chunk) in kept else chunk for chunk in chunks]
+    job = "" if all(chunk.vector for chunk in chunks) else EMBED
+    head = Head(key, Kind.RECORD, subjects=subjects, chunks=len(chunks), job=job, deleted=not is_living)
+    detail = RecordDetail(list(record.subjects), suggest, meta, stamps=encoded_stamps(record))
+    return Item(head, Body(name, "chunk", chunks, encode_detail(detail), record.revision))
 
 
-def _patched(old: Item, sent: Item, patch: calls.Patch) -> Item:
-    before, after = body_of(old), body_of(sent)
-    was, now = record_detail(before.detail), record_detail(after.detail)
-    if patch.keeps_chunks:
-        after = replace(after, chunks=[replace(chunk, vector=None) for chunk in before.chunks])
-    changes = _decode_meta(now.meta)
-    meta = {key: value for key, value in (_decode_meta(was.meta) | changes).items() if changes.get(key) != _NULL}
-    suggest = was.suggest if patch.keeps_suggest else now.suggest
-    return with_detail(Item(sent.head, after), suggest=suggest, meta=_encode_meta(meta))
+def encoded_stamps(record: Record) -> bytes:
+    by_stamp: dict[Stamp, list[Part]] = {}
+    for part, stamp in record.stamps.items():
+        by_stamp.setdefault(stamp, []).append(part)
+    is_deleted = LIFE not in record.values
+    hidden = _content(record.values) if is_deleted and record.values else None
+    stamps = Stamps(record.rest, record.written, list(by_stamp.items()), record.redaction, record.named, hidden)
+    return b"" if stamps == _implied_stamps(record.revision, is_deleted) else encode_detail(stamps)
 
 
-def outgrows_meta(old: Item, sent: Item, draft: Item) -> bool:
-    """Whether a patch's `meta`, merged with the stored one, is past the limit that each of them was within."""
-    size, *parts = (len(record_detail(body_of(each).detail).meta) for each in (draft, old, sent))
-    return size > max(META_BYTES, *parts)
+def redacted_at(staged: Body) -> int:
+    """The revision of the redaction that has just made this version."""
+    stamps = record_detail(staged.detail).stamps
+    return _decode_stamps(stamps).written.revision if stamps else staged.revision or 0
+
+
+def meta_in(values: dict[Part, Any]) -> bytes:
+    return _encode_meta({key: value for key, value in values.items() if isinstance(key, str)})
+
+
+def _implied_stamps(revision: int | None, is_deleted: bool) -> Stamps:
+    """Those of a record that one write or deletion has set. Every record of an earlier release is read so."""
+    stamp = UNORDERED if revision is None else Stamp(revision, Rank.DELETION if is_deleted else Rank.WRITE)
+    return Stamps(stamp, stamp)
+
+
+def _values(content: _Content) -> dict[Part, Any]:
+    values = dict[Part, Any](_decode_meta(content.meta).items())
+    if content.chunks:
+        values[CHUNKS] = content.chunks
+    if content.suggest:
+        values[PHRASES] = content.suggest
+    return values
+
+
+def _content(values: dict[Part, Any]) -> _Content:
+    return _Content(values.get(CHUNKS, []), values.get(PHRASES, []), meta_in(values))

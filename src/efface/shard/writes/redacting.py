@@ -25,7 +25,7 @@ from efface.engine.slice import Slice
 from efface.gate.witness import Announcer
 from efface.proof.custody import Debt
 from efface.shard.replication.primary import Primary
-from efface.shard.writes.drafts import Draft
+from efface.shard.writes.drafts import Draft, redacted_at
 from efface.shard.writes.subjects import COMMAND_BYTES
 from efface.shard.writes.updates import body_of
 
@@ -85,14 +85,16 @@ def _commands(primary: Primary, tenant: bytes, items: list[Item]) -> list[c.Comm
     digest = primary.env.digests.of
     for item in items:
         body = body_of(item)
-        revision, by = body.revision or 0, record_detail(body.detail).redactor
+        revision, by = redacted_at(body), record_detail(body.detail).redactor
         empty = c.Redact(tenant, known.sealed_name, b"", b"", None, by, known.subject_match, {})
         command = by_token.setdefault(by, empty)
         command.digests += digest(tenant, "redaction", redaction_name(body.id, revision))
         command.kinds += _KIND
         record = digest(tenant, "record", body.id)
         dropped = b"".join(each for each in unpack(_linked(primary, tenant, item.head.key)) if each != record)
-        command.new_keys.append(c.NewKey(record, revision, item.head.key, item.head.deleted, dropped))
+        command.new_keys.append(
+            c.NewKey(record, revision, item.head.key, item.head.deleted, dropped, body.revision or 0)
+        )
     subjects = {item.head.key: item.head.subjects for item in items}
     unlink = c.UnlinkSubjects(tenant, primary.state.position, list(subjects))
     return [*by_token.values(), c.LogSubjects(tenant, subjects), unlink]

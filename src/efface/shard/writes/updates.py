@@ -1,11 +1,11 @@
 """What an update keeps of the record that it replaces, and which of a record's chunks wait for a vector."""
 
-from collections.abc import Container, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 from msgspec.structs import replace
 
-from efface.base.digests import united, unpack
+from efface.base.digests import united
 from efface.base.items import (
     EMBED,
     SET_ASIDE,
@@ -25,6 +25,7 @@ from efface.base.items import (
 from efface.engine.catalog import FORGOTTEN_KEY
 from efface.engine.slice import Slice
 from efface.engine.waiting import LARGE_WRITE
+from efface.shard.writes.events import with_kept_vectors
 
 
 def body_of(item: Item) -> Body:
@@ -65,8 +66,8 @@ class Reviser:
         self.birth = state.outside.births(slice_.tenant)[-1] if state.outside.losses else 0
         self._now_ms = slice_.context.env.wall_ms()
 
-    def updated(self, old: Item, draft: Item, next_version: int) -> Item:
-        record = _over(old, draft, next_version, self._may_have_descendants, self._now_ms)
+    def updated(self, old: Item, draft: Item, version: int) -> Item:
+        record = _over(old, draft, version, self._may_have_descendants, self._now_ms)
         return _after_loss(old if self._may_have_descendants else None, record, self._lost_at)
 
     def created(self, draft: Item, version: int, is_outlived: bool) -> Item:
@@ -81,11 +82,11 @@ class Reviser:
         return _after_loss(None, record, self._lost_at)
 
 
-def _over(old: Item, draft: Item, next_version: int, may_have_descendants: bool, now_ms: int = 0) -> Item:
-    """The draft with the old record's subjects, and its vectors for text that stays. A repeat keeps the version."""
+def _over(old: Item, draft: Item, version: int, may_have_descendants: bool, now_ms: int = 0) -> Item:
+    """The draft with the old record's subjects, and its vectors for text that stays. A repeat has the old version."""
     before, after = body_of(old), body_of(draft)
     was, now = record_detail(before.detail), record_detail(after.detail)
-    chunks, kept = _with_kept_vectors(before.chunks, after.chunks)
+    chunks, kept = with_kept_vectors(before.chunks, after.chunks)
     outdated, set_aside = set(was.outdated), set(was.set_aside)
     is_rewritten = (draft.head.deleted and not old.head.deleted) or _changes_text(before.chunks, chunks)
     is_revived = old.head.deleted and not draft.head.deleted
@@ -94,7 +95,7 @@ def _over(old: Item, draft: Item, next_version: int, may_have_descendants: bool,
         now.suggest,
         now.meta,
         loss=was.loss,
-        rewritten=next_version if is_rewritten else was.rewritten,
+        rewritten=version if is_rewritten else was.rewritten,
         unreported=was.unreported or ((is_rewritten or is_revived) and may_have_descendants),
         outdated=tuple(at for at, earlier in kept.items() if earlier in outdated) if outdated else (),
         set_aside=tuple(at for at, earlier in kept.items() if earlier in set_aside) if set_aside else (),
@@ -105,29 +106,19 @@ def _over(old: Item, draft: Item, next_version: int, may_have_descendants: bool,
         birth=was.birth,
         revived=(was.revived or is_revived) and not draft.head.deleted,
         deleted_ms=now_ms * draft.head.deleted,
+        stamps=now.stamps,
     )
     if may_have_descendants and len(detail.set_aside) < len(set_aside):
         detail = replace(detail, unreported=True, retried=old.head.seqno)
-    is_same = (chunks, detail.subjects, now.suggest, now.meta) == (before.chunks, was.subjects, was.suggest, was.meta)
-    is_same &= (after.revision, draft.head.deleted) == (before.revision, old.head.deleted)
-    if is_same and old.head.deleted:
+    if version == old.head.version and old.head.deleted:
         detail = replace(detail, deleted_ms=was.deleted_ms, stamp=was.stamp)
-    version, subjects = old.head.version if is_same else next_version, united(old.head.subjects, draft.head.subjects)
+    subjects = united(old.head.subjects, draft.head.subjects)
     head = replace(old.head, version=version, subjects=subjects, deleted=draft.head.deleted)
     return revised(Item(head, after), chunks, detail)
 
 
 def _changes_text(before: list[Chunk], after: list[Chunk]) -> bool:
     return [chunk.text for chunk in after[: len(before)]] != [chunk.text for chunk in before]
-
-
-def followed_by(first: Item, second: Item) -> Item:
-    """One draft that leaves a record as these two would."""
-    before, after = body_of(first), body_of(second)
-    names = list(dict.fromkeys(record_detail(before.detail).subjects + record_detail(after.detail).subjects))
-    body = replace(after, chunks=_with_kept_vectors(before.chunks, after.chunks)[0])
-    head = replace(second.head, subjects=united(first.head.subjects, second.head.subjects))
-    return with_detail(Item(head, body), subjects=names)
 
 
 def _after_loss(old: Item | None, planned: Item, lost_at: int) -> Item:
@@ -145,32 +136,6 @@ def _after_loss(old: Item | None, planned: Item, lost_at: int) -> Item:
     if old:
         detail = replace(detail, rewritten=planned.head.version, unreported=True, retried=abs(detail.retried))
     return Item(planned.head, replace(body, detail=encode_detail(replace(detail, loss=loss))))
-
-
-def narrowed(record: Item, subjects: Container[bytes], names: Container[str]) -> Item:
-    """With only these of its subjects, so that each of many updates costs its own size and not the record's."""
-    kept = b"".join(filter(subjects.__contains__, unpack(record.head.subjects)))
-    if kept == record.head.subjects:
-        return record
-    detail = record_detail(body_of(record).detail)
-    return _with_subjects(record, kept, detail, list(filter(names.__contains__, detail.subjects)))
-
-
-def unnarrowed(record: Item, planned: Item) -> Item:
-    """What has been made of the narrowed record, with all that the whole one had."""
-    detail, before = record_detail(body_of(planned).detail), record_detail(body_of(record).detail)
-    subjects = united(record.head.subjects, planned.head.subjects)
-    return _with_subjects(planned, subjects, detail, list(dict.fromkeys(before.subjects + detail.subjects)))
-
-
-def _with_subjects(record: Item, subjects: bytes, detail: RecordDetail, names: list[str]) -> Item:
-    body = replace(body_of(record), detail=encode_detail(replace(detail, subjects=names)))
-    return Item(replace(record.head, subjects=subjects), body)
-
-
-def repeats(old: Item, draft: Item) -> bool:
-    """Whether the draft would leave the record exactly as it is."""
-    return _over(old, draft, old.head.version + 1, False) == old
 
 
 def writes_of(item: Item) -> Writes:
@@ -191,19 +156,6 @@ def with_write_size(record: Item, size: int) -> Item:
 
 def _detail_of(item: Item) -> RecordDetail | ArtifactDetail:
     return (record_detail if item.head.kind is Kind.RECORD else artifact_detail)(body_of(item).detail)
-
-
-def _with_kept_vectors(before: list[Chunk], after: list[Chunk]) -> tuple[list[Chunk], dict[int, int]]:
-    """The new chunks; and for each that came with no vector and whose text was there before, where that was."""
-    if all(chunk.vector for chunk in after):
-        return after, {}
-    places = {chunk.text: at for at, chunk in enumerate(before)}
-    kept = {
-        at: at if at < len(before) and before[at].text == chunk.text else places[chunk.text]
-        for at, chunk in enumerate(after)
-        if chunk.vector is None and chunk.text in places
-    }
-    return [before[kept[at]] if at in kept else chunk for at, chunk in enumerate(after)], kept
 
 
 def remote_body(record: Item) -> Body:

@@ -34,6 +34,7 @@ class NewKey(Struct, array_like=True, frozen=True):
     key: bytes  # of the item that holds its redacted version
     is_deletion: bool
     dropped: bytes = b""  # the subjects that the record loses
+    shown: int = 0  # the revision that reads show right after it; 0 in entries of earlier releases
 
 
 class Redact(Erase):

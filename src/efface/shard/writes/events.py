@@ -1,0 +1,272 @@
+"""The order of a record's events. In whatever order they arrive, and however often, they leave the same record.
+
+Each event has a stamp, and each part of a record keeps the highest stamp that has set it. The parts are whether it
+lives, its chunks, its phrases and each key of its `meta`. An event with no revision comes right after all that the
+record has had. Events with equal stamps have no order, so the last to arrive wins.
+
+Two events are refused rather than placed. A patch of a record that does not live must be sent again. A redaction whose
+text has since been replaced could not promise anything, since the newer text may hold the same words.
+"""
+
+import hashlib
+from collections.abc import Collection, Iterable
+from enum import IntEnum
+from typing import Any, Literal, NamedTuple
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from efface.api import limits
+from efface.base.items import Chunk
+
+Part = int | str  # one of the next three, or a key of `meta`
+LIFE, CHUNKS, PHRASES = range(3)
+
+REMOVED_KEYS_BYTES = 64 << 10  # of the keys whose removal a record remembers
+_A_KEY_BYTES = 16
+
+
+class Rank(IntEnum):
+    """Orders the events of one revision."""
+
+    WRITE = 0  # or an upsert, or a registration
+    PATCH = 1
+    REDACTION = 2
+    DELETION = 3
+    REDACTING_DELETION = 4
+
+
+class Stamp(NamedTuple):
+    revision: int
+    rank: int
+    tick: int = 0  # counts the changes with no revision that have followed
+
+
+UNORDERED = Stamp(-1, Rank.WRITE)  # of all that comes before a record's first revision
+
+
+class Event(Struct, frozen=True, gc=False):
+    rank: Rank
+    revision: int | None
+    values: dict[Part, Any]  # None removes a part
+    subjects: dict[str, bytes]  # each with its digest
+    is_whole: bool = False  # it also removes every part that it leaves out
+    is_registration: bool = False
+    is_expiry: bool = False  # a deletion of the version that its sender has read, so it cannot be a late event
+
+    @property
+    def redacts(self) -> bool:
+        return self.rank in (Rank.REDACTION, Rank.REDACTING_DELETION)
+
+
+class Record(Struct, frozen=True, gc=False):
+    """A marker has no `LIFE`. Its other values are of patches after its deletion, and show if it is revived late."""
+
+    values: dict[Part, Any] = {}
+    subjects: dict[str, bytes] = {}  # it may leave out those that no event at hand names
+    revision: int | None = None  # that reads show
+    stamps: dict[Part, Stamp] = {}
+    rest: Stamp = UNORDERED  # of every other part
+    written: Stamp = UNORDERED  # when it last got a text, here or in an outside store
+    named: dict[str, tuple[bytes, Stamp]] = {}  # the subjects of events since then, which a late redaction may keep
+    redaction: bytes = b""  # a digest of the last one, if it is known
+
+    def stamp_of(self, part: Part) -> Stamp:
+        return self.stamps.get(part, self.rest)
+
+    @property
+    def shown(self) -> dict[Part, Any]:
+        return self.values if LIFE in self.values else {}
+
+
+class Floor(NamedTuple):
+    """A record's last redaction, as the log has it. That outlasts a loss of the record."""
+
+    revision: int
+    shown: int  # the record's revision right after it
+
+
+# `barred`: it is from before the last redaction, and so adds no subject either. `redacted`: the record needs a new key.
+Verdict = Literal["stored", "stale", "barred", "unknown", "redacted", "not_redacted"]
+
+_ABSENT = Record()
+
+
+def apply(
+    stored: Record | None, event: Event, floor: Floor | None = None, has_outside_rows: bool = False
+) -> tuple[Verdict, Record]:
+    record = stored or _ABSENT
+    at = _stamp(record, event, floor)
+    if floor and _is_barred(event, at, floor):
+        is_same = at.revision == floor.revision and event.revision is not None and _says_the_same(record, event)
+        if is_same and event.subjects.keys() <= record.subjects.keys():
+            return "stored", _with_vectors(record, event, replacing=record.stamp_of(CHUNKS).revision == at.revision)
+        return "barred", record
+    if event.redacts and not (floor and at.revision == floor.revision):
+        return _redact(record, event, at, floor, has_outside_rows)
+    if event.redacts:
+        if record.redaction not in (b"", digest := digest_of(event.values, event.subjects.values())):
+            return "not_redacted", record
+        record = replace(record, redaction=digest)
+    if LIFE not in record.values and _needs_life(stored, event, at):
+        return "unknown", record
+    if event.is_registration:
+        return "stored", _merged(record, event, UNORDERED if event.revision is None else at)
+    after = _merged(record, event, at)
+    if (revision := _highest(record.revision, event.revision, floor.shown if floor else None)) != record.revision:
+        after = replace(after, revision=revision)
+    if _has_set_any(after, event, at) or after.shown != record.shown:
+        return "stored", after
+    if event.revision == revision and _says_the_same(after, event):
+        return "stored", _with_vectors(after, event, replacing=False)
+    return "stale", after
+
+
+def digest_of(values: dict[Part, Any], subjects: Iterable[bytes]) -> bytes:
+    """Tells a redaction's repeat from another one at the same revision. Vectors do not count."""
+    content = {repr(part): _plain(part, value) for part, value in values.items() if value is not None}
+    encoded = msgspec.json.encode((content, sorted(set(subjects))), order="sorted")
+    return hashlib.blake2b(encoded, digest_size=12).digest()
+
+
+def with_kept_vectors(before: list[Chunk], after: list[Chunk]) -> tuple[list[Chunk], dict[int, int]]:
+    """The new chunks; and for each that came with no vector and whose text was there before, where that was."""
+    if not before or all(chunk.vector for chunk in after):
+        return after, {}
+    places = {chunk.text: at for at, chunk in enumerate(before)}
+    kept = {
+        at: at if at < len(before) and before[at].text == chunk.text else places[chunk.text]
+        for at, chunk in enumerate(after)
+        if chunk.vector is None and chunk.text in places
+    }
+    return [before[kept[at]] if at in kept else chunk for at, chunk in enumerate(after)], kept
+
+
+def _stamp(record: Record, event: Event, floor: Floor | None) -> Stamp:
+    if event.revision is not None:
+        return Stamp(event.revision, event.rank)
+    top = max(Stamp(floor.revision, Rank.REDACTION) if floor else UNORDERED, record.rest, *record.stamps.values())
+    return top if top == UNORDERED else Stamp(top.revision, max(top.rank, event.rank), top.tick + 1)
+
+
+def _is_barred(event: Event, at: Stamp, floor: Floor) -> bool:
+    if event.revision is None:
+        return not event.is_expiry
+    return at < Stamp(floor.revision, Rank.WRITE if event.is_registration else Rank.REDACTION)
+
+
+def _needs_life(marker: Record | None, event: Event, at: Stamp) -> bool:
+    """A row revives only a marker that it is known to follow. A patch from before the deletion is merely stale."""
+    if marker is None:
+        return event.rank is Rank.PATCH
+    deleted_at = marker.stamp_of(LIFE)
+    if event.is_registration:
+        return event.revision is None or not UNORDERED < deleted_at < at
+    return event.rank is Rank.PATCH and at >= deleted_at
+
+
+def _redact(
+    record: Record, event: Event, at: Stamp, floor: Floor | None, has_outside_rows: bool
+) -> tuple[Verdict, Record]:
+    """It always raises the revision that reads show, so that whoever cites an earlier one is known to have old text.
+
+    An outside row can be made from any stored event, and a change with no revision from the text to be redacted.
+    """
+    shown = _highest(record.revision, floor.shown if floor else None)
+    revision = at.revision if shown is None else max(at.revision, shown + 1)
+    later = [stamp for part in record.values if (stamp := record.stamp_of(part)) > at]
+    is_replaced = record.written > at or any(stamp.tick for stamp in later)
+    if is_replaced or revision > (at.revision if has_outside_rows else limits.VERSION):
+        return "not_redacted", _with_subjects(record, event, at)
+    kept = {name: digest for name, (digest, stamp) in record.named.items() if stamp > at}
+    digest = digest_of(event.values, event.subjects.values())
+    values = {part: value for part, value in record.values.items() if part != CHUNKS}  # so that no vector is kept
+    before = replace(record, values=values, subjects=event.subjects | kept, revision=revision, redaction=digest)
+    after = _merged(before, event, at)
+    if not after.subjects:  # no person's erasure would reach what such a marker held
+        stamps = {part: stamp for part, stamp in after.stamps.items() if part == LIFE}
+        after = replace(after, values={}, stamps=stamps)
+    return "redacted", after
+
+
+def _merged(record: Record, event: Event, at: Stamp) -> Record:
+    given, rest = event.values, record.rest
+    if event.is_whole:
+        given, rest = dict.fromkeys([*record.values, *record.stamps]) | given, max(rest, at)
+    values, stamps = record.values.copy(), record.stamps.copy()
+    for part, value in given.items():
+        if at < record.stamp_of(part):
+            continue
+        if value is None:
+            values.pop(part, None)
+        else:
+            values[part] = with_kept_vectors(values.get(CHUNKS, []), value)[0] if part == CHUNKS else value
+        if at == rest:
+            stamps.pop(part, None)
+        else:
+            stamps[part] = at
+    after = replace(record, values=values, stamps=stamps, rest=rest)
+    if at > record.written and (CHUNKS in event.values or event.is_registration or event.redacts):
+        after = replace(after, written=at, named={name: its for name, its in record.named.items() if its[1] > at})
+    if not event.is_whole and any(value is None for value in given.values()):
+        after = _with_few_removed_keys(after)
+    return _with_subjects(after, event, at)
+
+
+def _with_subjects(record: Record, event: Event, at: Stamp) -> Record:
+    """Even a stale event adds them, since it may be the only one that names a person whom the record once held."""
+    if not event.subjects.keys() <= record.subjects.keys():
+        record = replace(record, subjects=record.subjects | event.subjects)
+    if at <= record.written or at.tick:
+        return record
+    named = record.named
+    later = {name: (its, at) for name, its in event.subjects.items() if name not in named or named[name][1] < at}
+    return replace(record, named=named | later) if later else record
+
+
+def _with_few_removed_keys(record: Record) -> Record:
+    """Past the limit, every absent key counts as removed when the older half of them had been."""
+    removed = {key: at for key, at in record.stamps.items() if isinstance(key, str) and key not in record.values}
+    if _size_of(removed) <= REMOVED_KEYS_BYTES:
+        return record
+    rest = max(record.rest, sorted(removed.values())[len(removed) // 2])
+    kept = LIFE, CHUNKS, PHRASES, *record.values, *(key for key, at in removed.items() if at > rest)
+    stamps = {part: at for part in kept if (at := record.stamp_of(part)) != rest}
+    return _with_few_removed_keys(replace(record, stamps=stamps, rest=rest))
+
+
+def _size_of(keys: Collection[str]) -> int:
+    return sum(map(len, keys)) + _A_KEY_BYTES * len(keys)
+
+
+def _has_set_any(after: Record, event: Event, at: Stamp) -> bool:
+    if event.rank >= Rank.DELETION:
+        return after.stamp_of(LIFE) == at
+    fields = [part for part in event.values if part != LIFE] or [LIFE]
+    return LIFE in after.values and any(after.stamp_of(part) <= at for part in fields)
+
+
+def _says_the_same(record: Record, event: Event) -> bool:
+    """Whether the record lives and holds all that the event gives, apart from vectors."""
+    parts = event.values.keys() | record.values.keys() if event.is_whole else event.values
+    return LIFE in record.values and all(
+        _plain(part, record.values.get(part)) == _plain(part, event.values.get(part)) for part in parts
+    )
+
+
+def _with_vectors(record: Record, event: Event, replacing: bool) -> Record:
+    """Of an outranked event with the same texts. A writer may bring the vectors that a change of model has taken."""
+    if not (given := event.values.get(CHUNKS)):
+        return record
+    pairs = zip(record.values[CHUNKS], given, strict=True)
+    chunks = [new if new.vector and (replacing or not old.vector) else old for old, new in pairs]
+    return replace(record, values=record.values | {CHUNKS: chunks})
+
+
+def _plain(part: Part, value: Any) -> Any:
+    return [chunk.text for chunk in value] if part == CHUNKS and value else value
+
+
+def _highest(*revisions: int | None) -> int | None:
+    return max([revision for revision in revisions if revision is not None], default=None)
