@@ -1,6 +1,7 @@
 """Conditions on `meta`, against a plain reading of what they mean."""
 
 import operator
+from datetime import UTC, datetime, timedelta, timezone
 
 import numpy as np
 import pytest
@@ -81,6 +82,27 @@ def test_the_index_keeps_exactly_what_meets_the_condition(stored, condition):
     finally:
         node.close()
     assert [number for number, meta in enumerate(metas) if meta_test(asked)(meta)] == expected
+
+
+@pytest.mark.parametrize("side", COMPARE)
+def test_times_are_compared_as_times_however_they_are_spelled(node, side):
+    midnight, spelled = datetime(2026, 5, 1, tzinfo=UTC), {}
+    for moment in (midnight + timedelta(seconds=after) for after in (-0.25, 0, 0.25, 10, 36_000)):
+        for hours, mark, digits in (0, "T", "auto"), (0, " ", "milliseconds"), (-8, "T", "auto"), (5.5, " ", "auto"):
+            text = moment.astimezone(timezone(timedelta(hours=hours))).isoformat(mark, digits)
+            spelled |= {text.replace("+00:00", zone): moment for zone in ("Z", "+00", " UTC")}
+    stored = spelled | {"2026-05-01": midnight, "2026-05-01 00:00": midnight}
+    node.add([record(text, ("word", None), meta={"at": text}) for text in stored])
+    for bound, limit in spelled.items():
+        asked, expected = {"at": {side: bound}}, {text for text in stored if COMPARE[side](stored[text], limit)}
+        assert set(node.ids(text="word", meta=asked, k=1000)) == expected
+        assert {text for text in stored if meta_test(asked)({"at": text})} == expected
+
+
+def test_a_bound_with_no_zone_goes_by_the_values_own_clock():
+    on_that_day = meta_test({"at": {"$gte": "2026-05-01", "$lt": "2026-05-02T00:00:00.000"}})
+    assert on_that_day({"at": "2026-05-01 00:30:00+02:00"}) and on_that_day({"at": "2026-05-01T23:30:00-08:00"})
+    assert not on_that_day({"at": "2026-05-02 00:00:00+02:00"})
 
 
 async def test_a_range_keeps_its_recall_however_little_it_matches(node, rng):

@@ -1,6 +1,7 @@
 """What filters match: an item's tags, for what it equals and which keys it has, and its values, for ranges.
 
 A value is a digest of its key and type, then bytes that sort as the number or the text does. None of them is zero.
+Text that is a time has two values: as its own clock reads, and in UTC for a range whose bound names a zone.
 """
 
 import hashlib
@@ -13,6 +14,7 @@ import msgspec
 from efface.api.conditions import LOWER, UPPER, is_operation
 from efface.api.limits import BOUND_BYTES
 from efface.base.digests import DIGEST_BYTES
+from efface.base.iso_times import read_time
 
 _FIELD_BYTES = 7
 _RAISED = bytes([*range(1, 256), 255])  # no text has the byte 255
@@ -47,7 +49,10 @@ def meta_terms(meta: Mapping[str, Any]) -> tuple[list[bytes], list[bytes]]:
         tags.append(field := _field_tag(name))
         for value in stored if isinstance(stored, list) else (stored,):
             tags.append(tag(b"equal", field + (path := _path(value))))
-            if type(value) in (str, int, float):
+            if type(value) is str and (time := read_time(value)):
+                values.append(_ordered(field, _path(time.sortable())))
+                values.append(_ordered(_in_utc(field), _path(time.sortable(time.offset))))
+            elif type(value) in (str, int, float):
                 values.append(_ordered(field, path))
     return tags, values
 
@@ -64,7 +69,7 @@ def meta_conditions(meta: Mapping[str, Any]) -> list[Condition]:
             conditions.append(Condition(without=_equal_tags(field, others)))
         if "$exists" in operands:
             conditions.append(Condition((field,)) if operands["$exists"] else Condition(without=(field,)))
-        if bounds := {operator: _path(operands[operator]) for operator in (*LOWER, *UPPER) if operator in operands}:
+        if bounds := {operator: operands[operator] for operator in (*LOWER, *UPPER) if operator in operands}:
             conditions.append(_range(field, bounds))
     return conditions
 
@@ -93,10 +98,16 @@ def _equal_tags(field: bytes, values: list[Any]) -> tuple[bytes, ...]:
     return tuple([tag(b"equal", field + _path(value)) for value in values])
 
 
-def _range(field: bytes, bounds: dict[str, bytes]) -> Condition:
-    ends = {
-        operator: _ordered(field, path) + b"\1" * (operator in ("$gt", "$lte")) for operator, path in bounds.items()
-    }
+def _in_utc(field: bytes) -> bytes:
+    return field[1:]  # so its values begin with other bytes of the digest
+
+
+def _range(field: bytes, bounds: dict[str, Any]) -> Condition:
+    times = {side: time for side, bound in bounds.items() if isinstance(bound, str) and (time := read_time(bound))}
+    if any(time.offset is not None for time in times.values()):
+        field = _in_utc(field)
+    bounds = bounds | {side: time.sortable(time.offset) for side, time in times.items()}
+    ends = {side: _ordered(field, _path(bound)) + b"\1" * (side in ("$gt", "$lte")) for side, bound in bounds.items()}
     first = next(iter(ends.values()))[:_FIELD_BYTES]
     return Condition(
         low=ends.get("$gt") or ends.get("$gte") or first, high=ends.get("$lt") or ends.get("$lte") or first + _PAST_ALL

@@ -1,0 +1,37 @@
+"""Times as ISO 8601 and databases write them. One moment has many spellings, whose letters sort unlike the moments."""
+
+import re
+from datetime import datetime, timedelta
+from typing import NamedTuple
+
+_TIME = re.compile(
+    r"(\d{4}-\d\d-\d\d)(?:[T ](\d\d(?::\d\d){0,2})(?:(?<=:\d\d:\d\d)[.,](\d+))? ?(Z|UTC|GMT|[+-]\d\d(?::?\d\d)?)?)?",
+    re.ASCII | re.IGNORECASE,
+)
+
+
+class IsoTime(NamedTuple):
+    clock: datetime  # as it is written, to the second
+    fraction: str  # the digits after the second
+    offset: timedelta | None
+    is_date: bool  # with no time of day. It stands for its first moment
+
+    def sortable(self, offset: timedelta | None = None) -> str:
+        """Text that sorts as times do, also beside a year or a month. Given the time's `offset`, it is in UTC."""
+        try:
+            clock = self.clock - offset if offset else self.clock
+        except OverflowError:  # the first or the last day of all
+            clock = self.clock
+        day, _, time = clock.isoformat().partition("T")
+        return day + f"T{time}.{self.fraction}".rstrip("T0:.")
+
+
+def read_time(text: str) -> IsoTime | None:
+    if not (found := _TIME.fullmatch(text)):
+        return None
+    day, time, fraction, zone = found.groups("")
+    try:
+        moment = datetime.fromisoformat(f"{day}T{time or '00'}{'Z' if zone.isalpha() else zone}")
+    except ValueError:
+        return None
+    return IsoTime(moment.replace(tzinfo=None), fraction, moment.utcoffset(), not time)
