@@ -93,7 +93,7 @@ def measure(desk: Desk, records: int) -> None:
         with desk.timing(name, len(changed)):
             desk.write(changed, fields)
     closed, left = json.dumps({"meta": {"status": "closed"}}), records - len(changed)
-    with desk.timing("expire", left), desk.command("expire", "--json", "--filter", closed) as expire:
+    with desk.timing("expire", left), desk.command("expire", "--yes", "--json", "--filter", closed) as expire:
         assert json.loads(expire.communicate()[0])["deleted"] == left
 
 

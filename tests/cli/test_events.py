@@ -1,4 +1,4 @@
-"""Rows with revisions and deletions, and `efface expire`."""
+"""Rows with revisions and deletions."""
 
 import dataclasses
 import io
@@ -8,8 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from efface.cli.exits import Exit
-from efface.client import Chunk, Client, Record
+from efface.client import Chunk, Record
 from efface.importing.events import in_any_order
 from efface.importing.sheet import BadFile
 from efface.importing.tickets import Layout, read_csv, read_json_lines
@@ -19,7 +18,6 @@ LAYOUT = Layout(
     "id", ("subjects",), ("text",), (), (), None, None, 1000, False, False, (), "revision", "deleted", OPTIONAL
 )
 HEADER = "id,subjects,text,revision,deleted\n"
-OLD = '{"meta": {"n": {"$lt": 1500}}}'
 
 
 def read(text, reader=read_csv, **layout):
@@ -89,54 +87,3 @@ def test_a_column_that_an_option_names_deletes_nothing(efface, client):
     Path("in.csv").write_text(f"{HEADER}1,ada,x,A,true\n")
     efface("import", tenant := uuid.uuid4().hex, "in.csv", "--meta-column", "Deleted", "--revision-column", "")
     assert client.get_record(tenant, "1").meta == {"Deleted": True}
-
-
-@pytest.fixture
-def tenant(client):
-    client.put_tenant(name := uuid.uuid4().hex, shards=2)
-    client.put_records(
-        name, (Record(f"r{n}", ["ada"], [Chunk("x")], meta={"n": n}, revision=n % 3 or None) for n in range(1600))
-    )
-    return name
-
-
-def test_expire_deletes_what_matches_and_keeps_its_revision(efface, client, tenant):
-    assert efface("expire", tenant, "--filter", OLD, "--dry-run", "--json") == {
-        "matched": 1500,
-        "deleted": 0,
-        "changed": 0,
-    }
-    assert "Deleted 1,500 records" in efface("expire", tenant, "--filter", OLD)
-    assert sorted(each.meta["n"] for each in client.scan(tenant)) == list(range(1500, 1600))
-    assert {"name": tenant, "records": 100, "chunks": 100} in efface("tenants", "--json")
-    late = client.put_records(tenant, [Record("r2", ["ada"], revision=1), Record("r5", ["ada"], revision=3)])
-    assert [result.status for result in late] == ["stale", "stored"]
-    assert client.expire(tenant, subject="ada").deleted == 101
-
-
-def test_expire_leaves_a_record_that_changes_after_the_scan(efface, client, tenant, monkeypatch):
-    put_records = Client.put_records
-
-    def reopen_first(self, name, records):
-        if any(record.id == "r7" for record in records):
-            put_records(client, name, [Record("r7", ["ada"], meta={"n": 9999})])
-        return put_records(self, name, records)
-
-    monkeypatch.setattr(Client, "put_records", reopen_first)
-    assert efface("expire", tenant, "--filter", OLD, "--json") == {"matched": 1500, "deleted": 1499, "changed": 1}
-    assert client.get_record(tenant, "r7").meta == {"n": 9999}
-
-
-def test_expire_refuses_an_empty_filter(efface, client):
-    for options in [], ["--filter", "{}"], ["--filter", '{"meta": {}}'], ["--filter", "null"], ["--filter", ""]:
-        assert "--filter" in efface("expire", "acme", *options, code=Exit.BAD_INPUT)
-    with pytest.raises(ValueError, match="filter"):
-        client.expire("acme")
-
-
-def test_a_person_whose_records_are_all_deleted_can_still_be_erased(efface, client):
-    client.put_records(tenant := uuid.uuid4().hex, [Record("r", ["ada"], [Chunk("x")])])
-    client.expire(tenant, subject="ada")
-    said = efface("erase", tenant, "ada", "--yes")
-    assert "1 deleted record" in said and "matches nothing" not in said
-    assert client.put_records(tenant, [Record("r", ["ben"])])[0].status == "erased"

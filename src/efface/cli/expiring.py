@@ -4,15 +4,20 @@ from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import click
+import msgspec
 
-from efface.api.schemas import Filter, WriteResult
+from efface.api import limits
+from efface.api.schemas import Filter, Record, WriteResult
+from efface.cli.exits import Exit, Stop
 from efface.cli.exporting import PARTS, pages, parse_filter, running_count
-from efface.cli.options import json_option, tenant_argument, with_client
-from efface.cli.output import counted, print_json, say
-from efface.client import Client
-from efface.client.expiring import Expired, deletions
+from efface.cli.options import confirm, json_option, tenant_argument, with_client, yes_option
+from efface.cli.output import counted, print_json, printable, say, table
+from efface.client import AmbiguousFilter, Client
+from efface.client.blocking import finish
+from efface.client.expiring import Expired, Expiry
 
 MOST_PARTS = 16
+VALUE_SHOWN = 60
 
 
 @click.command()
@@ -23,46 +28,80 @@ MOST_PARTS = 16
     required=True,
     callback=parse_filter,
     metavar="JSON",
-    help="""The records to delete, as in '{"meta": {"closed_at": {"$lt": "2024"}}}'.""",
+    help="""The records to delete, as in '{"meta": {"closed_at": {"$lt": "2024-01-01"}}}'.""",
 )
-@click.option("--dry-run", is_flag=True, help="Only count the records that match.")
+@click.option("--dry-run", is_flag=True, help="Only show how many records match, and some of them.")
+@yes_option
 @json_option
 @with_client
-def expire(client: Client, tenant: str, narrowing: Filter, dry_run: bool, as_json: bool) -> None:
+def expire(client: Client, tenant: str, narrowing: Filter, dry_run: bool, yes: bool, as_json: bool) -> None:
     """Delete the records that match a filter. Safe to run again.
 
     This is no erasure: there is no certificate, snapshots keep the records, and their ids can be written again.
     """
-    tally, in_flight = Expired(), deque[Future[list[WriteResult]]]()
     info = client.get_tenant(tenant)
-    parts = min(
-        max(info.shards if info else 1, PARTS), MOST_PARTS
-    )  # a page lies on one shard, and keeps only that busy
+    # A page lies on one shard, and keeps only that busy.
+    parts = min(max(info.shards if info else 1, PARTS), MOST_PARTS)
     try:
-        with ThreadPoolExecutor(parts) as pool, running_count("Matched" if dry_run else "Deleted") as show:
-            for records in filter(None, pages(client, tenant, narrowing, parts=parts)):
-                tally.matched += len(records)
-                if not dry_run:
-                    in_flight.append(pool.submit(client.put_records, tenant, deletions(records)))
+        expiry = _find(client, tenant, narrowing, parts)
+    except AmbiguousFilter as refusal:
+        raise Stop(Exit.BAD_INPUT, refusal.message) from refusal
+    tally = Expired(len(expiry.deletions))
+    count = counted(tally.matched, "record")
+    if tally.matched and (dry_run or not yes):  # a nightly job's log is a copy that no erasure reaches
+        click.echo(_sample(expiry), err=as_json or not dry_run)
+    if tally.matched and not dry_run:
+        if not yes:
+            confirm(f"Delete {count}?")
+        try:
+            _delete(client, tenant, expiry.deletions, parts, tally)
+        except BaseException:
+            if tally.deleted:
+                _report(tally, as_json)
+            raise
+    if dry_run and not as_json:
+        say(f"{count} would be deleted. Nothing was changed.")
+    else:
+        _report(tally, as_json)
+
+
+def _find(client: Client, tenant: str, narrowing: Filter, parts: int) -> Expiry:
+    expiry = Expiry(narrowing.meta or None)
+    with running_count("Matched") as show:
+        for records in pages(client, tenant, narrowing, parts=parts):
+            expiry.add(records)
+            show(len(expiry.deletions))
+    finish(expiry.check(client.calls, tenant))
+    return expiry
+
+
+def _sample(expiry: Expiry) -> str:
+    def shown(meta: dict[str, object], name: str) -> str | None:
+        return msgspec.json.encode(meta[name]).decode()[:VALUE_SHOWN] if name in meta else None
+
+    rows = [[each.id, *(shown(each.meta, name) for name in expiry.conditions)] for each in expiry.sample]
+    return table(["ID", *map(printable, expiry.conditions)], rows)
+
+
+def _delete(client: Client, tenant: str, deletions: list[Record], parts: int, tally: Expired) -> None:
+    in_flight = deque[Future[list[WriteResult]]]()
+    try:
+        with ThreadPoolExecutor(parts) as pool, running_count("Deleted") as show:
+            for start in range(0, len(deletions), limits.BATCH):
+                in_flight.append(pool.submit(client.put_records, tenant, deletions[start : start + limits.BATCH]))
                 if len(in_flight) > parts:
                     tally.add(in_flight.popleft().result())
-                show(tally.matched if dry_run else tally.deleted)
+                show(tally.deleted)
         while in_flight:
             tally.add(in_flight.popleft().result())
-    except BaseException:
+    finally:
         for batch in in_flight:  # the pool has waited for them
             tally.add(() if batch.exception() else batch.result())
-        if tally.deleted:
-            _report(tally, dry_run, as_json)
-        raise
-    _report(tally, dry_run, as_json)
 
 
-def _report(tally: Expired, dry_run: bool, as_json: bool) -> None:
+def _report(tally: Expired, as_json: bool) -> None:
     if as_json:
         print_json(tally)
-    elif dry_run:
-        say(f"{counted(tally.matched, 'record')} would be deleted. Nothing was changed.")
     else:
         kept = f" Left {tally.changed:,} that changed meanwhile." if tally.changed else ""
         say(f"Deleted {counted(tally.deleted, 'record')}.{kept}")

@@ -14,7 +14,7 @@ from msgspec.structs import asdict
 from efface.api import limits
 from efface.api.schemas import Filter, StoredRecord
 from efface.cli.exits import Exit, Stop
-from efface.cli.options import ID, json_option, tenant_argument, with_client
+from efface.cli.options import ID, decode_json, json_option, tenant_argument, with_client
 from efface.cli.output import counted, print_json, remark, table
 from efface.client import Client
 
@@ -29,7 +29,7 @@ class _WithLanguage(StoredRecord):
 
 def parse_filter(_ctx: click.Context, _param: click.Parameter, text: str | None) -> Filter | None:
     try:
-        return None if text is None else msgspec.json.decode(text, type=Filter)
+        return None if text is None else decode_json(text, Filter)
     except (msgspec.DecodeError, UnicodeError) as error:
         shape = '{"subject": "ada", "meta": {"status": "closed"}}'
         problem = str(error).partition("; leave it out")[0]

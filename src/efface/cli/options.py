@@ -5,18 +5,22 @@ import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import click
+import msgspec
 
 from efface.api import limits
 from efface.api.periods import span_of
 from efface.base.errors import Refused, Unavailable
+from efface.base.strict_json import repeated_key
 from efface.cli.exits import Exit, Stop
 from efface.client import Client
 
 TOKEN_VARIABLE = "EFFACE_TOKEN"
 RETRY_S = 20.0
+
+T = TypeVar("T")
 
 
 class _Id(click.ParamType):  # type: ignore[type-arg]
@@ -49,6 +53,14 @@ def _known_encoding(_ctx: click.Context, _param: click.Parameter, name: str) -> 
 encoding_option = click.option(
     "--encoding", default="utf-8-sig", callback=_known_encoding, help="The file's encoding.  [default: UTF-8]"
 )
+
+
+def decode_json(text: str, shape: type[T]) -> T:
+    """An option's value. A decoder keeps only the last of a repeated key, which would drop a condition unseen."""
+    value = msgspec.json.decode(text, type=shape)
+    if (key := repeated_key(text)) is not None:
+        raise click.BadParameter(f"it gives the key {key!r} twice; put all conditions on one key in one object")
+    return value
 
 
 def with_period(command: Callable[..., None]) -> Callable[..., None]:

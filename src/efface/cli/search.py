@@ -12,7 +12,7 @@ from efface.api import limits
 from efface.api.conditions import LOWER, UPPER, is_operation
 from efface.api.schemas import Hit
 from efface.cli.exits import Exit, Stop
-from efface.cli.options import ID, json_option, tenant_argument, with_client
+from efface.cli.options import ID, decode_json, json_option, tenant_argument, with_client
 from efface.cli.output import print_json, remark, table
 from efface.client import Client
 
@@ -35,7 +35,7 @@ def _parse_meta(_ctx: click.Context, _param: click.Parameter, pairs: tuple[str, 
         if not equals or name in meta:
             raise click.BadParameter(f"{pair!r} is not KEY=TEXT or KEY:=JSON, with each key once")
         try:
-            meta[name] = _as_typed(value) if name == key else msgspec.json.decode(value)
+            meta[name] = _as_typed(value) if name == key else decode_json(value, object)
         except msgspec.DecodeError as error:
             raise click.BadParameter(f"{value!r} is not JSON; for text, write {name}={value}") from error
     return meta

@@ -6,11 +6,13 @@ from efface.client.blocking import Client, Erasing
 from efface.client.calls import AsyncClient
 from efface.client.encoding import pack_vector
 from efface.client.erasing import AsyncErasing, HasNearIds
+from efface.client.expiring import AmbiguousFilter
 from efface.client.halving import PartlyRefused
 from efface.client.merging import HasErasedSubject
 from efface.client.redacting import NotRedacted
 
 __all__ = [
+    "AmbiguousFilter",
     "Artifact",
     "AsyncClient",
     "AsyncErasing",

@@ -21,7 +21,7 @@ from efface.client.access import StrPath, find_nodes
 from efface.client.attempts import READ_PATIENCE_S
 from efface.client.encoding import batches, encode, erasure_path, segment, tenant_path, with_query
 from efface.client.erasing import AsyncErasing, Near
-from efface.client.expiring import Expired, deletions
+from efface.client.expiring import Expired, Expiry
 from efface.client.halving import change_in_parts, send_in_parts
 from efface.client.merging import HasErasedSubject
 from efface.client.outside import OutsideCalls
@@ -150,16 +150,22 @@ class AsyncClient(OutsideCalls):
     async def expire(
         self, tenant: str, *, subject: str | None = None, meta: Mapping[str, Any] | None = None, dry_run: bool = False
     ) -> Expired:
-        """Deletes the records that match, but none that changes meanwhile. This is no erasure."""
+        """Deletes the records that match, but none that changes meanwhile. This is no erasure.
+
+        Raises AmbiguousFilter, and deletes nothing, if a record may match only by how the filter is spelled.
+        """
         if not (subject or meta):
             raise ValueError("give a `subject` or `meta` as the filter; an empty one would delete every record")
-        tally, cursor = Expired(), None
+        expiry, cursor = Expiry(meta), None
         while True:
             page = await self.scan_page(tenant, cursor, subject=subject, meta=meta)
-            tally.matched += len(page.records)
-            tally.add(() if dry_run else await self.put_records(tenant, deletions(page.records)))
+            expiry.add(page.records)
             if (cursor := page.next) is None:
-                return tally
+                break
+        await expiry.check(self, tenant)
+        tally = Expired(len(expiry.deletions))
+        tally.add(() if dry_run else await self.put_records(tenant, expiry.deletions))
+        return tally
 
     async def tenants(self, *, page_size: int = PAGE_SIZE) -> AsyncGenerator[schemas.TenantSize, None]:
         """Every tenant by name, with the counts of its living records and their chunks."""

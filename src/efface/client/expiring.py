@@ -1,10 +1,27 @@
-"""Deleting what a scan has found, unless it has changed since."""
+"""Deleting what a scan has found, unless it has changed since. Nothing goes before all that matches has been judged."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from typing import TYPE_CHECKING, Any
 
+import msgspec
 from msgspec import Struct
 
 from efface.api.schemas import Record, StoredRecord, WriteResult
+from efface.base.errors import Refused
+from efface.client.doubts import doubt_about, matches_absence, unlike_type
+from efface.client.encoding import encode
+
+if TYPE_CHECKING:
+    from efface.client.calls import AsyncClient
+
+SAMPLE_RECORDS = 5
+
+
+class AmbiguousFilter(Refused):
+    """The filter of `expire` may not mean what it says, so nothing was deleted."""
+
+    def __init__(self, doubt: str) -> None:
+        super().__init__(400, "ambiguous_filter", f"nothing was deleted, since {doubt}")
 
 
 class Expired(Struct):
@@ -21,6 +38,46 @@ class Expired(Struct):
         for result in results:
             self.deleted += result.status == "stored"
             self.changed += result.status in ("conflict", "stale")
+
+
+class Expiry:
+    """What one filter would delete. `add` each page of its scan, then `check`, and only then send the `deletions`."""
+
+    def __init__(self, meta: Mapping[str, Any] | None) -> None:
+        self.conditions: dict[str, Any] = msgspec.json.decode(encode({"meta": meta or {}}))["meta"]
+        self.deletions: list[Record] = []
+        self.sample: list[StoredRecord] = []
+        for name, condition in self.conditions.items():
+            if condition == {"$nin": []} and len(self.conditions) == 1:
+                raise AmbiguousFilter(f"`$nin` on {name!r} lists no value, and so keeps no record")
+
+    def add(self, records: list[StoredRecord]) -> None:
+        for record in records:
+            for name, condition in self.conditions.items():
+                if doubt := doubt_about(record.meta, name, condition):
+                    raise AmbiguousFilter(f"the record {record.id!r} {doubt}")
+        self.sample += records[: SAMPLE_RECORDS - len(self.sample)]
+        self.deletions += deletions(records)
+
+    async def check(self, client: "AsyncClient", tenant: str) -> None:
+        """For the mistakes that the matching records cannot show: a key that none has, and a type that none has."""
+        for name, condition in self.conditions.items():
+            if not self.deletions:
+                if doubt := unlike_type(await _some_values(client, tenant, name), name, condition):
+                    raise AmbiguousFilter(doubt)
+            elif matches_absence(condition) and not await _some_values(client, tenant, name):
+                raise AmbiguousFilter(
+                    f"no record has the key {name!r}, so its condition keeps none; spell the key as it is stored,"
+                    " or leave the condition out"
+                )
+
+
+async def _some_values(client: "AsyncClient", tenant: str, name: str) -> list[Any]:
+    cursor = None
+    while True:
+        page = await client.scan_page(tenant, cursor, meta={name: {"$exists": True}})
+        if page.records or (cursor := page.next) is None:
+            return [record.meta[name] for record in page.records]
 
 
 def deletions(records: Iterable[StoredRecord]) -> list[Record]:

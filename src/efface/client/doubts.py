@@ -1,0 +1,134 @@
+"""Whether a record matches a filter as its author meant, or only as it is spelled.
+
+A search that matches too much shows that at once. A deletion does not, so `expire` asks here about each record.
+"""
+
+import operator
+import re
+from collections.abc import Iterator, Mapping
+from datetime import timedelta
+from typing import Any
+
+import msgspec
+
+from efface.api.conditions import LOWER, is_operation
+from efface.base.iso_times import read_time
+
+_COMPARE = {"$gt": operator.gt, "$gte": operator.ge, "$lt": operator.lt, "$lte": operator.le}
+_TYPES = {str: "text", int: "a number", float: "a number", bool: "true or false", dict: "an object", list: "a list"}
+_YEAR_OR_MONTH = re.compile(r"[12]\d{3}(-(0[1-9]|1[0-2]))?", re.ASCII)
+_YEAR_FIRST = re.compile(r"[12]\d{3}(\D{1,2}\d{1,2})*", re.ASCII)
+_DAY_AS_NUMBER = re.compile(r"(19|20)\d\d(0[1-9]|1[0-2])([0-3]\d(\d{6})?)?", re.ASCII)
+_YEAR_LAST = re.compile(r"[0-3]\d[0-3]\d(19|20)\d\d", re.ASCII)
+_NEVER = ("0001-01-01", "1753-01-01", "1899-12-30", "1900-01-01", "1970-01-01")  # the first days of various programs
+_UNIX_UNITS = {"seconds": 1, "milliseconds": 10**3, "microseconds": 10**6, "nanoseconds": 10**9}
+_UNIX_YEARS = 6e8, 4.2e9  # 1989 to 2103
+_PAST_ALL = "~"  # sorts after each sign of a time
+_MAY_MEAN_NEVER = "which many programs write for no time at all; give the range a lower bound too"
+
+
+def matches_absence(condition: Any) -> bool:
+    """Whether a record that lacks the key meets the condition, so that a mistyped key matches every record."""
+    return is_operation(condition) and condition.keys() <= {"$ne", "$nin", "$exists"} and not condition.get("$exists")
+
+
+def doubt_about(meta: Mapping[str, Any], name: str, condition: Any) -> str | None:
+    """Of a record that matches: what it has that leaves this in doubt, and the cure."""
+    if name not in meta:
+        near = next((key for key in meta if _loosely(key) == _loosely(name)), None)
+        return None if near is None else f"has the key {near!r}, and not {name!r}; spell the key as it is stored"
+    for value in _values(meta[name]) if is_operation(condition) else ():
+        if doubt := next(_doubts(value, condition), None):
+            return f"has {_shown(value)} in {name!r}, {doubt}"
+    return None
+
+
+def unlike_type(stored: list[Any], name: str, condition: Any) -> str | None:
+    """Why the condition can match none of these values of its key."""
+    asked = condition if is_operation(condition) else {"$in": [condition]}
+    wanted = {_TYPES[type(each)] for each in (*asked.get("$in", ()), *_bounds(asked).values())}
+    values = [value for each in stored for value in _values(each)]
+    if wanted and values and wanted.isdisjoint(_TYPES[type(value)] for value in values):
+        return f"the filter asks for {min(wanted)} in {name!r}, where records have values such as {_shown(values[0])}"
+    return None
+
+
+def _doubts(value: Any, condition: Mapping[str, Any]) -> Iterator[str]:
+    kept = [*condition.get("$nin", ()), *_values(condition.get("$ne"))]
+    for other in kept:
+        if _loosely(other) == _loosely(value):
+            yield f"and the filter keeps only {_shown(other)}; list both under `$nin`, or what is to go under `$in`"
+    if kept and all(_TYPES[type(other)] != _TYPES[type(value)] for other in kept):
+        yield f"which is {_TYPES[type(value)]}, unlike {_shown(kept[0])}; write the value as it is stored"
+    bounds = _bounds(condition)
+    is_open_below = bounds.keys().isdisjoint(LOWER)
+    for side, bound in bounds.items():
+        if _TYPES[type(bound)] != _TYPES[type(value)]:  # another element of its list has matched
+            yield f"which is {_TYPES[type(value)]}, unlike the bound {_shown(bound)}"
+        elif isinstance(value, str):
+            yield from _doubts_of_text(value, side, bound, is_open_below)
+        elif len(bounds) == 1 and (unit := _unit(bound)):
+            if value <= 0 and is_open_below:
+                yield _MAY_MEAN_NEVER
+            if (own := _unit(value)) not in (None, unit):
+                yield f"which reads as a time in {own}, and {bound} as one in {unit}; use one unit, or give two bounds"
+
+
+def _doubts_of_text(value: str, side: str, bound: str, is_open_below: bool) -> Iterator[str]:
+    # A time with no zone may be in UTC, or in the zone of the one that it is compared with.
+    for zone in {None, *(time.offset or None for time in map(read_time, (value, bound)) if time)}:
+        own, limit = _period(value, zone), _period(bound, zone)
+        if own is None or limit is None:
+            if read_time(value) or read_time(bound) or not _sort_alike(value, bound):
+                cure = "write dates as 2027-01-31 and numbers as numbers, or narrow the range"
+                yield f"whose letters do not tell whether it is before {_shown(bound)}; {cure}"
+        elif own[0] in _NEVER and is_open_below:
+            yield _MAY_MEAN_NEVER
+        elif not _COMPARE[side](own[side not in LOWER], limit[side in ("$gt", "$lte")]):
+            yield f"which may lie on either side of {_shown(bound)}; write the bound in the same form and zone"
+
+
+def _period(text: str, zone: timedelta | None) -> tuple[str, str] | None:
+    """Text that sorts as the first and the last moment of a year, a month, a day or a time."""
+    if not (time := read_time(text)):
+        return (text, text + _PAST_ALL) if _YEAR_OR_MONTH.fullmatch(text) else None
+    zone = zone if time.offset is None else time.offset
+    end = time._replace(clock=time.clock.replace(hour=23, minute=59, second=59)) if time.is_date else time
+    return time.sortable(zone), end.sortable(zone)
+
+
+def _sort_alike(value: str, bound: str) -> bool:
+    """Whether two texts are words, codes of one width, or dates of one form that begin with the year."""
+    own, other = (re.sub(r"\d", "0", text) for text in (value, bound))
+    if "0" not in own + other:
+        return value[:1].isalpha() and bound[0].isalpha() and value[0].isupper() == bound[0].isupper()
+    if _YEAR_FIRST.fullmatch(value) and _YEAR_FIRST.fullmatch(bound):
+        return own == other or (own.startswith(other) and own[len(other)] != "0" and not value.startswith(bound))
+    are_dates = _YEAR_LAST.fullmatch(value) and _YEAR_LAST.fullmatch(bound)
+    return own == other and len(re.findall("0+", own)) == 1 and not own.startswith("-") and not are_dates
+
+
+def _unit(number: float) -> str | None:
+    """Of a number that looks like a time."""
+    if _DAY_AS_NUMBER.fullmatch(digits := str(int(number))):
+        return f"the form {'YYYYMMDDhhmmss'[: len(digits)]}"
+    return next((unit for unit, size in _UNIX_UNITS.items() if _UNIX_YEARS[0] <= number / size < _UNIX_YEARS[1]), None)
+
+
+def _loosely(value: Any) -> str:
+    """The same for values that differ only in type, letter case, the marks between words, or a time's spelling."""
+    if isinstance(value, str) and (time := read_time(value)):
+        return time.sortable(time.offset)
+    return re.sub(r"[\s_]|(?<=\D)-", "", str(value).casefold())
+
+
+def _bounds(condition: Mapping[str, Any]) -> dict[str, Any]:
+    return {side: bound for side, bound in condition.items() if side in _COMPARE}
+
+
+def _values(stored: Any) -> list[Any]:
+    return [value for value in (stored if isinstance(stored, list) else [stored]) if value is not None]
+
+
+def _shown(value: Any) -> str:
+    return msgspec.json.encode(value).decode()[:60]
