@@ -2,14 +2,19 @@
 
 import dataclasses
 import io
+import itertools
+import os
 import random
+import threading
 import uuid
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
 
+from efface.cli.exits import Exit
 from efface.client import Chunk, Record
-from efface.importing.events import in_any_order
+from efface.importing.histories import count_rows, histories
 from efface.importing.sheet import BadFile
 from efface.importing.tickets import Layout, read_csv, read_json_lines
 
@@ -21,8 +26,8 @@ HEADER = "id,subjects,text,revision,deleted\n"
 
 
 def read(text, reader=read_csv, **layout):
-    rows = reader(io.StringIO(text, newline=""), dataclasses.replace(LAYOUT, **layout))
-    return [record for _, record in in_any_order(rows)]
+    rows = list(reader(io.StringIO(text, newline=""), dataclasses.replace(LAYOUT, **layout)))
+    return [record for _, record in sorted(row for history in histories(rows, count_rows(rows)) for row in history)]
 
 
 @pytest.mark.parametrize(
@@ -50,6 +55,21 @@ def test_a_deletion_has_no_content(cell, deleted):
 def test_a_cell_that_is_neither_makes_a_bad_row(cells):
     [problem] = read(f"{HEADER}1,ada,x,{cells}\n")
     assert "-column ''" in problem
+
+
+def test_a_time_that_is_yet_to_come_deletes_nothing():
+    soon = datetime.now(UTC) + timedelta(hours=2)
+    for cell in "9999-12-31 23:59:59", "9999-12-31T23:59:59-08:00", soon.date() + timedelta(days=30), soon:
+        [problem] = read(f"{HEADER}1,ada,x,3,{cell}\n")
+        assert "yet to come" in problem
+    assert read(f"{HEADER}1,ada,x,3,{soon.replace(tzinfo=None)}\n")[0].deleted  # by a clock east of UTC
+
+
+def test_a_field_of_events_in_another_letter_case_is_not_ignored():
+    line = '{"id": 1, "subjects": "ada", "text": "x", "Deleted": true}'
+    assert "--deleted-column" in read(line, read_json_lines)[0]
+    assert read(line, read_json_lines, deleted="Deleted")[0].deleted
+    assert not read(line, read_json_lines, deleted="")[0].deleted
 
 
 def test_a_file_of_deletions_needs_only_ids():
@@ -87,3 +107,52 @@ def test_a_column_that_an_option_names_deletes_nothing(efface, client):
     Path("in.csv").write_text(f"{HEADER}1,ada,x,A,true\n")
     efface("import", tenant := uuid.uuid4().hex, "in.csv", "--meta-column", "Deleted", "--revision-column", "")
     assert client.get_record(tenant, "1").meta == {"Deleted": True}
+
+
+@pytest.fixture
+def load(efface):
+    def run(tenant, rows, *options, code=0):
+        Path("in.csv").write_text("\n".join(["id,subjects,text,revision,deleted,redact", *rows]))
+        return efface("import", tenant, "in.csv", "--subject-separator", "|", "--json", *options, code=code)
+
+    return run
+
+
+def test_a_stale_row_brings_back_no_person_whom_a_redaction_dropped(load, client):
+    client.put_records(tenant := uuid.uuid4().hex, [Record("1", ["ada"], [Chunk("late")], revision=2, redact=True)])
+    load(tenant, ["1,ada|ben,late,1,,", "1,ada,it has come,3,,"])
+    assert client.get_record(tenant, "1").subjects == ["ada"]
+
+
+def test_a_row_is_not_blamed_for_an_erased_person_in_another(load, client):
+    load(tenant := uuid.uuid4().hex, ["0,ben,his,1,,", "1,ada,first,1,,", "2,ada,first,1,,"])
+    client.erase(tenant, "ben")
+    rows = ["1,ada|ben,reply,2,,", "2,ada|ben,reply,2,,", "1,ada,latest,3,,", "2,ada,,3,true,"]
+    assert load(tenant, rows, code=Exit.FAILED)["has_erased_subject"] == [2, 3]
+    assert [(record.id, record.revision) for record in client.scan(tenant)] == [("1", 3)]
+
+
+def test_a_redaction_is_made_wherever_it_stands_in_the_file(load, client, monkeypatch):
+    monkeypatch.setattr("efface.api.limits.BATCH", 4)
+    orders = list(itertools.permutations(["ben,card 4111,1,,", "ada,card,2,,true", "ada|cy,card and thanks,3,,"]))
+    load(tenant := uuid.uuid4().hex, [f"{n},ben,card 4111,1,," for n in range(len(orders))])
+    rows = [f"{n},{order[turn]}" for turn in range(3) for n, order in enumerate(orders)]
+    for _ in range(2):
+        assert len(load(tenant, rows)["redactions"]) == len(orders)
+        assert [(each.subjects, each.revision) for each in client.scan(tenant)] == [(["ada", "cy"], 3)] * len(orders)
+
+
+def test_no_row_of_a_strangers_history_reaches_the_stored_ticket(load, client):
+    load(tenant := uuid.uuid4().hex, ["1,ada,hers,2,,true"])
+    stored = client.get_record(tenant, "1")
+    for options in ["--dry-run"], []:
+        said = load(tenant, ["1,ben,his,1,,", "1,cy,hers too,3,,", "1,,,4,true,"], *options, code=Exit.BAD_ROWS)
+        assert ["--reassign" in row["problem"] for row in said["bad_rows"]] == [True] * 3
+    assert client.get_record(tenant, "1") == stored
+
+
+def test_a_pipe_is_put_in_order_as_a_file_is(efface, client):
+    os.mkfifo("in.csv")
+    text = "id,subjects,text,revision,redact\n1,ada,thanks,3,\n1,ada,card,2,true\n"
+    threading.Thread(target=Path("in.csv").write_text, args=(text, "utf-8-sig"), daemon=True).start()
+    assert "Stored 2 records. Redacted 1" in efface("import", uuid.uuid4().hex, "in.csv")

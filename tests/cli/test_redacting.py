@@ -10,7 +10,6 @@ import pytest
 
 from efface.cli.exits import Exit
 from efface.client import AsyncClient, Chunk, NotRedacted, Record
-from efface.importing.events import in_any_order
 
 HEADER = "id,subjects,text,revision,redact\n"
 
@@ -78,9 +77,3 @@ def test_from_an_import_to_a_certificate_that_says_it_was_a_redaction(efface, cl
     efface("verify", "proof.json", *keys, *about, "--revision", "6")
     for other in [], ["--revision", "5"]:
         efface("verify", "proof.json", *keys, *about, *other, code=Exit.FAILED)
-
-
-def test_an_import_passes_no_person_on_across_a_redaction():
-    events = [(1, "wrong", False), (2, "ann", True), (0, "late", False), (3, "bob", False)]
-    rows = [(n, Record("t", [who], revision=n, redact=redact, if_related=True)) for n, who, redact in events]
-    assert [record.subjects for _, record in in_any_order(rows)] == [["wrong"], ["ann"], ["late"], ["ann", "bob"]]

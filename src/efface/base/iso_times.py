@@ -5,7 +5,8 @@ from datetime import datetime, timedelta
 from typing import NamedTuple
 
 _TIME = re.compile(
-    r"(\d{4}-\d\d-\d\d)(?:[T ](\d\d(?::\d\d){0,2})(?:(?<=:\d\d:\d\d)[.,](\d+))? ?(Z|UTC|GMT|[+-]\d\d(?::?\d\d)?)?)?",
+    r"(\d{4}-\d\d-\d\d)(?:[T ](\d\d(?::?\d\d){0,2})(?:(?<=:\d\d:\d\d|\d{6})[.,](\d+))?"
+    r" ?(Z|UTC|GMT|[+-]\d\d(?::?\d\d)?)?(?: UTC)?)?",
     re.ASCII | re.IGNORECASE,
 )
 

@@ -13,11 +13,21 @@ from efface.base.errors import Unavailable
 from efface.base.spellings import names_several
 from efface.cli.exits import Exit, Stop
 from efface.cli.files import open_text
-from efface.cli.options import ID, confirm, encoding_option, json_option, tenant_argument, with_client, yes_option
+from efface.cli.options import (
+    ID,
+    confirm,
+    encoding_option,
+    json_option,
+    quotes_option,
+    tenant_argument,
+    with_client,
+    yes_option,
+)
 from efface.cli.output import counted, print_json, printable, progress_bar, remark, table
 from efface.cli.preview import Item, Preview, is_known
 from efface.client import Client, Erasing
 from efface.importing.erasure_list import Entry, ErasureList, read_list
+from efface.importing.sheet import Quotes
 
 
 @click.command()
@@ -27,6 +37,7 @@ from efface.importing.erasure_list import Entry, ErasureList, read_list
 @click.option("--column", help="The heading of the list's ids.  [default: subject, or record with --records]")
 @click.option("--no-header", is_flag=True, help="The list is only ids, one a line.")
 @encoding_option
+@quotes_option
 @click.option("--records", is_flag=True, help="The ids are those of records, not of people.")
 @click.option("--everything", is_flag=True, help="Erase the whole tenant. Its name can never be used again.")
 @click.option("--reference", help="Your case number, kept for ever. No personal data, and no id to erase.")
@@ -55,6 +66,7 @@ def erase(
     column: str | None,
     no_header: bool,
     encoding: str,
+    quotes: Quotes | None,
     records: bool,
     everything: bool,
     reference: str | None,
@@ -83,7 +95,7 @@ def erase(
 
     listed = ErasureList([Entry(None, name) for name in dict.fromkeys(ids)])
     if list_path:
-        listed = _read(client, tenant, list_path, encoding, None if no_header else column or kind, target)
+        listed = _read(client, tenant, list_path, encoding, quotes, None if no_header else column or kind, target)
     entries = listed.entries
     targets = [Target(everything=True)] if everything else [target(entry.id) for entry in entries]
     lines = [entry.line for entry in entries] or [None]
@@ -137,7 +149,13 @@ def erase(
 
 
 def _read(
-    client: Client, tenant: str, path: Path, encoding: str, column: str | None, target: Callable[[str], Target]
+    client: Client,
+    tenant: str,
+    path: Path,
+    encoding: str,
+    quotes: Quotes | None,
+    column: str | None,
+    target: Callable[[str], Target],
 ) -> ErasureList:
     def known(names: Sequence[str]) -> list[bool]:
         asked = [name for name in names if not names_several(name)]  # a title may list addresses, and is then no id
@@ -145,7 +163,7 @@ def _read(
         return [found.get(name, False) for name in names]
 
     with open_text(path, encoding) as file:
-        listed = read_list(file, column, tenant)
+        listed = read_list(file, column, tenant, quotes)
         listed.settle(known)
     if listed.title_lines:
         remark(f"Read as a title, not as ids: line {', '.join(map(str, listed.title_lines))}.")

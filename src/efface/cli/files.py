@@ -1,5 +1,6 @@
 """Opens the files that commands read."""
 
+import io
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -11,14 +12,17 @@ from efface.importing.sheet import BadFile
 
 @contextmanager
 def open_text(path: Path, encoding: str) -> Iterator[TextIO]:
-    """Whatever is wrong with the file while it is open ends the command, with a message that names the file."""
+    """Whatever is wrong with the file while it is open ends the command, with a message that names the file.
+
+    It can be read again. So a pipe is held in memory, since no erasure would reach a temporary file.
+    """
     try:
-        file = path.open(encoding=encoding, newline="")
+        file = path.open("rb")
     except OSError as error:
         raise Stop(Exit.BAD_INPUT, f"cannot read {path}: {error.strerror}") from error
     try:
-        with file:
-            yield file
+        with file, io.TextIOWrapper(file if file.seekable() else io.BytesIO(file.read()), encoding, newline="") as text:
+            yield text
     except BadFile as error:
         raise Stop(Exit.BAD_INPUT, f"{path}: {error.args[0]}", *error.args[1:]) from error
     except UnicodeEncodeError:

@@ -1,8 +1,10 @@
 """`efface import`: streams a file into a tenant. Every row is counted as stored, erased or bad; none is dropped unseen.
 
+The file is read twice: first to refuse it, if need be, before anything changes, and to learn which ids come again.
 Writing a record again changes nothing, so an import that was cut short is finished by running it again.
 """
 
+import dataclasses
 from collections.abc import Iterable, Iterator
 from functools import partial
 from pathlib import Path
@@ -15,14 +17,15 @@ from efface.base import spellings
 from efface.base.languages import LANGUAGES
 from efface.cli.exits import Exit, Stop
 from efface.cli.files import open_text
-from efface.cli.options import ID, encoding_option, json_option, tenant_argument, with_client
+from efface.cli.options import ID, encoding_option, json_option, quotes_option, tenant_argument, with_client
 from efface.cli.output import counted, print_json, progress_bar, remark, say, table
 from efface.cli.uploading import Batch, Tally, compared, in_batches, upload, write_batch
 from efface.client import Client
 from efface.importing.ahead import Parsed
-from efface.importing.events import as_redaction, in_any_order
+from efface.importing.events import as_redaction
+from efface.importing.histories import count_rows, histories
 from efface.importing.rounding import unrounded
-from efface.importing.sheet import heading
+from efface.importing.sheet import Quotes, heading
 from efface.importing.tickets import Layout, Notes, read_csv, read_json_lines, read_records
 from efface.importing.vectors import of_one_size
 
@@ -41,6 +44,7 @@ SAMPLE_ROWS = 5
     "  [default: by the file's extension]",
 )
 @encoding_option
+@quotes_option
 @click.option("--id-column", default="id", show_default=True, help="The record's id.")
 @click.option(
     "--subject-column",
@@ -92,6 +96,7 @@ def import_file(
     path: Path,
     file_format: str | None,
     encoding: str,
+    quotes: Quotes | None,
     id_column: str,
     subject_column: tuple[str, ...],
     subject_separator: str | None,
@@ -144,50 +149,41 @@ def import_file(
         "deleted" if "deleted" in optional else deleted_column,
         frozenset(optional),
         "redact" if "redact" in optional else redact_column,
+        quotes,
     )
 
-    def read(file: TextIO) -> Iterator[Parsed]:
+    def read(file: TextIO, layout: Layout) -> Iterator[Parsed]:
+        file.seek(0)
         rows = _read(file, file_format, layout)
         rows = map(as_redaction, rows) if redact else rows
-        rows = of_one_size(rows if literal_ids else unrounded(rows), None if dry_run else partial(_dim, client, tenant))
-        is_first = not dry_run
+        rows = of_one_size(rows if literal_ids else unrounded(rows), partial(_dim, client, tenant, dry_run))
         for line, record in rows:
             if not isinstance(record, str):
-                if is_first and (language or (layout.notes.language and client.get_tenant(tenant) is None)):
-                    client.put_tenant(tenant, language=language or layout.notes.language)
-                is_first = False
                 record.merge |= merge and not record.redact
-                record.if_related |= not (record.merge or reassign)
+                record.if_related |= not (record.merge or record.register or reassign)
             yield line, record
 
     tally = Tally()
-    if dry_run:
-        with open_text(path, encoding) as file:
-            rows = _rehearse(
-                compared(client, tenant, in_batches(in_any_order(read(file)), tally), tally), tally, as_json
-            )
-        _show(layout.notes)
-        _conclude(tally, rows, path)
-        return
     try:
         with open_text(path, encoding) as file:
-            seekable = file.seekable()
-            with progress_bar("Importing", path.stat().st_size if seekable else 0) as advance:
-                batches = in_batches(in_any_order(read(file)), tally)
-                upload(
-                    partial(write_batch, client, tenant, model=model),
-                    batches,
-                    parallel,
-                    tally,
-                    lambda: seekable and advance(file.buffer.tell()),
-                )
+            counts = count_rows(read(file, first := dataclasses.replace(layout, notes=Notes())))
+            size, batches = file.buffer.tell(), in_batches(histories(read(file, layout), counts), tally)
+            if dry_run:
+                rows = _rehearse(compared(client, tenant, batches, tally), tally, as_json)
+            else:
+                if counts and (language or (first.notes.language and client.get_tenant(tenant) is None)):
+                    client.put_tenant(tenant, language=language or first.notes.language)
+                with progress_bar("Importing", size) as advance:
+                    write = partial(write_batch, client, tenant, model=model)
+                    upload(write, batches, parallel, tally, lambda: advance(file.buffer.tell()))
+                rows = tally.good_rows
     finally:
         _show(layout.notes)
-        if as_json:
+        if as_json and not dry_run:
             print_json(tally.as_json())
-        elif tally.good_rows:
+        elif tally.good_rows and not dry_run:
             say(tally.summary())
-    _conclude(tally, tally.good_rows, path)
+    _conclude(tally, rows, path)
 
 
 def _show(notes: Notes) -> None:
@@ -231,8 +227,8 @@ def _conclude(tally: Tally, good_rows: int, path: Path) -> None:
         raise Stop(Exit.BAD_INPUT, f"{path} has no rows")
 
 
-def _dim(client: Client, tenant: str) -> int | None:
-    return info.dim if (info := client.get_tenant(tenant)) else None
+def _dim(client: Client, tenant: str, dry_run: bool) -> int | None:
+    return info.dim if not dry_run and (info := client.get_tenant(tenant)) else None
 
 
 def _read(file: TextIO, file_format: str, layout: Layout) -> Iterator[Parsed]:

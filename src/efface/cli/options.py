@@ -54,6 +54,12 @@ encoding_option = click.option(
     "--encoding", default="utf-8-sig", callback=_known_encoding, help="The file's encoding.  [default: UTF-8]"
 )
 
+quotes_option = click.option(
+    "--quotes",
+    type=click.Choice(["csv", "literal"]),
+    help="Whether quotes enclose cells, or are text. Needed only for a file that can be read both ways.",
+)
+
 
 def decode_json(text: str, shape: type[T]) -> T:
     """An option's value. A decoder keeps only the last of a repeated key, which would drop a condition unseen."""

@@ -1,7 +1,7 @@
 """Sends an import's rows to the cluster in batches, and counts what becomes of each."""
 
 import itertools
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import asdict, dataclass, field
@@ -13,10 +13,10 @@ from efface.api import limits
 from efface.api.schemas import Record, WriteResult
 from efface.base.errors import Refused, Unavailable
 from efface.cli.output import counted, remark
-from efface.client import Chunk, Client, HasErasedSubject, NotRedacted
+from efface.client import Chunk, Client, HasErasedSubject, NotRedacted, PartlyRefused
 from efface.client.encoding import batches as client_batches
 from efface.client.redacting import is_too_late
-from efface.importing.ahead import Parsed
+from efface.importing.histories import History
 from efface.importing.sheet import BadFile
 
 # So many bad rows with no good one mean that the options are wrong, not the rows.
@@ -86,27 +86,23 @@ class Tally:
             remark(f"line {line}: {PROBLEMS.get(outcome, outcome)}")
 
 
-def in_batches(rows: Iterable[Parsed], tally: Tally) -> Iterator[Batch]:
-    batch: Batch = []
-    failure, has_good_row = None, False
-    try:
-        for line, record in rows:
+def in_batches(histories: Iterable[History], tally: Tally) -> Iterator[Batch]:
+    """All the rows of an id are in one batch, so batches may overtake each other."""
+    batch, has_good_row = Batch(), False
+    for history in histories:
+        if batch and len(batch) + len(history) > limits.BATCH:
+            yield batch
+            batch = []
+        for line, record in history:
             if isinstance(record, str):
                 tally.add(line, record)
-                if not has_good_row and len(tally.bad_rows) >= HOPELESS_AFTER:
-                    raise BadFile(f"its first {HOPELESS_AFTER} rows are all bad; check --format and the column options")
             else:
                 has_good_row = True
                 batch.append((line, record))
-                if len(batch) == limits.BATCH:
-                    yield batch
-                    batch = []
-    except BadFile as error:  # the rows before the fault are imported whatever the size of a batch
-        failure = error
+        if not has_good_row and len(tally.bad_rows) >= HOPELESS_AFTER:
+            raise BadFile(f"its first {HOPELESS_AFTER} rows are all bad; check --format and the column options")
     if batch:
         yield batch
-    if failure:
-        raise failure
 
 
 def upload(
@@ -129,9 +125,7 @@ def upload(
             for batch in batches:
                 in_flight.append(pool.submit(write, batch))
                 # The first batch goes alone: it may create the tenant and fix its vector size.
-                # No batch overtakes a redaction, which a later revision would make fail.
-                may_be_overtaken = (tally.stored or tally.stale) and not any(record.redact for _, record in batch)
-                collect(parallel if may_be_overtaken else 0)
+                collect(parallel if tally.stored or tally.stale else 0)
                 if not tally.good_rows and len(tally.bad_rows) >= HOPELESS_AFTER:
                     raise BadFile("the cluster refused every row so far")
         except (BadFile, UnicodeError):
@@ -141,12 +135,46 @@ def upload(
 
 
 def write_batch(client: Client, tenant: str, batch: Batch, model: str | None = None) -> list[Outcome]:
+    """`if_related` is judged once for an id with several rows, since a ticket's people may change from row to row."""
+    counts = Counter(record.id for _, record in batch)
+    guarded = {record.id for _, record in batch if record.if_related and counts[record.id] > 1}
+    strangers = _strangers(client, tenant, [row for row in batch if row[1].id in guarded and row[1].subjects])
+    refused, rows = list[Outcome](), Batch()
+    for line, record in batch:
+        if record.if_related and record.id in strangers:
+            refused.append(Outcome(line, "unrelated"))
+        else:
+            rows.append((line, replace(record, if_related=False) if record.id in guarded else record))
+    return sorted(refused + _send(client, tenant, rows, model))
+
+
+def _strangers(client: Client, tenant: str, rows: Batch) -> set[str]:
+    """The ids whose stored records are related to none of their rows. The first row mostly settles that."""
+
+    def judged(some: Batch) -> defaultdict[str, set[str]]:
+        found, records = defaultdict[str, set[str]](set), dict(some)
+        for outcome in _send(client, tenant, [(line, probe(record)) for line, record in some]):
+            found[outcome.status].add(records[outcome.line].id)
+        return found
+
+    def probe(record: Record) -> Record:
+        """With its own revision, a row from before a redaction would not be judged."""
+        texts = [Chunk(chunk.text) for chunk in record.chunks]
+        return Record(
+            record.id, record.subjects, texts, if_related=True, revision=limits.VERSION, if_version=limits.VERSION
+        )
+
+    related = judged(list({row[1].id: row for row in reversed(rows)}.values()))["conflict"]
+    others = judged([row for row in rows if row[1].id not in related])
+    return others["unrelated"] - others["conflict"]
+
+
+def _send(client: Client, tenant: str, batch: Batch, model: str | None = None) -> list[Outcome]:
     """Each call is one that the client sends whole, so a refusal means that none of its rows is stored."""
     # A call takes an id once. So the first rows of all ids go together, then the second, and so on.
     turns = defaultdict[str, Iterator[int]](itertools.count)
     outcomes, parts = list[Outcome](), [sorted(batch, key=lambda row: next(turns[row[1].id]))]
-    while parts:
-        part = parts.pop()
+    while parts and (part := parts.pop()):
         records = [record for _, record in part]
         try:
             if (fitting := len(next(client_batches(records, limits.BATCH)))) < len(part):
@@ -156,7 +184,11 @@ def write_batch(client: Client, tenant: str, batch: Batch, model: str | None = N
         except (HasErasedSubject, NotRedacted) as refusal:
             results = refusal.results
         except Refused as refusal:
-            if refusal.status not in ROW_STATUSES or refusal.code == "wrong_model":
+            if (
+                refusal.status not in ROW_STATUSES
+                or refusal.code == "wrong_model"
+                or isinstance(refusal, PartlyRefused)
+            ):
                 raise
             if len(part) > 1:  # One bad record gets its whole call refused; halving finds it and stores the others.
                 parts += part[len(part) // 2 :], part[: len(part) // 2]

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from efface.api import limits
 from efface.base import spellings
 from efface.importing import ids
-from efface.importing.sheet import SECOND_HEADER, BadFile, MissingHeading, Row, Sheet
+from efface.importing.sheet import SECOND_HEADER, BadFile, MissingHeading, Quotes, Row, Sheet
 
 PROBLEMS_SHOWN = 20
 _ODD = re.compile(r"""[\s"]|^['=]""")  # a sentence, or a formula
@@ -60,10 +60,10 @@ class ErasureList:
         _refuse(sorted(problems))
 
 
-def read_list(lines: Iterable[str], column: str | None, tenant: str) -> ErasureList:
+def read_list(lines: Iterable[str], column: str | None, tenant: str, quotes: Quotes | None = None) -> ErasureList:
     """With no `column`, the file has one id a line and no header. An id that is listed twice is kept once."""
     try:
-        sheet = Sheet(lines, column)
+        sheet = Sheet(lines, column, quotes=quotes)
     except MissingHeading as error:
         fix = "Name the column of ids with --column, or pass --no-header if the file is only ids, one a line."
         raise BadFile(*error.args, fix) from error

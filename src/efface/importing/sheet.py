@@ -2,27 +2,26 @@
 
 Nothing is guessed from the data. The header is the first row that has the heading the caller asks for, and the
 separator is the one that makes it so. Imports and erasure lists both read through `Sheet`, so a row that may stand
-under the wrong headings, or may hold other rows, reaches neither without its `problem`.
+under the wrong headings reaches neither without its `problem`, and one that may hold other rows stops both.
 """
 
 import csv
 import itertools
 import re
 from collections.abc import Iterable, Iterator, Sequence
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from efface.api import limits
-from efface.base.spellings import address_of
 
 SEPARATORS = ",;\t|"
 HEADER_WITHIN_LINES = 100
 SECOND_HEADER = "it looks like a second header, unlike the first; keep one table, and no title that holds a heading"
 _LINE_END = re.compile(r"\r\n?|\n")
-_REST_OF_AMOUNT = re.compile(r"\d{3}(?:\.\d| \S)")
-_NEAR_IDS = 100
 _ESCAPED_CELL = re.compile(r"((?:[^\t\\]++|\\.)*+)\t", re.S)
 _ESCAPE = re.compile(r"\\(.)", re.S)
 _ESCAPES = dict(zip("bfnrtv0Z", "\b\f\n\r\t\v\0\x1a", strict=True))
+
+Quotes = Literal["csv", "literal"]  # they enclose cells, or they are text
 
 
 class BadFile(Exception):
@@ -44,13 +43,16 @@ class Sheet:
     """`title` holds the rows above the header. With no `key` heading, the file is one column with no header.
 
     `escaped`: it is a database's text export, with tabs and backslashes and no quoting.
+    `quotes`: with none, the file is read as CSV, but refused if it has other rows when its quotes are text.
     """
 
-    def __init__(self, lines: Iterable[str], key: str | None, *, escaped: bool = False) -> None:
+    def __init__(
+        self, lines: Iterable[str], key: str | None, *, escaped: bool = False, quotes: Quotes | None = None
+    ) -> None:
         csv.field_size_limit(limits.BATCH_BODY_BYTES)
         lines = iter(lines)
         start = list(itertools.islice(lines, HEADER_WITHIN_LINES))
-        self._is_escaped = escaped
+        self._doubts_quotes = not (escaped or quotes)
         found = (",", [], Row(0, [""])) if key is None else _find_header(start, key, "\t" if escaped else SEPARATORS)
         self.separator, self.title, self.header = found
         skipped = max(0, self.header.line - 1)
@@ -59,7 +61,7 @@ class Sheet:
         self._rows = (
             _escaped_rows(body, skipped)
             if escaped
-            else _rows(body, self.separator, skipped, strict=True, spaced=spaced)
+            else _rows(body, self.separator, skipped, strict=True, spaced=spaced, quoted=quotes != "literal")
         )
         if key is not None:
             self.header = next(self._rows)
@@ -69,12 +71,11 @@ class Sheet:
         self._named_width = 1 + max((index for index, name in enumerate(self._headings) if name), default=0)
         self._heading_chars = 2 * max(map(len, self.header.cells)) + 8  # leaves room for spaces around one
         self.repeats: list[Row] = []  # of the header, which `rows` has skipped
-        self._is_in_prose = self.separator in ",;"
         # In prose a space follows each comma and semicolon. In a row it does so only if it does in the header.
-        self._split = re.compile(re.escape(self.separator) + "(?! )" * (self._is_in_prose and not spaced)).split
+        pause = r"(?! |$)" * (self.separator in ",;" and not spaced)
+        self._split = re.compile(re.escape(self.separator) + pause).split
         for row in (*self.title, self.header):
-            if problem := self._swallowing(row, None):
-                raise BadFile(f"line {row.line}: {problem}")
+            self._check_quotes(row, ())
 
     def columns(self, name: str) -> list[int]:
         return [index for index, found in enumerate(self._headings) if found == heading(name)]
@@ -97,8 +98,9 @@ class Sheet:
         `last_column` is the last one that is read, and `people` are the columns besides the key's that hold ids.
         """
         for row in self._rows:
+            self._check_quotes(row, people)
             if not self._is_header(row.cells):
-                yield row._replace(problem=self._swallowing(row, people) or self._misfit(row.cells, last_column))
+                yield row._replace(problem=self._misfit(row.cells, last_column))
             elif _trimmed(list(map(heading, row.cells))) != _trimmed(self._headings):
                 # Its table may have the columns in another order, so no later row can be read for sure.
                 raise BadFile(f"line {row.line}: {SECOND_HEADER}")
@@ -120,11 +122,11 @@ class Sheet:
 
     def inner_rows(self, row: Row) -> Iterator[list[str]]:
         """What the lines of a row's cells hold if the quotes around them are only text, but for the row's own cells."""
-        for index, cell in enumerate(row.cells):
+        for index, cell in enumerate(row.cells if self._doubts_quotes else ()):
             if len(lines := _lines(cell)) > 1:
                 yield [""] * index + self._split(lines[0])
                 yield from map(self._split, lines[1:])
-                yield from map(self._split_at_all, lines[1:])
+                yield from (line.split(self.separator) for line in lines[1:])
 
     def _is_header(self, cells: list[str]) -> bool:
         if len(cells) == 1:  # another table may have another separator
@@ -153,54 +155,31 @@ class Sheet:
             return f"it has {count} of the {width} cells; add the missing ones, even if they are empty"
         return None
 
-    def _swallowing(self, row: Row, people: Sequence[int] | None) -> str | None:
+    def _check_quotes(self, row: Row, people: Sequence[int]) -> None:
         """Two stray quotes make one valid cell of all that lies between them, rows included.
 
-        A line that fits the headings is such a row. Prose may fit by chance, so its ids must be like the first's.
+        So any line of a cell may be a row if it has enough separators. It is none only if it is plain prose, and the
+        cell's lines make no valid table.
         """
         line, width = row.line, len(self._headings)
-        for index, cell in enumerate(() if self._is_escaped else row.cells):
-            if len(lines := _lines(cell)) > 1:
-                for split, fits in (self._split, self._fits), (self._split_at_all, self._begins_like):
-                    first, *others = map(split, lines)
-                    first, others[-1] = row.cells[:index] + first, others[-1] + row.cells[index + 1 :]
-                    for number, cells in enumerate(others[: None if len(first) >= width else -1], line + 1):
-                        if len(cells) >= width and (name := cells[self._key].strip()) and fits(first, cells, people):
-                            return (
-                                f"a quoted cell runs on over a row for {name[:80]!r} on line {number}; quote each cell "
-                                f"that has a quote and double that, or if it is one text, take its "
-                                f"{self.separator!r} out"
-                            )
-                line += len(lines) - 1
-        return None
-
-    def _split_at_all(self, line: str) -> list[str]:
-        return line.split(self.separator)
-
-    def _fits(self, first: list[str], later: list[str], people: Sequence[int] | None) -> bool:
-        return len(later) == len(self._headings) and (
-            people is None or not self._is_in_prose or self._has_like_ids(first, later, people)
-        )
-
-    def _begins_like(self, first: list[str], later: list[str], people: Sequence[int] | None) -> bool:
-        """A row's cells may begin with a space, and its text may hold separators. A word and a pause are only prose."""
-        has_pause = len(later) > 1 and not later[self._key or 1][:1].strip()
-        if people is None or (has_pause and _kind(later[self._key]) == "name"):
-            return False
-        is_amount = len(later) > self._key + 1 and _REST_OF_AMOUNT.match(later[self._key + 1])
-        is_spaced = len(later) > 1 and later[self._key or 1][:1].isspace()
-        if not self._has_like_ids(first, later[: len(self._headings)], people):
-            return False
-        names_somebody = any(_is_one_id(later[at].strip()) for at in people)
-        may_be_prose = (is_spaced or is_amount) and not names_somebody  # a house number, an amount or a list of orders
-        return not (may_be_prose and _are_far_numbers(first[self._key], later[self._key]))
-
-    def _has_like_ids(self, first: list[str], later: list[str], people: Sequence[int]) -> bool:
-        if len(first) < len(later):
-            return False
-        pairs = [(first[at], later[at]) for at in people if first[at].strip() and later[at].strip()]
-        have_like_people = all(_kind(one) == _kind(other) for one, other in pairs)
-        return have_like_people and _shape(first[self._key].strip()) == _shape(later[self._key].strip())
+        for index, cell in enumerate(row.cells if self._doubts_quotes else ()):
+            if len(lines := _lines(cell)) == 1:
+                continue
+            rows = [text.split(self.separator) for text in lines]
+            rows[0], rows[-1] = row.cells[:index] + rows[0], rows[-1] + row.cells[index + 1 :]
+            is_table = all(len(cells) == width for cells in rows if any(map(str.strip, cells)))
+            # If the first line is no whole row, the last one holds the rest of this row's own cells.
+            for at in range(1, len(rows) - (len(rows[0]) < width)):
+                if len(rows[at]) < width or not any(rows[at][column].strip() for column in (self._key, *people)):
+                    continue
+                quoted = Row(line + at, lines[at].split(self.separator))
+                if is_table or len(self._split(lines[at])) > 1 or not self.is_only_words(quoted, people):
+                    raise BadFile(
+                        f"line {row.line}: a quoted cell runs on over a row for {rows[at][self._key].strip()[:80]!r}"
+                        f" on line {quoted.line}, unless that line is part of its text",
+                        "If it is, pass --quotes csv. If the file's quotes are only text, pass --quotes literal.",
+                    )
+            line += len(lines) - 1
 
 
 def _lines(cell: str) -> list[str]:
@@ -215,33 +194,21 @@ def _kind(person: str) -> str:
     return "address" if "@" in person else "number" if any(map(str.isdigit, person)) else "name"
 
 
-def _is_one_id(cell: str) -> bool:
-    """An address, or a word such as `C-52`. A plain word or number may be prose."""
-    return bool(address_of(cell)) or (" " not in cell and any(map(str.isalpha, cell)) and any(map(str.isdigit, cell)))
-
-
-def _are_far_numbers(one: str, other: str) -> bool:
-    """Ids that count up have as many digits as their neighbours, or are close to them."""
-    one, other = one.strip(), other.strip()
-    are_numbers = one.isdecimal() and other.isdecimal()
-    return are_numbers and len(one) != len(other) and abs(float(one) - float(other)) > _NEAR_IDS
-
-
-def _shape(name: str) -> object:
-    """What the ids of one column have in common, and a word of prose mostly has not."""
-    if address_of(name):
-        return "address"
-    has_digit = any(map(str.isdigit, name))
-    return has_digit, has_digit or name[:1].isupper(), {sign for sign in name if not sign.isalnum()}
-
-
 def _trimmed(headings: list[str]) -> list[str]:
     """Without the empty ones at the end."""
     return list(itertools.dropwhile(lambda name: not name, reversed(headings)))[::-1]
 
 
-def _rows(lines: Iterable[str], separator: str, skipped: int, *, strict: bool, spaced: bool = False) -> Iterator[Row]:
-    reader = csv.reader(lines, delimiter=separator, strict=strict, skipinitialspace=spaced)
+def _rows(
+    lines: Iterable[str], separator: str, skipped: int, *, strict: bool, spaced: bool = False, quoted: bool = True
+) -> Iterator[Row]:
+    reader = csv.reader(
+        lines,
+        delimiter=separator,
+        strict=strict,
+        skipinitialspace=spaced,
+        quoting=csv.QUOTE_MINIMAL if quoted else csv.QUOTE_NONE,
+    )
     line = skipped + 1
     try:
         for cells in reader:
@@ -250,7 +217,8 @@ def _rows(lines: Iterable[str], separator: str, skipped: int, *, strict: bool, s
             line = skipped + reader.line_num + 1
     except csv.Error as error:
         cure = (
-            'write a " inside a cell as ""' + (separator == "\t") * ", or import a database's export with --format copy"
+            'write a " inside a cell as "", or pass --quotes literal'
+            + (separator == "\t") * ", or --format copy for a database's export"
         )
         raise BadFile(f"line {line} has a stray or unclosed quote ({error}); {cure}") from error
 

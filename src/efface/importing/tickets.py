@@ -4,7 +4,6 @@ A subject that is misread would put a record beyond the reach of that person's e
 cell that may hold several people, or a number that may have been rounded, is a bad row.
 """
 
-import itertools
 import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -22,7 +21,7 @@ from efface.importing import ids
 from efface.importing.ahead import Parsed
 from efface.importing.events import is_deletion, is_redaction, revision_in
 from efface.importing.markup import readable
-from efface.importing.sheet import SECOND_HEADER, BadFile, MissingHeading, Sheet
+from efface.importing.sheet import SECOND_HEADER, BadFile, MissingHeading, Quotes, Sheet, heading
 from efface.importing.values import typed
 
 _NAME_THEM = "Name the columns with --id-column, --subject-column and --text-column."
@@ -72,6 +71,7 @@ class Layout:
     deleted: str | None = None
     optional: frozenset[str] = frozenset()  # the columns that a file may lack, since nobody has named them
     redact: str | None = None
+    quotes: Quotes | None = None
     notes: Notes = field(default_factory=Notes)
 
     @property
@@ -114,7 +114,7 @@ def split_text(text: str, most_chars: int) -> list[str]:
 def read_csv(lines: Iterable[str], layout: Layout, *, escaped: bool = False) -> Iterator[Parsed]:
     """An option that is repeatable reads every column under its heading."""
     try:
-        sheet = Sheet(lines, layout.id, escaped=escaped)
+        sheet = Sheet(lines, layout.id, escaped=escaped, quotes=layout.quotes)
         needed = layout.needed(has_deletions=bool(layout.deleted and sheet.columns(layout.deleted)))
         indexes = {name: sheet.some_columns(name) for name in layout.columns if name in needed or sheet.columns(name)}
         indexes |= {name: [sheet.column(name)] for name in (layout.id, *layout.single) if name in indexes}
@@ -176,22 +176,21 @@ def _may_be_a_ticket(cells: list[str], parts: list[list[int]]) -> bool:
 
 
 def read_json_lines(file: TextIO, layout: Layout) -> Iterator[Parsed]:
-    columns, people = layout.columns, layout.subjects
+    columns, people, unnamed = layout.columns, layout.subjects, layout.optional.intersection(layout.single)
 
     def parse(line: str) -> Record:
         fields = _decode_object(line)
         _refuse_repeats(line)
+        for key in fields.keys() - columns:
+            if (name := heading(key)) in unnamed and name not in fields:
+                raise ValueError(f"it has {key!r}, not {name!r}; pass --{name}-column with that field, or with ''")
         found = {name: _field(fields, name, people if name in people else ()) for name in columns}
         values = {name: value for name, value in found.items() if value is not _MISSING}
         return _record(values, layout)
 
-    # A mistyped field must be known before any ticket is stored without it. A pipe is read ahead into memory.
-    ahead, lines = (file, file) if file.seekable() else itertools.tee(file)
-    has_fields = _find_fields(ahead, layout)
-    del ahead
-    if file.seekable():
-        file.seek(0)
-    return _read_lines(lines, parse) if has_fields else read_records(lines, layout)
+    has_fields = _find_fields(file, layout)
+    file.seek(0)
+    return _read_lines(file, parse) if has_fields else read_records(file, layout)
 
 
 def _find_fields(lines: Iterable[str], layout: Layout) -> bool:

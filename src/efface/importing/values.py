@@ -18,6 +18,9 @@ _NUMBER_LIKE = re.compile(rf"[-+]?[\d.,{_SPACES}]*\d([eE][-+]\d+)?")
 _AMOUNT = re.compile(
     rf"(?:[$\u00a2-\u00a5\u20a0-\u20bf] ?)-?\d[\d.,]*|-?\d[\d.,{_SPACES}]*[$%\u00a2-\u00a5\u20a0-\u20bf]"
 )
+_OTHER_DATE = re.compile(
+    r"(\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d|(\d\d?[- ]\w{3,9}|[A-Z]\w{2,8}\.? \d\d?,)[- ](\d\d){1,2})(,? .*)?"
+)
 _TRUTHS = {"true": True, "false": False}
 
 Reading = Callable[[str], Any]
@@ -49,6 +52,8 @@ def _listed(value: str | list[str]) -> list[str]:
 
 def _reading(cells: list[str], separator: str) -> tuple[Reading, str | None]:
     as_text = "; to keep it as text, name it with --text-meta-column"
+    if cells and all(map(_OTHER_DATE.fullmatch, cells)):
+        return str, f"holds dates such as {cells[0]!r}, which no range puts in order; write them as 2027-01-31"
     if not (numbers := [cell for cell in cells if _NUMBER_LIKE.fullmatch(cell)]):
         if amount := next(filter(_AMOUNT.fullmatch, cells), None):
             return str, f"holds text such as {amount!r}, which no range of numbers matches"
