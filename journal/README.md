@@ -129,6 +129,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 
 - [What a privacy officer is told, and how she proves it](officers-evidence.md)
 - [The Python client](client.md)
+- [Input with two readings](two-readings.md)
 - [Choosing a node, and asking a second](hedging.md)
 - [Reading users' files](file-input.md)
 - [Listing every record exactly once](scans.md)

@@ -92,10 +92,10 @@ def test_an_id_comes_again_only_where_revisions_give_the_order():
 def test_events_in_any_order_leave_the_latest(efface, client):
     tenant, rng = uuid.uuid4().hex, random.Random(1)
     rows = [f"T-{n},p{n}-{at},text {at},{at},{at == 3 and n % 5 == 0}\n" for n in range(500) for at in (1, 2, 3)]
-    for _ in range(2):
+    for stale in 0, 1000:
         Path("in.csv").write_text(HEADER + "".join(rng.sample(rows, len(rows))))
         tally = efface("import", tenant, "in.csv", "--json")
-        assert (tally["stored"] + tally["stale"], tally["deleted"]) == (1500, 100)
+        assert (tally["stored"], tally.get("stale", 0), tally["deleted"]) == (1500 - stale, stale, 100)
         found = {each.id: (each.revision, each.chunks[0].text, len(each.subjects)) for each in client.scan(tenant)}
         assert found == {f"T-{n}": (3, "text 3", 3) for n in range(500) if n % 5}
     client.erase(tenant, "p1-1")

@@ -1,0 +1,35 @@
+# Input with two readings
+
+## The problem
+
+`expire` and `import` destroy data, and testers showed seven inputs for which they picked one of two readings without a word.
+The rule now is that such input is refused before anything changes. Both commands therefore look at all of their input first.
+
+## Times in ranges
+
+| Way | Against it |
+| --- | --- |
+| The client always sends six digits of a second | Stored values have none, other clients send three, and a space or an offset still sorts wrongly. Equality with stored values would break |
+| Only `expire` compares them as times | Searches and scans stay wrong |
+| The index keeps each time in UTC | A program that stores local times and asks for a day would get other records than before |
+| **The index keeps the clock's reading and the time in UTC, and the bound's zone chooses** | Two values for each time |
+
+The stored `meta` is untouched. Trailing zeros are cut off, so a date equals its midnight, and a year or a month still works as a bound.
+
+## What `expire` doubts
+
+Only matching records can be lost, so only they are judged, and the scan stays filtered. Leaving out the doubtful ones and deleting
+the rest was weighed. But one record that matches by accident shows that the filter is not what its author thinks, and a nightly job
+would then keep other records for ever with no error. A mistyped *value* in a negation cannot be told from one that no record has today.
+The command's sample and question are the only guard against that.
+
+## Stray quotes
+
+Each rule by the shape of ids erred on both sides, and each fix for one side opened the other. Refusing every quoted line with enough
+commas would need the option for most files of letters, and an option that is always given guards nothing. So one kind of line passes:
+words with a space after every comma, in a cell whose lines are no valid table. That file has only one valid reading.
+
+## Reading a file twice
+
+Sorting on disk would put personal data into temporary files, and holding all parsed rows would take several times the file's size.
+The first reading keeps only a count for each id, so the second holds a row back only while its id has more to come.
