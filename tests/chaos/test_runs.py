@@ -8,7 +8,7 @@ import time
 
 from efface.chaos import run, sweep
 from efface.chaos.history import History
-from efface.chaos.judge import judge
+from efface.chaos.judge import has_done_enough, judge
 from efface.client import Client
 from efface.node.local import LocalCluster
 
@@ -19,12 +19,14 @@ def chaos(*options):
     return json.loads(done.stdout.splitlines()[-1])
 
 
-def load_until(cluster, complete_erasures, *options):
+def load_until(cluster, complete_erasures, *options, may_end=lambda: True):
     """Ends the load when it has done that much, however long a busy machine takes. Returns the summary."""
     command = [sys.executable, "-m", "efface", "chaos", f"--cluster={cluster.client_toml}", "--seconds=9999", *options]
     with Client(cluster.client_toml) as client, subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         while client.count_erasures(state="complete") < complete_erasures and process.poll() is None:
             time.sleep(0.1)
+        while process.poll() is None and not may_end():
+            time.sleep(0.5)
         process.send_signal(signal.SIGTERM)
         output = process.communicate()[0]
     print(output)
@@ -39,12 +41,18 @@ def test_the_promises_hold_under_faults():
     assert summary["evidence"]["live records on disk"] > 0
 
 
+def test_a_run_that_would_be_too_idle_goes_on_under_faults_until_it_is_not():
+    summary = chaos("--seconds=1", "--seed=1", "--rate=600", "--fault=spread", "--set=workers=1", "--set=stores=1")
+    assert summary["passed"] and summary["faults"] > 0
+
+
 def test_a_running_cluster_is_loaded_over_tls_and_judged_again_later(tmp_path):
     settings = {"tls": True, "purge_interval_s": 1, "builtin_workers": False, "workers": 1, "stores": 1}
+    path = tmp_path / "history"
     with LocalCluster(tmp_path / "cluster", **settings) as cluster:
-        first = load_until(cluster, 150, "--rate=1000", f"--history={tmp_path / 'history'}")
+        first = load_until(cluster, 150, "--rate=1000", f"--history={path}", may_end=lambda: has_done_enough(path))
     assert first["passed"]
-    assert chaos("--judge", tmp_path / "history") == first
+    assert chaos("--judge", path) == first
 
 
 def test_a_restore_takes_nothing_back_and_shuts_the_thawed_cluster_out():

@@ -6,13 +6,14 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import msgspec
 
 from efface.chaos import canaries, models, source
 from efface.chaos.checks import erased, kept, lasting, outside, proof, running, scans, sources, status, writes
 from efface.chaos.facts import NEVER, Facts
-from efface.chaos.history import BULK, CALLS, FROM_FOLDERS, UNDECIDED, Block, Call, History
+from efface.chaos.history import BULK, CALLS, FROM_FOLDERS, UNDECIDED, BadHistory, Block, Call, History
 from efface.chaos.outside import ROWS
 
 REPLY_CHECKERS: list[Callable[[Facts, Call], Iterator[str]]] = [
@@ -208,6 +209,16 @@ def too_idle(facts: Facts, verdict: Verdict) -> Iterator[str]:
             yield f"{what}: {verdict.evidence[what]}, and at least {count} are needed"
     if facts.setup.own_cluster and not verdict.faults:
         yield "no fault was injected"
+
+
+def has_done_enough(path: Path) -> bool:
+    """Whether a load that still runs may end. It takes twice the least evidence, since its last erasures undo some."""
+    try:
+        evidence = _evidence(read_facts(History(path)))
+    except BadHistory:  # a block is just being written
+        return False
+    least = LEAST_EVIDENCE | _LEAST_OF_THE_FULL_LOAD
+    return all(count >= 2 * least.get(what, 0) for what, count in evidence.items())
 
 
 # The judging processes are forked, and find the facts here instead of having them pickled.

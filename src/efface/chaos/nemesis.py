@@ -16,7 +16,7 @@ from efface.chaos.history import Event, Recorder
 from efface.chaos.lab import Lab
 from efface.chaos.load import Load
 from efface.chaos.sweep import wait_until
-from efface.chaos.wire import Nodes
+from efface.chaos.wire import PATIENCE_S, Nodes
 
 _SCAN_EVERY_S = 30.0
 _GONE_AFTER_SHARE = 0.75
@@ -63,12 +63,14 @@ class Nemesis:
         self._drawn: set[str] = set()
         self._scanned_at = time.monotonic()
 
-    async def run(self, names: list[str], seconds: float) -> None:
+    async def run(self, names: list[str], seconds: float, may_end: Callable[[], bool]) -> None:
+        """For that long, and then until it may end, or has run out of patience."""
         started, long_s = time.monotonic(), 0.0
         watching = asyncio.create_task(self._watch_for_exits())
         await asyncio.sleep(2)
-        while (share := (time.monotonic() - started) / seconds) < 1:
-            began = time.monotonic()
+        while (began := time.monotonic()) < started + seconds + PATIENCE_S:
+            if (share := (began - started) / seconds) >= 1 and await asyncio.to_thread(may_end):
+                break
             due = [name for name in names if self._is_due(name, share)]
             brief = [name for name in due if not FAULTS[name].alone]
             drawn = self._draw(brief if brief and long_s > _LONG_ROUNDS_SHARE * (began - started) else due)

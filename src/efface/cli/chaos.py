@@ -23,7 +23,7 @@ _POSITIVE = click.FloatRange(0, min_open=True)
 
 @click.command()
 @click.option("--nodes", type=click.IntRange(3, 9), default=3, show_default=True)
-@click.option("--seconds", type=_POSITIVE, default=60, show_default=True, help="How long load and faults go on.")
+@click.option("--seconds", type=_POSITIVE, default=60, show_default=True, help="The least time of load and faults.")
 @click.option("--seed", type=int, help="Draws the faults and the load.  [default: random]")
 @click.option(
     "--clients", type=click.IntRange(1, canaries.MAX_CLIENTS), default=3, show_default=True, help="Processes."
