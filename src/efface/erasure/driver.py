@@ -81,6 +81,8 @@ async def log_counts(
         return tuple(erasure for erasure, _ in part if erasure in undercounted)
 
     *ahead, last = list(in_parts(counts.items(), COUNTS_BYTES)) or [[]]
+    *shared_ahead, last_shared = list(in_parts((shared or {}).items(), COUNTS_BYTES)) or [[]]
+    await follower.propose_each(c.Counted(custodian, shard, {}, shared=dict(some)) for some in shared_ahead)
     for part in ahead:
         await follower.propose(c.Counted(custodian, shard, dict(part), undercounted=low(part)))
-    await follower.propose(c.Counted(custodian, shard, dict(last), exact, shared or {}, undercounted=low(last)), *also)
+    await follower.propose(c.Counted(custodian, shard, dict(last), exact, dict(last_shared), low(last)), *also)

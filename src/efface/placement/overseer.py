@@ -150,8 +150,7 @@ class Overseer:
             commands.append(c.SettleControl(changed_at))
         elif change := voters.next_change(state, away, lost, self._health.sick_s, self._meter.unclaimed_bytes):
             commands.append(change)
-        if commands:
-            await self._follower.propose(*commands)
+        await self._follower.propose_each(commands)
         keyless = [name for name in lost if not state.nodes[name].leaving or name in long_gone]
         for some in (
             plan.replica_revocations(state, away, keyless, self._oldest_open()) if settings.encrypt and keyless else ()
@@ -200,8 +199,7 @@ class Overseer:
         ) != state.avoided_shards and now_s() >= self._avoided_s + AVOID_S:
             self._avoided_s = now_s()
             commands.append(c.AvoidShards(avoided))
-        if commands:
-            await self._follower.propose(*commands)
+        await self._follower.propose_each(commands)
 
     def _moves(self, present: list[str], survey: Survey, spared: Collection[int]) -> list[c.Want]:
         moves = balance.move_replicas(self._state, present, self._weights, spared, survey.has_room)

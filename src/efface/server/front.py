@@ -7,11 +7,13 @@ from typing import Any, TypeVar
 from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address, Call
+from efface.base.parts import encoded_size
 from efface.base.spellings import SubjectMatch
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Tenant
+from efface.cluster.control.proposals import PROPOSAL_BYTES
 from efface.erasure.cursors import bad_cursor
 from efface.gate.witness import Announcer
 from efface.server.naming import DEFAULT_MATCH, Names
@@ -53,6 +55,9 @@ class Front:
         They are in force by then. The call also waits until the recovery bundle has them, and fails for want of that
         if a restore must keep them. The others are for running the cluster, which must go on while the bundle is away.
         """
+        if (size := encoded_size(commands)) > PROPOSAL_BYTES:
+            problem = f"this change takes {size:,} bytes in the control log, where the limit is {PROPOSAL_BYTES:,}"
+            raise Refused(413, "too_large", f"{problem}; give fewer or shorter names")
         position = await self.follower.propose(*commands)
         bundling = asyncio.ensure_future(self.follower.bundled(position))
         bundling.add_done_callback(lambda done: done.cancelled() or done.exception())  # if nobody awaits it

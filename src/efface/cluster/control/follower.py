@@ -4,16 +4,17 @@ Entries that do not concern the process come late (feed.py), unless it asks for 
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from efface.base.environment import Environment
 from efface.base.net.rpc import Address
+from efface.base.parts import in_parts
 from efface.base.tasks import Signal, attempt, insist, now_s
 from efface.cluster.control import admissions, calls
 from efface.cluster.control import commands as c
 from efface.cluster.control.images import fetch_state
 from efface.cluster.control.model import majority
-from efface.cluster.control.proposals import PROPOSAL_S
+from efface.cluster.control.proposals import ENTRY_BYTES, PROPOSAL_S
 from efface.cluster.control.shared import ring_of
 from efface.cluster.control.state import ClusterState
 
@@ -153,3 +154,8 @@ class StateFollower:
         position = await self.env.net.call(self._log, calls.Propose(list(commands), now_s() + PROPOSAL_S), PROPOSE_S)
         await self.reach(position)
         return position
+
+    async def propose_each(self, commands: Iterable[c.Command]) -> None:
+        """Any number of commands that need not share an entry, in order."""
+        for some in in_parts(commands, ENTRY_BYTES):
+            await self.propose(*some)

@@ -16,9 +16,11 @@ from msgspec.structs import replace
 
 from efface.base.errors import Overloaded, Unavailable
 from efface.base.items import Head, Item, Kind
+from efface.base.parts import in_parts
 from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
 from efface.cluster.control.links import Links, unconditional
+from efface.cluster.control.proposals import ENTRY_BYTES
 from efface.engine.cost import HEAVY_US, parsing_us
 from efface.engine.parsing import Frames, refitted
 from efface.engine.slice import size_of
@@ -37,6 +39,11 @@ from efface.shard.writes.subjects import Bundling, outlived
 SMALL_RECORDS = 24
 CATCH_UP_S = 0.05
 PENDING_LINKS = 10_000  # of a tenant; every process holds them
+
+
+def _first_links(links: dict[bytes, bytes]) -> dict[bytes, bytes]:
+    """Those that fit an entry of the log. The plan that follows it asks for the rest."""
+    return dict(next(in_parts(links.items(), ENTRY_BYTES)))
 
 
 class Phase(Enum):
@@ -180,11 +187,14 @@ class _Write:
                         case Phase.COMMIT_OLD:
                             await primary.committed()
                         case Phase.LINK:
-                            await self._link(plan, drafts, plan.unlinked(locked_at))
+                            await self._link(plan, drafts, _first_links(plan.unlinked(locked_at)))
                         case Phase.STORE:
                             self._put(plan)
                             return plan
-            await (self._finish(plan.unfinished) if plan.unfinished else self._link_keys(plan.unlinked_keys))
+            if plan.unfinished:
+                await self._finish(plan.unfinished)
+            else:
+                await self._link_keys(_first_links(plan.unlinked_keys))
 
     def _put(self, plan: Plan) -> None:
         if self._row_keys is not None:
@@ -270,8 +280,9 @@ class _Write:
         """Before a purger deletes such rows, so that their erasures do not say that they found nothing."""
         primary = self._primary
         if self._unregistered:
-            erasures = tuple(sorted(primary.replica.context.door.tombstones(self._tenant, self._unregistered)))
-            await primary.follower.propose(c.Counted(primary.env.node, self._call.shard, {}, undercounted=erasures))
+            erasures = sorted(primary.replica.context.door.tombstones(self._tenant, self._unregistered))
+            for some in map(tuple, in_parts(erasures, ENTRY_BYTES)):
+                await primary.follower.propose(c.Counted(primary.env.node, self._call.shard, {}, undercounted=some))
 
     async def _acknowledge_redactions(self) -> list[bytes]:
         decided = {at: redact for at, redact in self._redactions.items() if at < len(self._outcomes)}

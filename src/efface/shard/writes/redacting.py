@@ -7,11 +7,14 @@ replica hides the old item and shows the new one in the step in which it applies
 staged item logs it (pending.py), unless its link has gone: the item was then never committed, and may have missed an
 erasure. A restore from folders reads no control store, and so may lack the entry though the old item has been purged.
 The link is therefore made to outlast the control store first.
+
+The subjects that are dropped and those that stay may each fill most of an entry, so a long list of the latter goes
+ahead. They are logged under the new key, which stands for no record until the redaction names it.
 """
 
 import asyncio
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from contextlib import contextmanager
 
 from msgspec.structs import replace
@@ -26,7 +29,7 @@ from efface.gate.witness import Announcer
 from efface.proof.custody import Debt
 from efface.shard.replication.primary import Primary
 from efface.shard.writes.drafts import Draft, redacted_at
-from efface.shard.writes.subjects import COMMAND_BYTES
+from efface.shard.writes.subjects import COMMAND_BYTES, log_subjects
 from efface.shard.writes.updates import body_of
 
 _KIND = bytes([c.TARGET_KINDS.index("redaction")])
@@ -53,17 +56,19 @@ def new_keys(primary: Primary, drafts: Iterable[Draft]) -> Iterator[dict[bytes, 
 async def log_redactions(primary: Primary, tenant: bytes, keys: Iterable[bytes]) -> None:
     """Of those of the committed items that are staged."""
     slice_ = primary.slice(tenant)
-    staged, linked_by = slice_.catalog.staged, primary.state.position
+    staged, heads, linked_by = slice_.catalog.staged, slice_.catalog.heads, primary.state.position
     sizes = {
-        key: len(slice_.catalog.heads[key].subjects) + len(_linked(primary, tenant, key)) + _A_REDACTION_BYTES
+        key: len(heads[key].subjects) + len(_linked(primary, tenant, key)) + _A_REDACTION_BYTES
         for key in keys
         if key in staged
     }
     for some in in_parts(sizes, COMMAND_BYTES, sizes.__getitem__):
+        wide = {key: heads[key].subjects for key in some if key in staged and sizes[key] > COMMAND_BYTES}
+        await log_subjects(primary, tenant, wide)
         await primary.follower.kept_outside_store(linked_by)
         abandon_unlinked(primary, slice_)
         if items := [staged[key][0][0] for key in some if key in staged]:
-            await primary.follower.propose(*_commands(primary, tenant, items))
+            await primary.follower.propose(*_commands(primary, tenant, items, wide))
 
 
 def _linked(primary: Primary, tenant: bytes, key: bytes) -> bytes:
@@ -80,7 +85,7 @@ def abandon_unlinked(primary: Primary, slice_: Slice) -> None:
         primary.put(slice_, [record_stub(replace(head, seqno=seqno), set()) for seqno, head in numbered])
 
 
-def _commands(primary: Primary, tenant: bytes, items: list[Item]) -> list[c.Command]:
+def _commands(primary: Primary, tenant: bytes, items: list[Item], logged: Container[bytes]) -> list[c.Command]:
     known, by_token = primary.state.tenants[tenant], dict[str, c.Redact]()
     digest = primary.env.digests.of
     for item in items:
@@ -95,8 +100,8 @@ def _commands(primary: Primary, tenant: bytes, items: list[Item]) -> list[c.Comm
         command.new_keys.append(
             c.NewKey(record, revision, item.head.key, item.head.deleted, dropped, body.revision or 0)
         )
-    subjects = {item.head.key: item.head.subjects for item in items}
-    unlink = c.UnlinkSubjects(tenant, primary.state.position, list(subjects))
+    subjects = {item.head.key: item.head.subjects for item in items if item.head.key not in logged}
+    unlink = c.UnlinkSubjects(tenant, primary.state.position, [item.head.key for item in items])
     return [*by_token.values(), c.LogSubjects(tenant, subjects), unlink]
 
 
