@@ -30,6 +30,8 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [A proposal lands in the control log once](proposals-land-once.md)
 - [What bounds each message](messages.md)
 - [The control log with ten years of tombstones](control-log-size.md)
+- [What bounds each entry of the control log](entry-sizes.md)
+- [Tasks that end, and work that stalls](stalled-work.md)
 - [etcd: reaching it, running it, changing its members](etcd.md)
 - [An outside etcd that is restored cannot fork the log](outside-etcd.md)
 - [Who votes](voters.md)

@@ -160,6 +160,19 @@ def test_a_checkpoint_by_another_thread_notes_how_far_the_log_must_be_sound(tmp_
             assert Quiet(crashed).is_condemned()
 
 
+def test_a_failed_sync_in_a_checkpoint_by_another_thread_is_a_failure_of_the_database(tmp_path):
+    with contextlib.closing(filled(tmp_path)) as db, contextlib.closing(Quiet(tmp_path).open("log")) as copier:
+
+        def checkpoint():
+            db.execute("UPDATE rows SET value = randomblob(9000) WHERE number = 1")
+            with ThreadPoolExecutor() as thread:
+                thread.submit(copier.pragma, "wal_checkpoint", "passive").result()
+
+        checkpoint()
+        with patch("os.fdatasync", side_effect=OSError(5, "Input/output error")), pytest.raises(apsw.IOError):
+            checkpoint()
+
+
 def test_half_a_minute_of_a_burst_is_appended_with_no_sync(tmp_path):
     with contextlib.closing(Quiet(tmp_path).open("log")) as db:
         log = LocalLog(db)

@@ -15,6 +15,7 @@ from efface.base.counters import SharedCounters
 from efface.base.digests import Digests
 from efface.base.disk import Disk
 from efface.base.era import Era
+from efface.base.failures import Fatal
 from efface.base.net.detours import Detours
 from efface.base.net.rpc import Address, Network
 from efface.base.notices import Notices
@@ -97,7 +98,7 @@ class Environment:
         return Address(node, "store", shard % self.settings.stores)
 
 
-class Reboot(Exception):
+class Reboot(Fatal):
     """The node's processes must start again, from what is on disk."""
 
     def __init__(self, reason: str, forget_log: bool = False) -> None:

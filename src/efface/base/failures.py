@@ -24,6 +24,15 @@ _OF_THE_MACHINE = (
 )
 
 
+class Fatal(Exception):
+    """The process must end."""
+
+
+def is_fatal(error: BaseException | None) -> bool:
+    """After a failure of a database, its open transaction may have been rolled back under the state in memory."""
+    return isinstance(error, Fatal | MemoryError | apsw.Error)
+
+
 def failure_of(error: Exception, doing: str) -> Refused | Unavailable:
     """What the caller is told. The exception's text may quote an id or content, so it is never sent or logged."""
     if isinstance(error, Refused | Unavailable):

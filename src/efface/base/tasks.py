@@ -3,13 +3,19 @@
 import asyncio
 import contextlib
 import inspect
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
+from contextvars import ContextVar
 from itertools import islice
-from typing import Any, NoReturn, TypeVar, cast
+from types import TracebackType
+from typing import Any, NoReturn, Self, TypeVar, cast
 
 from efface.base.errors import Internal, Unavailable
+from efface.base.failures import Fatal, is_fatal
 
 T = TypeVar("T")
+
+# A duty sets it, so that a step which is repeated past a bug does not fail for ever unseen.
+report_bug = ContextVar[Callable[[Internal], None] | None]("report_bug", default=None)
 
 
 def now_s() -> float:
@@ -66,19 +72,46 @@ def _wake(waiter: asyncio.Future[None]) -> None:
         waiter.set_result(None)
 
 
+class Cancellation:
+    """Of the current task, from now on. A step may hide it behind a failure, or behind a result that came just then."""
+
+    def __init__(self) -> None:
+        self._task = cast("asyncio.Task[object]", asyncio.current_task())
+        self._earlier = self._task.cancelling()
+
+    def check(self) -> None:
+        if self._task.cancelling() > self._earlier:
+            raise asyncio.CancelledError from None
+
+
+@contextlib.contextmanager
+def _until_next_try() -> Iterator[None]:
+    try:
+        yield
+    except Internal as bug:
+        if report := report_bug.get():
+            report(bug)
+    except Unavailable:
+        pass
+
+
 async def every(interval_s: float, step: Callable[[], Awaitable[object]], wake: Signal | None = None) -> NoReturn:
     """Repeats an idempotent step, sooner when woken. A step that finds something unavailable is left to the next."""
+    cancellation = Cancellation()
     while True:
-        with contextlib.suppress(Unavailable):
+        with _until_next_try():
             await step()
+        cancellation.check()
         await (wake.wait if wake else asyncio.sleep)(to_tick_s(interval_s))
 
 
 async def insist(step: Callable[[], Awaitable[T]], pause_s: float = 0.1) -> T:
     """Repeats a step until it is available."""
+    cancellation = Cancellation()
     while True:
-        with contextlib.suppress(Unavailable):
+        with _until_next_try():
             return await step()
+        cancellation.check()
         await asyncio.sleep(pause_s)
 
 
@@ -124,19 +157,62 @@ async def _gather(wrap: Callable[[Awaitable[T]], Awaitable[T | None]], pending: 
         raise
 
 
+class TaskGroup(asyncio.TaskGroup):
+    """The only kind to use. The first task to fail cancels the rest, and its own exception is raised.
+
+    asyncio's hides a cancellation that comes with a failure, and a caller that tries again then never ends. Here only
+    a fatal error wins over a cancellation, since nobody tries again after one.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._running: dict[asyncio.Task[Any], None] = {}
+
+    async def __aenter__(self) -> Self:
+        self._cancellation = Cancellation()
+        return await super().__aenter__()
+
+    def start(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        self._running[task := self.create_task(work)] = None
+        task.add_done_callback(self._running.pop)
+        return task
+
+    async def __aexit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, frames: TracebackType | None
+    ) -> None:
+        try:
+            while self._running and not kind:  # here, so that the group takes its own cancellation of the caller back
+                await asyncio.wait(self._running)
+        except asyncio.CancelledError as cancelled:
+            kind, error, frames = type(cancelled), cancelled, cancelled.__traceback__
+        try:
+            await super().__aexit__(kind, error, frames)
+        except ExceptionGroup as failures:
+            first = max(failures.exceptions, key=is_fatal)
+        else:
+            return
+        if not is_fatal(first):
+            self._cancellation.check()
+        raise first from first.__cause__
+
+
 async def together(*work: Coroutine[Any, Any, object]) -> None:
-    """Runs all side by side. The first to fail cancels the rest, and its own exception is raised."""
-    caller = cast("asyncio.Task[object]", asyncio.current_task())
-    cancellations = caller.cancelling()
-    try:
-        async with asyncio.TaskGroup() as group:
-            if tasks := [group.create_task(one) for one in work]:
-                await asyncio.wait(tasks)  # in here, so that the group takes its own cancellation of the caller back
-    except ExceptionGroup as failures:
-        # A group hides a cancellation that comes with a failure, and a caller that tries again would never end.
-        if caller.cancelling() > cancellations and isinstance(failures.exceptions[0], Unavailable):
-            raise asyncio.CancelledError from None
-        raise failures.exceptions[0] from None
+    """Runs all side by side, in one group."""
+    async with TaskGroup() as group:
+        for one in work:
+            group.start(one)
+
+
+def lasting(work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+    """A task that nobody awaits. If it ends uncancelled, the event loop is told, which ends a node's process."""
+
+    def report(task: asyncio.Task[T]) -> None:
+        if not task.cancelled():
+            (ended := Fatal()).__cause__ = task.exception()
+            task.get_loop().call_exception_handler({"message": "a lasting task has ended", "exception": ended})
+
+    (task := asyncio.create_task(work)).add_done_callback(report)
+    return task
 
 
 async def paced(things: Iterable[T], size: int) -> AsyncIterator[list[T]]:

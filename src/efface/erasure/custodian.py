@@ -5,12 +5,14 @@ A shard that is slow or stuck is signed for later, and holds up no other.
 """
 
 import asyncio
+from collections.abc import Container
 from itertools import chain
 from typing import NoReturn
 
+from efface.base import stalls
 from efface.base.duties import keep_up
 from efface.base.net.rpc import Address
-from efface.base.tasks import attempt, every, now_s
+from efface.base.tasks import TaskGroup, attempt, every, now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.holders import Role
@@ -29,6 +31,7 @@ RETRY_S = 1.0
 STRAGGLER_S = 5.0
 PASS_S = 3600.0
 CACHE_S = 3.0
+STALLED_S = 300.0  # with no receipt for a shard that is owed one
 ERASURES_A_RECEIPT = 15_000  # and the rest of their entry; a coordinator completes them in one step
 RECEIPTS_A_PASS = 20
 LEAST_OVERDUE_S = 120.0  # before a node is revoked for not signing: a pass takes time, however soon absent ones are
@@ -53,8 +56,17 @@ class NodeCustodian:
 
     async def run(self) -> None:
         await keep_up(
-            self._env, signing=self._start_passes, releasing=lambda: every(1.0, self._release_former_replicas)
+            env := self._env,
+            signing=self._start_passes,
+            releasing=lambda: every(1.0, self._release_former_replicas),
+            watching=lambda: stalls.watch(
+                env.notices, "erasures", self._owed_receipts, lambda: STALLED_S + env.settings.purge_interval_s
+            ),
         )
+
+    def _owed_receipts(self) -> dict[tuple[int, int], str]:
+        shards, me = sorted({shard for shard, _ in self._unsigned(())}), self._env.node
+        return {(n, self._ledger.signed_through(me, n)): f"signing for erasures on shard {n}" for n in shards}
 
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
         if isinstance(command, c.Erase):
@@ -75,7 +87,7 @@ class NodeCustodian:
 
     async def _start_passes(self) -> NoReturn:
         self._busy.clear()
-        async with asyncio.TaskGroup() as passes:
+        async with TaskGroup() as passes:
             while True:
                 await (asyncio.sleep(TICK_S) if self._ledger.tally.open else self._follower.changed.wait(60))
                 if self._due() and not self._state.nodes[self._env.node].stray_key:
@@ -83,18 +95,17 @@ class NodeCustodian:
                     positions, debts = self._owed()
                     if debts:
                         self._busy.update(debt.shard for debt in debts)
-                        passes.create_task(self._pass(positions, debts))
+                        passes.start(self._pass(positions, debts))
         raise AssertionError("unreachable")
 
-    def _owed(self) -> tuple[list[int], list[Debt]]:
-        """The position of each receipt, in order, and the debts through the last."""
+    def _unsigned(self, but: Container[int]) -> list[tuple[int, Batch]]:
         ledger, me = self._ledger, self._env.node
         signed = {
             number: ledger.signed_through(me, number)
             for number, shard in enumerate(self._state.shards if ledger.tally.open else ())
-            if number not in self._busy and shard.holder(me).role in (Role.TRUSTED, Role.LEARNER)
+            if number not in but and shard.holder(me).role in (Role.TRUSTED, Role.LEARNER)
         }
-        due = [
+        return [
             (shard, batch)
             for tenant, batches in (ledger.tally.open.items() if signed else ())
             for shard in self._state.tenants[tenant].shards
@@ -102,6 +113,10 @@ class NodeCustodian:
             for batch in batches
             if batch.position > signed[shard]
         ]
+
+    def _owed(self) -> tuple[list[int], list[Debt]]:
+        """The position of each receipt, in order, and the debts through the last."""
+        ledger, due = self._ledger, self._unsigned(but=self._busy)
         owed: dict[int, list[Batch]] = {}
         positions, position, share = list[int](), 0, 0
         for shard, batch in sorted(due, key=lambda each: (each[1].position, each[0])):
@@ -118,9 +133,9 @@ class NodeCustodian:
         ]
 
     async def _pass(self, positions: list[int], debts: list[Debt]) -> None:
-        async with asyncio.TaskGroup() as group:
+        async with TaskGroup() as group:
             cleaning = {
-                group.create_task(attempt(self._discharge(calls.DischargeReplica, debt))): debt.shard for debt in debts
+                group.start(attempt(self._discharge(calls.DischargeReplica, debt))): debt.shard for debt in debts
             }
             while cleaning:
                 done, _ = await asyncio.wait(cleaning, timeout=STRAGGLER_S)

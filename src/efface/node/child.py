@@ -11,6 +11,7 @@ from typing import Any
 import uvloop
 
 from efface.base import prctl
+from efface.base.failures import Fatal
 from efface.node import logs
 
 Main = Callable[[], Coroutine[Any, Any, None]]
@@ -54,5 +55,5 @@ def _on_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> 
     try:
         logs.log_loop_error(loop, context)
     finally:
-        if isinstance(context.get("exception"), MemoryError):
+        if isinstance(context.get("exception"), MemoryError | Fatal):
             os._exit(1)

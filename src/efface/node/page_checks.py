@@ -75,7 +75,10 @@ class _File(apsw.VFSFile):
     def xSync(self, flags: int) -> None:
         """apsw's own holds the GIL, so a thread would stop the event loop. Its first call also syncs the folder."""
         if self._descriptor is not None:
-            return os.fdatasync(self._descriptor)
+            try:
+                return os.fdatasync(self._descriptor)
+            except OSError as error:  # which a duty would try again, though the kernel has dropped the pages
+                raise apsw.IOError(f"a sync has failed: {error.strerror}") from error
         if threading.current_thread() is not threading.main_thread():
             self._descriptor = os.open(self._path, os.O_RDONLY)
         return super().xSync(flags)

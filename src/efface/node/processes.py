@@ -1,6 +1,5 @@
 """Runs one child process of a node, on the real clock, disk, network and etcd."""
 
-import asyncio
 import contextlib
 import gc
 import logging
@@ -15,7 +14,7 @@ from efface.base.disk import RealDisk
 from efface.base.environment import Environment, Reboot
 from efface.base.headroom import Headroom, room_to_grow
 from efface.base.net.tcp import open_network
-from efface.base.tasks import together
+from efface.base.tasks import lasting, together
 from efface.cluster.control import local_log
 from efface.cluster.control.state import ClusterState
 from efface.cluster.etcd.client import EtcdStore
@@ -123,7 +122,7 @@ async def _listen(context: Context, service: NodeService) -> AsyncIterator[Calla
         replies = {series.format(*labels): float(count) for labels, count in server.reply_counts().items()}
         return expires | replies | server.latencies()
 
-    watcher = asyncio.create_task(report_busy_share(server.report_load, service.searcher.busy_s))
+    watcher = lasting(report_busy_share(server.report_load, service.searcher.busy_s))
     try:
         yield gauges
     finally:

@@ -7,7 +7,7 @@ from functools import partial
 
 import msgspec
 
-from efface.base.duties import keep_up
+from efface.base.duties import keep_up, see_through
 from efface.base.environment import Environment
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, insist, together
@@ -137,7 +137,7 @@ async def run_coordinator(
         await together(
             NodeCustodian(follower, ledger, signer).run(),
             SnapshotLeader(follower, ledger, vault, signer, open_store).run(),
-            keep_up(env, upgrading=partial(passes.finish, follower)),
+            see_through(env, "upgrading", partial(passes.finish, follower)),
         )
 
     async def once_booted() -> None:

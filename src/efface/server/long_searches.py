@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
 
 from efface.base.errors import Overloaded
-from efface.base.tasks import now_s
+from efface.base.tasks import Cancellation, now_s
 from efface.engine.query import Interrupted
 
 T = TypeVar("T")
@@ -54,12 +54,16 @@ async def _settle(until_s: float, search: Callable[[], Awaitable[T]], reply: asy
     """False if it needs another turn."""
     if reply.done():
         return True
+    cancellation = Cancellation()
     try:
         if now_s() > until_s:
             raise Overloaded(_CROWDED)
         found = await search()
     except Interrupted:
         return False
+    except asyncio.CancelledError:  # perhaps only of something that this search awaited
+        reply.cancel()
+        cancellation.check()
     except Exception as error:
         if not reply.done():
             reply.set_exception(error)

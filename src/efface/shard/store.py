@@ -1,17 +1,17 @@
 """A store process's replicas: it applies the log to them, gives each its role, and routes calls to it."""
 
-import asyncio
 import inspect
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import nullcontext, suppress
 from functools import partial
 from typing import Any, NoReturn, TypeVar
 
+from efface.base import stalls
 from efface.base.digests import unpack
 from efface.base.errors import Unavailable
 from efface.base.probation import Probation
 from efface.base.room import Room
-from efface.base.tasks import Signal, every, together
+from efface.base.tasks import Signal, TaskGroup, every, together
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
 from efface.cluster.control.debts import debt_of
@@ -121,7 +121,18 @@ class Store:
         replicas = self.replicas.values()
         work = (self._live, startup_comparison.skip_if_alone, regain_subjects)
         chores = self._hiding.run(), self._renewing.run(), self._intake.run(), every(MEET_S, self._meet_peers)
-        await together(*chores, *(do(replica) for do in work for replica in replicas))
+        watch = stalls.watch(self.env.notices, "writes", self._owed_writes)
+        await together(*chores, watch, *(do(replica) for do in work for replica in replicas))
+
+    def _owed_writes(self) -> dict[tuple[int, int | bytes], str]:
+        owed: dict[tuple[int, int | bytes], str] = {}
+        for shard, primary in self.primaries.items():
+            if primary.is_writable:
+                halves = (key for keys in pending.leftovers(primary).values() for key in keys)
+                owed |= {(shard, key): f"finishing a write to shard {shard}" for key in halves}
+            else:
+                owed[shard, primary.term] = f"opening shard {shard} for writes"
+        return owed
 
     def slices(self) -> list[tuple[Replica, Slice]]:
         return [(replica, slice_) for replica in self.replicas.values() if replica.open for slice_ in replica.slices()]
@@ -200,9 +211,9 @@ class Store:
 
     async def _lead(self, replica: Replica) -> None:
         primary = Primary(replica, self._announcer, self._lookout, self._probations[replica.number])
-        async with asyncio.TaskGroup() as group:
+        async with TaskGroup() as group:
             work = primary.run(pending.finish_all), *(duty(primary) for duty in self.duties)
-            tasks = list(map(group.create_task, work))
+            tasks = list(map(group.start, work))
             self.primaries[replica.number] = primary
             self._roles_changed.notify()
             while primary.current:

@@ -4,7 +4,7 @@ import asyncio
 from functools import partial
 from typing import NoReturn
 
-from efface.base.tasks import attempt, every, paced, together
+from efface.base.tasks import TaskGroup, attempt, every, paced, together
 from efface.engine.footprint import lineage_bytes
 from efface.engine.list_numbers import lacks_list_numbers, write_list_numbers
 from efface.engine.loading import read_content
@@ -45,7 +45,7 @@ def _can_build(slice_: Slice) -> bool:
 async def _build_for_searches(store: Store) -> NoReturn:
     """One step for each slice in turn. Training a very large one takes a minute, so one long step may go on aside."""
 
-    async with asyncio.TaskGroup() as steps:
+    async with TaskGroup() as steps:
         aside: asyncio.Task[None] | None = None
         while True:
             if not store.index_due:
@@ -57,7 +57,7 @@ async def _build_for_searches(store: Store) -> NoReturn:
                     if aside and not aside.done():
                         await slice_.maintain_index()
                     else:
-                        await asyncio.wait([aside := steps.create_task(slice_.maintain_index())], timeout=LONG_STEP_S)
+                        await asyncio.wait([aside := steps.start(slice_.maintain_index())], timeout=LONG_STEP_S)
                 if slice_.closed or not (slice_.upkeep.locked() or slice_.index_is_due):
                     del store.index_due[slice_]
             must_wait = all(slice_.upkeep.locked() or _is_copy(store, slice_) for slice_ in store.index_due)

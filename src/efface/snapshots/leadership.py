@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
-from efface.base.tasks import attempt, now_s, together
+from efface.base.tasks import TaskGroup, attempt, now_s, together
 from efface.bundle.stores.objects import ArchiveError, Full, TakenOver
 from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Follow
@@ -98,7 +98,7 @@ class Leadership:
     # Each shard's part
 
     async def _tend_shards(self) -> NoReturn:
-        async with asyncio.TaskGroup() as group:
+        async with TaskGroup() as group:
             while True:
                 position, taking, wanted = self._state.position, self._follow_taking(), self._retention()
                 self._tending = {shard: task for shard, task in self._tending.items() if not task.done()}
@@ -109,7 +109,7 @@ class Leadership:
                     has_step = taking.has_step(shard) if taking else self._is_scrub_due(shard)
                     is_owed = shard in debts or self._custodian.has_relapsed(shard)
                     if is_owed or self._thinned.get(shard) != wanted or has_step:
-                        self._tending[shard] = group.create_task(self._tend(shard, debts.get(shard)))
+                        self._tending[shard] = group.start(self._tend(shard, debts.get(shard)))
                 await self._pause(position, self._tending)
         raise AssertionError("unreachable")
 
@@ -294,8 +294,8 @@ class Leadership:
             operation, restoring = snapshots.rebuilding, snapshots.restoring
             number = snapshots.by_id[snapshots.rebuilds[operation].snapshot if operation else restoring].number
             loader = Loader(self._follower, self._dispatcher, number)
-            async with asyncio.TaskGroup() as group:
-                loading = group.create_task(self._load_to_the_end(loader, operation))
+            async with TaskGroup() as group:
+                loading = group.start(self._load_to_the_end(loader, operation))
                 while (snapshots.rebuilding, snapshots.restoring) == (operation, restoring):
                     await self._follower.changed.wait(IDLE_S)
                 loading.cancel()
@@ -303,14 +303,14 @@ class Leadership:
 
     async def _refill(self) -> NoReturn:
         snapshots, loads = self._snapshots, dict[int, asyncio.Task[None]]()  # by the position of each giving up
-        async with asyncio.TaskGroup() as group:
+        async with TaskGroup() as group:
             while True:
                 due = {one.position: (shard, one) for shard, one in snapshots.refills.items() if not one.unemptied}
                 for position in [position for position in loads if position not in due]:
                     loads.pop(position).cancel()
                 for position, (shard, refill) in due.items():
                     if position not in loads:
-                        loads[position] = group.create_task(self._refill_shard(shard, refill))
+                        loads[position] = group.start(self._refill_shard(shard, refill))
                 await self._follower.changed.wait(60)
         raise AssertionError("unreachable")
 

@@ -9,7 +9,7 @@ import asyncio
 from functools import partial
 
 from efface.base.digests import DIGEST_BYTES
-from efface.base.duties import keep_up
+from efface.base.duties import see_through
 from efface.base.items import Kind
 from efface.base.tasks import paced
 from efface.cluster.control import commands as c
@@ -41,7 +41,7 @@ def take_part(store: Store) -> None:
     if upgrade.began_at:
         begun.set()
     store.follower.on_command.append(on_command)
-    store.duties.append(lambda primary: keep_up(store.env, upgrading=partial(as_primary, primary)))
+    store.duties.append(lambda primary: see_through(store.env, "upgrading", partial(as_primary, primary)))
 
 
 async def _log_shard(primary: Primary) -> None:

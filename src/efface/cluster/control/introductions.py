@@ -12,7 +12,7 @@ from typing import NoReturn
 
 from efface.base.environment import Environment
 from efface.base.net.rpc import Address
-from efface.base.tasks import Signal, attempt
+from efface.base.tasks import Signal, TaskGroup, attempt
 from efface.cluster.control.calls import Introduce
 from efface.cluster.control.model import majority
 from efface.cluster.control.store import ControlStore
@@ -42,11 +42,11 @@ class Introductions:
 
     async def run(self) -> NoReturn:
         self._env.net.handle(Introduce, self._find)
-        async with asyncio.TaskGroup() as group:
+        async with TaskGroup() as group:
             while True:
                 for voter in [voter for voter, has_begun in self._due.items() if not has_begun]:
                     self._due[voter] = True
-                    group.create_task(self._introduce(voter))
+                    group.start(self._introduce(voter))
                 await self._asked.wait(60)
         raise AssertionError("unreachable")
 

@@ -8,6 +8,7 @@ import logging
 from efface.base.config.settings import Member, NodeConfig
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Network
+from efface.base.tasks import TaskGroup
 from efface.bundle import founding
 from efface.bundle.stores.places import open_store
 from efface.bundle.succession import follow_moves
@@ -99,7 +100,7 @@ class Stamper:
         """Runs until cancelled, or until a peer shows that the disk is old after all."""
         notes, self._is_checked = self._notes, True
         try:
-            async with asyncio.TaskGroup() as swaps:
+            async with TaskGroup() as swaps:
                 for rise in itertools.count():
                     if self._own_stamp_heard > notes.stamp:  # as when a machine is restored with its memory
                         await self._record_old(self._own_stamp_heard)
@@ -107,7 +108,7 @@ class Stamper:
                     if self._is_control() or rise % RISES_PER_REPORT == 0:
                         about = list(notes.heard) if rise % RISES_PER_BRIEFING == 0 else self._peers()
                         for peer in {*self._peers(), *self._last_resorts(rise)} - self._swapping:
-                            swaps.create_task(self._swap(peer, about))
+                            swaps.start(self._swap(peer, about))
                     await asyncio.sleep(RISE_EVERY_S)
                     await self._try_to_save(notes.stamp + 1)
                     await self._note_peers()

@@ -12,6 +12,7 @@ import ssl
 from collections import deque
 from collections.abc import Callable
 
+from efface.base.tasks import lasting
 from efface.server.http.capacity import Capacity
 from efface.server.http.sockets import Client, Plain, Sockets, Tls
 
@@ -36,7 +37,7 @@ class Greeter:
         self._waiting: deque[socket.socket] = deque()
         self._arrived = asyncio.Event()
         self.passes_on: Callable[[socket.socket], bool] = lambda _: False  # to another process
-        self._greeting = asyncio.create_task(self._greet())
+        self._greeting = lasting(self._greet())
         for listener in listeners:
             self._listen(listener)
 

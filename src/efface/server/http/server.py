@@ -9,6 +9,7 @@ import msgspec
 from efface.api import stream
 from efface.api.routes import JSON
 from efface.api.service import Service
+from efface.base.tasks import lasting
 from efface.server.http import openapi
 from efface.server.http.balancing import Balancer, Siblings
 from efface.server.http.capacity import Capacity
@@ -43,7 +44,7 @@ class Server:
             connections,
         )
         self._balancer, self._searches = balancer, 0
-        self._watcher = asyncio.create_task(self._watch())
+        self._watcher = lasting(self._watch())
         self.port: int = listener.sockets[0].getsockname()[1]
 
     def reply_counts(self) -> dict[tuple[str, int], int]:

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from efface.base.errors import Unavailable
-from efface.base.tasks import Signal, attempt_all
+from efface.base.tasks import Signal, TaskGroup, attempt_all
 from efface.shard.jobs import calls
 from efface.shard.jobs.queue import JobId
 from efface.shard.replication.primary import Primary
@@ -64,11 +64,11 @@ class Blocked:
     async def run(self) -> None:
         """Each shard has a task of its own, so that one that is silent delays no other's builds."""
         watches: dict[int, asyncio.Task[None]] = {}
-        async with asyncio.TaskGroup() as group:
+        async with TaskGroup() as group:
             while True:
                 for shard in self._builds:
                     if shard not in watches or watches[shard].done():
-                        watches[shard] = group.create_task(self._watch(shard))
+                        watches[shard] = group.start(self._watch(shard))
                 await self._stirred.wait(60)
 
     async def _watch(self, shard: int) -> None:

@@ -5,12 +5,12 @@ from collections.abc import Callable
 from contextlib import aclosing
 
 from efface.api.schemas import JobStatus, LeaseStatus, RecipeBacklog
-from efface.base.duties import keep_up
+from efface.base.duties import keep_up, see_through
 from efface.base.errors import Unavailable
 from efface.base.items import EMBED
 from efface.base.parts import encoded_size
 from efface.base.rota import Rota
-from efface.base.tasks import attempt, every, now_s
+from efface.base.tasks import attempt, every, now_s, together
 from efface.cluster.control import commands as c
 from efface.shard.jobs import backlog, blocked, builtin, calls, census, inputs, nightly, reembedding, refresh
 from efface.shard.jobs.leases import Jobs
@@ -64,10 +64,10 @@ class JobService:
             self._post_notice()
 
         try:
-            await keep_up(  # each by itself, since a term must have no second `Jobs`: its leases would repeat numbers
+            # Each is begun again by itself, since a term must have no second `Jobs`: its leases would repeat numbers.
+            lasting = keep_up(
                 self._env,
                 expiring=lambda: every(10.0, forget),
-                queueing=jobs.take_up_artifacts,
                 waking=jobs.blocked.run,
                 noting=jobs.workers.log_embedders,
                 refreshing=lambda: refresh.run_refresh(primary),
@@ -75,6 +75,7 @@ class JobService:
                 reembedding=lambda: reembedding.report_ends(primary),
                 nightly=lambda: nightly.run_nightly(primary),
             )
+            await together(see_through(self._env, "queueing", jobs.take_up_artifacts), lasting)
         finally:
             del self._jobs[primary]
             self._post_notice()

@@ -18,7 +18,7 @@ from efface.base.items import Item, Kind
 from efface.base.probation import Probation
 from efface.base.read_index import ReadIndex
 from efface.base.room import Room, room_on, too_many_short
-from efface.base.tasks import Signal, every, insist, paced, to_tick_s, together
+from efface.base.tasks import Signal, TaskGroup, every, insist, paced, to_tick_s, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.holders import Role
 from efface.cluster.control.model import merged_from
@@ -91,7 +91,7 @@ class Primary:
         self._written = Signal()
         self._progress = Signal()
         self._members_due = Signal()
-        self._tasks = asyncio.TaskGroup()
+        self._tasks = TaskGroup()
         self._ended = False
 
     # Its life
@@ -155,7 +155,7 @@ class Primary:
                     link.push(*waiting)
                 self._links[node] = (
                     link,
-                    self._tasks.create_task(
+                    self._tasks.start(
                         together(link.stream(), self._reconcile(link), self._confirm(partial(self._show_on, link)))
                     ),
                 )
@@ -333,7 +333,7 @@ class Primary:
             link.tick(min((peer.lateness_s for peer in self._awaited if peer is not link), default=0.0))
         for link in self._awaited:
             if link.is_overdue and not link.is_silent:
-                self._tasks.create_task(self._look_at(link))
+                self._tasks.start(self._look_at(link))
 
     async def _look_at(self, link: Follower) -> None:
         if await self._lookout.is_down(link.node, self.replica.number, self.replica.shard.writers) and link.is_overdue:

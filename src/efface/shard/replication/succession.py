@@ -3,7 +3,7 @@
 import asyncio
 
 from efface.base.probation import Probation
-from efface.base.tasks import attempt, now_s, to_tick_s
+from efface.base.tasks import TaskGroup, attempt, now_s, to_tick_s
 from efface.cluster.control.model import Shard
 from efface.cluster.control.state import ClusterState
 from efface.shard import calls
@@ -24,8 +24,8 @@ class IsFollowed(calls.ToShard[bool]):
 
 async def stand_by(replica: Replica, lookout: Lookout) -> None:
     """Until the shard's members change, or the replica closes."""
-    async with asyncio.TaskGroup() as group:
-        looking = group.create_task(_relieve_if_slow(replica)), group.create_task(_relieve_if_down(replica, lookout))
+    async with TaskGroup() as group:
+        looking = group.start(_relieve_if_slow(replica)), group.start(_relieve_if_down(replica, lookout))
         await _relieve_if_silent(replica)
         for task in looking:
             task.cancel()

@@ -135,12 +135,16 @@ async def finish_all(primary: Primary) -> None:
             await require_finished(primary, slice_.tenant, due)
 
 
+def leftovers(primary: Primary) -> dict[bytes, list[bytes]]:
+    """The records that hold a first half, by tenant."""
+    return {each.tenant: due for each in primary.replica.slices() if (due := _unfinished(each.catalog))}
+
+
 async def finish_leftovers(primary: Primary) -> None:
     """Those of calls that have failed, and those that a late merge has brought."""
 
     async def step() -> None:
-        left = {each.tenant: due for each in primary.replica.slices() if (due := _unfinished(each.catalog))}
-        if left and primary.is_writable:
+        if (left := leftovers(primary)) and primary.is_writable:
             await attempt_all(finish(primary, tenant, due) for tenant, due in left.items())
 
     await keep_up(primary.env, finishing=lambda: every(LEFT_S, step))

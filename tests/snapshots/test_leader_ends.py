@@ -4,10 +4,8 @@ import asyncio
 from unittest.mock import Mock
 
 from efface.snapshots.leader import SnapshotLeader
-from tests.known_bugs.marks import known_bug
 
 
-@known_bug("leader_hides_cancellation")
 def test_a_leader_that_is_cancelled_just_as_it_loses_the_role_ends():
     async def main():
         leader, waits = Mock(), []
