@@ -64,7 +64,11 @@ async def gain_after_a_snapshot(shop):
 
 
 async def check_restore(shop, earlier):
+    async def is_whole():
+        return not (await shop.ask("search", s.Search(text="secret"))).partial
+
     await shop.restore(earlier)
+    await reach("every shard to answer", is_whole)
     assert await shop.found("secret") == sorted(NAMES)
     await shop.certificate(await shop.erase("lin"))
     assert not await shop.found("secret") and await shop.has_text("other", "text")

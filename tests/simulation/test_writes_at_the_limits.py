@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from unittest.mock import patch
 
 import pytest
 
@@ -9,6 +10,7 @@ from efface.api import limits
 from efface.api import schemas as s
 from efface.base.errors import Refused
 from efface.engine.index import terms
+from efface.shard.replication import logged_subjects
 from tests.simulation import world
 from tests.simulation.loop import current
 from tests.simulation.plain import record
@@ -88,6 +90,18 @@ async def test_one_write_can_give_a_new_or_a_stored_record_all_the_subjects_that
     too_many = [s.Record(f"r{n}", everyone) for n in range(limits.BATCH_SUBJECTS // len(everyone) + 1)]
     with pytest.raises(Refused, match="subjects"):
         await shop.world.ask("write_records", shop.name, s.WriteRecords(too_many))
+
+
+@simulated()
+async def test_a_start_reads_a_records_many_logged_subjects_once(shop):
+    for count in 1, 3000:
+        await shop.store(s.Record("list", [f"member{n}" for n in range(count)]))
+    with patch.object(logged_subjects, "unpack", wraps=logged_subjects.unpack) as unpack:
+        for machine in shop.world.machines.values():
+            machine.kill(power=True)
+            machine.start()
+        await shop.store(record("next", "text"))
+    assert 0 < unpack.call_count < 10
 
 
 async def time_s(work):

@@ -5,6 +5,7 @@ living record that lacks one is from an old disk, and an erasure of that person 
 """
 
 import logging
+from collections import defaultdict
 
 from efface.base.digests import unpack
 from efface.base.items import Head, Kind
@@ -35,10 +36,15 @@ async def _lacks_a_subject(slice_: Slice) -> bool:
     since = max(map(state.losses.went_back_at, state.tenants[slice_.tenant].shards), default=0)
     if (last := state.losses.subjects_logged_at) > since:
         async for keys in keys_in_steps(slice_):
+            by_record = defaultdict[bytes, dict[bytes, int]](dict)
             for key, subject, position in logged.subjects(keys, last):
-                head = slice_.catalog.alive(key) if position > since else None
-                is_lacking = head and subject not in unpack(head.subjects) and _is_kept_current(slice_, head)
-                if is_lacking and logged.entry(position).format >= COMMITTED_SINCE:
+                if position > since:
+                    by_record[key][subject] = position
+            for head in filter(None, map(slice_.catalog.alive, by_record)):
+                logged_at = by_record[head.key]
+                lacked_at = [logged_at[subject] for subject in logged_at.keys() - unpack(head.subjects)]
+                is_lacking = lacked_at and _is_kept_current(slice_, head)
+                if is_lacking and logged.entry(max(lacked_at)).format >= COMMITTED_SINCE:
                     return True
     return False
 
