@@ -1,6 +1,7 @@
 """Counts what each erasure takes from a store process's replicas.
 
-A record counts in the shard that owned it at the erasure's first entry, wherever it or its stub has been copied since.
+A record counts once, whatever keys its redactions have given it, and a marker counts too.
+It counts in the shard that owned it at the erasure's first entry, wherever it or its stub has been copied since.
 The ledger keeps those ranges, so every replica goes by the same ones, and no record counts in two shards.
 
 A replica that is in sync at that entry is a *witness*: it counts then, and its count is exact. Any other counts what
@@ -22,7 +23,7 @@ from typing import NamedTuple, NoReturn
 
 from efface.base.digests import DIGEST_BYTES, PREFIX_BYTES, unpack
 from efface.base.errors import Unavailable
-from efface.base.items import Kind
+from efface.base.items import Head, Kind
 from efface.base.tasks import Signal, paced, paced_by
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges
@@ -135,13 +136,14 @@ class Census:
                     covered |= _covered(slice_, debt, [target for _, target, _ in theirs])
             for tenant, target, asked in some:
                 copies = self._kept(debt.shard, target, asked)
-                keys, count, stubs = covered.get(target, []), copies[0] if copies else 0, 0
+                keys, count, records = covered.get(target, []), copies[0] if copies else 0, set[bytes]()
                 is_shared = bool(copies) and self._counted[debt.shard][target].is_shared
-                if keys == [target] and (copies == [] or asked.position <= self._witness_after[debt.shard]):
+                is_record = all(_record_of(key) == _record_of(target) for key in keys)
+                if is_record and (copies == [] or asked.position <= self._witness_after[debt.shard]):
                     keys = []  # the stub does not say which erasure made it
                 async for part in paced(keys if len(keys) > count else (), HEADS_A_STEP):
-                    stubs += sum(ranges.holds(asked.owned, key) for key in part)
-                if most := max(count, stubs):
+                    records.update(_record_of(key) for key in part if ranges.holds(asked.owned, key))
+                if most := max(count, stubs := len(records)):
                     found[target] = most
                 is_shared |= stubs > count and asked.position > self._witness_after[debt.shard]
                 if is_shared and target not in redactions:  # the log says whom a redaction has dropped
@@ -218,20 +220,45 @@ def _erasures(debt: Debt) -> Iterator[tuple[bytes, bytes, Asked]]:
             at = end
 
 
-def _covered(slice_: Slice, debt: Debt, targets: list[bytes]) -> dict[bytes, list[bytes]]:
-    """For each, the keys of records and remote records, dead ones too. One search of the catalog serves them all.
+def _record_of(key: bytes) -> bytes:
+    """The same for all keys that a record has had."""
+    return key[:PREFIX_BYTES]
 
-    A record that has had several keys counts by its last.
-    """
+
+class _Tally:
+    """Counts records, each with the chunks, phrases and jobs of its last version."""
+
+    def __init__(self, slice_: Slice) -> None:
+        self._slice, self._last = slice_, dict[bytes, bytes]()  # keys, by record
+        self._chunks = self._phrases = self._jobs = 0
+
+    @property
+    def counts(self) -> list[int]:
+        return [len(self._last), self._chunks, self._phrases, self._jobs]
+
+    def add(self, head: Head) -> None:
+        if (key := self._last.get(record := _record_of(head.key))) and (other := self._slice.catalog.heads.get(key)):
+            if (not other.purged, other.version) >= (not head.purged, head.version):
+                return
+            self._count(other, -1)
+        self._last[record] = head.key
+        self._count(head, 1)
+
+    def _count(self, head: Head, sign: int) -> None:
+        phrases, jobs = self._slice.lost_with.get(head.key, (0, 0))
+        self._chunks += sign * head.chunks
+        self._phrases += sign * phrases
+        self._jobs += sign * jobs
+
+
+def _covered(slice_: Slice, debt: Debt, targets: list[bytes]) -> dict[bytes, list[bytes]]:
+    """For each, the keys of records and remote records, dead ones too. One search of the catalog serves them all."""
     taken, heads = list(map(debt.taken_by, targets)), slice_.catalog.heads
     places, rows = heads.covering(b"".join(taken))
     order = places.argsort(kind="stable")
     keys, starts = heads.keys_at(rows[order]), accumulate((len(each) // DIGEST_BYTES for each in taken), initial=0)
     theirs = (keys[first:end] for first, end in pairwise(places[order].searchsorted(list(starts)).tolist()))
-    return {
-        target: list({key[:PREFIX_BYTES]: key for key in some}.values()) if target in debt.struck else some
-        for target, some in zip(targets, theirs, strict=True)
-    }
+    return dict(zip(targets, theirs, strict=True))
 
 
 def _searches(slice_: Slice, debt: Debt, targets: list[bytes]) -> Iterator[_Search]:
@@ -279,10 +306,7 @@ def _count(
     """
     catalog, context = slice_.catalog, slice_.context
     if context.state.tenants[slice_.tenant].gone and target == context.env.digests.of(slice_.tenant, "everything"):
-        others = (key for span in ranges.outside(asked.owned) for key in catalog.heads.records_between(*span))
-        guests = [head.chunks for head in map(catalog.readable, others) if head]
-        own = catalog.records - len(guests), catalog.chunks - sum(guests)
-        yield _Count(asked.position, [*own, slice_.phrases.total(), len(catalog.waiting), catalog.artifacts, 0, 0])
+        yield from _count_tenant(slice_, asked)
         return
     while slice_.is_hiding:  # which notes the phrases and jobs that go with each record
         with suppress(Unavailable):
@@ -290,7 +314,7 @@ def _count(
         yield None
     keys, reached = (source.keys, source.artifacts) if isinstance(source, Reach) else (source()[target], set[bytes]())
     numbers: list[int] = []
-    records = chunks = phrases = jobs = 0
+    tally = _Tally(slice_)
     is_shared = target in debt.struck  # by a write that may have named others too
     for at in range(0, len(keys), HEADS_A_STEP):
         if at:
@@ -304,14 +328,24 @@ def _count(
                     numbers.append(head.number)
                 if head.kind is Kind.RECORD and ranges.holds(asked.owned, head.key):
                     is_shared = is_shared or head.purged or head.subjects not in (b"", target)
-                    lost = slice_.lost_with.get(head.key, (0, 0))
-                    records, chunks, phrases, jobs = (
-                        records + 1,
-                        chunks + head.chunks,
-                        phrases + lost[0],
-                        jobs + lost[1],
-                    )
+                    tally.add(head)
     reached |= catalog.lineage.reached(numbers) if numbers else set()
     built = reached & slice_.lost_artifacts
     queued = tuple(filter(catalog.recipes.__contains__, built))
-    yield _Count(asked.position, [records, chunks, phrases, jobs, len(built), 0, 0], is_shared, queued)
+    yield _Count(asked.position, [*tally.counts, len(built), 0, 0], is_shared, queued)
+
+
+def _count_tenant(slice_: Slice, asked: Asked) -> Iterator[_Count | None]:
+    """As `_count`, of all that no purge has reached."""
+    catalog, tally = slice_.catalog, _Tally(slice_)
+    for span in zip(asked.owned[::2], asked.owned[1::2], strict=True):
+        keys = catalog.heads.records_between(*span)
+        for at in range(0, len(keys), HEADS_A_STEP):
+            if at:
+                yield None
+            for head in map(catalog.heads.get, keys[at : at + HEADS_A_STEP]):
+                if head and not head.purged:
+                    tally.add(head)
+    records, chunks, phrases, jobs = tally.counts
+    phrases, jobs = phrases + slice_.phrases.total(), jobs + len(catalog.waiting)
+    yield _Count(asked.position, [records, chunks, phrases, jobs, catalog.artifacts + len(slice_.lost_artifacts), 0, 0])

@@ -1,4 +1,4 @@
-"""Removes artifacts that a client has deleted, and those with a recipe whose last parent it has deleted.
+"""Removes artifacts that a client has deleted, and those with a recipe that have lost their last parent.
 
 What was built on one keeps its lineage, which the stub retains. If it has a recipe, it is rebuilt from
 its other parents.
@@ -8,13 +8,13 @@ from collections.abc import Iterable
 
 from efface.base.items import Head, Item, Kind
 from efface.base.tasks import paced
+from efface.engine.door import artifact_stub
 from efface.engine.slice import Slice
 from efface.shard.jobs import changes, states
+from efface.shard.jobs.fates import Fate, Fates
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.citing import next_sources
-from efface.shard.writes.parents import parents_of
-from efface.shard.writes.updates import body_of
 
 ARTIFACTS_A_STEP = 8
 
@@ -27,28 +27,24 @@ def delete(primary: Primary, slice_: Slice, artifact: bytes) -> Item:
     return changes.store(primary, slice_, [*states.children_to_refresh(slice_, artifact, is_posted=False), stub])[-1]
 
 
-def has_lost_its_parents(slice_: Slice, artifact: bytes) -> bool:
-    """Whether it has a recipe and no parent left, and a deletion has taken one."""
-    catalog = slice_.catalog
-    if artifact not in catalog.recipes:
-        return False
-    records, artifacts = parents_of(catalog, item := slice_.stored(artifact), body_of(item))
-    if artifacts or len(catalog.deleted_among(records)) < len(records):
-        return False
-    return bool(records) or any(
-        head and head.deleted for head in map(catalog.heads.get, catalog.parents.get(artifact, ()))
-    )
+def remove_if_lost(primary: Primary, slice_: Slice, fates: Fates) -> bool:
+    if (fate := fates.of_artifact()) is Fate.DELETED:
+        delete(primary, slice_, fates.item.head.key)
+    elif fate is Fate.ERASED:
+        changes.store(primary, slice_, [artifact_stub(slice_, Item(fates.item.head, None))])
+    return fate is not Fate.LIVING
 
 
 async def delete_parentless(primary: Primary, tenant: bytes, artifacts: Iterable[bytes]) -> bool:
     """They need no worker to go. Returns False if one has stayed because a parent's shard could not be reached."""
     async for keys in paced(primary.slice(tenant).catalog.parents_first(artifacts), ARTIFACTS_A_STEP):
         for key in keys:
-            if has_lost_its_parents(slice_ := primary.slice(tenant), key):
+            if key not in (slice_ := primary.slice(tenant)).catalog.recipes:
+                continue
+            if (fates := Fates(slice_, key)).of_artifact() is not Fate.LIVING:
                 # A remote record may still show a deletion that its shard has undone.
-                records, _ = parents_of(slice_.catalog, item := slice_.stored(key), body_of(item))
-                if (await RemoteParents(primary, tenant).describe(records)).unreachable:
+                if (await RemoteParents(primary, tenant).describe(fates.records[Fate.DELETED].values())).unreachable:
                     return False
-                if has_lost_its_parents(slice_ := primary.slice(tenant), key):
-                    delete(primary, slice_, key)
+                if key in (slice_ := primary.slice(tenant)).catalog.recipes:
+                    remove_if_lost(primary, slice_, Fates(slice_, key))
     return True

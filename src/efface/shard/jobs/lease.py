@@ -46,6 +46,7 @@ class Lease:
         default_factory=dict
     )  # if it is overdue, its parent artifacts', as read
     left_out: set[bytes] = field(default_factory=set)  # parent artifacts that were set aside unbuilt
+    awaited: set[int] = field(default_factory=set)  # the numbers of parent records that are absent, and stay declared
     is_behind: bool = False  # the artifact was posted again over newer records than were read
     is_hasty: bool = False  # being overdue, it has gone on without a record's edit or embedding
     lacks_vector: bool = False  # one of those parents has none at all

@@ -4,10 +4,9 @@ import asyncio
 from collections.abc import AsyncGenerator, Callable, Iterator
 from dataclasses import dataclass
 
-from efface.base.items import EMBED, Item, Kind
+from efface.base.items import EMBED, Kind
 from efface.base.job_states import job_of
 from efface.base.tasks import now_s
-from efface.engine.door import artifact_stub
 from efface.engine.opened import Input
 from efface.engine.slice import Slice
 from efface.engine.view import View
@@ -15,6 +14,7 @@ from efface.shard.calls import ArtifactDraft
 from efface.shard.jobs import changes, deleting, recipes, reparenting, states
 from efface.shard.jobs.calls import Ticket
 from efface.shard.jobs.failures import Course, Standing
+from efface.shard.jobs.fates import Fates
 from efface.shard.jobs.inputs import Inputs
 from efface.shard.jobs.lease import (
     Lease,
@@ -27,7 +27,7 @@ from efface.shard.jobs.lease import (
 from efface.shard.jobs.leases import Jobs
 from efface.shard.jobs.queue import ALONE, JobId
 from efface.shard.writes.artifacts import derive
-from efface.shard.writes.parents import draft_of
+from efface.shard.writes.parents import draft_of, with_awaited
 from efface.shard.writes.updates import body_of
 
 HIDING_S = 1.0
@@ -250,6 +250,7 @@ class Leasing:
         item, draft = slice_.stored(lease.job[1]), lease.draft
         if draft and slice_.catalog.is_dead(item.head):  # with an erased source left, the door would queue it again
             item = derive(self._primary, slice_, draft, (lease.versions, lease.numbers))
+        item = with_awaited(item, slice_.stored(lease.job[1]), lease.awaited)
         lease.outcome = "expired"
         changes.store(self._primary, slice_, [states.set_aside(states.early(item) if lease.is_early else item, place)])
 
@@ -288,20 +289,20 @@ class Leasing:
         if awaited:
             lease.delay_s = self._jobs.blocked.until_ready(lease.job, awaited[-1])
             return None
-        if not draft.records and not draft.artifacts and deleting.has_lost_its_parents(slice_, draft.key):
-            deleting.delete(self._primary, slice_, draft.key)
-            return None
-        if _goes_for_good(slice_, draft, "erased" in refusals.values()):
-            changes.store(self._primary, slice_, [artifact_stub(slice_, Item(slice_.stored(draft.key).head, None))])
-            return None
+        catalog, kept = slice_.catalog, set[int]()
+        if refusals or not draft.records or not catalog.alive(draft.key) or draft.key in catalog.awaiting:
+            if deleting.remove_if_lost(self._primary, slice_, fates := Fates(slice_, draft.key, refusals)):
+                return None
+            kept = fates.kept_records()
         keys = [*draft.records, *(key for key, _ in draft.artifacts if key not in lease.left_out)]
         found: list[Input] = list(filter(None, map(inputs.found.get, keys)))
         lease.versions = [one.version for one in found[: len(draft.records)]]
         if not is_whole:
             lease.numbers = slice_.catalog.living(draft.records)[1]
+        lease.awaited = kept.difference(lease.numbers.tolist())
         if len(found) < len(keys) or judge_parents(slice_, lease, inputs.remote, self._jobs.setbacks) != "stored":
             return None
-        if not found:  # its parents are set aside or gone, and only an erasure may take its content
+        if not found:  # its parents are set aside or awaited, and only an erasure may take its content
             self._set_aside(slice_, lease, 0)
             return None
         if lease.is_overdue:
@@ -310,12 +311,3 @@ class Leasing:
             by_key = dict(zip(keys, found, strict=True))
             found = [by_key[key] for key in draft.order if key in by_key]
         return Work(self._jobs.ticket(lease, 1), draft.recipe, found, inputs.truncated)
-
-
-def _goes_for_good(slice_: Slice, draft: ArtifactDraft, has_erased_parent: bool) -> bool:
-    """As the purge would decide, which a build may come before."""
-    head = slice_.catalog.heads[draft.key]
-    is_erased = slice_.catalog.is_dead(head) or has_erased_parent
-    if not draft.records and not draft.artifacts:
-        return is_erased or not head.chunks
-    return is_erased and slice_.names_erased_person(body_of(slice_.stored(draft.key)))

@@ -1,4 +1,4 @@
-"""Gives the artifacts that wait for a rebuild the new version of each record that was redacted.
+"""Gives the artifacts that wait, for a rebuild or for a parent, the new version of each record that was redacted.
 
 A redacted version has a new number. It takes the old one's place among an artifact's declared parents, and joins its
 sources, so that a later erasure of the record reaches the artifact even if no worker has come by then. That is done
@@ -7,20 +7,18 @@ before a build is handed out, and before any replica signs for the redaction. It
 
 from collections.abc import Iterable
 
-import numpy as np
 from msgspec.structs import replace
 
 from efface.base.digests import unpack
-from efface.base.items import ArtifactDetail, Body, Head, Item, Kind, artifact_detail, encode_detail
+from efface.base.items import Body, Head, Item, Kind
 from efface.base.tasks import paced
 from efface.engine.door import artifact_stub
-from efface.engine.lineage.encoding import Numbers, encode
 from efface.engine.lineage.sources import parent_numbers
 from efface.engine.slice import Slice
 from efface.shard.jobs import changes
 from efface.shard.replication.primary import Primary
 from efface.shard.writes.citing import with_records
-from efface.shard.writes.updates import body_of
+from efface.shard.writes.parents import renumbered
 
 ARTIFACTS_A_STEP = 8
 
@@ -39,36 +37,21 @@ async def reparent_all(primary: Primary, slice_: Slice, erasures: bytes) -> None
 
 def reparent(primary: Primary, slice_: Slice, artifact: bytes) -> None:
     catalog = slice_.catalog
-    if (
-        not primary.state.tenants[slice_.tenant].redacted_at
-        or artifact not in catalog.recipes
-        or catalog.alive(artifact)
-    ):
+    is_waiting = artifact in catalog.awaiting or (artifact in catalog.recipes and not catalog.alive(artifact))
+    if not (is_waiting and primary.state.tenants[slice_.tenant].redacted_at):
         return
     item = slice_.stored(artifact)
-    if not (redacted := slice_.redacted(declared := parent_numbers(item))):
+    if not (redacted := slice_.redacted(parent_numbers(item))):
         return
     keys = {number: last.key for number, last in redacted.items() if not last.is_deletion}
     _add_remote_records(primary, slice_, dict.fromkeys(keys.values()))
     numbers = {old: head.number for old, key in keys.items() if (head := catalog.heads.get(key)) and head.number}
-    body = body_of(item)
-    detail = artifact_detail(body.detail)
-    detail = _renumbered(detail, declared, numbers)
-    sources = with_records(primary, slice_, item.head, numbers.values())
-    stub = artifact_stub(slice_, Item(replace(item.head, sources=sources), replace(body, detail=encode_detail(detail))))
-    if stub != item:
-        changes.store(primary, slice_, [stub])
-
-
-def _renumbered(detail: ArtifactDetail, declared: Numbers, numbers: dict[int, int]) -> ArtifactDetail:
-    """The parents stay in the order in which they were declared."""
-    renumbered = np.array([numbers.get(number, number) for number in declared.tolist()], np.uint64)
-    if np.array_equal(renumbered, declared):
-        return replace(detail, records=encode(declared))
-    records, places = np.unique(renumbered, return_inverse=True)
-    places = np.append(places, np.arange(len(records), len(records) + len(detail.artifacts)))
-    order = dict.fromkeys((places[np.frombuffer(detail.order, "<u2")] if detail.order else places).tolist())
-    return replace(detail, records=encode(records), order=np.array(list(order), "<u2").tobytes())
+    changed = renumbered(item, numbers)
+    if not catalog.alive(artifact):
+        sources = with_records(primary, slice_, item.head, numbers.values())
+        changed = artifact_stub(slice_, Item(replace(item.head, sources=sources), changed.body))
+    if changed != item:
+        changes.store(primary, slice_, [changed])
 
 
 def _add_remote_records(primary: Primary, slice_: Slice, keys: Iterable[bytes]) -> None:

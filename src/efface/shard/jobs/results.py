@@ -27,6 +27,7 @@ from efface.shard.jobs.lease import (
 from efface.shard.jobs.leases import Jobs
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.artifacts import CITATION_US, derive
+from efface.shard.writes.parents import with_awaited
 from efface.shard.writes.updates import rewritten_in
 
 BUILD_US, PARENT_US = 800, 2  # to judge and store one, and for each of its parents
@@ -173,6 +174,7 @@ class Results:
             self._primary.env.metrics["efface_summaries_rebuilt_total"] += 1
         old, draft = slice_.stored(key), replace(lease.draft, content=content)
         built = derive(self._primary, slice_, draft, (lease.versions, lease.numbers), old)
+        built = with_awaited(built, old, lease.awaited)
         # The next build may be hasty too, and so on, so an embedding must come between.
         embeds_first = lease.is_hasty and self._jobs.workers.is_served(slice_.tenant, EMBED)
         children = states.children_to_refresh(slice_, key, is_posted=False, embeds_first=embeds_first)

@@ -12,6 +12,10 @@ def nightly_id(shard: int, first_record: int) -> str:
     return f"{NIGHTLY}{shard}/{first_record}"
 
 
+def is_nightly(artifact_id: str) -> bool:
+    return bool(_NIGHTLY_ID.fullmatch(artifact_id))
+
+
 def home_of(tenant: Tenant, artifact_id: str) -> int:
     """The shard that has it unless it has been handed over to the first (handover.py)."""
     named = _NIGHTLY_ID.fullmatch(artifact_id)

@@ -27,7 +27,7 @@ class Lives:
     """Of one tenant's records. Every source must have been noted before anything is asked."""
 
     def __init__(self, past: Past, tenant: bytes) -> None:
-        self._past, self._ranges = past, list(past.ranges[tenant].values())
+        self._past, self._tenant, self._ranges = past, tenant, list(past.ranges[tenant].values())
         self._endings, self._remote_endings = past.endings(tenant)
         self._witnesses: list[_Witness] = []
 
@@ -37,7 +37,7 @@ class Lives:
             self._witnesses.append(_Witness(source, versions))
 
     def has_ended(self, head: Head, source: Source) -> bool:
-        if not _can_end(head, source):
+        if not self._can_end(head, source):
             return False
         ending = (self._endings if head.kind is Kind.RECORD else self._remote_endings).get(head.key)
         if ending and head.version <= ending.version and head.seqno >> TERM_SHIFT <= ending.term:
@@ -52,11 +52,16 @@ class Lives:
 
     def is_former_life(self, head: Head, source: Source, newer: Head, newer_source: Source) -> bool:
         """Within one life a record's committed subjects only grow."""
-        if newer.purged or not newer.number or newer.version <= head.version or not _can_end(head, source):
+        if newer.purged or not newer.number or newer.version <= head.version or not self._can_end(head, source):
             return False
         if self._may_be_orphan(head, source) or set(unpack(head.subjects)) <= set(unpack(newer.subjects)):
             return False
         return _is_lossless(source, newer_source) or any(self._has_had(each, head, source) for each in self._witnesses)
+
+    def _can_end(self, head: Head, source: Source) -> bool:
+        """No marker is forgotten once it is erased or redacted, or while a snapshot has its record."""
+        may_end = not head.purged and bool(head.number) and source.lost_at is not None
+        return may_end and not self._past.is_redacted_key(self._tenant, head.key)
 
     def _may_be_orphan(self, head: Head, source: Source) -> bool:
         """A remote record may stand for a record that was lost earlier, and must then stay for its artifacts' sake."""
@@ -90,8 +95,3 @@ def _would_have(witness: _Witness, head: Head, source: Source) -> bool:
 
 def _is_lossless(source: Source, later: Source) -> bool:
     return later.last_loss_at <= (source.lost_at or 0)
-
-
-def _can_end(head: Head, source: Source) -> bool:
-    """No marker is forgotten once it is erased, or while a snapshot has its record."""
-    return not head.purged and bool(head.number) and source.lost_at is not None

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from efface.base.digests import PREFIX_BYTES, unpack
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import LocalLog, Tombstones
 from efface.cluster.control.model import Tenant
@@ -58,6 +59,12 @@ class Past:
     def _note_partial_refills(self) -> None:
         damaged = {name for name, snapshot in self.state.snapshots.by_id.items() if snapshot.damage}
         self.pieced.update(each.shard for each in self._refills if each.copies or each.snapshot in damaged)
+
+    def is_redacted_key(self, tenant: bytes, key: bytes) -> bool:
+        """Whether a redaction has given it to its record, or is staged, and so has linked it to the record's id."""
+        link = links.pending.get(key) if (links := self.state.links.get(tenant)) else None
+        is_staged = link and any(each.startswith(key[:PREFIX_BYTES]) for each in unpack(link.subjects))
+        return bool(is_staged or self._logged.redactions.named([key], self.state.position))
 
     def endings(self, tenant: bytes) -> tuple[dict[bytes, Ending], dict[bytes, Ending]]:
         """The last of each key: for its record, and for its remote record."""
