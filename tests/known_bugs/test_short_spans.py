@@ -21,11 +21,11 @@ from tests.simulation.test_bystanders import restart
 async def test_a_large_person_who_is_erased_just_before_a_change_of_owner_is_hidden_in_steps(shop, monkeypatch):
     propose, sleep, erased = StateFollower.propose, asyncio.sleep, []
 
-    async def erase_first(follower, *commands):
+    async def erase_first(follower, *commands, **term):
         if not erased and isinstance(commands[0], c.FlipMove):
             monkeypatch.setattr(asyncio, "sleep", lambda delay_s: sleep(delay_s or 0.001))  # so that steps take time
             erased.append(await shop.erase("ann"))
-        return await propose(follower, *commands)
+        return await propose(follower, *commands, **term)
 
     monkeypatch.setattr("efface.engine.slice.HIDDEN_AT_ONCE", 2)
     monkeypatch.setattr("efface.engine.slice.STEP_HIDDEN", 2)

@@ -165,12 +165,12 @@ async def test_a_receipt_that_is_logged_after_its_sender_gave_up_counts_no_copy_
     await shop.snapshot()  # whose receipt comes later, and so keeps the erasure open
     propose, late = StateFollower.propose, []
 
-    async def log_the_first_with_the_next(follower, *commands):
+    async def log_the_first_with_the_next(follower, *commands, **term):
         if isinstance(commands[-1], c.Receipted) and not late:
             late.extend(commands)
             await shop.erase("ben")
             raise Unavailable("no reply")
-        return await propose(follower, *(late if isinstance(commands[-1], c.Receipted) else ()), *commands)
+        return await propose(follower, *(late if isinstance(commands[-1], c.Receipted) else ()), *commands, **term)
 
     with mock.patch.object(StateFollower, "propose", log_the_first_with_the_next):
         assert (await shop.certificate(await shop.erase("ada")))["removed"]["records"] == 40

@@ -267,10 +267,10 @@ async def test_sicknesses_do_not_add_up_if_the_node_is_well_between_them(shop):
 @pytest.mark.parametrize("failures", [0, 2])
 @simulated(nodes=4)
 async def test_a_node_that_hears_of_its_early_revocation_says_that_its_key_is_gone(shop, failures):
-    async def propose(follower, *commands):
+    async def propose(follower, *commands, **term):
         if commands == (Lapsed(node),) and next(tries) < failures:
             raise Unavailable("the control log cannot be written now")
-        return await really_propose(follower, *commands)
+        return await really_propose(follower, *commands, **term)
 
     really_propose, tries = StateFollower.propose, itertools.count()
     await shop.store(*ADAS)

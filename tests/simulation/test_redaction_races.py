@@ -38,12 +38,12 @@ class Stopped:
                 self._reached.set()
                 await self._go.wait()
 
-        async def stopping(follower, *commands):
+        async def stopping(follower, *commands, **term):
             kind = type(commands[0]) if commands else None
             if kind is c.Redact:
                 self.lose_link = partial(propose, follower, commands[-1])
             await stop_at({c.LinkSubjects: "unlinked", c.Redact: "staged"}.get(kind))
-            position = await propose(follower, *commands)
+            position = await propose(follower, *commands, **term)
             await stop_at({c.LinkSubjects: "linked", c.Redact: "logged"}.get(kind))
             return position
 

@@ -74,11 +74,11 @@ async def test_a_move_that_was_under_way_ends_with_every_record(shop, held):
     await shop.spread(2)
     propose, stopped = StateFollower.propose, []
 
-    async def stop_at_the_second_shard(follower, *commands):
+    async def stop_at_the_second_shard(follower, *commands, **term):
         if held in map(type, commands) and tenant_of(shop).move.source == tenant_of(shop).shards[1]:
             stopped.append(held)
             raise Unavailable("held up")
-        return await propose(follower, *commands)
+        return await propose(follower, *commands, **term)
 
     with mock.patch.object(StateFollower, "propose", stop_at_the_second_shard):
         await shop.ask("put_tenant", s.TenantSettings(3))

@@ -57,7 +57,7 @@ class ReachedRecords:
 
     async def _propose(self, primary: Primary, commands: list[c.Command]) -> None:
         async with self._proposing:
-            await primary.follower.propose(*commands)
+            await primary.propose(*commands)
 
 
 async def _reached(primary: Primary, tenant: bytes, targets: bytes, done: int) -> dict[bytes, int]:

@@ -58,7 +58,7 @@ async def _log_shard(primary: Primary) -> None:
         await _log_slice(primary, slice_)
     primary.check()
     primary.replica.require_open()
-    await primary.follower.propose(c.ShardUpgraded(shard))
+    await primary.propose(c.ShardUpgraded(shard))
 
 
 async def _log_slice(primary: Primary, slice_: Slice) -> None:
@@ -76,6 +76,6 @@ async def _log_slice(primary: Primary, slice_: Slice) -> None:
         if len(found) + len(dead) >= RECORDS_A_BATCH or buckets[-1] == BUCKETS - 1:
             await primary.committed()  # the log holds no subject of a write that may yet be lost
             for some in in_commands(found):
-                await primary.follower.propose(c.LogSubjects(slice_.tenant, some, is_backdated=True))
+                await primary.propose(c.LogSubjects(slice_.tenant, some, is_backdated=True))
             await log_erased(primary, slice_, dead)  # an erasure that is still open may have come by a gained subject
             found, dead = {}, []

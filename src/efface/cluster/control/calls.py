@@ -70,6 +70,13 @@ class Chase(Call[None]):
     follower: Address
 
 
+class Term(Struct, array_like=True, frozen=True):
+    """Of the primary that proposes. Its commands are refused once the shard has a later one."""
+
+    shard: int
+    number: int
+
+
 class Propose(Call[int]):
     """Appends the commands. The reply is their position."""
 
@@ -77,6 +84,7 @@ class Propose(Call[int]):
 
     commands: list[Command]
     deadline_s: float = math.inf  # by the clock that a node's processes share
+    term: Term | None = None
 
 
 class Appended(Struct, array_like=True):
@@ -94,6 +102,7 @@ class Forward(Call[Appended]):
     after: int
     proposal: int  # its id
     deadline_s: float  # by the callee's clock
+    term: Term | None = None
 
     def may_come_from(self, node: str) -> bool:
         own = Restarted | Stopping | Rejoin

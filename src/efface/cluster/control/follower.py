@@ -149,9 +149,10 @@ class StateFollower:
         while not holds():
             await self.changed.wait(1.0)
 
-    async def propose(self, *commands: c.Command) -> int:
+    async def propose(self, *commands: c.Command, term: calls.Term | None = None) -> int:
         """Appends the commands and applies them here. Whether they took effect shows in the state."""
-        position = await self.env.net.call(self._log, calls.Propose(list(commands), now_s() + PROPOSAL_S), PROPOSE_S)
+        call = calls.Propose(list(commands), now_s() + PROPOSAL_S, term)
+        position = await self.env.net.call(self._log, call, PROPOSE_S)
         await self.reach(position)
         return position
 

@@ -82,7 +82,7 @@ class Log:
         self.grown, self.feed = Signal(), Feed(env, self.state, self.local_log)
         self._known_head = 0
         self._behind = Signal()
-        self._proposals, self._proposal_ids = Proposals(), itertools.count(env.boot)
+        self._proposals, self._proposal_ids = Proposals(self._is_over), itertools.count(env.boot)
         self._queued, self._spacing = Signal(), Spacing()
         self.appenders = LogAppenders(env, self.state)
         self._appending_since_s = math.inf
@@ -103,7 +103,7 @@ class Log:
         net.handle(calls.Beyond, self._beyond)
         net.handle(Poll, self._acceptor.answer)
         net.handle(calls.Chase, self._chase_for)
-        net.handle(calls.Propose, lambda call: self.propose(call.commands, deadline_s=call.deadline_s))
+        net.handle(calls.Propose, lambda call: self.propose(call.commands, deadline_s=call.deadline_s, term=call.term))
         net.handle(calls.Forward, self._forwarded)
         net.handle(calls.CanAppend, self._can_append)
         net.handle(calls.Durable, lambda _: self._durable)
@@ -284,18 +284,27 @@ class Log:
     def _version(self) -> int:
         return max(self.state.version, self._env.speaks.oldest)
 
-    async def propose(self, commands: list[c.Command], here: bool = False, deadline_s: float = math.inf) -> int:
+    async def propose(
+        self,
+        commands: list[c.Command],
+        here: bool = False,
+        deadline_s: float = math.inf,
+        term: calls.Term | None = None,
+    ) -> int:
         """Returns the commands' position. With `here`, this node appends them itself."""
         proposal, size = next(self._proposal_ids), self._check(commands, deadline_s)
         deadline_s = min(deadline_s, now_s() + PROPOSAL_S)
         position: int | None = 0
         while position == 0:
-            position = None if here else await self._forward(proposal, commands, deadline_s)
-            position = position or await self._queue(proposal, commands, size, deadline_s, may_move=not here)
+            position = None if here else await self._forward(proposal, commands, deadline_s, term)
+            position = position or await self._queue(proposal, commands, size, deadline_s, term, may_move=not here)
         if position:
             return position
         self._env.notices.problem("no_log", "it cannot write to the control log, so it takes no erasure")
         raise Unavailable("the control log cannot be written now")
+
+    def _is_over(self, term: calls.Term) -> bool:
+        return bool(self.state.shards) and self.state.shards[term.shard].term > term.number
 
     def _check(self, commands: list[c.Command], deadline_s: float) -> int:
         """Returns their size."""
@@ -308,10 +317,16 @@ class Log:
         return checked_size(commands)
 
     async def _queue(
-        self, proposal: int, commands: list[c.Command], size: int, deadline_s: float, may_move: bool = False
+        self,
+        proposal: int,
+        commands: list[c.Command],
+        size: int,
+        deadline_s: float,
+        term: calls.Term | None,
+        may_move: bool = False,
     ) -> int | None:
         """Returns None at the deadline, and 0 for a proposal that may move and should be forwarded after all."""
-        position = self._proposals.add(proposal, commands, size, deadline_s, may_move)
+        position = self._proposals.add(proposal, commands, size, deadline_s, may_move, term)
         came_s, wait_s = now_s(), self._spacing.wait_s
         self._spacing.add(commands, size)
         if not TIMER_S <= wait_s < self._spacing.wait_s + TIMER_S:  # or the appender's timer comes soon enough
@@ -337,7 +352,7 @@ class Log:
         if node is None or node.boot != self._env.boot:  # until then the caller may be a node that has been withdrawn
             raise Unavailable("this node is starting")
         size = self._check(call.commands, deadline_s := min(call.deadline_s, now_s() + PROPOSAL_S))
-        if not (position := await self._queue(call.proposal, call.commands, size, deadline_s)):
+        if not (position := await self._queue(call.proposal, call.commands, size, deadline_s, call.term)):
             raise Unavailable("the control log cannot be written now")
         settled = position <= self._env.board.announced(), position <= self._env.board.bundled()
         page = self.feed.page(call.after)
@@ -365,9 +380,11 @@ class Log:
                         proposal.position.set_result(0)
             self._appending_since_s = math.inf
 
-    async def _forward(self, proposal: int, commands: list[c.Command], deadline_s: float) -> int | None:
+    async def _forward(
+        self, proposal: int, commands: list[c.Command], deadline_s: float, term: calls.Term | None
+    ) -> int | None:
         before = self.tip.position
-        appended = await self.appenders.forward(calls.Forward(commands, before, proposal, deadline_s))
+        appended = await self.appenders.forward(calls.Forward(commands, before, proposal, deadline_s, term))
         # Only an append of our own mends a control store that is behind our log.
         if not appended or appended.position <= before:
             return None

@@ -3,18 +3,19 @@
 A proposal may be at several nodes at once, and an append whose reply was lost may have happened. So an entry names its
 proposals, and one that the log names is settled. That is exact: whoever appends has every entry up to the tip, and its
 compare-and-swap fails if there is another. For the same reason, nothing that was appended after a proposal's deadline
-ever comes before it.
+ever comes before it, and no proposal of a primary comes after the entry that ended its term.
 """
 
 import asyncio
 import logging
 from collections import OrderedDict, deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
-from efface.base.errors import Internal, Overloaded
+from efface.base.errors import Internal, Overloaded, Refused
 from efface.base.tasks import now_s
 from efface.cluster.control import commands as c
+from efface.cluster.control.calls import Term
 
 log = logging.getLogger(__name__)
 
@@ -32,6 +33,7 @@ class Proposal(NamedTuple):
     deadline_s: float
     position: asyncio.Future[int]  # it is 0 if the proposal should go to the log appender after all
     may_move: bool = False
+    term: Term | None = None
 
 
 def checked_size(commands: list[c.Command]) -> int:
@@ -44,7 +46,8 @@ def checked_size(commands: list[c.Command]) -> int:
 
 
 class Proposals:
-    def __init__(self) -> None:
+    def __init__(self, is_over: Callable[[Term], bool]) -> None:
+        self._is_over = is_over
         self._queue: deque[Proposal] = deque()
         self._landed: OrderedDict[int, tuple[int, float]] = OrderedDict()  # by id: where, and when that was learnt
 
@@ -52,12 +55,12 @@ class Proposals:
         return bool(self._queue)
 
     def add(
-        self, id: int, commands: list[c.Command], size: int, deadline_s: float, may_move: bool = False
+        self, id: int, commands: list[c.Command], size: int, deadline_s: float, may_move: bool, term: Term | None
     ) -> asyncio.Future[int]:
         if len(self._queue) >= QUEUED:
             raise Overloaded("too many changes wait for the control log")
         self._queue.append(
-            Proposal(id, commands, size, deadline_s, asyncio.get_running_loop().create_future(), may_move)
+            Proposal(id, commands, size, deadline_s, asyncio.get_running_loop().create_future(), may_move, term)
         )
         return self._queue[-1].position
 
@@ -85,6 +88,8 @@ class Proposals:
                 continue
             if landed := self._landed.get(proposal.id):
                 proposal.position.set_result(landed[0])
+            elif (term := proposal.term) and self._is_over(term):
+                proposal.position.set_exception(Refused(409, "conflict", f"shard {term.shard} has a newer primary"))
             elif now_s() < proposal.deadline_s:
                 due.append(proposal)
         return due

@@ -88,5 +88,5 @@ async def _outputs(primary: Primary, work: Work) -> list[Chunk]:
     primary.env.metrics["efface_job_input_bytes_total"] += sum(len(one.text) for one in work.inputs)
     tenant = primary.state.tenants[work.ticket.tenant]
     if not tenant.dim:
-        await primary.follower.propose(c.PutTenant(work.ticket.tenant, tenant.sealed_name, 1, recipes.DEFAULT_DIM))
+        await primary.propose(c.PutTenant(work.ticket.tenant, tenant.sealed_name, 1, recipes.DEFAULT_DIM))
     return [Chunk(one.text, recipes.embed(one.text, tenant.dim or recipes.DEFAULT_DIM)) for one in work.inputs]

@@ -181,7 +181,7 @@ async def run_nightly(primary: Primary) -> NoReturn:
         was_at, done_ms = state.nights.get(shard, ("", 0))
         with suppress(Unavailable):
             if nightly_at != was_at:  # no night from before the change is owed
-                await primary.follower.propose(c.NightsDone(shard, nightly_at, looked_ms, state.position))
+                await primary.propose(c.NightsDone(shard, nightly_at, looked_ms, state.position))
             elif nightly_at:
                 night = _night(nightly_at, now_ms)
                 is_due = night != _night(nightly_at, done_ms)
@@ -196,7 +196,7 @@ async def run_nightly(primary: Primary) -> NoReturn:
                     seen = state.position
                     await _condense_each(primary, owed)
                     if not owed:
-                        await primary.follower.propose(c.NightsDone(shard, nightly_at, now_ms, seen))
+                        await primary.propose(c.NightsDone(shard, nightly_at, now_ms, seen))
             looked_ms = now_ms
         await asyncio.sleep(CHECK_S)
 

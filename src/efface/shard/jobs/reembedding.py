@@ -60,6 +60,6 @@ async def report_ends(primary: Primary) -> NoReturn:
             del owed[ended]
         if primary.is_writable and (done := [one for one in due if await has_ended(*one)][:REPORTS_AN_ENTRY]):
             await primary.committed()
-            await primary.follower.propose(*(c.Reembedded(tenant, shard, since) for tenant, since in done))
+            await primary.propose(*(c.Reembedded(tenant, shard, since) for tenant, since in done))
 
     await every(CHECK_S, step)

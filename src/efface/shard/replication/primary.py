@@ -20,6 +20,7 @@ from efface.base.read_index import ReadIndex
 from efface.base.room import Room, room_on, too_many_short
 from efface.base.tasks import Signal, TaskGroup, every, insist, paced, to_tick_s, together
 from efface.cluster.control import commands as c
+from efface.cluster.control.calls import Term
 from efface.cluster.control.holders import Role
 from efface.cluster.control.model import merged_from
 from efface.cluster.control.regrouping import have_all_writes
@@ -412,6 +413,13 @@ class Primary:
     def check(self) -> None:
         if not self.current:
             raise Unavailable(f"shard {self.replica.number} has a newer primary")
+
+    async def propose(self, *commands: c.Command) -> int:
+        """What it says of the shard's items. That holds only in its term, since a give-up may take back a commit."""
+        try:
+            return await self.follower.propose(*commands, term=Term(self.replica.number, self.term))
+        except Refused as refusal:
+            raise Unavailable(refusal.message) from None
 
     @property
     def is_writable(self) -> bool:

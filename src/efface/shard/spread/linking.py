@@ -42,7 +42,7 @@ async def _settle(primary: Primary, tenant: bytes, records: list[bytes]) -> None
     await primary.committed()
     await _tell_former_owners(primary, tenant, records)
     if settled := [record for record in records if remote.absent.get(record) != "unavailable"]:
-        await primary.follower.propose(c.UnlinkSubjects(tenant, seen, settled))
+        await primary.propose(c.UnlinkSubjects(tenant, seen, settled))
     if remote.unreachable:
         raise Unavailable("a shard with a record that gains a subject cannot be reached")
 

@@ -96,21 +96,21 @@ class Mover:
                 forgotten = watermark_of(slice_, FORGOTTEN_KEY)  # which stands still while the tenant is being spread
                 await ask_primary(self._follower, move.target, calls.TakeRecords, key, move, [], [], forgotten)
                 move = _narrowed(move, tenant, slice_)
-                await self._follower.propose(c.BeginMove(key, shaped_at, move))
+                await primary.propose(c.BeginMove(key, shaped_at, move))
             if tenant.move != move:
                 return False
             flipped_at, seen = tenant.flipped_at, self._state.position
             if not tenant.has_flipped:
                 await _copy(primary, slice_, move)
                 await slice_.hide_rest()  # or the flip would, in one step (erasure/census.py)
-                await self._follower.propose(c.FlipMove(key, move, flipped_at, seen))
+                await primary.propose(c.FlipMove(key, move, flipped_at, seen))
             if tenant.move != move or not tenant.has_flipped:
                 return False
             flipped_at = tenant.flipped_at
             await self._announcer.announce(flipped_at)
             await self._follower.published(flipped_at)  # or a rebuilt control store might give the range back
             await _let_go(primary, slice_, slice_.catalog.records_in(move))
-            await self._follower.propose(c.EndMove(key, flipped_at))
+            await primary.propose(c.EndMove(key, flipped_at))
         return True
 
 
@@ -147,7 +147,7 @@ async def _hand_over(primary: Primary, key: bytes) -> None:
                 await ask_primary(primary.follower, owner, taking.TakeStrays, key, trusted_at, items)
                 del left[:used]
         await _let_go(primary, slice_, keys)
-    await primary.follower.propose(c.HandedOver(key, shard, trusted_at))
+    await primary.propose(c.HandedOver(key, shard, trusted_at))
 
 
 async def _let_go(primary: Primary, slice_: Slice, keys: list[bytes]) -> None:
@@ -162,7 +162,7 @@ async def log_erased(primary: Primary, slice_: Slice, records: list[bytes]) -> N
     catalog = slice_.catalog
     erased = [key for key in records if key in catalog.hidden or key in catalog.naming_stubs]
     async for keys in paced(erased, BATCH_KEYS):
-        await primary.follower.propose(c.LogReached(slice_.tenant, b"".join(keys)))
+        await primary.propose(c.LogReached(slice_.tenant, b"".join(keys)))
 
 
 async def _leave_remote_records(primary: Primary, slice_: Slice, records: list[bytes]) -> None:

@@ -124,7 +124,7 @@ class _Forgetting:
     async def _stamp(self, heads: list[Head]) -> None:
         primary, slice_ = self._primary, self._slice
         began_at = self._state.position
-        await primary.follower.propose()  # so that the state has every snapshot that was begun before this
+        await primary.propose()  # so that the state has every snapshot that was begun before this
         stamp = began_at, self._state.snapshots.taken
         async for some in paced_by(heads, STEP_BYTES, _weight_of):
             await primary.writable()
@@ -164,7 +164,7 @@ def _blank(head: Head, marker: Marker) -> Item:
 
 
 async def _log(primary: Primary, command: c.LogForgotten) -> None:
-    await primary.follower.bundled(await primary.follower.propose(command))
+    await primary.follower.bundled(await primary.propose(command))
     await primary.writable()
 
 

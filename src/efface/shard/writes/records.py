@@ -212,13 +212,13 @@ class _Write:
     async def _link_keys(self, links: dict[bytes, bytes]) -> None:
         """Whatever has been erased since the plan, which is made again: nothing is lost if an unused key is struck."""
         self._require_few_links()
-        await self._turn.wait_for(self._primary.follower.propose(unconditional(self._tenant, links)))
+        await self._turn.wait_for(self._primary.propose(unconditional(self._tenant, links)))
 
     async def _link(self, plan: Plan, drafts: list[Draft], links: dict[bytes, bytes]) -> None:
         state, first = self._state, len(self._outcomes)
         self._require_few_links()
         self._linked |= {first + at: plan.outcomes[at] for at, key in enumerate(plan.keys) if key in links}
-        await self._primary.follower.propose(c.LinkSubjects(self._tenant, plan.slice.shard, state.position, links))
+        await self._primary.propose(c.LinkSubjects(self._tenant, plan.slice.shard, state.position, links))
 
     async def _finish(self, records: list[bytes]) -> list[Item]:
         finished = await self._turn.wait_for(pending.finish(self._primary, self._tenant, records))
@@ -282,7 +282,7 @@ class _Write:
         if self._unregistered:
             erasures = sorted(primary.replica.context.door.tombstones(self._tenant, self._unregistered))
             for some in map(tuple, in_parts(erasures, ENTRY_BYTES)):
-                await primary.follower.propose(c.Counted(primary.env.node, self._call.shard, {}, undercounted=some))
+                await primary.propose(c.Counted(primary.env.node, self._call.shard, {}, undercounted=some))
 
     async def _acknowledge_redactions(self) -> list[bytes]:
         decided = {at: redact for at, redact in self._redactions.items() if at < len(self._outcomes)}

@@ -68,7 +68,7 @@ async def log_redactions(primary: Primary, tenant: bytes, keys: Iterable[bytes])
         await primary.follower.kept_outside_store(linked_by)
         abandon_unlinked(primary, slice_)
         if items := [staged[key][0][0] for key in some if key in staged]:
-            await primary.follower.propose(*_commands(primary, tenant, items, wide))
+            await primary.propose(*_commands(primary, tenant, items, wide))
 
 
 def _linked(primary: Primary, tenant: bytes, key: bytes) -> bytes:

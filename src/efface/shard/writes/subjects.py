@@ -27,7 +27,7 @@ async def log_subjects(primary: Primary, tenant: bytes, subjects: Mapping[bytes,
         lacking[record].pop(subject, None)
     unlogged = {record: b"".join(left) for record, left in lacking.items() if left}
     for some in in_commands(unlogged):
-        await primary.follower.propose(c.LogSubjects(tenant, some))
+        await primary.propose(c.LogSubjects(tenant, some))
     return list(unlogged)
 
 
@@ -72,7 +72,7 @@ class Bundling:
         late = await log_subjects(primary, self._tenant, {key: head.subjects for key, head in records.items()})
         erased = primary.replica.context.door.tombstones(self._tenant, [records[key] for key in late])
         if reached := [key for key in late if covers(erased, records[key])]:
-            position = await primary.follower.propose(c.LogReached(self._tenant, b"".join(reached)))
+            position = await primary.propose(c.LogReached(self._tenant, b"".join(reached)))
             for key in reached:
                 self.require(key, position)
 
