@@ -16,6 +16,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [A write that adds a person is made whole or not at all](whole-writes.md)
 - [Revisions, patches and deletions](following-a-source.md)
 - [Redaction](redaction.md)
+- [Cleaning the `meta` that 0.2.0 kept through erasures](old-meta.md)
 - [Erasing from stores outside the cluster](outside-stores.md)
 - [Tokens and the audit trail](audit-trail.md)
 - [Who a node is, and who signs](identity.md)

@@ -10,6 +10,7 @@
 - **The same mistake elsewhere.** The other texts of an outline are the id, the kind and the recipe. Only the id was checked, and only for addresses and phone
   numbers. All three are now checked, for ids too, and the verifier looks each up in the log. An erasure also missed the id of an artifact that waited for its
   rebuild after its parent had given the old lineage up, so such artifacts are now found by their names.
+- **Stored data.** The upgrade [cleans what was rebuilt before](../old-meta.md). `tests/engine/test_old_meta.py` and `tests/upgrade` show that.
 - **Weighed.** Taking every word of a name for a possible id would let the erasure of a user "summary" or "17" destroy other people's summaries for good. So a
   word counts only after a path's mark, or with both letters and digits.
 - **Tests.** `tests/simulation/test_artifact_meta.py`, `test_artifact_ids.py` and `test_meta_histories.py`, and `tests/engine/test_citations.py` for the verifier. The

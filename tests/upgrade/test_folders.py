@@ -9,7 +9,7 @@ from tests.snapshots.living import contents, erase, until
 from tests.snapshots.test_folders import SAYS
 from tests.snapshots.test_restore import restored
 from tests.upgrade import sample
-from tests.upgrade.test_releases import RELEASES, as_far_as, check_certificates
+from tests.upgrade.test_releases import RELEASES, as_far_as, check_certificates, check_quoted
 
 
 @pytest.mark.parametrize("has_snapshots", [True, False])
@@ -27,6 +27,8 @@ def test_its_folders_restore_a_cluster(tmp_path, release, has_snapshots):
         until(lambda: client.erasure(answers["waiting"]).state == "complete")
         assert as_far_as(answers["contents"], sample.contents(client)) == answers["contents"]
         check_certificates(client, old, answers["accounts"]["certificates"])
+        if "followed" in answers:
+            check_quoted(client)
         assert erase(client, old, "spread", "u3")[0]["removed"]["snapshot_items"] > 0
         assert not client.get_record("spread", "r3") and client.get_record("spread", "r4")
     assert [dict(contents(node)) for node in nodes] == before

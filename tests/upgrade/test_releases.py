@@ -84,6 +84,14 @@ def check_followed(client, before):
         assert (as_far_as(before, sample.followed(client)) == before) == (status == "stale")
 
 
+def check_quoted(client):
+    """Its erasure has left the person's words in the `meta` of the two artifacts that it had rebuilt."""
+    found = {name: until(lambda name=name: client.get_artifact("quoted", name)) for name in ("week", "month", "other")}
+    assert [each.meta for each in found.values()] == [{}, {}, {"headline": "nobody's words"}]
+    hits = client.search("quoted", "quoted", meta={"headline": {"$exists": True}}).hits
+    assert [hit.artifact for hit in hits] == ["other"]
+
+
 def unsealed_slots(folder) -> int:
     segments = {path: layout.capacity_of(int(path.stem, 16)) for path in folder.glob("n?/data/shards/**/*.seg")}
     tables = (path.read_bytes()[layout.slot_offset(0) : layout.slot_offset(slots)] for path, slots in segments.items())
@@ -149,6 +157,7 @@ def test_the_cluster_opens_whole_and_goes_on(tmp_path, release, answers):
         assert stranger.found is (False if release in ("e656f5a", "7b6c808b") else None)
         if "followed" in answers:
             check_followed(client, answers["followed"])
+            check_quoted(client)
 
         for tenant in ("plain", "spread"):
             version = client.get_record(tenant, "r4").version
@@ -184,5 +193,7 @@ def test_its_snapshots_and_bundle_restore_a_cluster(tmp_path, answers):
         until(lambda: client.erasure(answers["waiting"]).state == "complete")
         assert as_far_as(answers["contents"], sample.contents(client)) == answers["contents"]
         check_certificates(client, tmp_path, answers["accounts"]["certificates"])
+        if "followed" in answers:
+            check_quoted(client)
         assert erase(client, tmp_path, "spread", "u3")[0]["removed"]["snapshot_items"] > 0
         assert not client.get_record("spread", "r3") and client.get_record("spread", "r4")

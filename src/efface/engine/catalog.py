@@ -26,6 +26,7 @@ from efface.engine.withheld import Withheld
 
 BUCKETS = 256
 TERM_SHIFT = 32
+VERSIONS_A_TERM = 10**9
 WATERMARK_KEY = bytes(16)
 RECHECKED_KEY = bytes(15) + b"\2"  # its version is the position of the last loss that the nightly job has made up for
 REFRESHED_KEY = bytes(15) + b"\3"  # the same of the last reload after which the artifacts were checked against edits

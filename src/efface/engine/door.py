@@ -15,12 +15,14 @@ from efface.base.items import Body, Head, Item, Kind, artifact_detail, outline_o
 from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.redactions import Redaction
 from efface.cluster.control.state import ClusterState
+from efface.cluster.control.upgrade import may_have_old_meta
 from efface.engine.catalog import DeadNumbers
 from efface.engine.coverage import causes, covers, digests_of
 from efface.engine.heads import Heads, Mask, among
 from efface.engine.lineage.encoding import Numbers
 from efface.engine.lineage.graph import LineageGraph
 from efface.engine.lineage.sources import for_stub, parent_numbers
+from efface.engine.old_meta import without_old_meta
 from efface.engine.table import Table
 
 
@@ -152,6 +154,8 @@ class Door:
 
         A record from a snapshot gets back the subjects that it had gained since, so that all else sees them as its own.
         """
+        if may_have_old_meta(self._state, inside.tenant):
+            items = list(map(without_old_meta, items))
         if self._state.losses.went_back_at(inside.shard):
             gained = self.gained_subjects(inside, [item.head.key for item in items if not item.head.purged])
             items = [_with_subjects(item, gained.get(item.head.key, b"")) for item in items]

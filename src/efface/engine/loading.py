@@ -89,6 +89,7 @@ class _Loading:
                     if self._slice.closed:
                         break
         await self._slice.withhold_orphans()
+        await self._slice.drop_old_meta()
         if building:
             await building
         await index.finish_restoring([segment.search_rule for segment in surveyed])

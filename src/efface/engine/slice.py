@@ -178,6 +178,7 @@ class Slice:
         self.condensing = asyncio.Lock()
         self._confirming = asyncio.Lock()
         self._unhidden: list[bytes] = []
+        self._with_old_meta: list[bytes] = []
         self._unrenewed: Iterator[bytes] | None = None
         self.lacked_subjects = False  # at its load, some that the log knows. shard/regaining.py gives them back
         self.closed = self._failed = False
@@ -214,7 +215,8 @@ class Slice:
         items = [item for item, _ in stored]
         screened = self.context.door.screen(self, items)
         changed = [kept.head for item, kept in zip(items, screened, strict=True) if kept is not item]
-        self.lacked_subjects |= not all(head.purged for head in changed)
+        self.lacked_subjects |= not all(head.purged or head.kind is Kind.ARTIFACT for head in changed)
+        self._with_old_meta += [head.key for head in changed if head.kind is Kind.ARTIFACT and not head.purged]
         self._enter(stored, {head.key: None for head in changed if head.purged}, loading=True)
 
     async def withhold_orphans(self) -> None:
@@ -226,6 +228,13 @@ class Slice:
         async for keys in paced(list(self.catalog.artifact_keys), 64 * STEP_ITEMS):
             if not self.closed:
                 self.index.hide(self._contents.withhold(keys, {}))
+
+    async def drop_old_meta(self) -> None:
+        """At the end of a start. The next purge overwrites it."""
+        async for keys in paced(self._with_old_meta, STEP_ITEMS // 8):
+            if not self.closed:
+                self.admit(self.copies(keys))
+        self._with_old_meta = []
 
     @property
     def parser(self) -> int:

@@ -27,7 +27,7 @@ class Upgrade(Struct):
     unlogged_shards: list[int] = []  # whose records may have gained subjects that the log lacks
     swapped: dict[str, int] = {}  # by node: the incarnation whose key also opens a disk that was taken out
     waits_for_keys: bool = False  # no erasure completes while one of those keys lives
-    unpurged_shards: list[int] = []  # whose snapshots may hold records that the pass finds to be of erased people
+    unpurged_shards: list[int] = []  # whose snapshots may hold what an earlier release's erasures have missed
 
     @property
     def is_running(self) -> bool:

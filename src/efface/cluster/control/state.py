@@ -214,7 +214,10 @@ class ClusterState(StateFields):
         if isinstance(command, c.Erase | c.RemoveToken) and self.bundle.decided_at:
             self.bundle.irrevocable_at = self.position
         if isinstance(command, c.Found | c.Restored | c.Restarted | c.Retire | c.Revoke):
+            version = self.version
             self.count_members()
+            if self.version != version:
+                upgrade.leave_version(self, version)
             if self.min_disks < regrouping.DISKS or isinstance(command, c.Restored):
                 self.losses.write_sets.clear()
 

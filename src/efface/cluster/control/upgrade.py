@@ -4,6 +4,8 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.fields import StateFields
 from efface.cluster.control.losses import TrustedStart
 
+KEEPS_META = 4  # the only version in which an artifact's `meta` outlived an erasure
+
 
 def exposed_nodes(state: StateFields) -> list[str]:
     """Those whose key of a disk that was taken out has yet to be destroyed."""
@@ -18,6 +20,20 @@ def exposed_nodes(state: StateFields) -> list[str]:
 def awaited_keys(state: StateFields) -> list[str]:
     """The exposed nodes that erasures wait for."""
     return exposed_nodes(state) if state.upgrade.waits_for_keys else []
+
+
+def may_have_old_meta(state: StateFields, tenant: bytes) -> bool:
+    known = state.tenants[tenant]
+    return known.has_old_meta or (state.version == KEEPS_META and bool(known.erased_at))
+
+
+def leave_version(state: StateFields, version: int) -> None:
+    """The cluster has just gone on from it to a later one."""
+    erased = [each for each in state.tenants.values() if each.erased_at] if version == KEEPS_META else []
+    for tenant in erased:
+        tenant.has_old_meta = True
+    if erased and state.snapshots.kept:
+        state.upgrade.unpurged_shards = list(range(len(state.shards)))
 
 
 def apply(state: StateFields, command: c.UpgradeCommand) -> None:

@@ -24,7 +24,7 @@ from efface.cluster.control.calls import Term
 from efface.cluster.control.holders import Role
 from efface.cluster.control.model import merged_from
 from efface.cluster.control.regrouping import have_all_writes
-from efface.engine.catalog import TERM_SHIFT
+from efface.engine.catalog import TERM_SHIFT, VERSIONS_A_TERM
 from efface.engine.parsing import Frames
 from efface.engine.slice import STEP_ITEMS, Slice, size_of, steps
 from efface.engine.view import View
@@ -48,7 +48,6 @@ WINDOW_BYTES = 8 << 20  # no client's write begins while more than this waits fo
 UNCOMMITTED_BYTES = 128 << 20
 SLOW_DISK_S = 3.0  # that its own sync may take longer than the others'
 RECOMPARE_S = 300.0
-VERSIONS_A_TERM = 10**9
 
 
 class Primary:

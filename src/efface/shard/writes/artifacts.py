@@ -210,7 +210,7 @@ def _writes_of(slice_: Slice, key: bytes) -> Writes:
 def _repeats(old: Item, new: Item) -> bool:
     before, after = body_of(old), body_of(new)
     was, now = artifact_detail(before.detail), artifact_detail(after.detail)
-    unmarked = replace(without_job(was), read=now.read, records=None, ancestors_since=0)
+    unmarked = replace(without_job(was), read=now.read, records=None, ancestors_since=0, is_meta_sound=False)
     if (declared_records(old), before.label, unmarked) != (declared_records(new), after.label, now):
         return False
     # A vector that a job has added since makes no difference, nor does content if the post only asks for a build.
@@ -244,7 +244,15 @@ def derive(
     order = _order(draft, numbers, [key for key, _ in artifacts])
     writes = writes_of(old) if old else _writes_of(slice_, draft.key)
     detail = ArtifactDetail(
-        draft.recipe, declared, artifacts, read, order, writes, meta=draft.meta, ancestors_since=since
+        draft.recipe,
+        declared,
+        artifacts,
+        read,
+        order,
+        writes,
+        meta=draft.meta,
+        ancestors_since=since,
+        is_meta_sound=bool(since),
     )
     version = heads[draft.key].version if draft.key in heads else 0
     chunks: list[Chunk] = [draft.content] if draft.content else []

@@ -98,7 +98,7 @@ class ArchiveCustodian:
 
     def _follows_upgrade(self, shard: int) -> bool:
         """Once the pass has ended, the replicas and the log know all records that earlier erasures have missed."""
-        return bool(self._state.upgrade.ended_at) and shard in self._state.upgrade.unpurged_shards
+        return not self._state.upgrade.is_running and shard in self._state.upgrade.unpurged_shards
 
     async def purge_again(self, shard: int) -> None:
         """One step, the newest erasures first. The caller holds the shard's turn. The open ones are owed again."""

@@ -10,19 +10,23 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 
+import numpy as np
+
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.errors import Unavailable
-from efface.base.items import Head, Kind
+from efface.base.items import Head, Kind, has_words
 from efface.base.tasks import paced
 from efface.bundle.copies import Damaged
 from efface.cluster.control import local_log
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.refills import is_lost
+from efface.cluster.control.upgrade import may_have_old_meta
+from efface.engine.old_meta import has_old_meta
 from efface.shard.routing import across_moves
 from efface.snapshots import calls
 from efface.snapshots.dispatch import Waiting
 from efface.snapshots.format import content
-from efface.snapshots.format.content import ContentFile
+from efface.snapshots.format.content import ContentFile, Index
 from efface.snapshots.section import Section
 from efface.snapshots.sites import Site
 
@@ -39,6 +43,7 @@ class Erased:
     tombstones: frozenset[bytes]  # those of the tenant that the archive has not been purged of
     records: Mapping[bytes, Sequence[bytes]]  # the keys that they have reached, with the tombstones known to have
     gone_artifacts: bytes  # the keys of the tenant's dead artifacts that will not be rebuilt
+    old_meta: bool = False  # whether the `meta` that release 0.2.0 has kept through a rebuild counts as erased
 
     @property
     def size(self) -> int:
@@ -78,7 +83,8 @@ class Reach:
                     causes[record].append(subject)
         async for records in paced(unpack(targets.reached), RECORDS_A_STEP):
             causes |= {record: [] for record in records if record not in causes}
-        return Erased(frozenset(unpack(targets.tombstones)), causes, targets.gone_artifacts)
+        old_meta = may_have_old_meta(self._state, tenant)
+        return Erased(frozenset(unpack(targets.tombstones)), causes, targets.gone_artifacts, old_meta)
 
     def _lost_shards(self, shards: Sequence[int]) -> set[int]:
         """Those that are no longer waited for, since other tenants would wait too. The log answers for them."""
@@ -99,6 +105,17 @@ class Reach:
             else:
                 await self._env.disk.run(partial(_note, page.records, causes))
             at, bucket = at + page.finished * DIGEST_BYTES, page.next_bucket
+
+
+async def rows_with_old_meta(site: Site, file: ContentFile, index: Index) -> list[int]:
+    """Only that release's files list `metas`. Each is an artifact's own row, or the outline that follows it."""
+    held, outlines = file.tree.held(), set(index.outlines)
+    if not (own_rows := {row: row - (row in outlines) for row in index.metas if held[row]}):
+        return []
+    data, keys = await content.read(site.content, file), content.digests(index.keys)
+    items = filter(None, content.unpack(file, data, np.isin(np.arange(len(keys)), list(own_rows.values()))))
+    sound = await site.offload(lambda: {item.head.key for item in items if has_words(item) and not has_old_meta(item)})
+    return [row for rows in own_rows.items() if keys[rows[0]] not in sound for row in set(rows)]
 
 
 def _note(records: dict[bytes, bytes], causes: _Causes) -> None:

@@ -20,7 +20,7 @@ from efface.snapshots.bundle import (
     read_key_file,
     read_manifest,
 )
-from efface.snapshots.erase.reach import Erased
+from efface.snapshots.erase.reach import Erased, rows_with_old_meta
 from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile, Index, NumberSet
 from efface.snapshots.section import Ticket
@@ -92,6 +92,8 @@ async def _in_slice(site: Site, folder: str, ref: KeyFileRef | None, erased: Era
         if file.artifacts and not audit.is_traced:
             await site.search(max(keys.files, key=lambda each: each.artifacts and not each.is_small), audit.trace)
         found += await site.search(file, partial(audit.readable, file, index))
+        if file.artifacts and erased.old_meta:
+            found += len(await rows_with_old_meta(site, file, index))
         if file.plain and not file.tree.held().all():
             found += await site.offload(partial(_unzeroed, file, index, await content.read(site.content, file)))
     return found

@@ -82,7 +82,8 @@ class MergedSlice:
                 yield as_owned(self._known, self.shard, [Item(replace(choice.head, job=""), None)])
         for source, some in by_source.items():
             async for item in source.fetch(some):
-                saved = Item(self._chosen[item.head.key].head, item.body)
+                head, outline = (choice := self._chosen[item.head.key]).head, choice.outline.body
+                saved = Item(head, replace(outline, chunks=item.body.chunks) if outline and item.body else item.body)
                 saved = record_stub(saved.head, set()) if self._is_abandoned(saved) else saved
                 yield as_owned(self._known, self.shard, [saved])
 
