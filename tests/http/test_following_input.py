@@ -24,6 +24,8 @@ PERSON = {"id": "t", "subjects": ["ada"]}
         (s.Record, {"id": "t", "deleted": True, "meta": {"a": None}}, "meta"),
         (s.Record, {"id": "t", "deleted": True, "patch": True}, "patch"),
         (s.Record, {"id": "t", "patch": True, "chunks": None}, "chunks"),
+        (s.Record, PERSON | {"upsert": True}, "upsert"),
+        (s.Record, {"id": "t", "patch": True, "upsert": True}, "subjects"),
         (s.Artifact, {"id": "a", "deleted": True, "text": ""}, "text"),
         (s.Artifact, {"id": "a", "deleted": True, "recipe": "summary"}, "recipe"),
         (s.Artifact, {"id": "a", "deleted": True, "parents": [{"record": "t"}]}, "parents"),

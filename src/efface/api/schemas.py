@@ -244,6 +244,9 @@ class WriteRecords(Request):
     seen: Seen | None = None
     check: Check = False
     model: Model = None
+    dry_run: Annotated[bool, Meta(description="Give each record the status that it would get, and store nothing.")] = (
+        False
+    )
 
 
 WriteStatus = Literal[

@@ -97,16 +97,22 @@ class AsyncClient(OutsideCalls):
         return await self._find(tenant, "tenant", schemas.TenantInfo)
 
     async def put_records(
-        self, tenant: str, records: Iterable[Record | Mapping[str, Any]], *, model: str | None = None
+        self,
+        tenant: str,
+        records: Iterable[Record | Mapping[str, Any]],
+        *,
+        model: str | None = None,
+        dry_run: bool = False,
     ) -> list[schemas.WriteResult]:
         """Writes any number of records, in batches. No result is `unavailable`: those are sent again.
 
         Raises HasErasedSubject, once all the others are written, if a living record would have gained an erased person.
         Raises NotRedacted likewise if a later text, or another redaction with its `revision`, has overtaken one.
+        A `dry_run` stores nothing, and answers or raises as the write would.
         """
         path = tenant_path(tenant, "/records")
         records = (redactions := Redactions()).noting(records)
-        results = await self._writer.write(path, b"records", records, schemas.WriteResult, tenant, model)
+        results = await self._writer.write(path, b"records", records, schemas.WriteResult, tenant, model, dry_run)
         redactions.check(results)
         if any(result.status == "has_erased_subject" for result in results):
             raise HasErasedSubject(results)

@@ -13,6 +13,7 @@ import msgspec
 
 from efface.api import limits
 from efface.base.errors import Refused
+from efface.base.parts import in_parts
 
 # Far below the server's limit, so that one batch never holds up a node's other calls for long.
 BATCH_BYTES = 2 * limits.MIB
@@ -138,6 +139,28 @@ def with_query(path: str, **parameters: str | int | None) -> str:
     return f"{path}{'&' if '?' in path else '?'}{urlencode(given, quote_via=quote)}" if given else path
 
 
+def _named(item: Any) -> tuple[object, bytes]:
+    encoded = encode(item)
+    if len(encoded) > limits.BATCH_BODY_BYTES - limits.KIB:
+        raise Refused(413, "too_large", f"one item is larger than a call may be ({limits.BATCH_BODY_BYTES} bytes)")
+    return item.get("id") if isinstance(item, Mapping) else getattr(item, "id", None), encoded
+
+
+def batches_by_id(items: Iterable[Any], count: int, places: list[int]) -> Iterator[list[bytes]]:
+    """All items of an id are in one batch, if they fit. `places` gets where each of them was among those given."""
+    runs: dict[str, list[tuple[int, bytes]]] = {}
+    for place, (name, encoded) in enumerate(map(_named, items)):
+        runs.setdefault(str(name), []).append((place, encoded))
+
+    def weight(each: tuple[int, bytes]) -> int:
+        return max(len(each[1]), BATCH_BYTES // count + 1)
+
+    for some in in_parts(runs.values(), BATCH_BYTES, lambda run: sum(map(weight, run))):
+        for batch in in_parts([each for run in some for each in run], BATCH_BYTES, weight):
+            places += [place for place, _ in batch]
+            yield [encoded for _, encoded in batch]
+
+
 def batches(items: Iterable[Any], count: int) -> Iterator[list[bytes]]:
     """Encodes items and groups them, in order, by count and by size.
 
@@ -147,10 +170,7 @@ def batches(items: Iterable[Any], count: int) -> Iterator[list[bytes]]:
     ids: set[object] = set()
     size = 0
     for item in items:
-        encoded = encode(item)
-        if len(encoded) > limits.BATCH_BODY_BYTES - limits.KIB:
-            raise Refused(413, "too_large", f"one item is larger than a call may be ({limits.BATCH_BODY_BYTES} bytes)")
-        name = item.get("id") if isinstance(item, Mapping) else getattr(item, "id", None)
+        name, encoded = _named(item)
         if batch and (len(batch) == count or size + len(encoded) > BATCH_BYTES or name in ids):
             yield batch
             batch, ids, size = [], set(), 0

@@ -15,7 +15,7 @@ from efface.api import limits
 from efface.api.schemas import NONCE
 from efface.base.errors import Refused, Unavailable
 from efface.client.contests import Contests
-from efface.client.encoding import batches
+from efface.client.encoding import batches, batches_by_id
 from efface.client.forks import PerProcess
 from efface.client.halving import after_some, change_in_parts
 from efface.client.session import Session
@@ -51,9 +51,11 @@ class Writer:
         result: type[Result],
         tenant: str | None = None,
         model: str | None = None,
+        dry_run: bool = False,
     ) -> list[Result]:
         """One result for each item, in order."""
         more = b"" if model is None else b',"model":%b' % msgspec.json.encode(model)
+        more += b',"dry_run":true' * dry_run
 
         async def check(part: list[bytes]) -> int | None:
             # With the same `seen` as the write, so that it is no smaller.
@@ -63,7 +65,10 @@ class Writer:
             return dim
 
         send = functools.partial(self._settle, path, field, result, tenant, more)
-        return [each for some in await change_in_parts(batches(items, limits.BATCH), send, check) for each in some]
+        places: list[int] = []
+        parts = batches_by_id(items, limits.BATCH, places) if dry_run else batches(items, limits.BATCH)
+        results = [each for some in await change_in_parts(parts, send, check) for each in some]
+        return [each for _, each in sorted(zip(places, results, strict=True))] if dry_run else results
 
     def _tokens(self) -> dict[str, str]:
         if time.monotonic() > self._forgotten_at + SEEN_S:

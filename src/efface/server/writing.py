@@ -7,6 +7,7 @@ from typing import Any, Literal
 
 import msgspec
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from efface.api import schemas as s
 from efface.api.limits import JOB_INPUT_BYTES
@@ -27,6 +28,8 @@ from efface.server.vectors import check_model, dimensions, units
 from efface.shard import calls
 from efface.shard.routing import MOVED_S, ask_primary
 from efface.shard.spread.handover import gather_on_first_shard
+from efface.shard.writes.drafts import Draft
+from efface.shard.writes.dry_runs import DryRun, without_a_shard
 from efface.shard.writes.records import SMALL_RECORDS
 from efface.shard.writes.updates import body_of
 
@@ -39,6 +42,7 @@ SEEN_S = (
 Outcome = calls.Outcome | tuple[Literal["replaced"], None]
 UNANSWERED: Outcome = "unavailable", None
 REPLACED: Outcome = "replaced", None  # fenced, and perhaps because an earlier try of this write was stored
+_ERASED: Outcome = "erased", None
 _MAY_BE_OWN_DOING = ("replaced", "conflict", "erased")  # a try in an earlier term may have been stored all the same
 
 
@@ -112,7 +116,7 @@ class Writing(Erasing):
             check_model(request.model, known)
         checked = units(vectors, known.dim if known else None)
         sealed_name = known.sealed_name if known else self.sealer.seal_name(tenant)
-        if not request.check:
+        if not (request.check or (isinstance(request, s.WriteRecords) and request.dry_run)):
             # A known size has been checked. If a change of model alters it meanwhile, that is no fault of the vectors.
             fixes_dim = checked and not (known and known.dim)
             await self.ensure_tenant(key, sealed_name, len(checked[0]) // 4 if fixes_dim else 0)
@@ -143,6 +147,8 @@ class Writing(Erasing):
         drafts = made.items
         if request.check:
             return _checked(given, request.seen)
+        if request.dry_run:
+            return s.WriteResults(await self._dry_run(key, records, made), request.seen or "")
         known = self.state.tenants[key]
         if known.gone:
             await self.follower.bundled(known.erased_at)
@@ -168,15 +174,31 @@ class Writing(Erasing):
             on_reply=note,
         )
         _require_model(known, (chunk for draft in drafts for chunk in body_of(draft).chunks))
-        results = list(map(_result, (record.id for record in records), outcomes))
+        results = _results(records, made, outcomes, redactions)
         for at, row_key in row_keys.items():
             results[at].key = row_key if results[at].status == "stored" else UNSET
-        for result, terms, (status, _) in zip(results, made.terms, outcomes, strict=True) if redactions else ():
-            if terms.redact and terms.redact.erasure in redactions and status in ("stored", "stale"):
-                result.erasure = terms.redact.erasure.hex()
         if merged := [result for result, outcome in zip(results, outcomes, strict=True) if outcome[0] == "merged"]:
             await attempt_for_client(self._erase_merged(grant, tenant, merged))
         return s.WriteResults(results, encode_seen(key, seen))
+
+    async def _dry_run(self, key: bytes, records: list[s.Record], made: RecordDrafts) -> list[s.WriteResult]:
+        keys, redactions = [draft.head.key for draft in made.items], set[bytes]()
+        outcomes: Sequence[Outcome] = [_ERASED] * len(keys)
+        if placed := self.living(key):
+            outcomes = await self._send(
+                key, {}, None, DryRun, lambda at: placed.writer_of(keys[at]), keys, made.items, made.terms,
+                [None] * len(keys), sizes=made.sizes, on_reply=lambda _, reply: redactions.update(reply.redactions),
+            )  # fmt: skip
+        else:
+            if known := self.state.tenants.get(key):
+                await self.follower.bundled(known.erased_at)
+            if not (known and known.gone):
+                drafts = list(map(Draft, made.items, made.terms))
+                outcomes = await without_a_shard(self.state, self.tombstones, key, drafts)
+        taken = (terms.redact for terms, (status, _) in zip(made.terms, outcomes, strict=True) if status == "stored")
+        redactions.update(redact.erasure for redact in taken if redact)
+        outcomes = [_ERASED if outcome[0] == "merged" else outcome for outcome in outcomes]
+        return [replace(result, version=None) for result in _results(records, made, outcomes, redactions)]
 
     async def _erase_merged(self, grant: s.Grant, tenant: str, results: list[s.WriteResult]) -> None:
         blocked = await self.erase(grant, tenant, s.Erase([s.Target(record=result.id) for result in results]))
@@ -376,6 +398,16 @@ def _first_part(places: list[int], keys: list[bytes], sizes: Sequence[int]) -> l
 
 def _checked(vectors: Sequence[s.Vector], token: str | None) -> s.WriteResults:
     return s.WriteResults([], token or "", dimensions(vectors[0]) if vectors else UNSET)
+
+
+def _results(
+    records: list[s.Record], made: RecordDrafts, outcomes: Sequence[Outcome], redactions: set[bytes]
+) -> list[s.WriteResult]:
+    results = list(map(_result, (record.id for record in records), outcomes))
+    for result, terms, (status, _) in zip(results, made.terms, outcomes, strict=True) if redactions else ():
+        if terms.redact and terms.redact.erasure in redactions and status in ("stored", "stale"):
+            result.erasure = terms.redact.erasure.hex()
+    return results
 
 
 def _result(name: str, outcome: Outcome) -> s.WriteResult:

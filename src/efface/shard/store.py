@@ -37,7 +37,7 @@ from efface.shard.replication.primary import WRITABLE_S, Primary
 from efface.shard.replication.steering import heirs
 from efface.shard.routing import moved
 from efface.shard.spread import deletions, describing, linking
-from efface.shard.writes import artifacts, markers, pending, records, redacting, subjects
+from efface.shard.writes import artifacts, dry_runs, markers, pending, records, redacting, subjects
 from efface.shard.writes.refusals import once_bundled
 
 T = TypeVar("T")
@@ -95,6 +95,7 @@ class Store:
         net.handle(succession.IsFollowed, lambda c: c.shard in self.primaries and self.primaries[c.shard].is_followed)
         net.handle(calls.Weigh, self._weigh)
         self.as_primary(calls.WriteRecords, once_bundled(records.write_records))
+        self.as_primary(dry_runs.DryRun, once_bundled(dry_runs.dry_run))
         self.as_primary(calls.FindSources, subjects.find_sources)
         self.as_primary(markers.ReleaseSources, markers.release_sources)
         self.as_primary(calls.Flush, Primary.flush)

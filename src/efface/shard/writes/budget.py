@@ -5,6 +5,7 @@ Every replica parses what is stored, in order. So one long call would pass its t
 
 from collections.abc import Iterator, Sequence
 
+from efface.api.limits import META_BYTES
 from efface.base.digests import DIGEST_BYTES
 from efface.base.items import Item
 from efface.engine.cost import HEAVY_US, STEP_US
@@ -15,6 +16,7 @@ from efface.shard.replication.primary import Primary
 RUN_PIECES = 2048  # subjects and chunks of one record's drafts in a step
 _READ_BYTES_A_US = 200
 _A_SUBJECT_US = 4
+_META_US = META_BYTES // _READ_BYTES_A_US  # each draft of a run may go over all of the stored `meta`
 
 
 class WriteBudget:
@@ -33,17 +35,19 @@ class WriteBudget:
         self, drafts: Sequence[Item], frames: Sequence[IndexFrame | None], parsing: Sequence[int]
     ) -> Iterator[slice]:
         """A small draft may stand for a large record. Of a run of one record's drafts, only the last is stored."""
-        first = effort = pieces = 0
+        first = effort = pieces = stored_us = run_us = 0
         for at, draft in enumerate(drafts):
             is_run = at > 0 and draft.head.key == drafts[at - 1].head.key
-            if pieces >= RUN_PIECES if is_run else effort >= STEP_US:
+            is_long = pieces >= RUN_PIECES or run_us >= max(2 * STEP_US, stored_us)  # a cut stores the record again
+            if is_long if is_run else effort >= STEP_US:
                 yield slice(first, at)
                 first, effort = at, 0
             if at == first or not is_run:
                 self.spend(stored_us := self._stored_us(draft.head.key))
-                effort, pieces = effort + stored_us, 0
+                effort, pieces, run_us = effort + stored_us, 0, 0
             effort += cost_us(draft, frames[at], parsing[at])
             pieces += len(draft.head.subjects) // DIGEST_BYTES + draft.head.chunks
+            run_us += min(stored_us, _META_US)
         yield slice(first, len(drafts))
 
     def _stored_us(self, key: bytes) -> int:

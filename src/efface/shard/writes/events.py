@@ -101,7 +101,7 @@ def apply(
     if floor and _is_barred(event, at, floor):
         is_same = at.revision == floor.revision and event.revision is not None and _says_the_same(record, event)
         if is_same and event.subjects.keys() <= record.subjects.keys():
-            return "stored", _with_vectors(record, event, replacing=record.stamp_of(CHUNKS).revision == at.revision)
+            return "stored", _with_vectors(record, event, at, replacing=True)
         return "barred", record
     if event.redacts and not (floor and at.revision == floor.revision):
         return _redact(record, event, at, floor, has_outside_rows)
@@ -113,14 +113,11 @@ def apply(
         return "unknown", record
     if event.is_registration:
         return "stored", _merged(record, event, UNORDERED if event.revision is None else at)
-    after = _merged(record, event, at)
+    after = _with_vectors(_merged(record, event, at), event, at, replacing=False)
     if (revision := _highest(record.revision, event.revision, floor.shown if floor else None)) != record.revision:
         after = replace(after, revision=revision)
-    if _has_set_any(after, event, at) or after.shown != record.shown:
-        return "stored", after
-    if event.revision == revision and _says_the_same(after, event):
-        return "stored", _with_vectors(after, event, replacing=False)
-    return "stale", after
+    is_taken = _has_set_any(after, event, at) or after.shown != record.shown
+    return "stored" if is_taken or (event.revision == revision and _says_the_same(after, event)) else "stale", after
 
 
 def digest_of(values: dict[Part, Any], subjects: Iterable[bytes]) -> bytes:
@@ -255,11 +252,12 @@ def _says_the_same(record: Record, event: Event) -> bool:
     )
 
 
-def _with_vectors(record: Record, event: Event, replacing: bool) -> Record:
-    """Of an outranked event with the same texts. A writer may bring the vectors that a change of model has taken."""
-    if not (given := event.values.get(CHUNKS)):
+def _with_vectors(record: Record, event: Event, at: Stamp, replacing: bool) -> Record:
+    """Of an event that is outranked within its revision, as when a writer brings a new model's for the same texts."""
+    given, own, set_at = event.values.get(CHUNKS), record.values.get(CHUNKS, []), record.stamp_of(CHUNKS)
+    if not given or set_at <= at or set_at.revision > at.revision or _plain(CHUNKS, given) != _plain(CHUNKS, own):
         return record
-    pairs = zip(record.values[CHUNKS], given, strict=True)
+    pairs = zip(own, given, strict=True)
     chunks = [new if new.vector and (replacing or not old.vector) else old for old, new in pairs]
     return replace(record, values=record.values | {CHUNKS: chunks})
 

@@ -14,7 +14,7 @@ from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 from efface.shard.writes.drafts import Draft, encoded_stamps, event_of, under
-from efface.shard.writes.events import LIFE, Event, Floor, Record, Verdict, apply
+from efface.shard.writes.events import LIFE, Event, Record, Verdict, apply
 from efface.shard.writes.fence import Fence, without_content
 from efface.shard.writes.pending import first_half
 from efface.shard.writes.updates import Reviser, body_of, with_detail, with_write_size
@@ -36,11 +36,14 @@ class Plan:
         outlived: Container[bytes],
         stuck: Container[bytes],
         new_keys: Mapping[bytes, bytes],
+        supposed: dict[bytes, WorkingCopy] | None = None,
     ) -> None:
         """`outlived` are lost records that the first shard still has a source for. `stuck` ones cannot be written.
 
         The drafts come under the digests of their ids, and `new_keys` has an unused item key for each redaction. That
         must be its record's only draft. Everything else here goes by the records' current item keys.
+
+        A dry run gives `supposed`, which carries its records from plan to plan. It gets outcomes, and nothing to store.
         """
         self._primary, self._tenant, self._fence = primary, primary.state.tenants[tenant], fence
         self._outlived, self._stuck, self._new_keys = outlived, stuck, new_keys
@@ -61,7 +64,7 @@ class Plan:
         events, self._given = list(map(event_of, drafts)), dict[bytes, list[Event]]()  # by record
         for key, event in zip(self._keys, events, strict=True):
             self._given.setdefault(key, []).append(event)
-        self._copies: dict[bytes, WorkingCopy] = {}
+        self._copies, self._is_dry = {} if supposed is None else supposed, supposed is not None
         self._redactors = {item.head.key: terms.redact.by for item, terms in drafts if terms.redact}
         self._halves: dict[bytes, Item] = {}  # the first ones, of stored records that gain subjects
         self._relisted: dict[bytes, None] = {}
@@ -170,28 +173,20 @@ class Plan:
         is_fenced = not terms.register and self._fence.refuses(known)
         if is_fenced and not (self._fence.admits_repeat(id_digest) and _is_repeat(copy, verdict, after, terms)):
             return self._fence.refusal(id_digest, copy.writes, terms.write_digest)
-        if verdict == "barred" and not (terms.register and is_covered):
-            return "stale", copy.version or None
-        if is_covered:
-            if terms.register:
-                self.unregistered.append(head)
-            return "merged" if terms.merge else "has_erased_subject" if copy.is_living else "erased", None
-        if verdict == "unknown":
-            return "unknown", None
-        if terms.if_related and copy.is_unrelated_to(event):
-            return "unrelated", None
-        shown = copy.version if copy.is_living else 0  # a marker passes as absent, and by its own version
-        if terms.if_version not in (None, shown, copy.version) and (
-            conflict := self._fence.conflict(id_digest, known, copy.writes, terms.write_digest, shown)
-        ):
-            return conflict
+        refusal = copy.refusal(sent, event, verdict, after, bool(is_covered))
+        if refusal and refusal[0] == "conflict":
+            unconditional = Draft(sent.item, replace(terms, if_version=None))
+            refusal = self._fence.conflict(id_digest, known, copy.writes, terms.write_digest, refusal[1] or 0)
+            refusal = refusal or copy.refusal(unconditional, event, verdict, after, is_covered=False)
+        if is_covered and terms.register:
+            self.unregistered.append(head)
+        if refusal or self._is_dry:
+            return refusal or copy.suppose(sent, verdict, after)
         if verdict == "redacted":
-            return self._stage(copy, after, sent)
-        if verdict == "stored" and copy.outgrows_meta(sent, after):
-            return "too_large", None
-        if not self._accept(copy, after, sent, event, is_write=verdict == "stored" and not terms.register):
-            return "too_many_subjects", None
-        return "stale" if verdict == "barred" else verdict, copy.version
+            self._stage(copy, after, sent)
+        else:
+            self._accept(copy, after, sent, event, is_write=verdict == "stored" and not terms.register)
+        return copy.outcome(verdict)
 
     def _is_registered(self, known: Head, event: Event) -> bool:
         """Whether the head alone shows that a registration changes nothing, so that the record need not be read."""
@@ -202,35 +197,30 @@ class Plan:
     def _copy(self, sent: Item, known: Head | None) -> WorkingCopy:
         if (key := sent.head.key) not in self._copies:
             stored, last = self.slice.stored(key) if known else None, self.redacted.get(key)
-            floor = Floor(last.revision, last.shown) if last else None
-            self._copies[key] = WorkingCopy(stored, body_of(sent).id, self._given[key], floor, self._tenant.model_at)
+            self._copies[key] = WorkingCopy(stored, body_of(sent).id, self._given[key], last, self._tenant.model_at)
         return self._copies[key]
 
     def _id_digest(self, key: bytes) -> bytes:
         return self.redacted[key].record if key in self.redacted else key
 
-    def _accept(self, copy: WorkingCopy, after: Record, sent: Draft, event: Event, is_write: bool) -> bool:
-        """False if the record has no room for the subjects.
+    def _accept(self, copy: WorkingCopy, after: Record, sent: Draft, event: Event, is_write: bool) -> None:
+        """The log needs a record's subjects if a write with another list may be sent again alone.
 
-        The log needs a record's subjects if a write with another list may be sent again alone. A deletion, patch or
-        registration cannot make a record with content, so it counts only if it adds a subject.
+        A deletion, patch or registration cannot make a record with content, so it counts only if it adds a subject.
         """
         key, listed = sent.item.head.key, sent.item.head.subjects
         makes_content = event.values.get(LIFE) and not event.is_registration
         unlisted = len(copy.subjects) > len(set(event.subjects.values())) and makes_content
         relists = copy.record is not None and (unlisted or copy.lacking(listed))
         if not (is_write or relists or after != copy.record):
-            return True
+            return
         lacking = copy.lacking(listed + self._forgotten.get(key, b""))
-        if copy.record and not copy.has_room_for(lacking):
-            return False
         if relists or (key in self._forgotten and makes_content and lacking.keys() - event.subjects.values()):
             self._relisted[key] = None
         is_changed = bool(lacking) or copy.is_changed_by(after)
         copy.subjects |= lacking
         copy.is_written |= is_write or is_changed
         self._take(copy, after, sent.terms, is_changed)
-        return True
 
     def _take(self, copy: WorkingCopy, after: Record, terms: calls.Terms, is_changed: bool) -> None:
         self._seqno += 1  # for a repeat too, or an earlier write that was held up could still land over it
@@ -240,17 +230,16 @@ class Plan:
             copy.writes = self._fence.with_write(copy.writes, self._seqno, terms.write_digest)
         copy.record, copy.seqno = after, self._seqno
 
-    def _stage(self, copy: WorkingCopy, after: Record, sent: Draft) -> calls.Outcome:
+    def _stage(self, copy: WorkingCopy, after: Record, sent: Draft) -> None:
         key, record = sent.item.head.key, self._id_digest(sent.item.head.key)
         self.rekeyed[key] = new_key = self._new_keys[record]
         had = copy.subjects | copy.lacking(self._forgotten.get(key, b""))
-        copy.subjects = kept = dict.fromkeys(after.subjects.values())
+        copy.redact(after)
+        kept = copy.subjects
         self._dropped[new_key] = record + b"".join(subject for subject in had if subject not in kept)
         self.kept_subjects[new_key] = list(filter(kept.__contains__, had))
         self._relisted[new_key], copy.writes = None, without_content(copy.writes)
-        copy.floor = Floor(after.written.revision, after.revision or 0)
         self._take(copy, after, sent.terms, is_changed=True)
-        return "stored", copy.version
 
     def _encode(self, key: bytes, copy: WorkingCopy) -> None:
         """A redacted version is a new item, which takes over the old one's place among versions and writes."""

@@ -244,7 +244,9 @@ class _Write:
             self._fence.passed(items := await self._finish(plan.widened))
             whole = self._stuck.union(item.head.key for item in items)
             for key in (key for key in plan.widened if key not in whole):
-                if not self._purge_as_written(key, plan.changed[key].head.version):
+                version, head = plan.changed[key].head.version, plan.slice.catalog.alive(key)
+                is_finished = head and head.version >= version  # by another task, such as the duty for leftovers
+                if not (is_finished or self._purge_as_written(key, version)):
                     self._stuck.add(key)
 
     async def reply(self) -> calls.Written:

@@ -7,7 +7,7 @@ from efface.base.errors import Unavailable
 from efface.shard import calls
 from efface.shard.replication.primary import Primary
 
-Write = TypeVar("Write", calls.WriteRecords, calls.WriteArtifacts)
+Write = TypeVar("Write", bound=calls.WriteRecords | calls.WriteArtifacts)
 Handler = Callable[[Primary, Write], Awaitable[calls.Written]]
 
 _SHOWING = ("erased", "has_erased_subject")

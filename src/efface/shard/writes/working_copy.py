@@ -6,15 +6,18 @@ from efface.api.limits import META_BYTES, SUBJECTS_IN_ALL
 from efface.api.schemas import is_meta_too_large
 from efface.base.digests import unpack
 from efface.base.items import Item, Writes, record_detail
+from efface.cluster.control.redactions import Redaction
+from efface.shard import calls
 from efface.shard.writes.drafts import Draft, meta_in, record_in, whole_draft
-from efface.shard.writes.events import CHUNKS, LIFE, Event, Floor, Record
+from efface.shard.writes.events import CHUNKS, LIFE, Event, Floor, Record, Verdict
 from efface.shard.writes.updates import body_of
 
 
 class WorkingCopy:
-    def __init__(self, stored: Item | None, name: str, events: list[Event], floor: Floor | None, model: int) -> None:
-        self.stored, self._name, self.floor = stored, name, floor
-        self.record = record_in(stored, events, floor, model) if stored else None
+    def __init__(self, stored: Item | None, name: str, events: list[Event], last: Redaction | None, model: int) -> None:
+        self.stored, self._name = stored, name
+        self.floor = Floor(last.revision, last.shown) if last else None
+        self.record = record_in(stored, events, self.floor, model) if stored else None
         self.subjects = dict.fromkeys(unpack(stored.head.subjects)) if stored else {}  # all of their digests
         self.version = stored.head.version if stored else 0
         self.seqno = 0  # until something is to be stored
@@ -39,20 +42,59 @@ class WorkingCopy:
             return True
         return before.shown != after.shown
 
-    def is_unrelated_to(self, event: Event) -> bool:
+    def lacking(self, subjects: bytes) -> dict[bytes, None]:
+        return {subject: None for subject in unpack(subjects) if subject not in self.subjects}
+
+    def refusal(
+        self, sent: Draft, event: Event, verdict: Verdict, after: Record, is_covered: bool
+    ) -> calls.Outcome | None:
+        """The checks, in the order that clients are promised. A covered draft names an erased subject."""
+        terms = sent.terms
+        if verdict == "barred" and not (terms.register and is_covered):
+            return "stale", self.version or None
+        if is_covered:
+            return "merged" if terms.merge else "has_erased_subject" if self.is_living else "erased", None
+        if verdict == "unknown":
+            return "unknown", None
+        if terms.if_related and self._is_unrelated_to(event):
+            return "unrelated", None
+        shown = self.version if self.is_living else 0  # a marker passes as absent, and by its own version
+        if terms.if_version not in (None, shown, self.version):
+            return "conflict", shown or None
+        if self.record is None:
+            return None
+        if verdict == "redacted":
+            return ("too_many_subjects", None) if len(after.subjects) > SUBJECTS_IN_ALL else None
+        if verdict == "stored" and self._outgrows_meta(sent, after):
+            return "too_large", None
+        added = {digest for digest in event.subjects.values() if digest not in self.subjects}
+        return ("too_many_subjects", None) if len(self.subjects) + len(added) > SUBJECTS_IN_ALL else None
+
+    def outcome(self, verdict: Verdict) -> calls.Outcome:
+        """Of an event that is not refused."""
+        return verdict if verdict == "stale" or verdict == "not_redacted" else "stored", self.version or None
+
+    def redact(self, after: Record) -> None:
+        self.subjects = dict.fromkeys(after.subjects.values())
+        self.floor = Floor(after.written.revision, after.revision or 0)
+
+    def suppose(self, sent: Draft, verdict: Verdict, after: Record) -> calls.Outcome:
+        """Takes an event of a dry run."""
+        self.subjects |= self.lacking(sent.item.head.subjects)
+        if verdict == "redacted":
+            self.redact(after)
+        self.version += self.is_changed_by(after)
+        self.record = after
+        return self.outcome(verdict)
+
+    def _is_unrelated_to(self, event: Event) -> bool:
         """Whether both name somebody, and share neither a subject nor their text."""
         if not (self.record and self.subjects and event.subjects):
             return False
         given, own = ([chunk.text for chunk in each.get(CHUNKS) or ()] for each in (event.values, self.record.shown))
         return not (given and given == own) and self.subjects.keys().isdisjoint(event.subjects.values())
 
-    def lacking(self, subjects: bytes) -> dict[bytes, None]:
-        return {subject: None for subject in unpack(subjects) if subject not in self.subjects}
-
-    def has_room_for(self, lacking: dict[bytes, None]) -> bool:
-        return len(self.subjects) + len(lacking) <= SUBJECTS_IN_ALL
-
-    def outgrows_meta(self, sent: Draft, after: Record) -> bool:
+    def _outgrows_meta(self, sent: Draft, after: Record) -> bool:
         """Whether the merged `meta` is past the limit that the stored and the given one were within."""
         given = len(record_detail(body_of(sent.item).detail).meta)
         self._meta_bytes += given

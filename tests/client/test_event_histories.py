@@ -1,0 +1,86 @@
+"""On real nodes, a source's events end as in the source's own order, or are refused aloud."""
+
+import random
+
+import msgspec
+import pytest
+
+from efface.client import Client, HasErasedSubject, NotRedacted, Record
+from tests.histories import arrivals, histories, may_be_refused, outcome, stored_outcomes
+from tests.http.live import Caller
+
+
+@pytest.fixture
+def client(cluster):
+    with Client(cluster.client_toml) as connected:
+        yield connected
+
+
+def results_of(client, tenant, events, **options):
+    try:
+        return msgspec.to_builtins(client.put_records(tenant, events, **options))
+    except (NotRedacted, HasErasedSubject) as refusal:
+        return msgspec.to_builtins(refusal.results)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("way", ["client", "http"])
+def test_random_histories_in_random_orders(cluster, client, tenant, way, seed):
+    def send(events):
+        if way == "client":
+            return results_of(client, tenant, events)
+        results = Caller(cluster).ok("POST", f"/v1/tenants/{tenant}/records", {"records": events})["results"]
+        return send(events) if any(result["status"] == "unavailable" for result in results) else results
+
+    rng = random.Random(f"{way} {seed}")
+    sources, refused = histories(rng, 60), set()
+    waiting = arrivals(rng, sources)
+    for _ in range(2):  # a patch that gets `unknown` is sent again
+        results = [result for at in range(0, len(waiting), 40) for result in send(waiting[at : at + 40])]
+        assert {result["status"] for result in results} <= {"stored", "stale", "unknown"}
+        for event, result in zip(waiting, results, strict=True):
+            if "redact" in event and not result["erasure"]:
+                assert may_be_refused(event, sources[event["id"]])
+                refused.add(event["id"])
+        waiting = [event for event, result in zip(waiting, results, strict=True) if result["status"] == "unknown"]
+
+    stored = stored_outcomes(client, tenant)
+    assert len(refused) < len(sources) * 0.6
+    for name in sources.keys() - refused:
+        assert stored.get(name) == outcome(sources[name]), sources[name]
+
+    client.put_records(tenant, [redaction_of_all(sources[name]) for name in refused])
+    stored = stored_outcomes(client, tenant)
+    for name in refused:
+        assert stored.get(name) == outcome(sources[name]), sources[name]
+
+
+def redaction_of_all(events):
+    """What the help-desk guide sends after a refusal: the record as its source has it now."""
+    last = events[-1] | {"patch": False, "upsert": False, "redact": True}
+    if not (now := outcome(events)):
+        return last
+    texts, meta, subjects = now
+    return last | {"chunks": [{"text": text} for text in texts], "meta": meta, "subjects": sorted(subjects)}
+
+
+def test_a_dry_run_says_what_the_write_then_does_and_changes_nothing(client, tenant):
+    rng = random.Random(3)
+    events = arrivals(rng, histories(rng, 30))
+    events = [event | rng.choice([{}] * 8 + [{"if_related": True}, {"if_version": 0}]) for event in events]
+    for some in events[0::3], events[1::3], events[2::3]:
+        before = client.get_tenant(tenant) and list(client.scan(tenant)), len(list(client.erasures(tenant=tenant)))
+        said = results_of(client, tenant, some, dry_run=True)
+        after = client.get_tenant(tenant) and list(client.scan(tenant)), len(list(client.erasures(tenant=tenant)))
+        assert after == before
+        assert said == [result | {"version": None} for result in results_of(client, tenant, some)]
+
+
+@pytest.mark.parametrize("is_placed", [False, True])
+def test_a_dry_run_knows_who_is_erased_and_erases_no_merged_record(client, tenant, is_placed):
+    client.put_records(tenant, [Record("other", ["ben"])] * is_placed)
+    client.erase(tenant, "ada", allow_unknown_tenant=True)
+    records = [Record("a", ["ada"]), Record("b", ["ben"]), Record("b", ["ada"]), Record("c", ["ada"], merge=True)]
+    said = [result["status"] for result in results_of(client, tenant, records, dry_run=True)]
+    assert said == ["erased", "stored", "has_erased_subject", "erased"]
+    assert client.put_records(tenant, [Record("c", ["ben"])])[0].status == "stored"
