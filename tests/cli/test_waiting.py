@@ -13,11 +13,13 @@ from efface.placement.plan import COMPARING
     ("command", "words", "last_awaited"),
     [(membership.remove, ["n4", "--yes"], "removing n4"), (membership.add, ["127.0.0.1:7700"], COMPARING)],
 )
-def test_only_a_new_node_waits_until_the_load_is_even(command, words, last_awaited, tmp_path, monkeypatch):
+@pytest.mark.parametrize("problems", [[], ["n1: its disk is slow"]], ids=["healthy", "beside a slow node"])
+def test_only_a_new_node_waits_until_the_load_is_even(command, words, last_awaited, problems, tmp_path, monkeypatch):
     nodes = [s.Node("n5", "active", "http://127.0.0.1:7700", "", True, 1, 1, 1)]
+    nodes.append(s.Node("n1", "sick" if problems else "active", "http://127.0.0.1:7600", "", True, 0, 1, 1))
     client = mock.MagicMock()
     client.cluster.side_effect = [
-        s.Cluster(nodes, 1, True, [], told, []) for told in (["removing n4"], [COMPARING], [])
+        s.Cluster(nodes, 1, not problems, problems, told, []) for told in (["removing n4"], [COMPARING], [])
     ]
     client.__enter__.return_value, remarks = client, []
     for name, result in {

@@ -268,17 +268,25 @@ def _follow_removal(folder: Path, name: str) -> None:
         say(f"{name} is removed. Its replicas were not encrypted, so destroy its disk.")
 
 
+def _nodes_of(problem: str) -> list[str]:
+    return problem.partition(": ")[0].split(", ")
+
+
 def _follow(folder: Path, is_done: Callable[[dict[str, s.Node]], bool], until_even: bool = False) -> None:
     """Tells each new thing that is waited for. Interrupting it stops nothing in the cluster.
 
     Evening out the nodes gives way to erasures for many minutes, so only a new node's share waits for it.
+    Nothing waits for a sick node to get well, once its replicas are in place.
     """
     told = ""
     with _client(folder) as client:
         while True:
             now = client.cluster()
-            waiting = [change for change in now.changes if until_even or change != COMPARING] + now.problems
-            if not waiting and is_done({node.name: node for node in now.nodes}):
+            waiting = [change for change in now.changes if until_even or change != COMPARING]
+            sick = {node.name for node in now.nodes if node.state == "sick"}
+            is_calm = not waiting and all(sick.issuperset(_nodes_of(problem)) for problem in now.problems)
+            waiting = now.problems + waiting
+            if is_calm and is_done({node.name: node for node in now.nodes}):
                 return _bring_up_to_date(client, folder)
             placed = sum(min(node.replicas, node.wanted) for node in now.nodes)
             line = f"{placed} of {sum(node.wanted for node in now.nodes)} replicas in place: {'; '.join(waiting)}"

@@ -51,15 +51,17 @@ def node_loads(state: ClusterState, weight: Sequence[float]) -> defaultdict[str,
 
 
 def is_settled(shard: Shard, present: Collection[str]) -> bool:
-    wanted = shard.wanted
-    return len(shard.members) == len(wanted) and all(name in present and name in shard.trusted for name in wanted)
+    """A slow node's replica is in its place, and so is a whole spare that stands in for it."""
+    wanted, placed = shard.wanted, (*shard.trusted, *shard.learners)
+    is_calm = len(placed) == len(shard.members) and len(shard.trusted) <= len(wanted)
+    return is_calm and all(name in present and name in placed for name in wanted)
 
 
 def is_repairing(state: ClusterState, present: Collection[str]) -> bool:
     """Whether a shard that is short of replicas is getting one."""
     return any(
         sum(name in present for name in shard.trusted) < REPLICAS
-        and any(name in present for name in shard.joining + shard.suspect)
+        and any(name in present and name not in shard.trusted for name in shard.writers)
         for shard in state.shards
     )
 
@@ -94,7 +96,7 @@ def move_replicas(
             for name in shard.wanted:
                 movable[name].append(number)
         for name in shard.wanted:
-            if name in members and name not in shard.trusted:
+            if name in members and name not in (*shard.trusted, *shard.learners):
                 copies.update((name, shard.primary))
     load = node_loads(state, weight)
     pool = Pool((member for name, member in members.items() if copies[name] < COPIES_A_NODE), load)

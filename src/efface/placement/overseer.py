@@ -202,7 +202,10 @@ class Overseer:
         await self._follower.propose_each(commands)
 
     def _moves(self, present: list[str], survey: Survey, spared: Collection[int]) -> list[c.Want]:
-        moves = balance.move_replicas(self._state, present, self._weights, spared, survey.has_room)
+        def can_take(node: str, shard: int, times: int) -> bool:
+            return node not in self._env.notices.slow and survey.has_room(node, shard, times)
+
+        moves = balance.move_replicas(self._state, present, self._weights, spared, can_take)
         return moves or balance.even_primaries(self._state, set(present), spared)
 
     def _giving_way(self, wants: list[c.Want], present: list[str], survey: Survey) -> list[c.Want]:

@@ -186,16 +186,16 @@ def changes(state: ClusterState, away: Collection[str] = ()) -> list[str]:
     found: dict[str, list[int]] = {}
     for number, shard in enumerate(state.shards):
         lacking = [name for name in shard.wanted if name not in shard.trusted]
-        for name in lacking:
+        for name in (coming := [name for name in lacking if name not in shard.learners]):
             doing = "copying to" if name in shard.members else "waiting to copy to"
             found.setdefault(f"{doing} {name}", []).append(number)
         for name in (name for name in shard.holders if name not in shard.wanted and not state.nodes[name].has_lease):
             if name in shard.joining:
                 found.setdefault(f"the spare {name} is not whole yet", []).append(number)
-            elif name in shard.members and lacking:
-                found.setdefault(f"{name} stands in for {', '.join(lacking)}", []).append(number)
-            else:
+            elif name not in shard.members or not lacking:
                 found.setdefault(f"taking off {name}", []).append(number)
+            elif coming or len(shard.trusted) > state.min_disks:  # a slow node's spare stays, which is no change
+                found.setdefault(f"{name} stands in for {', '.join(lacking)}", []).append(number)
     told = _with_shards(found)
     for name, node in state.nodes.items():
         if not node.started and not node.leaving:

@@ -36,7 +36,7 @@ from efface.shard.replication import late_merge, recruiting
 from efface.shard.replication.follower import TICK_S, Follower
 from efface.shard.replication.logged_subjects import step_down_if_old
 from efface.shard.replication.lookout import Lookout
-from efface.shard.replication.steering import Look, heirs, needed, steer
+from efface.shard.replication.steering import Look, awaited, heirs, needed, steer
 from efface.shard.replication.turns import Publishing, Turns
 from efface.shard.spread.strays import retired, strays
 
@@ -322,18 +322,23 @@ class Primary:
 
     async def _steer(self) -> None:
         await together(
-            every(TICK_S, self._tick),
+            self._watch_links(),
             every(TICK_S, self._change_members, self._members_due),
             every(1.0, self._report_merged),
             every(1.0, self._choose_copies, self.replica.changed),
         )
 
-    async def _tick(self) -> None:
+    async def _watch_links(self) -> None:
+        """The looks have a group that outlasts the ticks. That of the links may end before the last tick."""
+        async with TaskGroup() as looks:
+            await every(TICK_S, partial(self._tick, looks))
+
+    async def _tick(self, looks: TaskGroup) -> None:
         for link, _ in self._links.values():
             link.tick(min((peer.lateness_s for peer in self._awaited if peer is not link), default=0.0))
         for link in self._awaited:
             if link.is_overdue and not link.is_silent:
-                self._tasks.start(self._look_at(link))
+                looks.start(self._look_at(link))
 
     async def _look_at(self, link: Follower) -> None:
         if await self._lookout.is_down(link.node, self.replica.number, self.replica.shard.writers) and link.is_overdue:
@@ -362,6 +367,8 @@ class Primary:
         late = [link.node for link in self._awaited if not link.is_prompt]
         look = Look(self._silent(), caught_up, available, notices.unfit, notices.slow, self._may_have_more(), late)
         look = look._replace(cramped=cramped, has_found_room=any(n in sound for n in {*shard.cramped} - {*cramped}))
+        copied = [node for node, (link, _) in self._links.items() if link.reconciled]
+        look = look._replace(awaited=awaited(self.state, shard, copied) if look.slow else ())
         change = steer(self.replica.number, shard, me, min_disks, look)
         if heir := self._relief():
             change = steer(self.replica.number, shard, heir, min_disks, Look(silent=[me]))

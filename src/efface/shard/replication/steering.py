@@ -6,6 +6,7 @@ from typing import NamedTuple
 from efface.cluster.control.commands import Configure
 from efface.cluster.control.model import Shard, merged_from, without
 from efface.cluster.control.placement import REPLICAS
+from efface.cluster.control.state import ClusterState
 
 
 class Look(NamedTuple):
@@ -20,6 +21,7 @@ class Look(NamedTuple):
     late: Collection[str] = ()  # members that may soon be silent
     cramped: Collection[str] = ()  # members and available nodes that have room only for new writes
     has_found_room: bool = False  # a member that the log calls cramped has, so the log must be told
+    awaited: Collection[str] = ()  # members for which writes wait though they may be slow
 
 
 def needed(shard: Shard, min_disks: int, unmerged: Collection[str] = ()) -> list[str]:
@@ -30,6 +32,22 @@ def needed(shard: Shard, min_disks: int, unmerged: Collection[str] = ()) -> list
     is_short = min_disks < REPLICAS and len(shard.trusted) < len(shard.wanted)
     donors = shard.holders if is_short else ()
     return list(dict.fromkeys([*shard.wanted, *merged_from(shard, min_disks), *unmerged, *donors]))
+
+
+def awaited(state: ClusterState, shard: Shard, copied: Collection[str]) -> list[str]:
+    """The wanted nodes, while some work can end only once all of them are trusted. `copied` have had their copy.
+
+    A replica or its key is given up only then, so writes wait for a slow node during that last step, and not while
+    the copies are made. From five nodes up, a replica that is merely unwanted stays as the slow node's spare.
+    """
+
+    def is_going(name: str) -> bool:
+        node, is_unwanted = state.nodes[name], name not in shard.wanted and state.min_disks < REPLICAS
+        return name not in state.absences.marks and (is_unwanted or node.leaving or node.is_rotating or node.stray_key)
+
+    ready = [node for node in shard.wanted if node in (*shard.trusted, *copied)]
+    is_last_step = len(ready) == len(shard.wanted) and any(map(is_going, shard.holders))
+    return ready if is_last_step or state.snapshots.rebuilding else []
 
 
 def steer(number: int, shard: Shard, me: str, min_disks: int, look: Look) -> Configure | None:
@@ -61,11 +79,20 @@ def steer(number: int, shard: Shard, me: str, min_disks: int, look: Look) -> Con
             joining.remove(node)
 
     learners: list[str] = []
-    for node in (each for each in (*joining, *suspect, *trusted) if each in look.slow and each != me):
+    for node in (
+        each for each in (*joining, *suspect, *trusted) if each in look.slow and each not in (me, *look.awaited)
+    ):
         if has_disks(out := [*learners, node]) and sum(other not in (*silent, *out) for other in trusted) >= 2:
             is_idle_spare = node in joining and node not in (*keeps, *shard.learners)
             trusted, suspect, joining = (list(without(tuple(some), node)) for some in (trusted, suspect, joining))
             learners += [] if is_idle_spare else [node]
+
+    # A spare that is not needed gets no copy, so it would never sign. It must not wait for a learner to be trusted.
+    is_placed, stay = all(node in (*whole, *learners) for node in shard.wanted), (me, *shard.wanted, *look.unmerged)
+    for node in (each for each in (*joining, *learners, *trusted[::-1] * is_placed) if each not in stay):
+        sound = [other for other in trusted if other in whole and other not in (node, *look.slow)]
+        if len(sound) >= REPLICAS:
+            trusted, joining, learners = (list(without(tuple(some), node)) for some in (trusted, joining, learners))
 
     primary, first, shunned = me, shard.wanted[0], (*look.unfit, *look.slow)
     if all(node in trusted and node in whole for node in shard.wanted):
