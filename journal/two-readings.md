@@ -33,3 +33,14 @@ words with a space after every comma, in a cell whose lines are no valid table. 
 
 Sorting on disk would put personal data into temporary files, and holding all parsed rows would take several times the file's size.
 The first reading keeps only a count for each id, so the second holds a row back only while its id has more to come.
+
+## Fields that a row leaves out
+
+An absent field means "unchanged" in a change feed, and "none" in a sparse export.
+
+| Way | Against it |
+| --- | --- |
+| Refuse every file with an absent field | A first import of a sparse file harms nothing, and a column that no option names would still be wiped |
+| Read each record, and refuse the row if it would lose a field | A call for each row, which the `write` role may not make |
+| Send a patch, and a whole write if that gets `unknown` | A patch is no sign of life, so a late deletion would beat a newer row |
+| **Send a patch with `upsert`, and name the absent fields in a remark** | A sparse export keeps a value that its source has removed, until `--replace` is given |

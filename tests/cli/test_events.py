@@ -156,3 +156,13 @@ def test_a_pipe_is_put_in_order_as_a_file_is(efface, client):
     text = "id,subjects,text,revision,redact\n1,ada,thanks,3,\n1,ada,card,2,true\n"
     threading.Thread(target=Path("in.csv").write_text, args=(text, "utf-8-sig"), daemon=True).start()
     assert "Stored 2 records. Redacted 1" in efface("import", uuid.uuid4().hex, "in.csv")
+
+
+def test_a_dry_run_ends_as_the_import_does(load, efface, client):
+    load(tenant := uuid.uuid4().hex, ["1,ada,card 4111,5,,", "2,ada,card 4111,5,,"])
+    rows, before = ["1,ada,card,4,,true", "2,ada,card,6,,true", "2,ada,old,3,,"], list(client.scan(tenant))
+    said = load(tenant, rows, "--dry-run", code=Exit.BAD_ROWS)
+    assert "1 row would redact" in efface("import", tenant, "in.csv", "--dry-run", code=Exit.BAD_ROWS)
+    assert list(client.scan(tenant)) == before and not list(client.erasures(tenant=tenant))
+    done = load(tenant, rows, code=Exit.BAD_ROWS)
+    assert (said["bad_rows"], said["stale"], said["redactions"]) == (done["bad_rows"], 1, [{"line": 3}])

@@ -5,7 +5,7 @@ Writing a record again changes nothing, so an import that was cut short is finis
 """
 
 import dataclasses
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 from typing import TextIO
@@ -19,12 +19,12 @@ from efface.cli.exits import Exit, Stop
 from efface.cli.files import open_text
 from efface.cli.options import ID, encoding_option, json_option, quotes_option, tenant_argument, with_client
 from efface.cli.output import counted, print_json, progress_bar, remark, say, table
-from efface.cli.uploading import Batch, Tally, compared, in_batches, upload, write_batch
+from efface.cli.uploading import Tally, in_batches, upload
 from efface.client import Client
 from efface.importing.ahead import Parsed
-from efface.importing.events import as_redaction
 from efface.importing.histories import count_rows, histories
 from efface.importing.rounding import unrounded
+from efface.importing.sending import Batch, Sender
 from efface.importing.sheet import Quotes, heading
 from efface.importing.tickets import Layout, Notes, read_csv, read_json_lines, read_records
 from efface.importing.vectors import of_one_size
@@ -86,7 +86,12 @@ SAMPLE_ROWS = 5
     "--redact", is_flag=True, help="Erase the earlier versions of each row's record, for ever. Needs revisions."
 )
 @click.option("--reassign", is_flag=True, help="Replace a stored record even if it has none of its row's people.")
-@click.option("--dry-run", is_flag=True, help="Read the whole file and show how it is understood. Stores nothing.")
+@click.option(
+    "--replace", is_flag=True, help="Each row is a whole record: remove the stored fields that it leaves out."
+)
+@click.option(
+    "--dry-run", is_flag=True, help="Show how the file is understood, and which rows would fail. Stores nothing."
+)
 @click.option("--parallel", type=click.IntRange(1, 64), default=4, show_default=True, help="Batches in flight.")
 @json_option
 @with_client
@@ -116,6 +121,7 @@ def import_file(
     merge: bool,
     redact: bool,
     reassign: bool,
+    replace: bool,
     dry_run: bool,
     parallel: int,
     as_json: bool,
@@ -150,40 +156,52 @@ def import_file(
         frozenset(optional),
         "redact" if "redact" in optional else redact_column,
         quotes,
+        redacts_all=redact,
+        keeps_left_out=not replace,
     )
 
     def read(file: TextIO, layout: Layout) -> Iterator[Parsed]:
         file.seek(0)
         rows = _read(file, file_format, layout)
-        rows = map(as_redaction, rows) if redact else rows
-        rows = of_one_size(rows if literal_ids else unrounded(rows), partial(_dim, client, tenant, dry_run))
+        rows = of_one_size(rows if literal_ids else unrounded(rows), partial(_dim, client, tenant))
         for line, record in rows:
             if not isinstance(record, str):
                 record.merge |= merge and not record.redact
                 record.if_related |= not (record.merge or record.register or reassign)
             yield line, record
 
-    tally = Tally()
+    tally, overview = Tally(), _Overview()
     try:
         with open_text(path, encoding) as file:
             counts = count_rows(read(file, first := dataclasses.replace(layout, notes=Notes())))
-            size, batches = file.buffer.tell(), in_batches(histories(read(file, layout), counts), tally)
-            if dry_run:
-                rows = _rehearse(compared(client, tenant, batches, tally), tally, as_json)
-            else:
-                if counts and (language or (first.notes.language and client.get_tenant(tenant) is None)):
-                    client.put_tenant(tenant, language=language or first.notes.language)
-                with progress_bar("Importing", size) as advance:
-                    write = partial(write_batch, client, tenant, model=model)
-                    upload(write, batches, parallel, tally, lambda: advance(file.buffer.tell()))
-                rows = tally.good_rows
+            if counts:
+                _set_language(client, tenant, language, first.notes.language, dry_run)
+            batches = in_batches(histories(read(file, layout), counts), tally)
+            with progress_bar("Checking" if dry_run else "Importing", file.buffer.tell()) as advance:
+                upload(
+                    Sender(client, tenant, model, dry_run).write,
+                    map(overview.add, batches) if dry_run else batches,
+                    parallel,
+                    tally,
+                    lambda: advance(file.buffer.tell()),
+                )
     finally:
         _show(layout.notes)
         if as_json and not dry_run:
             print_json(tally.as_json())
         elif tally.good_rows and not dry_run:
             say(tally.summary())
-    _conclude(tally, rows, path)
+    if dry_run:
+        overview.show(tally, as_json)
+    _conclude(tally, path)
+
+
+def _set_language(client: Client, tenant: str, asked: str | None, exported: str | None, dry_run: bool) -> None:
+    info = client.get_tenant(tenant) if asked or exported else None
+    if dry_run and asked and info and info.language != asked:
+        remark(f"The tenant's language is not {asked}. A dry run does not try to change it.")
+    if not dry_run and (asked or (exported and info is None)):
+        client.put_tenant(tenant, language=asked or exported)
 
 
 def _show(notes: Notes) -> None:
@@ -191,29 +209,46 @@ def _show(notes: Notes) -> None:
         remark(note)
 
 
-def _rehearse(batches: Iterable[Batch], tally: Tally, as_json: bool) -> int:
-    count, deletions, people, sample = 0, 0, set[str](), list[dict[str, object]]()
-    for batch in batches:
-        count += len(batch)
-        deletions += sum(record.deleted for _, record in batch)
-        people.update(spellings.fold(subject) for _, record in batch for subject in record.subjects)
-        for line, record in batch[: SAMPLE_ROWS - len(sample)]:
-            sample.append({"line": line, "id": record.id, "subjects": record.subjects, "chunks": len(record.chunks)})
-    if as_json:
-        print_json(
-            {"records": count, "people": len(people), "deletions": deletions, "sample": sample} | tally.as_json()
-        )
-    elif count:
-        rows = [[repr(value) if isinstance(value, list) else value for value in row.values()] for row in sample]
-        click.echo(table(["LINE", "ID", "SUBJECTS", "CHUNKS"], rows))
-        erased = f" An erasure covers {tally.erased:,}, which would be left out." if tally.erased else ""
-        erased += f" {counted(deletions, 'row')} would delete a record." if deletions else ""
-        whose = counted(len(people), "person", "people")
-        say(f"Read {counted(count, 'record')} of {whose}.{erased} Nothing was stored.")
-    return count
+@dataclasses.dataclass
+class _Overview:
+    """What a dry run has read."""
+
+    records: int = 0
+    people: set[str] = dataclasses.field(default_factory=set)
+    sample: list[dict[str, object]] = dataclasses.field(default_factory=list)
+
+    def add(self, batch: Batch) -> Batch:
+        self.records += len(batch)
+        self.people.update(spellings.fold(subject) for _, record in batch for subject in record.subjects)
+        self.sample += [
+            {"line": line, "id": record.id, "subjects": record.subjects, "chunks": len(record.chunks)}
+            for line, record in batch[: SAMPLE_ROWS - len(self.sample)]
+        ]
+        return batch
+
+    def show(self, tally: Tally, as_json: bool) -> None:
+        if as_json:
+            lines = [{"line": each["line"]} for each in tally.redactions]
+            counts = dataclasses.replace(tally, stored=0, deleted=0, redactions=lines).as_json()
+            seen = {"records": self.records, "people": len(self.people), "deletions": tally.deleted}
+            print_json(seen | {"sample": self.sample} | counts)
+        elif self.records:
+            rows = [
+                [repr(value) if isinstance(value, list) else value for value in row.values()] for row in self.sample
+            ]
+            click.echo(table(["LINE", "ID", "SUBJECTS", "CHUNKS"], rows))
+            parts = {
+                f"An erasure covers {tally.erased:,}, which would be left out.": tally.erased,
+                f"{counted(tally.stale, 'row')} would be left out as stale.": tally.stale,
+                f"{counted(tally.deleted, 'row')} would delete a record.": tally.deleted,
+                f"{counted(len(tally.redactions), 'row')} would redact a record, for ever.": len(tally.redactions),
+            }
+            whose = counted(len(self.people), "person", "people")
+            read = f"Read {counted(self.records, 'record')} of {whose}."
+            say(" ".join([read, *filter(parts.get, parts), "Nothing was stored."]))
 
 
-def _conclude(tally: Tally, good_rows: int, path: Path) -> None:
+def _conclude(tally: Tally, path: Path) -> None:
     if tally.has_erased_subject:
         raise Stop(
             Exit.FAILED,
@@ -223,12 +258,12 @@ def _conclude(tally: Tally, good_rows: int, path: Path) -> None:
         )
     if tally.bad_rows:
         raise Stop(Exit.BAD_ROWS, f"could not import {counted(len(tally.bad_rows), 'row')}; correct and import again")
-    if not good_rows:
+    if not tally.good_rows:
         raise Stop(Exit.BAD_INPUT, f"{path} has no rows")
 
 
-def _dim(client: Client, tenant: str, dry_run: bool) -> int | None:
-    return info.dim if not dry_run and (info := client.get_tenant(tenant)) else None
+def _dim(client: Client, tenant: str) -> int | None:
+    return info.dim if (info := client.get_tenant(tenant)) else None
 
 
 def _read(file: TextIO, file_format: str, layout: Layout) -> Iterator[Parsed]:

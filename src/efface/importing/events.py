@@ -3,12 +3,8 @@
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
-import msgspec
-
 from efface.api import limits
-from efface.api.schemas import Record
 from efface.base.iso_times import IsoTime, read_time
-from efface.importing.ahead import Parsed
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _EMPTY = ("", "null", "\\n")
@@ -51,17 +47,6 @@ def is_redaction(value: Any, column: str) -> bool:
         return text.lower() in _YES
     cure = "if that column marks no redactions, pass --redact-column ''"
     raise ValueError(f"{column!r} holds {text[:40]!r}, not true or false; {cure}")
-
-
-def as_redaction(row: Parsed) -> Parsed:
-    line, record = row
-    if isinstance(record, str):
-        return row
-    record.redact = True
-    try:
-        return line, Record(*msgspec.structs.astuple(record))  # which checks it again
-    except ValueError as error:
-        return line, str(error)
 
 
 def _since_1970(time: IsoTime, zone: timedelta = timedelta()) -> timedelta:

@@ -20,6 +20,7 @@ from efface.base.strict_json import repeated_key
 from efface.importing import ids
 from efface.importing.ahead import Parsed
 from efface.importing.events import is_deletion, is_redaction, revision_in
+from efface.importing.left_out import PartOfText, is_placeholder
 from efface.importing.markup import readable
 from efface.importing.sheet import SECOND_HEADER, BadFile, MissingHeading, Quotes, Sheet, heading
 from efface.importing.values import typed
@@ -72,6 +73,8 @@ class Layout:
     optional: frozenset[str] = frozenset()  # the columns that a file may lack, since nobody has named them
     redact: str | None = None
     quotes: Quotes | None = None
+    redacts_all: bool = False
+    keeps_left_out: bool = False  # a row sets only the fields that it gives
     notes: Notes = field(default_factory=Notes)
 
     @property
@@ -216,7 +219,9 @@ def read_records(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
     decode = msgspec.json.Decoder(_Exported).decode
 
     def parse(line: str) -> Record:
-        *fields, version, language = msgspec.structs.astuple(decode(line))
+        exported = decode(line)
+        exported.redact |= layout.redacts_all
+        *fields, version, language = msgspec.structs.astuple(exported)
         record, layout.notes.language = Record(*fields), layout.notes.language or language
         _refuse_repeats(line)
         if version is None:  # an export's ids are those that a cluster has held, whatever they look like
@@ -291,14 +296,16 @@ def _record(values: dict[str, Any], layout: Layout) -> Record:
     if len(names) != 1:
         raise ValueError(f"{layout.id!r} must hold the record's one id (--id-column)")
     _check_ids(names, layout)
+    if unchanged := {name for name, value in values.items() if is_placeholder(value)}:
+        values = {name: value for name, value in values.items() if name not in unchanged}
     people = _texts(values, layout.subjects)
     named = [cell for cell in people if layout.literal_ids or cell not in _NULLS]
     revision = revision_in(values.get(layout.revision), layout.revision) if layout.revision else None
-    redact = is_redaction(values.get(layout.redact), layout.redact) if layout.redact else False
+    redact = bool(layout.redact and is_redaction(values.get(layout.redact), layout.redact)) or layout.redacts_all
     if layout.deleted and is_deletion(values.get(layout.deleted), layout.deleted):
         deletion = {"id": names[0], "subjects": _people(named, layout), "revision": revision, "deleted": True}
         return msgspec.convert(deletion | {"redact": redact}, Record)
-    if values.keys().isdisjoint(layout.text):
+    if values.keys().isdisjoint(layout.text) and unchanged.isdisjoint(layout.text):
         raise ValueError(f"it has no field {_either(layout.text)}; name the right one with --text-column")
     subjects = _people(named or people, layout)
     if not subjects:
@@ -321,7 +328,7 @@ def _record(values: dict[str, Any], layout: Layout) -> Record:
         chunks = [{"text": piece} for piece in split_text(text, layout.chunk_chars)]
     if len(chunks) > limits.CHUNKS:
         raise ValueError(f"its text is so long that it makes over {limits.CHUNKS:,} chunks; raise --chunk-chars")
-    fields = {
+    fields: dict[str, Any] = {
         "id": names[0],
         "subjects": subjects,
         "chunks": chunks,
@@ -331,7 +338,29 @@ def _record(values: dict[str, Any], layout: Layout) -> Record:
     }
     if phrases := _texts(values, layout.suggest):
         fields["suggest"] = phrases
+    left_out = [name for name in (*layout.text, *layout.suggest, *layout.meta) if name not in values]
+    if layout.keeps_left_out and not redact:
+        layout.notes.of_rows.update(f"left out {name!r}; only --replace removes a stored value" for name in left_out)
+        return _as_upsert(fields, values, layout, unchanged)
+    if lacking := [name for name in left_out if name in unchanged or layout.keeps_left_out]:
+        raise ValueError(f"it would replace the whole record, but leaves out {lacking[0]!r}; give its value, or null")
     return msgspec.convert(fields, Record)
+
+
+def _as_upsert(fields: dict[str, Any], values: dict[str, Any], layout: Layout, unchanged: set[str]) -> Record:
+    """An empty cell or a null is a value, and removes the stored one."""
+    fields = fields | {"patch": True, "upsert": True}
+    fields["meta"] = {name: fields["meta"].get(name) for name in layout.meta if name in values}
+    for part, columns in ("chunks", layout.text), ("suggest", layout.suggest):
+        if values.keys().isdisjoint(columns):
+            fields.pop(part, None)
+        elif lacking := unchanged.intersection(columns):
+            raise ValueError(f"it has a feed's placeholder in {min(lacking)!r}, which is stored together with others")
+        else:
+            fields.setdefault(part, [])
+    is_whole = "chunks" not in fields or (fields["chunks"] and values.keys() >= set(layout.text))
+    is_whole = is_whole and ("suggest" not in fields or values.keys() >= set(layout.suggest))
+    return msgspec.convert(fields, Record if is_whole else PartOfText)
 
 
 def _texts(values: dict[str, Any], columns: tuple[str, ...]) -> list[str]:

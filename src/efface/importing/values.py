@@ -34,13 +34,13 @@ def typed(
     metas = [record.meta for _, record in ahead if not isinstance(record, str)]
     readings = {}
     for name in columns:
-        cells = [cell for meta in metas if name in meta for cell in _listed(meta[name])]
+        cells = [cell for meta in metas if meta.get(name) for cell in _listed(meta[name])]
         readings[name], news = _reading(cells, separator)
         if news:
             tell(f"The column {name!r} {news}.")
     for line, record in rows:
         if not isinstance(record, str):
-            for name in filter(record.meta.__contains__, readings):
+            for name in filter(record.meta.get, readings):
                 read, value = readings[name], record.meta[name]
                 record.meta[name] = list(map(read, value)) if isinstance(value, list) else read(value)
         yield line, record

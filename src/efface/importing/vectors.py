@@ -9,7 +9,7 @@ from efface.importing.ahead import Parsed, read_ahead
 from efface.importing.sheet import BadFile
 
 
-def of_one_size(rows: Iterable[Parsed], tenant_dim: Callable[[], int | None] | None) -> Iterator[Parsed]:
+def of_one_size(rows: Iterable[Parsed], tenant_dim: Callable[[], int | None]) -> Iterator[Parsed]:
     """Makes a bad row of each whose vectors are not of the tenant's size, or else of that of most of the first rows."""
     rest = iter(rows)
     for first in rest:
@@ -19,7 +19,7 @@ def of_one_size(rows: Iterable[Parsed], tenant_dim: Callable[[], int | None] | N
     else:
         return
     ahead, rest = read_ahead(chain([first], rest))
-    dim = (tenant_dim and tenant_dim()) or _commonest(ahead)
+    dim = tenant_dim() or _commonest(ahead)
     for line, record in rest:
         odd = [size for size in _sizes(record) if size != dim]
         yield line, f"its vector has {odd[0]} dimensions, and the others have {dim}" if odd else record
