@@ -15,6 +15,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Subjects and erased ids after a restore](restored-lineage.md)
 - [A write that adds a person is made whole or not at all](whole-writes.md)
 - [Revisions, patches and deletions](following-a-source.md)
+- [One order for a record's events](event-order.md)
 - [Redaction](redaction.md)
 - [Cleaning the `meta` that 0.2.0 kept through erasures](old-meta.md)
 - [Erasing from stores outside the cluster](outside-stores.md)

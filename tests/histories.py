@@ -56,8 +56,8 @@ def outcome(events: Iterable[Event]) -> tuple[list[str], dict[str, Any], set[str
 
 
 def may_be_refused(redaction: Event, events: list[Event]) -> bool:
-    """Only if a later event has a text of its own, or is a redaction too."""
-    return any(each["revision"] > redaction["revision"] and ("chunks" in each or "redact" in each) for each in events)
+    """Only if a later event has replaced or deleted the text."""
+    return any(each["revision"] > redaction["revision"] and ("chunks" in each or "deleted" in each) for each in events)
 
 
 def stored_outcomes(client: Any, tenant: str) -> dict[str, Any]:

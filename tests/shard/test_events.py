@@ -150,8 +150,8 @@ def every_state(kinds: Iterable[str], revisions: int, most: int) -> Iterator[tup
                 continue
             verdict, following = stored.take(sent)
             if verdict == "not_redacted":
-                is_replaced = any(e.revision > sent.revision and (e.text or e.kind == "register") for e in taken)
-                assert is_replaced, (way, sent)
+                is_replaced = any(e.revision > sent.revision and (e.text or not e.is_partial) for e in taken)
+                assert is_replaced or (sent.kind == "redact" and Sent("delete", sent.revision) in taken), (way, sent)
                 assert following.content == stored.content, (way, sent)
             elif verdict == "unknown":
                 assert stored.content is None, (way, sent)

@@ -8,6 +8,7 @@ import pytest
 from efface import Client
 from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Refused
+from efface.client import NotRedacted
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
 from efface.cluster.control.state import ClusterState
@@ -78,6 +79,11 @@ def check_followed(client, before):
     """Its records, markers and redactions keep their place among their source's events."""
     assert as_far_as(before, sample.followed(client)) == before
     assert [one and one["revision"] for one in before] == [5, 7, 5, None, 7, None, 7]
+    repeat = record("followed", 4, edition="second") | {"revision": 7, "redact": True}
+    repeats = [repeat, {"id": "r5", "revision": 7, "deleted": True, "redact": True}]
+    assert all(result.status == "stored" and result.erasure for result in client.put_records("followed", repeats))
+    with pytest.raises(NotRedacted):
+        client.put_records("followed", [repeat | {"meta": {"struck": "more"}}])
     for revision, status in ((4, "stale"), (8, "stored")):
         events = [record("followed", n, edition="late") | {"revision": revision} for n in range(sample.FOLLOWED)]
         assert {result.status for result in client.put_records("followed", events)} == {status}

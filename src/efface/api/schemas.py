@@ -194,7 +194,7 @@ class Record(Request):
     `upsert`, with `patch`: create the record if it is absent or deleted.
 
     `redact`: erase all earlier versions, their subjects included. It needs a `revision`, and gets `stale` with no
-    `erasure` if a higher one has replaced the text, or another redaction has the same.
+    `erasure` if a higher one has replaced or deleted the text, or another redaction has the same.
 
     `register`: only add the subjects, and create the record empty if it is absent."""
 

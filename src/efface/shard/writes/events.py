@@ -5,7 +5,8 @@ lives, its chunks, its phrases and each key of its `meta`. An event with no revi
 record has had. Events with equal stamps have no order, so the last to arrive wins.
 
 Two events are refused rather than placed. A patch of a record that does not live must be sent again. A redaction whose
-text has since been replaced could not promise anything, since the newer text may hold the same words.
+text has since been replaced could not promise anything, since the newer text may hold the same words. Nor may it take
+the key of a later deletion: a restore would lose that marker, and the record could come back.
 """
 
 import hashlib
@@ -68,7 +69,7 @@ class Record(Struct, frozen=True, gc=False):
     revision: int | None = None  # that reads show
     stamps: dict[Part, Stamp] = {}
     rest: Stamp = UNORDERED  # of every other part
-    written: Stamp = UNORDERED  # when it last got a text, here or in an outside store
+    written: Stamp = UNORDERED  # when its text was last set or deleted, here or in an outside store
     named: dict[str, tuple[bytes, Stamp]] = {}  # the subjects of events since then, which a late redaction may keep
     redaction: bytes = b""  # a digest of the last one, if it is known
 
@@ -204,7 +205,7 @@ def _merged(record: Record, event: Event, at: Stamp) -> Record:
         else:
             stamps[part] = at
     after = replace(record, values=values, stamps=stamps, rest=rest)
-    if at > record.written and (CHUNKS in event.values or event.is_registration or event.redacts):
+    if at > record.written and (event.is_whole or CHUNKS in event.values or event.is_registration):
         after = replace(after, written=at, named={name: its for name, its in record.named.items() if its[1] > at})
     if not event.is_whole and any(value is None for value in given.values()):
         after = _with_few_removed_keys(after)
