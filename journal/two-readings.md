@@ -33,6 +33,10 @@ words with a space after every comma, in a cell whose lines are no valid table. 
 
 Sorting on disk would put personal data into temporary files, and holding all parsed rows would take several times the file's size.
 The first reading keeps only a count for each id, so the second holds a row back only while its id has more to come.
+An import of 50,000 tickets into one node took 13.9 and 13.8 s, where the earlier command took 8.8 and 9.1 s, in turn on a busy machine.
+
+A bad row can be corrected and imported again, but a redaction cannot be made once a later text is stored. So the first reading also notes
+the bad rows that redact, and their ids' later texts wait.
 
 ## Fields that a row leaves out
 

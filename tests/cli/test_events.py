@@ -14,7 +14,7 @@ import pytest
 
 from efface.cli.exits import Exit
 from efface.client import Chunk, Record
-from efface.importing.histories import count_rows, histories
+from efface.importing.histories import Survey, histories
 from efface.importing.sheet import BadFile
 from efface.importing.tickets import Layout, read_csv, read_json_lines
 
@@ -27,7 +27,7 @@ HEADER = "id,subjects,text,revision,deleted\n"
 
 def read(text, reader=read_csv, **layout):
     rows = list(reader(io.StringIO(text, newline=""), dataclasses.replace(LAYOUT, **layout)))
-    return [record for _, record in sorted(row for history in histories(rows, count_rows(rows)) for row in history)]
+    return [record for _, record in sorted(row for history in histories(rows, Survey(rows)) for row in history)]
 
 
 @pytest.mark.parametrize(
@@ -140,6 +140,13 @@ def test_a_redaction_is_made_wherever_it_stands_in_the_file(load, client, monkey
     for _ in range(2):
         assert len(load(tenant, rows)["redactions"]) == len(orders)
         assert [(each.subjects, each.revision) for each in client.scan(tenant)] == [(["ada", "cy"], 3)] * len(orders)
+
+
+def test_a_bad_redaction_can_still_be_made_once_its_row_is_corrected(load, client):
+    load(tenant := uuid.uuid4().hex, ["1,ada|ben,card 4111,1,,"])
+    load(tenant, ["1,ada,thanks,3,,", "1,#N/A,card,2,,true"], code=Exit.BAD_ROWS)
+    assert len(load(tenant, ["1,ada,thanks,3,,", "1,ada,card,2,,true"])["redactions"]) == 1
+    assert client.get_record(tenant, "1").subjects == ["ada"]
 
 
 def test_no_row_of_a_strangers_history_reaches_the_stored_ticket(load, client):

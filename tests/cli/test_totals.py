@@ -69,3 +69,8 @@ def test_a_list_of_several_calls_names_no_record_as_left_that_it_erased(efface, 
     client.put_records(tenant, [ticket(f"t{n}", who, f"ask {people[0]}") for n, who in enumerate([*people, "ben"])])
     said = efface("erase", tenant, *people, "--yes")
     assert "also in at most 2 other records" in said and "Still to deal with: 1 other record " in said
+
+
+def test_a_value_that_stays_text_in_a_column_of_numbers_is_named(efface, tenant):
+    Path("in.csv").write_text("id,subjects,text,amount\n1,ada,x,40\n2,ben,x,about 50\n")
+    assert "numbers, except values such as 'about 50'" in efface("import", tenant, "in.csv", "--meta-column=amount")

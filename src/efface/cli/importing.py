@@ -22,7 +22,7 @@ from efface.cli.output import counted, print_json, progress_bar, remark, say, ta
 from efface.cli.uploading import Tally, in_batches, upload
 from efface.client import Client
 from efface.importing.ahead import Parsed
-from efface.importing.histories import count_rows, histories
+from efface.importing.histories import Survey, histories
 from efface.importing.rounding import unrounded
 from efface.importing.sending import Batch, Sender
 from efface.importing.sheet import Quotes, heading
@@ -173,10 +173,10 @@ def import_file(
     tally, overview = Tally(), _Overview()
     try:
         with open_text(path, encoding) as file:
-            counts = count_rows(read(file, first := dataclasses.replace(layout, notes=Notes())))
-            if counts:
+            survey = Survey(read(file, first := dataclasses.replace(layout, notes=Notes())))
+            if survey.counts:
                 _set_language(client, tenant, language, first.notes.language, dry_run)
-            batches = in_batches(histories(read(file, layout), counts), tally)
+            batches = in_batches(histories(read(file, layout), survey), tally)
             with progress_bar("Checking" if dry_run else "Importing", file.buffer.tell()) as advance:
                 upload(
                     Sender(client, tenant, model, dry_run).write,

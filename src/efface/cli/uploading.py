@@ -81,7 +81,7 @@ def in_batches(histories: Iterable[History], tally: Tally) -> Iterator[Batch]:
             batch = []
         for line, record in history:
             if isinstance(record, str):
-                tally.add(line, record)
+                tally.add(line, str(record))
             else:
                 has_good_row = True
                 batch.append((line, record))

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from typing import Self
 
 from efface.api.schemas import Record
 from efface.importing.ahead import Parsed
@@ -9,27 +10,54 @@ from efface.importing.ahead import Parsed
 History = list[Parsed]  # the rows of one id, oldest first; or one bad row
 
 
-def count_rows(rows: Iterable[Parsed]) -> Counter[str]:
-    return Counter(record.id for _, record in rows if not isinstance(record, str))
+class BadRedaction(str):
+    """What is wrong with a row that redacts, and which redaction that is."""
+
+    id: str
+    revision: int
+
+    @classmethod
+    def of(cls, name: str, revision: int, problem: str) -> Self:
+        bad = cls(problem)
+        bad.id, bad.revision = name, revision
+        return bad
 
 
-def histories(rows: Iterable[Parsed], counts: Counter[str]) -> Iterator[History]:
-    """`counts` is from an earlier reading of the file, so that a row is held back only until the last of its id."""
+class Survey:
+    """What a first reading of the file has found."""
+
+    def __init__(self, rows: Iterable[Parsed]) -> None:
+        self.counts = Counter[str]()  # of each id's good rows
+        self.bad_redactions: dict[str, dict[int, int]] = {}  # by id and revision, the line
+        for line, record in rows:
+            if isinstance(record, BadRedaction):
+                self.bad_redactions.setdefault(record.id, {})[record.revision] = line
+            elif not isinstance(record, str):
+                self.counts[record.id] += 1
+
+
+def histories(rows: Iterable[Parsed], survey: Survey) -> Iterator[History]:
+    """A row is held back only until the last of its id."""
     held: dict[str, list[tuple[int, Record]]] = {}
+
+    def release(name: str) -> History:
+        return _in_order(held.pop(name), survey.bad_redactions.get(name, {}))
+
     for line, record in rows:
         if isinstance(record, str):
             yield [(line, record)]
             continue
         held.setdefault(record.id, []).append((line, record))
-        if len(held[record.id]) >= counts[record.id]:
-            yield _in_order(held.pop(record.id))
-    yield from map(_in_order, held.values())  # the file has changed since
+        if len(held[record.id]) >= survey.counts[record.id]:
+            yield release(record.id)
+    yield from map(release, list(held))  # the file has changed since
 
 
-def _in_order(rows: list[tuple[int, Record]]) -> History:
+def _in_order(rows: list[tuple[int, Record]], bad_redactions: dict[int, int]) -> History:
+    """A text that follows a bad redaction waits for it, since the corrected redaction could not be made after it."""
     (first, own), *others = rows
     twice = f"line {first} has the id {own.id!r} too; each row needs its own, or else a revision"
-    if not others or own.revision is None:
+    if not (others or bad_redactions) or own.revision is None:
         return [rows[0], *((line, twice) for line, _ in others)]
     history, events = History(), dict[object, tuple[int, Record]]()
     for line, record in sorted(rows, key=lambda row: _place(row[1])):
@@ -40,6 +68,12 @@ def _in_order(rows: list[tuple[int, Record]]) -> History:
             history.append(
                 (line, f"line {earlier} has the id {own.id!r} and the same revision, and says something else")
             )
+        elif (
+            record.chunks
+            and not record.redact
+            and record.revision > (bad := min(bad_redactions, default=record.revision))
+        ):
+            history.append((line, f"it must wait for the redaction on line {bad_redactions[bad]}; correct that row"))
         else:
             history.append((line, record))
     return history

@@ -8,6 +8,7 @@ import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, TextIO, TypeVar
 
 import msgspec
@@ -20,6 +21,7 @@ from efface.base.strict_json import repeated_key
 from efface.importing import ids
 from efface.importing.ahead import Parsed
 from efface.importing.events import is_deletion, is_redaction, revision_in
+from efface.importing.histories import BadRedaction
 from efface.importing.left_out import PartOfText, is_placeholder
 from efface.importing.markup import readable
 from efface.importing.sheet import SECOND_HEADER, BadFile, MissingHeading, Quotes, Sheet, heading
@@ -131,7 +133,7 @@ def read_csv(lines: Iterable[str], layout: Layout, *, escaped: bool = False) -> 
 def _read_sheet(sheet: Sheet, indexes: dict[str, list[int]], layout: Layout, may_be_escaped: bool) -> Iterator[Parsed]:
     last = max(map(max, indexes.values()))
 
-    def parse(cells: list[str]) -> Record:
+    def parse(cells: list[str]) -> Record | str:
         values: dict[str, Any] = {}
         for name, (first, *more) in indexes.items():
             values[name] = cells[first].strip()
@@ -143,7 +145,8 @@ def _read_sheet(sheet: Sheet, indexes: dict[str, list[int]], layout: Layout, may
             layout.notes.of_rows["had backslashes, which stay; if a database wrote the file, pass --format copy"] += 1
         if layout.vector and values[layout.vector].startswith("["):
             values[layout.vector] = msgspec.json.decode(values[layout.vector])
-        record = _record(values, layout)
+        if isinstance(record := _record(values, layout), str):
+            return record
         if _has_footers_label(record) and not layout.literal_ids and not _has_words(_texts(values, layout.text)):
             cure = "delete that row, or pass --literal-ids"
             raise ValueError(f"{record.id!r} looks like a spreadsheet's row of totals, not a ticket; {cure}")
@@ -181,7 +184,7 @@ def _may_be_a_ticket(cells: list[str], parts: list[list[int]]) -> bool:
 def read_json_lines(file: TextIO, layout: Layout) -> Iterator[Parsed]:
     columns, people, unnamed = layout.columns, layout.subjects, layout.optional.intersection(layout.single)
 
-    def parse(line: str) -> Record:
+    def parse(line: str) -> Record | str:
         fields = _decode_object(line)
         _refuse_repeats(line)
         for key in fields.keys() - columns:
@@ -291,19 +294,26 @@ def _leads_to_nobody(value: Any, path: str) -> bool:
     return isinstance(value, dict) and value.get(path.partition(".")[0]) == []
 
 
-def _record(values: dict[str, Any], layout: Layout) -> Record:
+def _record(values: dict[str, Any], layout: Layout) -> Record | str:
     names = _texts(values, (layout.id,))
     if len(names) != 1:
         raise ValueError(f"{layout.id!r} must hold the record's one id (--id-column)")
     _check_ids(names, layout)
+    revision = revision_in(values.get(layout.revision), layout.revision) if layout.revision else None
+    redact = bool(layout.redact and is_redaction(values.get(layout.redact), layout.redact)) or layout.redacts_all
+    record = _attempt(partial(_event, layout, names[0], revision, redact), values)
+    if isinstance(record, str) and redact and revision is not None:
+        return BadRedaction.of(names[0], revision, record)
+    return record
+
+
+def _event(layout: Layout, record_id: str, revision: int | None, redact: bool, values: dict[str, Any]) -> Record:
     if unchanged := {name for name, value in values.items() if is_placeholder(value)}:
         values = {name: value for name, value in values.items() if name not in unchanged}
     people = _texts(values, layout.subjects)
     named = [cell for cell in people if layout.literal_ids or cell not in _NULLS]
-    revision = revision_in(values.get(layout.revision), layout.revision) if layout.revision else None
-    redact = bool(layout.redact and is_redaction(values.get(layout.redact), layout.redact)) or layout.redacts_all
     if layout.deleted and is_deletion(values.get(layout.deleted), layout.deleted):
-        deletion = {"id": names[0], "subjects": _people(named, layout), "revision": revision, "deleted": True}
+        deletion = {"id": record_id, "subjects": _people(named, layout), "revision": revision, "deleted": True}
         return msgspec.convert(deletion | {"redact": redact}, Record)
     if values.keys().isdisjoint(layout.text) and unchanged.isdisjoint(layout.text):
         raise ValueError(f"it has no field {_either(layout.text)}; name the right one with --text-column")
@@ -329,7 +339,7 @@ def _record(values: dict[str, Any], layout: Layout) -> Record:
     if len(chunks) > limits.CHUNKS:
         raise ValueError(f"its text is so long that it makes over {limits.CHUNKS:,} chunks; raise --chunk-chars")
     fields: dict[str, Any] = {
-        "id": names[0],
+        "id": record_id,
         "subjects": subjects,
         "chunks": chunks,
         "revision": revision,

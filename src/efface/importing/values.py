@@ -68,7 +68,9 @@ def _reading(cells: list[str], separator: str) -> tuple[Reading, str | None]:
     if not fitting or (doubtful and (separator == ";" or "," in "".join(doubtful))):
         odd = doubtful[0] if doubtful else next(cell for cell in numbers if isinstance(_with_point(cell), str))
         return str, f"is kept as text, which no range of numbers matches, since {odd!r} is not surely a number"
-    return fitting[0], f"is taken as numbers{as_text}"
+    other = next((cell for cell in cells if not _NUMBER_LIKE.fullmatch(cell)), None)
+    exception = f", except values such as {other[:40]!r}, which no range of numbers matches" if other else ""
+    return fitting[0], f"is taken as numbers{exception}{as_text}"
 
 
 def _with_point(cell: str) -> int | float | str:

@@ -6,6 +6,7 @@ from itertools import chain
 
 from efface.api.schemas import Record
 from efface.importing.ahead import Parsed, read_ahead
+from efface.importing.histories import BadRedaction
 from efface.importing.sheet import BadFile
 
 
@@ -21,8 +22,11 @@ def of_one_size(rows: Iterable[Parsed], tenant_dim: Callable[[], int | None]) ->
     ahead, rest = read_ahead(chain([first], rest))
     dim = tenant_dim() or _commonest(ahead)
     for line, record in rest:
-        odd = [size for size in _sizes(record) if size != dim]
-        yield line, f"its vector has {odd[0]} dimensions, and the others have {dim}" if odd else record
+        if isinstance(record, Record) and (odd := [size for size in _sizes(record) if size != dim]):
+            problem = f"its vector has {odd[0]} dimensions, and the others have {dim}"
+            yield line, BadRedaction.of(record.id, record.revision or 0, problem) if record.redact else problem
+        else:
+            yield line, record
 
 
 def _sizes(record: Record | str) -> list[int]:
