@@ -91,3 +91,14 @@ async def test_verification_finds_her_in_each_field_that_a_faulty_purge_keeps(ri
     before = verify_from(rig.slice)
     await purge(rig.slice)
     assert (await find_leftovers(before, ada))["row"] == 1
+
+
+async def test_an_outline_that_names_an_erased_person_goes_even_if_its_lineage_is_whole(rig, monkeypatch):
+    monkeypatch.setattr(rigs, "digest", lambda _: rig.slice.traces.contacts("ada@example.com")[0])
+    rig.erase("ada")
+    monkeypatch.undo()
+    made = artifact("ada@example.com", 1, recipe="summary")
+    rig.slice.admit([record(1, "bob"), to_rebuild(made.head, made.body)])
+    before = verify_from(rig.slice)
+    await purge(rig.slice)
+    assert await find_leftovers(before, b"") == {} and not rig.disk.holds(b"ada@")

@@ -95,8 +95,9 @@ class Contents:
             if head.kind is Kind.ARTIFACT and not body:
                 gone.append(key)
             elif body and head.purged and head.kind is Kind.ARTIFACT:
-                self._named.link(key, self._traces.people_named(body))
-                if key in catalog.with_meta:  # as earlier releases left it
+                self._named.link(key, people := self._traces.people_named(body))
+                # An earlier release or a damaged snapshot may have left it so, whatever its lineage shows.
+                if key in catalog.with_meta or self._door.is_any_erased(people):
                     refused[key] = None
         for size, numbers in to_embed.items():
             catalog.waiting.note_write(numbers, loading, size)

@@ -108,6 +108,9 @@ class Door:
         dead = dict(zip(heads.keys_at(rows[is_dead]), numbers[is_dead].tolist(), strict=True))
         return {dead[key]: last for key, last in self.redactions(tenant, dead).items()}
 
+    def is_any_erased(self, people: list[bytes]) -> bool:
+        return bool(people and self.logged.among(people, self._state.position))
+
     def is_named(self, key: bytes) -> bool:
         """Whether a redaction has given this key to its record."""
         return bool(self.logged.redactions.named([key], self._state.position))

@@ -589,13 +589,10 @@ class Slice:
         )
 
     def holds_erased_address(self, id_: str, meta: bytes = b"") -> bool:
-        return self._is_any_erased(self.traces.contacts(id_, meta))
+        return self.context.door.is_any_erased(self.traces.contacts(id_, meta))
 
     def names_erased_person(self, artifact: Body) -> bool:
-        return self._is_any_erased(self.traces.people_named(artifact))
-
-    def _is_any_erased(self, people: list[bytes]) -> bool:
-        return bool(people and self.context.door.logged.among(people, self.context.state.position))
+        return self.context.door.is_any_erased(self.traces.people_named(artifact))
 
     def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
         return self.context.door.redacted(self.tenant, self.catalog.heads, numbers)
