@@ -249,6 +249,12 @@ def test_a_record_remembers_only_the_newest_of_very_many_removed_keys():
     assert apply(record, patch(1999, **{f"{2000:0100}": b"1"}))[0] == "stale"
     assert apply(record, patch(1999, fresh=b"1"))[0] == "stored"
     assert apply(record, event(Sent("patch text", 2)))[0] == "stored"
+    assert apply(record, event(Sent("redact", 2)))[0] == "not_redacted"
+
+
+@pytest.mark.parametrize("kind", ["patch meta", "unset"])
+def test_a_late_redaction_keeps_nothing_that_a_change_with_no_revision_may_have_taken_from_the_old_text(kind):
+    assert after(("write", 1), ("patch meta", 3), (kind, None), ("redact", 2))[0][-1] == "not_redacted"
 
 
 def test_a_record_that_one_write_has_set_stores_no_stamps():

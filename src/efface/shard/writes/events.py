@@ -173,8 +173,8 @@ def _redact(
     """
     shown = _highest(record.revision, floor.shown if floor else None)
     revision = at.revision if shown is None else max(at.revision, shown + 1)
-    later = [stamp for part in record.values if (stamp := record.stamp_of(part)) > at]
-    is_replaced = record.written > at or any(stamp.tick for stamp in later)
+    unrevised = (stamp for stamp in record.stamps.values() if stamp.tick)
+    is_replaced = max(record.written, record.rest, *unrevised) > at
     if is_replaced or revision > (at.revision if has_outside_rows else limits.VERSION):
         return "not_redacted", _with_subjects(record, event, at)
     kept = {name: digest for name, (digest, stamp) in record.named.items() if stamp > at}
