@@ -26,6 +26,7 @@ three fixes for ties left 71,694. A stamp for each part of the record left none.
 **What has no order.** Two writes or two patches at one revision have none. A marker that names nobody drops the patches
 that are newer than its redaction, since no erasure would reach them; they are lost if a still later arrival revives it.
 
-**Cost.** A record that one event has set stores nothing more. A patched or upserted one that has a revision stores those
+**Cost.** An update of a small record takes about a fifth more processor time, and a creation the same as before.
+A record that one event has set stores nothing more. A patched or upserted one that has a revision stores those
 keys' names again. A registration with a revision reads its record. The log's format changes, so all nodes stop for the
 upgrade.

@@ -104,8 +104,7 @@ class Stored(NamedTuple):
 
 @cache
 def decoded(stored: Stored) -> events.Record | None:
-    everybody = events.Event(events.Rank.PATCH, None, {}, {name: digests([name]) for name in stored.people})
-    return record_in(stored.item, [everybody], stored.floor, 0) if stored.encoded else None
+    return record_in(stored.item, [stored.item], stored.floor, 0) if stored.encoded else None
 
 
 def after(*history: tuple, has_outside_rows: bool = False) -> tuple[list[str], Stored]:

@@ -66,7 +66,7 @@ def under(key: bytes, item: Item) -> Item:
 def event_of(sent: Draft) -> Event:
     head, body, terms = sent.item.head, body_of(sent.item), sent.terms
     detail = record_detail(body.detail)
-    subjects = dict(zip(detail.subjects, unpack(head.subjects), strict=True))
+    subjects = _subjects_in(sent.item)
     if terms.register:
         return Event(Rank.WRITE, body.revision, {LIFE: True}, subjects, is_registration=True)
     if head.deleted:
@@ -85,8 +85,8 @@ def event_of(sent: Draft) -> Event:
     return Event(Rank.PATCH, body.revision, values, subjects)
 
 
-def record_in(stored: Item, events: Iterable[Event], floor: Floor | None, model: int) -> Record:
-    """With only those of its subjects that the events name, so that each costs its own size and not the record's."""
+def record_in(stored: Item, sent: Iterable[Item], floor: Floor | None, model: int) -> Record:
+    """With only those of its subjects that the drafts name, so that each costs its own size and not the record's."""
     head, body = stored.head, body_of(stored)
     detail = record_detail(body.detail)
     stamps = _decode_stamps(detail.stamps) if detail.stamps else _implied_stamps(body.revision, head.deleted)
@@ -98,7 +98,7 @@ def record_in(stored: Item, events: Iterable[Event], floor: Floor | None, model:
     if floor and floor.revision == body.revision and not detail.stamps:  # earlier releases kept no digest
         redaction = digest_of(values, unpack(head.subjects))
     names = set(detail.subjects)
-    subjects = {name: digest for event in events for name, digest in event.subjects.items() if name in names}
+    subjects = {name: digest for item in sent for name, digest in _subjects_in(item).items() if name in names}
     by_part = {part: stamp for stamp, parts in stamps.parts for part in parts}
     return Record(values, subjects, body.revision, by_part, stamps.rest, stamps.written, stamps.named, redaction)
 
@@ -133,6 +133,10 @@ def redacted_at(staged: Body) -> int:
 
 def meta_in(values: dict[Part, Any]) -> bytes:
     return _encode_meta({key: value for key, value in values.items() if isinstance(key, str)})
+
+
+def _subjects_in(sent: Item) -> dict[str, bytes]:
+    return dict(zip(record_detail(body_of(sent).detail).subjects, unpack(sent.head.subjects), strict=True))
 
 
 def _implied_stamps(revision: int | None, is_deleted: bool) -> Stamps:

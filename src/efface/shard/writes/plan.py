@@ -61,9 +61,9 @@ class Plan:
         self._erased = door.tombstones(tenant, heads) | door.lost_with_a_subject(self.slice, heads, absent)
         self._forgotten = door.forgotten_subjects(heads)
         self._has_outside_rows = primary.state.outside.covers(tenant)
-        events, self._given = list(map(event_of, drafts)), dict[bytes, list[Event]]()  # by record
-        for key, event in zip(self._keys, events, strict=True):
-            self._given.setdefault(key, []).append(event)
+        self._given: dict[bytes, list[Item]] = {}  # by record
+        for item, _ in drafts:
+            self._given.setdefault(item.head.key, []).append(item)
         self._copies, self._is_dry = {} if supposed is None else supposed, supposed is not None
         self._redactors = {item.head.key: terms.redact.by for item, terms in drafts if terms.redact}
         self._halves: dict[bytes, Item] = {}  # the first ones, of stored records that gain subjects
@@ -82,7 +82,7 @@ class Plan:
         self.changed: dict[bytes, Item] = {}  # each record as it will be in the end
         self.gained: dict[bytes, bytes] = {}  # the new subjects of records that were there before
         self.unregistered: list[Head] = []  # refused registrations, of rows that no erasure has counted
-        self.outcomes = [] if self.unfinished else list(map(self._decide, drafts, events))
+        self.outcomes = [] if self.unfinished else list(map(self._decide, drafts))
         for key, copy in self._copies.items():
             if copy.seqno:
                 self._encode(key, copy)
@@ -152,7 +152,7 @@ class Plan:
             if not (link := pending.get(key)) or link.at <= since or united(link.subjects, subjects) != link.subjects
         }
 
-    def _decide(self, sent: Draft, event: Event) -> calls.Outcome | None:
+    def _decide(self, sent: Draft) -> calls.Outcome | None:
         """The checks, in the order that clients are promised. None for a record that is not this shard's to write."""
         terms, head = sent.terms, sent.item.head
         if self._tenant.writer_of(head.key) != self.slice.shard:
@@ -164,6 +164,9 @@ class Plan:
             return "merged" if terms.merge and is_covered else "erased", None
         if self._stuck and (head.key in self._stuck or self._staged.get(head.key[:PREFIX_BYTES]) in self._stuck):
             return "unavailable", None
+        if not (known or is_covered or self._is_dry) and self._is_alone(sent):
+            return self._create(sent)
+        event = event_of(sent)
         if terms.register and known and not is_covered and self._is_registered(known, event):
             self._registered.append(known)
             return "stored", known.version
@@ -187,6 +190,23 @@ class Plan:
         else:
             self._accept(copy, after, sent, event, is_write=verdict == "stored" and not terms.register)
         return copy.outcome(verdict)
+
+    def _is_alone(self, sent: Draft) -> bool:
+        """Whether it is a plain write or deletion of a new record, which has no other event to be ordered with."""
+        key, terms = sent.item.head.key, sent.terms
+        if terms.patch or terms.redact or terms.register or terms.if_version or len(self._given[key]) > 1:
+            return False
+        return not (key in self.redacted or key in self._forgotten or key in self._outlived)
+
+    def _create(self, sent: Draft) -> calls.Outcome:
+        """Such a draft is whole as it came, so a bulk load need not decode it."""
+        self._seqno += 1
+        version = self._primary.next_version(self.slice.tenant, self._reviser.forgotten_version)
+        record = self._reviser.created(sent.item, version, is_outlived=False)
+        record = with_detail(record, writes=self._fence.with_write((), self._seqno, sent.terms.write_digest))
+        head = replace(record.head, seqno=self._seqno, version=version, number=self._number_after(None, record))
+        self.changed[head.key] = with_write_size(Item(head, record.body), len(self._keys))
+        return "stored", version
 
     def _is_registered(self, known: Head, event: Event) -> bool:
         """Whether the head alone shows that a registration changes nothing, so that the record need not be read."""

@@ -14,10 +14,10 @@ from efface.shard.writes.updates import body_of
 
 
 class WorkingCopy:
-    def __init__(self, stored: Item | None, name: str, events: list[Event], last: Redaction | None, model: int) -> None:
+    def __init__(self, stored: Item | None, name: str, sent: list[Item], last: Redaction | None, model: int) -> None:
         self.stored, self._name = stored, name
         self.floor = Floor(last.revision, last.shown) if last else None
-        self.record = record_in(stored, events, self.floor, model) if stored else None
+        self.record = record_in(stored, sent, self.floor, model) if stored else None
         self.subjects = dict.fromkeys(unpack(stored.head.subjects)) if stored else {}  # all of their digests
         self.version = stored.head.version if stored else 0
         self.seqno = 0  # until something is to be stored
