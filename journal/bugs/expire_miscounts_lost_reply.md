@@ -7,7 +7,7 @@ though all were gone. A loop of reads and writes with `if_version` would have ma
 
 **Cause.** The retry's `if_version` met the version that its own first try had made.
 
-**Fix.** The retry is `stored` if the record remembers its digest. That alone would lose updates: two threads that share
+**Fix.** The retry is `stored` if the last write has its digest. That alone would lose updates: two threads that share
 a token, and both raise a counter from 1 to 2, have one digest, and both would be told `stored`. So the client adds a
 nonce to its token, and only a write with one gets that answer. The nonce has the form of a shard's part of the token,
 so nodes of earlier releases accept it.

@@ -179,6 +179,15 @@ def test_a_conditional_write_does_not_conflict_with_its_own_try(lossy, direct, t
     assert direct.put_records(tenant, [write])[0].status == "conflict"
 
 
+def test_a_conditional_write_is_not_given_the_version_of_anothers_change(lossy, direct, tenant):
+    def patch(client, **fields):
+        return client.put_records(tenant, [{"id": "x", "patch": True, **fields}])
+
+    version = Records(tenant).put(direct, "old").version
+    with pytest.raises(Unavailable, match="written again since"):
+        patch(lossy(is_stored, lambda: patch(direct, meta={"b": 1})), meta={"a": 1}, if_version=version)
+
+
 def test_of_two_equal_conditional_writes_of_one_client_only_one_is_stored(lossy, tenant):
     def increment():
         results.extend(client.put_records(tenant, [Record("x", ["ada"], [Chunk("2")], if_version=version)]))

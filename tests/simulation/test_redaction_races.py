@@ -104,6 +104,19 @@ async def test_an_erasure_that_comes_first_takes_both_versions(shop, is_remote, 
 
 
 @layouts
+@simulated(shards=2)
+async def test_one_that_was_shown_before_an_erasure_is_not_called_refused(shop, is_remote):
+    name, stopped = await stop_half_way(shop, is_remote, "logged")
+    assert await shop.text(name) == CLEAN
+    erasure = await shop.erase("ann")
+    result = await stopped.let_go()
+    assert (result.status, await shop.text(name)) == ("stored", None)
+    for each in result.erasure, erasure:
+        await shop.certificate(each)
+    assert not remains_on_disks(shop, CARD, CLEAN)
+
+
+@layouts
 @pytest.mark.parametrize("stage", ["unlinked", "linked"])
 @simulated(shards=2)
 async def test_one_that_would_add_a_person_who_is_erased_meanwhile_can_be_made_without_her(shop, is_remote, stage):

@@ -68,13 +68,15 @@ class Fence:
     def conflict(
         self, key: bytes, stored: Head | None, writes: Writes, write_digest: bytes, version: int
     ) -> calls.Outcome | None:
-        """For a write whose `if_version` has failed. None if its own earlier try is the cause.
+        """For a write whose `if_version` has failed. None if its own earlier try is the only cause.
 
         Without a nonce nobody can tell, since another caller's write may have the same digest.
         """
         if not (self._has_nonce and self.refuses(stored) and self._may_have_landed(writes, write_digest)):
             return "conflict", version or None
-        return None if any(its == write_digest for _, _, its in writes) else self.refusal(key, writes, write_digest)
+        return (
+            None if any(its == write_digest for _, _, its in writes[-1:]) else self.refusal(key, writes, write_digest)
+        )
 
     def _may_have_landed(self, writes: Writes, write_digest: bytes) -> bool:
         for at, (shard, seqno, its) in enumerate(writes):

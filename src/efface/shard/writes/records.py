@@ -226,13 +226,17 @@ class _Write:
         return finished.items
 
     async def _finish_redactions(self, plan: Plan) -> None:
-        """One whose staged item an erasure has taken may have been logged all the same, by a proposal that failed."""
+        """One whose staged item an erasure has taken may have been logged all the same, by a proposal that failed.
+
+        But one that was logged before the erasure has been shown, and so was stored.
+        """
         await self._finish(list(plan.rekeyed.values()))
         door, links = plan.slice.context.door, self._state.links.get(self._tenant, Links())
         for at, key in enumerate(plan.keys):
             if (kept := plan.kept_subjects.get(key)) is None:
                 continue
-            if key in links.struck or door.logged.among(kept, self._state.position):
+            erased_at = [door.logged.newest([subject]) for subject in door.logged.among(kept, self._state.position)]
+            if key in links.struck or (erased_at and not door.logged.redactions.named([key], min(erased_at) - 1)):
                 plan.outcomes[at] = "erased", None
             elif not door.is_named(key):
                 self._stuck.add(key)
