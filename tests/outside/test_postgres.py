@@ -12,7 +12,7 @@ import psycopg
 import pytest
 from msgspec.structs import replace
 
-from efface.outside import Fields, StoreError, Wanted, postgres
+from efface.outside import Fields, Purger, RowError, StoreError, postgres, tenant_key
 from efface.outside.conformance import FIELDS, Conformance, entry, key
 from tests.http.live import PATIENCE_S
 from tests.outside import rigs, servers
@@ -80,6 +80,25 @@ class TestJourneys(Journeys):
         assert "deleted 1 row" in operator("run", operator.name, "--once", "--check")
         assert tickets_in(rig) == ["bob"]
 
+    def test_a_custodian_keeps_to_its_store_and_a_store_to_its_tenants(self, operator, server, database, rig, where):
+        rig.put({"a": entry("a")})
+        operator.add(*where, *LINEAGE[2:], "--yes")
+        second = "add", f"{operator.name}-2", "--tenant", "another", *where, *LINEAGE[2:], "--yes"
+        assert "delete the other's rows" in operator(*second, code=2)
+        with rigs.new_database(server) as moved, rigs.table_rig(*moved):
+            there = "--postgres", moved[0], *where[2:], *LINEAGE[2:], "--yes"
+            assert "--replace" in operator.add(*there, code=2)
+            operator.add(*there, "--replace")
+
+    def test_a_running_purger_sees_that_only_the_table_was_replaced(self, operator, database, rig, where):
+        rig.put({"a": entry("a", tenant=operator.name)})
+        operator.add(*where, *LINEAGE, "--yes")
+        database[1].execute("CREATE TABLE backup (LIKE chunks INCLUDING ALL); INSERT INTO backup TABLE chunks")
+        operator.erase("ann")
+        (purger := Purger(operator.client, operator.name, rig.open(FIELDS))).run_once()
+        database[1].execute("DROP TABLE chunks; ALTER TABLE backup RENAME TO chunks")
+        assert purger.run_once().deleted == 1
+
     def test_a_delete_that_the_table_ignores_is_not_confirmed(self, operator, database, rig, where):
         rig.put({"a": entry("a", tenant=operator.name)})
         operator.add(*where, *LINEAGE, "--yes")
@@ -110,10 +129,112 @@ def test_a_purge_waits_for_a_transaction_that_has_passed_the_trigger(database, r
     (store := rig.open(FIELDS)).prepare()
     with psycopg.connect(database[0]) as writer, monkeypatch.context() as patched:
         writer.execute("INSERT INTO chunks (name, efface_keys) VALUES ('late', %s)", [[key(7)]])
-        patched.setattr(postgres, "WAIT_S", 0)
+        patched.setattr(postgres, "WRITERS_S", 0)
+        assert store.bar(frozenset([key(7)]))
         with pytest.raises(StoreError, match="has stayed open"):
-            store.bar(frozenset([key(7)]))
-    assert store.bar(frozenset([key(7)]))
+            store.settle()
+    store.settle()
+
+
+def test_a_purge_waits_for_no_transaction_that_began_later(database, rig, monkeypatch):
+    (store := rig.open(FIELDS)).prepare()
+    with psycopg.connect(database[0]) as first, psycopg.connect(database[0]) as second:
+        first.execute("INSERT INTO chunks (name) VALUES ('first')")
+
+        def overlap(*_):
+            second.execute("INSERT INTO chunks (name) VALUES ('second')")
+            first.commit()
+
+        monkeypatch.setattr(postgres, "WAIT_S", 0)
+        monkeypatch.setattr(postgres.log, "warning", overlap)
+        store.settle()
+        assert len(store.page(None).rows) == 1
+
+
+@pytest.mark.parametrize("level", ["REPEATABLE READ", "SERIALIZABLE"])
+def test_the_trigger_refuses_a_key_that_was_barred_after_the_writers_snapshot(database, rig, level):
+    (store := rig.open(FIELDS)).prepare()
+    with psycopg.connect(database[0]) as writer:
+        writer.execute(f"SET TRANSACTION ISOLATION LEVEL {level}; SELECT FROM chunks")
+        store.bar(frozenset([key(7)]))
+        for name in "ab":
+            writer.execute("INSERT INTO chunks (name, efface_keys) VALUES (%s, %s)", [name, [key(8), None]])
+        with pytest.raises(psycopg.errors.CheckViolation):
+            writer.execute("INSERT INTO chunks (name, efface_keys) VALUES ('late', %s)", [[key(7)]])
+
+
+def test_a_trigger_that_has_gone_is_made_again_and_one_that_is_disabled_bars_nothing(database, rig):
+    (store := rig.open(FIELDS)).prepare()
+    database[1].execute("DROP TRIGGER efface_refuse_erased ON chunks; DROP TABLE efface_notes, efface_erased_keys")
+    assert store.load_note() is None and store.bar(frozenset([key(7)]))
+    with pytest.raises(psycopg.errors.CheckViolation):
+        rig.put({"a": entry("a", key(7))})
+    database[1].execute("ALTER TABLE chunks DISABLE TRIGGER USER")
+    assert not store.bar(frozenset())
+
+
+def test_a_table_that_gains_an_heir_is_refused(database, rig):
+    (store := rig.open(FIELDS)).prepare()
+    database[1].execute("CREATE TABLE heir () INHERITS (chunks)")
+    with pytest.raises(StoreError, match="inherit from"):
+        store.page(None)
+
+
+@pytest.mark.parametrize("action", ["CASCADE", "NO ACTION", "NO ACTION DEFERRABLE INITIALLY DEFERRED"])
+def test_a_deletion_takes_no_other_row_with_it_and_waits_for_no_lock(database, rig, action):
+    (store := rig.open(FIELDS)).prepare()
+    key_of_parent = f"ADD parent text, ADD FOREIGN KEY (parent, part) REFERENCES chunks ON DELETE {action}"
+    database[1].execute(f"ALTER TABLE chunks {key_of_parent}")
+    rig.put({"a": entry("a"), "b": entry("b") | {"parent": "a"}, "c": entry("c")})
+    rows = store.page(None).rows
+    with pytest.raises(RowError, match="foreign key"):
+        store.delete(rows[:1])
+    with psycopg.connect(database[0]) as locker:
+        locker.execute("SELECT FROM chunks WHERE name = 'c' FOR UPDATE")
+        assert store.delete(rows) == 2
+
+
+def test_a_label_lets_no_trigger_change_another_column(database, rig):
+    url, db, role = *database, f"r{secrets.token_hex(4)}"
+    (store := rig.open(FIELDS)).prepare()
+    rig.put({"a": entry("a")})
+    db.execute(f"""
+        CREATE FUNCTION bump() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.revision = 4; RETURN NEW; END';
+        CREATE TRIGGER bump BEFORE UPDATE ON chunks FOR EACH ROW EXECUTE FUNCTION bump();
+        CREATE ROLE {role} LOGIN; GRANT SELECT, UPDATE ON chunks TO {role}
+    """)
+    labelled = [replace(row, keys=[key(1)]) for row in store.page(None).rows]
+    with closing(postgres.PostgresTable(url.replace("app@", f"{role}@"), "chunks", FIELDS)) as plain:
+        with pytest.raises(RowError, match="changes the column 'revision'"):
+            plain.label(labelled)
+        assert store.label(labelled) == 1
+        assert db.execute("SELECT revision, efface_keys FROM chunks").fetchall() == [(3, [key(1)])]
+        db.execute("UPDATE chunks SET efface_keys = NULL")
+        assert plain.label([replace(row, keys=[key(1)]) for row in plain.page(None).rows]) == 1
+
+
+@pytest.mark.parametrize(
+    ("kind", "value"),
+    [
+        *((kind, "Ab") for kind in ("char(9)", "padded", "varchar(9)", "citext", "choice")),
+        *((kind, "12") for kind in ("int", "bigint", "numeric(9, 0)")),
+        ("uuid", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"),
+    ],
+)
+def test_ordinary_types_are_read_as_the_application_spells_them(database, kind, value):
+    url, db = database
+    db.execute(f"""
+        CREATE EXTENSION citext; CREATE DOMAIN padded AS char(9); CREATE TYPE choice AS ENUM ('Ab');
+        CREATE TABLE t (t {kind} PRIMARY KEY, people {kind}[]); INSERT INTO t VALUES ('{value}', '{{{value}, NULL}}')
+    """)
+    with closing(postgres.PostgresTable(url, "t", Fields(tenant_field="t", record="t", subjects=("people",)))) as store:
+        store.prepare()
+        [row] = store.page(None).rows
+        assert (row.tenant, row.sources) == (value, [{"id": value, "subjects": [value], "revision": None}])
+        store.bar(frozenset([tenant_key(value)]))
+        with pytest.raises(psycopg.errors.CheckViolation):
+            db.execute("UPDATE t SET efface_keys = '{any}'")
+        assert store.delete([row]) == 1
 
 
 def test_a_role_that_sees_only_some_rows_or_does_not_own_the_table_proves_nothing(database, rig):
@@ -144,7 +265,7 @@ def test_a_partitioned_table_with_odd_names_and_rows_of_several_sources(database
         rows = store.page(None).rows
         assert rows[0].sources == [{"id": "r", "subjects": ["ann"]}]
         store.label([replace(row, keys=[key(number)]) for number, row in enumerate(rows)])
-        assert sum(map(store.delete, store.pages(Wanted(frozenset(map(key, range(5))))))) == 5
+        assert store.delete(store.reread(rows[:5])) == 5
         assert len(store.page(rows[9].id).rows) == 54
         assert store.reclaim()
 
@@ -155,12 +276,14 @@ def test_a_partitioned_table_with_odd_names_and_rows_of_several_sources(database
         ("absent", "no table"),
         ("keyless", "no primary key"),
         ("clashing", "need text"),
+        ("dated", "'a' is date"),
         ("a; DROP TABLE b", "no table|syntax"),
     ],
 )
 def test_an_unfit_table_is_refused_with_the_cause(database, table, cause):
     url, db = database
     db.execute("CREATE TABLE keyless (a text); CREATE TABLE clashing (a text PRIMARY KEY, efface_keys int)")
+    db.execute("CREATE TABLE dated (a date PRIMARY KEY)")
     with pytest.raises(StoreError, match=cause):
         postgres.PostgresTable(url, table, Fields(tenant="t", record="a", subjects=("a",))).prepare()
 

@@ -60,7 +60,8 @@ async def sweep_token(app):
 
 
 async def confirm(app, *tokens, remaining=0, level="logical"):
-    return await app.client.custodian_receipts(app.name, [o.Attestation(token, remaining, level) for token in tokens])
+    last, receipts = await app.client.custodian_work(app.name), [o.Attestation(one, remaining, level) for one in tokens]
+    return await app.client.custodian_receipts(app.name, receipts, store=last.store, serial=last.serial)
 
 
 async def listed(shop, erasure):
@@ -387,6 +388,9 @@ async def test_an_old_row_does_not_get_the_key_of_a_redacted_record(shop):
     app = await adopted(shop, swept=False)
     for name, revision in ("old", 1), ("undated", None), ("new", 2):
         app.write(name, [source(who="bob" if revision == 2 else "ann", revision=revision)], [])
+    with pytest.raises(StoreError, match="undated: its record has been redacted"):
+        await app.purger.run_once()
+    assert not app.rows.pop("undated")["keys"]
     await sweep(app)
     assert set(app.rows) == await app.shown() == {"new"}
     assert (await shop.ask("get_record", id="r")).subjects == ["bob"]
@@ -527,11 +531,10 @@ async def test_an_erasure_that_reaches_no_record_still_takes_rows_and_does_not_s
 
 
 @simulated()
-async def test_the_daily_check_takes_a_row_that_has_gained_an_erased_person_under_its_old_key(shop):
+async def test_an_erasure_takes_a_row_that_has_gained_its_person_under_its_old_key(shop):
     await (app := await adopted(shop)).publish("row", source(who="bob"))
     app.write("row", [source()], app.rows["row"]["keys"])
     await purged(shop, app, await shop.erase("ann"))
-    await app.purger.run_once(check=True)
     assert not app.rows
 
 
@@ -546,16 +549,6 @@ async def test_a_row_that_cannot_be_registered_is_named_and_kept_and_holds_the_s
     assert await app.shown() == {"good"} and (await app.client.custodian("store")).owes_sweep
     del app.rows["bad"]
     await sweep(app)
-
-
-@simulated()
-async def test_a_faulty_row_holds_up_only_its_own_tenants_erasures(shop):
-    app, other = await adopted(shop, tenants=None), shop.other("other")
-    app.store.fields = msgspec.structs.replace(app.store.fields, tenant=None, tenant_field="tenant")
-    app.rows["bad"] = {"tenant": "other", "sources": [], "keys": []}
-    held = await other.erase(record="r")
-    await purged(shop, app, await shop.erase(record="r"))
-    assert (await app.purger.run_once()).faults == 1 and await is_held(other, held)
 
 
 @simulated()

@@ -63,4 +63,5 @@ JOB_TOKEN_BYTES = 64 * KIB
 GATE_KEYS = 10_000
 CUSTODIANS = 100
 CUSTODIAN_TENANTS = 2000  # that are listed by name
+UNSWEPT_TENANTS = 200  # that one receipt for a sweep names
 TASKS = 10_000

@@ -3,7 +3,7 @@
 import re
 from typing import Annotated, Literal
 
-from msgspec import Meta
+from msgspec import Meta, field
 
 from efface.api import limits
 from efface.api.schemas import Id, Reply, Request, check_size
@@ -11,6 +11,8 @@ from efface.api.schemas import Id, Reply, Request, check_size
 # `logical`: no query returns the rows. `physical`: the store's files were also reclaimed and checked.
 Level = Literal["logical", "physical"]
 ReceiptStatus = Literal["confirmed", "remaining", "void"]
+StoreName = Annotated[str, Meta(max_length=64, pattern=r"^[A-Za-z0-9_.-]*$")]
+Count = Annotated[int, Meta(ge=0, le=limits.VERSION)]
 
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 NAME_RULE = "a custodian's name is 1 to 64 letters, digits, dots, hyphens and underscores, from a letter or digit on"
@@ -34,10 +36,13 @@ class Verdicts(Reply, omit_defaults=True):
 
 
 class Coverage(Request):
-    """The tenants of which the custodian's store may hold rows. Null stands for all, present and future."""
+    """The tenants of which the custodian's store may hold rows. Null stands for all, present and future.
+
+    `store` is the fingerprint that its receipts must have from now on. Another one than before owes a sweep."""
 
     tenants: Annotated[list[Id], Meta(min_length=1, max_length=limits.CUSTODIAN_TENANTS)] | None
     abandon: bool = False  # as in the query
+    store: StoreName | None = None
 
     def __post_init__(self) -> None:
         for tenant in self.tenants or ():
@@ -58,13 +63,17 @@ class IssuedCustodian(Reply):
 
 
 class Custodian(Reply):
-    """`tasks` counts those that it has yet to confirm, and `erasures` those of its tenants that are not complete."""
+    """`tasks` counts those that it has yet to confirm, and `erasures` those of its tenants that are not complete.
+
+    `stuck` has the tenants in which its last receipts still found rows, with their number."""
 
     name: str
     tenants: list[str] | None
     owes_sweep: bool
     tasks: int
     erasures: int
+    store: str = ""
+    stuck: dict[str, int] = field(default_factory=dict)
 
 
 class Custodians(Reply):
@@ -72,15 +81,19 @@ class Custodians(Reply):
 
 
 class AskForWork(Request):
-    """`max` is the most tasks that the reply may have."""
+    """`max` is the most tasks that the reply may have, after the first `skip`.
+
+    `done` asks for the tasks that it has confirmed, for a store that has forgotten which keys it bars."""
 
     max: Annotated[int, Meta(ge=1, le=limits.TASKS)] = 1000
+    skip: Count = 0
+    done: bool = False
 
 
 class Task(Reply, omit_defaults=True):
-    """Delete every row that carries one of the `keys`, or with `everything`, every row of the tenant.
+    """Sweep the tenant's rows, beginning after this reply, until none carries one of the `keys`.
 
-    Before you confirm it, also sweep the tenant's rows that carry no key. A task with no keys asks only for that."""
+    With `everything`, delete every row of the tenant."""
 
     token: str
     tenant: str
@@ -89,26 +102,38 @@ class Task(Reply, omit_defaults=True):
 
 
 class Work(Reply):
-    """`sweep` is the token of a sweep that the custodian owes. That sweep must begin after this reply."""
+    """`sweep` is the token of a sweep that the custodian owes. That sweep must begin after this reply.
+
+    `more` says that further tasks follow. `store` and `serial` are those of the custodian's last receipts."""
 
     tasks: list[Task]
     sweep: str | None
+    more: bool = False
+    store: str = ""
+    serial: int = 0
 
 
 class Attestation(Request):
-    """`remaining` is how many rows a fresh look still found. Only 0 confirms the task or the sweep."""
+    """`remaining` is how many rows a fresh look still found. Only 0 confirms the task or the sweep.
+
+    A sweep may leave the tenants `unswept` out. Their erasures then wait for a task."""
 
     token: Annotated[str, Meta(min_length=1, max_length=limits.CURSOR_BYTES)]
-    remaining: Annotated[int, Meta(ge=0, le=limits.VERSION)]
+    remaining: Count
     level: Level = "logical"
+    unswept: Annotated[list[str], Meta(max_length=limits.UNSWEPT_TENANTS)] = field(default_factory=list)
 
 
 class Receipts(Request):
+    """`store` is a fingerprint of the store and the fields that were read. `serial` is a number kept in it."""
+
     results: Annotated[list[Attestation], Meta(max_length=limits.TASKS + 1)]
+    store: StoreName = ""
+    serial: Count = 0
 
 
 class ReceiptOutcome(Reply):
-    """`void`: the cluster has been restored or has lost data since the token was issued, so ask for work again."""
+    """`void`: the token is from before a loss, `store` is not the custodian's, or `serial` has gone back."""
 
     status: ReceiptStatus
 

@@ -62,7 +62,8 @@ async def retire_custodian(nodes: Nodes, tenant: str, limit_s: float) -> bool:
         with contextlib.suppress(Unavailable):
             work = await client.custodian_work(tenant)
             tokens = filter(None, [work.sweep, *(task.token for task in work.tasks)])
-            await client.custodian_receipts(tenant, [{"token": token, "remaining": 0} for token in tokens])
+            receipts = [{"token": token, "remaining": 0} for token in tokens]
+            await client.custodian_receipts(tenant, receipts, store=work.store, serial=work.serial)
         [call] = await nodes.send(nodes.pick(), [requests.call(WORK, f"DELETE /v1/custodians/{tenant}")])
         if call.status in (200, 404):
             return True

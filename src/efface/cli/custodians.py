@@ -21,8 +21,9 @@ from efface.cli.options import ID, RETRY_S, confirm, connected, json_option, ten
 from efface.cli.output import counted, print_json, remark, say, table
 from efface.client import Client
 from efface.client.access import config_file, read_config
-from efface.outside import Fields, Purger, Report, Store, StoreError
-from efface.outside.purger import POLL_S, describe_faults
+from efface.outside import Fields, Purger, Report, Store, StoreError, WrongStore
+from efface.outside.purger import POLL_S
+from efface.outside.store import Fingerprint
 
 PROGRESS_S = 2.0
 
@@ -83,10 +84,13 @@ def custodian() -> None:
 @click.option("--revision", metavar="FIELD", help="Holds that record's revision. Needed if records are redacted.")
 @click.option("--sources", metavar="FIELD", help="In place of those three: a JSON list of {id, subjects, revision}.")
 @click.option("--keys", metavar="FIELD", default="efface_keys", show_default=True, help="Gets each row's keys.")
+@click.option("--replace", is_flag=True, help="The custodian's store has moved here, and no row is left where it was.")
 @_file_option
 @yes_option
 @with_client
-def add(client: Client, name: str, tenants: tuple[str, ...], file: Path | None, yes: bool, **given: Any) -> None:
+def add(
+    client: Client, name: str, tenants: tuple[str, ...], file: Path | None, replace: bool, yes: bool, **given: Any
+) -> None:
     """Take over a store: give each row its keys, and make erasures wait for the store. Run it again to resume.
 
     With no store it only adds the custodian and prints its token, for a purger of your own.
@@ -96,14 +100,8 @@ def add(client: Client, name: str, tenants: tuple[str, ...], file: Path | None, 
         return
     file = file or Path(f"{name}.custodian.toml")
     earlier = _read(file) if file.exists() else None
-    if _find(client, name) and not (
-        earlier and (earlier.store.kind, earlier.store.part) == (described.kind, described.part)
-    ):
-        problem = f"the custodian {name} exists, and {file} does not say that this is its store"
-        raise Stop(
-            Exit.BAD_INPUT, problem, "Each store needs a custodian of its own. To resume, name its file with --file."
-        )
     with _opened(described) as store:
+        _require_own_store(client, name, store, earlier, replace)
         store.check()
         if not yes:
             confirm(
@@ -112,17 +110,41 @@ def add(client: Client, name: str, tenants: tuple[str, ...], file: Path | None, 
         store.prepare()
         config = read_config(path := config_file(click.get_current_context().params["config"]))
         content = _File(config.urls, "", described, config.ca and str((path.parent / config.ca).resolve()))
-        if not earlier:
-            _write(file, content)  # first, so that no custodian is left without its file
+        content.token = earlier.token if earlier else ""
+        _write(file, content)  # first, so that no custodian is left without its file, and a running purger finds it
         covered, known = _with_earlier(client, name, tenants), _find(client, name)
-        if earlier and known and known.tenants == covered and _is_valid(file, name, earlier.token):
-            content.token = earlier.token
-        else:
-            content.token = client.put_custodian(name, covered).token
-        _write(file, content)
-        report = Purger(client, name, store, progress=_progress()).run_once(check=bool(known and not known.owes_sweep))
+        is_as_known = known and (known.tenants, known.store) == (covered, store.fingerprint)
+        if not (is_as_known and _is_valid(file, name, content.token)):
+            content.token = client.put_custodian(name, covered, store=store.fingerprint).token
+            _write(file, content)
+        report = Purger(client, name, store, progress=_progress()).run_once()
     _tell(report)
+    if report.is_stuck:
+        raise Stop(
+            Exit.FAILED, f"{name} is added, but some of its tenants could not be swept", "Mend that, and run it again."
+        )
     say(f"Erasures now wait for {name}. Keep its purger running: efface custodian run {name} --file {file}")
+
+
+def _require_own_store(client: Client, name: str, store: Store, earlier: _File | None, replace: bool) -> None:
+    """A custodian stands for one store, and the custodians of one store agree on which tenant each row is of."""
+    given, stores = Fingerprint.parse(store.fingerprint), {each.name: each.store for each in client.custodians()}
+    if (known := stores.pop(name, None)) == "" and earlier:
+        with _opened(earlier.store) as former:
+            known = former.fingerprint
+    if known is not None and Fingerprint.parse(known)[:2] != given[:2] and not replace:
+        raise Stop(
+            Exit.BAD_INPUT,
+            f"the custodian {name} exists, and is not known to have this store with this --tenant or --tenant-field",
+            "Each store needs a custodian of its own. If all of this one's rows are now here, add --replace.",
+        )
+    for other, its in zip(stores, map(Fingerprint.parse, stores.values()), strict=True):
+        if its.address == given.address and its.tenancy != given.tenancy:
+            raise Stop(
+                Exit.BAD_INPUT,
+                f"the custodian {other} has this store under other tenants, so each would delete the other's rows",
+                "A store with several tenants needs the --tenant-field that names each row's.",
+            )
 
 
 def _describe(tenants: tuple[str, ...], given: dict[str, Any]) -> _Described | None:
@@ -212,7 +234,7 @@ def _progress() -> Callable[[Report], None]:
         nonlocal shown_s
         if time.monotonic() >= shown_s + PROGRESS_S:
             shown_s = time.monotonic()
-            remark(f"The {report.passed} has read {counted(report.read, 'row')}.")
+            remark(f"The {report.passed or 'purger'} has read {counted(report.read, 'row')}.")
 
     return show
 
@@ -225,15 +247,15 @@ def _tell(report: Report) -> None:
     parts += [f"still found {counted(report.remaining, 'erased row')}"] * bool(report.remaining)
     if parts:
         say(f"The purger {', '.join(parts)}.")
-    if report.faults:
-        remark(f"Warning: {describe_faults(report)}")
+    for warning in report.warnings:
+        remark(f"Warning: {warning}")
 
 
 @custodian.command()
 @_name_argument
 @_file_option
 @click.option("--once", is_flag=True, help="Do what is owed now, and end.")
-@click.option("--check", is_flag=True, help="Ask the gate about every row now, as after a restore of the store.")
+@click.option("--check", is_flag=True, help="Check every row first, as each start does.")
 @click.option("--physical", is_flag=True, help="Also rewrite the table's files, which locks it. Only for PostgreSQL.")
 @click.option(
     "--every",
@@ -246,7 +268,14 @@ def _tell(report: Report) -> None:
 )
 def run(name: str, file: Path | None, once: bool, check: bool, physical: bool, poll_s: float) -> None:
     """Run a store's purger: it deletes erased rows, looks again, and confirms. It may be stopped at any moment."""
-    content = _read(file := file or Path(f"{name}.custodian.toml"))
+    file = file or Path(f"{name}.custodian.toml")
+    while not _purge(name, file, once, check, physical, poll_s):
+        remark(f"Going on with what {file} now says.")
+
+
+def _purge(name: str, file: Path, once: bool, check: bool, physical: bool, poll_s: float) -> bool:
+    """Returns False if `add` has described the store anew meanwhile."""
+    content = _read(file)
     if physical and content.store.kind != "postgres":
         raise click.UsageError("--physical is only for PostgreSQL")
     if not content.token:
@@ -259,9 +288,15 @@ def run(name: str, file: Path | None, once: bool, check: bool, physical: bool, p
                 raise Stop(Exit.NOT_YET, "the custodian still owes work; run the command again")
         else:
             signal.signal(signal.SIGTERM, lambda *_: click.get_current_context().exit())
-            purger.run(
-                poll_s=poll_s, check=check, on_round=_tell, on_failure=lambda why: remark(f"Will try again: {why}")
-            )
+            try:
+                purger.run(
+                    poll_s=poll_s, check=check, on_round=_tell, on_failure=lambda why: remark(f"Will try again: {why}")
+                )
+            except WrongStore:
+                if _read(file).store == content.store:
+                    raise
+                return False
+    return True
 
 
 @custodian.command("list")
@@ -274,10 +309,17 @@ def list_custodians(client: Client, as_json: bool) -> None:
         print_json(custodians)
         return
     rows = [
-        (one.name, ", ".join(one.tenants or ["(all)"]), "owed" if one.owes_sweep else "done", one.tasks, one.erasures)
+        (
+            one.name,
+            ", ".join(one.tenants or ["(all)"]),
+            "owed" if one.owes_sweep else "done",
+            one.tasks,
+            one.erasures,
+            ", ".join(one.stuck),
+        )
         for one in custodians
     ]
-    click.echo(table(["CUSTODIAN", "TENANTS", "SWEEP", "TASKS", "OPEN ERASURES"], rows))
+    click.echo(table(["CUSTODIAN", "TENANTS", "SWEEP", "TASKS", "OPEN ERASURES", "STUCK TENANTS"], rows))
 
 
 @custodian.command()
@@ -341,9 +383,12 @@ def work(client: Client, name: str) -> None:
 @_name_argument
 @click.argument("tokens", type=ID, nargs=-1, required=True)
 @click.option("--level", type=click.Choice(get_args(Level)), default="logical", show_default=True)
+@click.option("--store", default="", metavar="FINGERPRINT", help="Of the store and the fields that you have read.")
+@click.option("--serial", type=click.IntRange(0), default=0, help="The number that you keep in the store.")
 @with_client
-def confirm_work(client: Client, name: str, tokens: tuple[str, ...], level: Level) -> None:
+def confirm_work(client: Client, name: str, tokens: tuple[str, ...], level: Level, store: str, serial: int) -> None:
     """Say that a fresh look has found no row for these tasks, or that this sweep is done."""
-    if "void" in client.custodian_receipts(name, [Attestation(token, 0, level) for token in tokens]):
-        raise Stop(Exit.FAILED, "a token is out of date; ask for the custodian's work again")
+    receipts = [Attestation(token, 0, level) for token in tokens]
+    if "void" in client.custodian_receipts(name, receipts, store=store, serial=serial):
+        raise Stop(Exit.FAILED, "a token, --store or --serial is out of date; ask for the custodian's work again")
     say(f"Confirmed {counted(len(tokens), 'token')}.")

@@ -13,6 +13,7 @@ from efface.api.schemas import Record, WriteResult
 from efface.base.errors import Refused, Unavailable
 from efface.client.attempts import READ_PATIENCE_S
 from efface.client.encoding import encode, segment, tenant_path, with_query
+from efface.client.halving import PartlyRefused
 from efface.client.redacting import Redactions
 from efface.client.session import Session
 from efface.client.writing import Writer
@@ -59,7 +60,7 @@ class OutsideCalls:
         if any(result.status != "stored" for result in results):
             return False
         if len(keys := [result.key for result in results if result.key]) < len(results):
-            raise Refused(
+            raise PartlyRefused(
                 409, "no_custodian", "the tenant has no custodian, so its records have no keys; add one first"
             )
         await _result(write(keys))
@@ -130,10 +131,13 @@ class OutsideCalls:
         return verdicts
 
     async def put_custodian(
-        self, name: str, tenants: Sequence[str] | None, *, abandon: bool = False
+        self, name: str, tenants: Sequence[str] | None, *, abandon: bool = False, store: str | None = None
     ) -> o.IssuedCustodian:
-        """Adds a custodian, or changes its tenants. None stands for all. Each call issues another token."""
-        body = encode({"tenants": tenants})
+        """Adds a custodian, or changes its tenants. None stands for all. Each call issues another token.
+
+        `store` is the fingerprint of the store that it stands for from now on.
+        """
+        body = encode({"tenants": tenants, "store": store})
         return await self._session.call(b"PUT", _path(name, "", abandon), o.IssuedCustodian, body)
 
     async def retire_custodian(self, name: str, *, abandon: bool = False) -> None:
@@ -153,14 +157,15 @@ class OutsideCalls:
         """Every custodian of an outside store."""
         return (await self._session.call(b"GET", "/v1/custodians", o.Custodians)).custodians
 
-    async def custodian_work(self, name: str, *, most: int = 1000) -> o.Work:
-        """The custodian's oldest tasks, and its sweep. Each is offered until it is confirmed."""
-        return await self._session.call(b"POST", _path(name, "/work"), o.Work, encode({"max": most}), is_read=True)
+    async def custodian_work(self, name: str, *, most: int = 1000, skip: int = 0, done: bool = False) -> o.Work:
+        """The custodian's tasks, and its sweep. Each is offered until it is confirmed, and then listed with `done`."""
+        body = encode({"max": most, "skip": skip, "done": done})
+        return await self._session.call(b"POST", _path(name, "/work"), o.Work, body, is_read=True)
 
     async def custodian_receipts(
-        self, name: str, receipts: Iterable[o.Attestation | Mapping[str, Any]]
+        self, name: str, receipts: Iterable[o.Attestation | Mapping[str, Any]], *, store: str = "", serial: int = 0
     ) -> list[o.ReceiptStatus]:
         """Says how many rows a fresh look has found for each task or sweep."""
-        path, body = _path(name, "/receipts"), encode({"results": list(receipts)})
+        path, body = _path(name, "/receipts"), encode({"results": list(receipts), "store": store, "serial": serial})
         reply = await self._session.call(b"POST", path, o.ReceiptOutcomes, body, may_overlap=True)
         return [outcome.status for outcome in reply.results]

@@ -177,6 +177,8 @@ class Ledger:
         self.book.audit.record(entry, command, self.state)
         if entry.format > 2:
             self._note_loss(entry, command)
+        if entry.format > 4 and isinstance(command, c.Restarted) and self.outside.holds_any:
+            self._release(entry, self.outside.follow(entry, *self.state.outside.changes))  # a drill drops them all
         match command:
             case c.Erase():
                 if isinstance(command, c.Redact):

@@ -7,6 +7,7 @@ open, so the nodes do no more work for it.
 """
 
 from collections.abc import Iterable
+from contextlib import closing
 from typing import Any, NamedTuple
 
 import apsw
@@ -24,6 +25,7 @@ from efface.proof.completion import Custodian
 from efface.proof.documents import OUTSIDE
 
 KEYS_A_TASK = 1000
+PATIENCE_MS = 60_000
 EVERYTHING = b"*"  # in place of a task's keys
 _RECORD = c.TARGET_KINDS.index("record")
 
@@ -36,6 +38,12 @@ CREATE TABLE IF NOT EXISTS tasks (
 );
 CREATE INDEX IF NOT EXISTS tasks_by_custodian ON tasks (custodian, id);
 CREATE INDEX IF NOT EXISTS tasks_by_tenant ON tasks (tenant, position, custodian);
+CREATE TABLE IF NOT EXISTS done_tasks (  -- those with keys, numbered from 1 for each custodian
+    custodian TEXT NOT NULL, number INTEGER NOT NULL, tenant BLOB NOT NULL, keys BLOB NOT NULL, UNIQUE (custodian, number)
+);
+CREATE TABLE IF NOT EXISTS stuck (  -- the tenants whose last receipt, at this position, still found rows
+    custodian TEXT NOT NULL, tenant BLOB NOT NULL, remaining INTEGER NOT NULL, position INTEGER NOT NULL, UNIQUE (custodian, tenant)
+);
 CREATE TABLE IF NOT EXISTS attested (  -- the receipts that came while an erasure which is not complete was open
     tenant BLOB NOT NULL, custodian TEXT NOT NULL, asked_at INTEGER NOT NULL, position INTEGER NOT NULL, level TEXT NOT NULL
 );
@@ -47,6 +55,12 @@ CREATE TABLE IF NOT EXISTS held (
 );
 CREATE INDEX IF NOT EXISTS held_by_tenant ON held (tenant, last, position, first, erasures, blocked_ms);
 """  # noqa: E501
+_OWED = """
+SELECT id FROM tasks LEFT JOIN stuck USING (custodian, tenant) WHERE custodian = ?
+ORDER BY coalesce(stuck.position, 0), id LIMIT ? OFFSET ?
+"""
+_TASK = "SELECT id, tenant, position, link, keys FROM tasks WHERE id = ?"
+_DONE = "SELECT 0, tenant, 0, x'', keys FROM done_tasks WHERE custodian = ?1 AND number > ?3 ORDER BY number LIMIT ?2"
 
 
 class Task(NamedTuple):
@@ -118,10 +132,15 @@ class OutsideLedger:
     def attest(self, entry: c.Entry, command: c.Attested) -> list[Proven]:
         """The cluster state has already taken the receipt for a sweep."""
         name, receipts = command.custodian, list[tuple[bytes, int, Level]]()
+        if not ((custodian := self._state.outside.custodians.get(name)) and custodian.accepts(command)):
+            return []
         for task, link, level in command.tasks if command.lost_at == self._state.losses.latest_at else ():
-            query = "DELETE FROM tasks WHERE id = ? AND link = ? AND custodian = ? RETURNING tenant, position"
-            receipts += [(tenant, position, level) for tenant, position in self._rows(query, task, link, name)]
-        if command.sweep_at and (custodian := self._state.outside.custodians.get(name)):
+            query = "DELETE FROM tasks WHERE id = ? AND link = ? AND custodian = ? RETURNING tenant, position, keys"
+            for tenant, position, keys in self._rows(query, task, link, name):
+                receipts.append((tenant, position, level))
+                self._note_done(name, tenant, keys)
+        self._note_unfinished(entry, command)
+        if command.sweep_at:
             tenants = self._rows(
                 "SELECT DISTINCT tenant FROM batches INDEXED BY open_batches WHERE state < 3 ORDER BY 1"
             )
@@ -130,12 +149,33 @@ class OutsideLedger:
         self._db.executemany("INSERT INTO attested VALUES (?, ?, ?, ?, ?)", rows)
         return self._release(entry, dict.fromkeys(tenant for tenant, _, _ in receipts))
 
-    def follow(self, entry: c.Entry, name: str) -> list[Proven]:
-        """After a change of the custodian's tenants."""
-        custodian = self._state.outside.custodians.get(name)
-        for (tenant,) in self._rows("SELECT DISTINCT tenant FROM tasks WHERE custodian = ?", name):
-            if not (custodian and custodian.covers(tenant)):
-                self._db.execute("DELETE FROM tasks WHERE tenant = ? AND custodian = ?", (tenant, name))
+    def _note_done(self, name: str, tenant: bytes, keys: bytes) -> None:
+        self._db.execute("DELETE FROM stuck WHERE custodian = ? AND tenant = ?", (name, tenant))
+        if keys:
+            number = "SELECT coalesce(max(number), 0) + 1 FROM done_tasks WHERE custodian = ?1"
+            self._db.execute(f"INSERT INTO done_tasks VALUES (?1, ({number}), ?2, ?3)", (name, tenant, keys))
+
+    def _note_unfinished(self, entry: c.Entry, command: c.Attested) -> None:
+        """The erasures that waited for a sweep which has left their tenant out get a task in its place."""
+        self._db.executemany(
+            "INSERT INTO tasks SELECT NULL, ?, tenant, min(position), ?, x'' FROM held"
+            " WHERE tenant = ? GROUP BY tenant",
+            [(command.custodian, entry.previous[:8], tenant) for tenant in command.unswept],
+        )
+        self._db.executemany(
+            "REPLACE INTO stuck SELECT custodian, tenant, ?, ? FROM tasks INDEXED BY tasks_by_tenant"
+            " WHERE tenant = ? AND custodian = ? LIMIT 1",
+            [(count, entry.position, tenant, command.custodian) for tenant, count in command.stuck.items()],
+        )
+
+    def follow(self, entry: c.Entry, *names: str) -> list[Proven]:
+        """After a change of these custodians' tenants."""
+        for name in names:
+            if not (custodian := self._state.outside.custodians.get(name)):
+                self._db.execute("DELETE FROM done_tasks WHERE custodian = ?", (name,))
+            for (tenant,) in self._rows("SELECT DISTINCT tenant FROM tasks WHERE custodian = ?", name):
+                for table in () if custodian and custodian.covers(tenant) else ("tasks", "stuck"):
+                    self._db.execute(f"DELETE FROM {table} WHERE tenant = ? AND custodian = ?", (tenant, name))
         return self._release(entry, self.held())
 
     def _release(self, entry: c.Entry, tenants: Iterable[bytes]) -> list[Proven]:
@@ -176,19 +216,45 @@ class OutsideLedger:
 
     # Questions
 
-    def tasks(self, name: str, most: int, most_keys: int) -> list[Task]:
-        """The oldest."""
-        tasks, query = (
-            list[Task](),
-            "SELECT id, tenant, position, link, keys FROM tasks WHERE custodian = ? ORDER BY id",
-        )
-        for row in (rows := self._db.execute(f"{query} LIMIT ?", (name, most))):
-            tasks.append(task := Task(*row))
-            most_keys -= len(task.keys) // DIGEST_BYTES * len(self._state.outside.births(task.tenant))
-            if most_keys <= 0:
-                break
-        rows.close()
-        return tasks
+    def tasks(self, name: str, most: int, most_keys: int, skip: int = 0, done: bool = False) -> tuple[list[Task], bool]:
+        """The oldest, and whether more follow. Tenants that are stuck come last, and take turns."""
+        tasks = list[Task]()
+        with closing(self._db.execute(_DONE if done else _OWED, (name, most + 1, skip))) as rows:
+            for row in rows:
+                if most_keys <= 0 or len(tasks) == most:
+                    return tasks, True
+                tasks.append(task := Task(*(row if done else self._rows(_TASK, *row)[0])))
+                most_keys -= len(task.keys) // DIGEST_BYTES * len(self._state.outside.births(task.tenant))
+        return tasks, False
+
+    def stuck(self, name: str) -> dict[bytes, int]:
+        """By tenant, the rows that the custodian's last receipt still found."""
+        return dict(self._rows("SELECT tenant, remaining FROM stuck WHERE custodian = ?", name))
+
+    def warnings(self, now_ms: int) -> list[str]:
+        """For the operator, one for each custodian that holds erasures up."""
+        found = list[str]()
+        for name in sorted(self._state.outside.custodians) if self.holds_any else ():
+            if stuck := self.stuck(name):
+                cause = f"its purger cannot clear some rows of {len(stuck):,} of its tenants, and names them in its log"
+            elif (at_ms := self._awaited_since_ms(name)) and abs(now_ms - at_ms) > PATIENCE_MS:
+                cause = "they have waited for over a minute; see that its purger runs, and read its log"
+            else:
+                continue
+            found.append(f"the custodian {name} holds up erasures: {cause}")
+        return found
+
+    def _awaited_since_ms(self, name: str) -> int | None:
+        """When an erasure was blocked that waits for the custodian's sweep or oldest task, if any does."""
+        custodian = self._state.outside.custodians[name]
+        if custodian.sweep_at:
+            rows = self._rows("SELECT tenant, min(blocked_ms) FROM held GROUP BY tenant")
+            return min((at_ms for tenant, at_ms in rows if custodian.covers(tenant)), default=None)
+        query = """
+            SELECT blocked_ms FROM tasks CROSS JOIN held USING (tenant)
+            WHERE custodian = ? AND held.position >= tasks.position ORDER BY tasks.id LIMIT 1
+        """
+        return next((at_ms for (at_ms,) in self._rows(query, name)), None)
 
     def count_tasks(self, name: str) -> dict[bytes, int]:
         """By tenant."""

@@ -13,6 +13,7 @@ KEYS_A_REPLY = 20_000
 
 class Owed(Struct):
     tasks: list[Task]
+    more: bool
     sweep_at: int  # 0 if it owes none, or must not begin it yet
     lost_at: int
     position: int
@@ -22,10 +23,12 @@ class GetWork(Call[Owed]):
     position: int
     custodian: str
     most: int
+    skip: int
+    done: bool
 
 
-class CountOwed(Call[dict[bytes, tuple[int, int]]]):
-    """By tenant: the custodian's tasks, and the erasures that have yet to get past it."""
+class CountOwed(Call[dict[bytes, tuple[int, int, int]]]):
+    """By tenant: the custodian's tasks, the erasures that have yet to get past it, and the rows that it is stuck on."""
 
     position: int
     custodian: str
@@ -41,8 +44,8 @@ class OutsideQueries:
     async def _work(self, call: GetWork) -> Owed:
         """A purger deletes rows for good, so no restore may take its work back. And every gate must know of it."""
         await self._follower.reach(call.position)
-        state, tasks = self._state, self._ledger.outside.tasks(call.custodian, call.most, KEYS_A_REPLY)
-        owed = Owed(tasks, self._sweep_at(call.custodian), state.losses.latest_at, state.position)
+        tasks, more = self._ledger.outside.tasks(call.custodian, call.most, KEYS_A_REPLY, call.skip, call.done)
+        owed = Owed(tasks, more, self._sweep_at(call.custodian), self._state.losses.latest_at, self._state.position)
         if newest := max([owed.sweep_at, *(task.position for task in tasks)]):
             await self._announcer.announce(newest)
             await self._follower.bundled(newest)
@@ -59,11 +62,12 @@ class OutsideQueries:
         is_merging = any(node in each.holders and state.usable(node) for each in state.shards for node in each.unmerged)
         return 0 if is_merging and state.losses.latest_at else custodian.sweep_at
 
-    async def _count(self, call: CountOwed) -> dict[bytes, tuple[int, int]]:
+    async def _count(self, call: CountOwed) -> dict[bytes, tuple[int, int, int]]:
         await self._follower.reach(call.position)
         outside, custodian = self._ledger.outside, self._state.outside.custodians.get(call.custodian)
         tasks, erasures = outside.count_tasks(call.custodian), outside.held()
         for tenant, batches in self._ledger.tally.open.items():
             erasures[tenant] = erasures.get(tenant, 0) + sum(len(batch.kinds) for batch in batches)
         tenants = filter(custodian.covers, tasks | erasures) if custodian else ()
-        return {tenant: (tasks.get(tenant, 0), erasures.get(tenant, 0)) for tenant in tenants}
+        stuck = outside.stuck(call.custodian)
+        return {tenant: (tasks.get(tenant, 0), erasures.get(tenant, 0), stuck.get(tenant, 0)) for tenant in tenants}

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from efface.outside.store import Fields, Row, Store, StoreError, Wanted
+from efface.outside.store import Fields, Row, Store, StoreError, Wanted, tenant_key
 
 FIELDS = Fields(tenant_field="tenant", record="ticket", subjects=("people",), revision="revision")
 
@@ -34,6 +34,7 @@ def entry(ticket: str, *keys: str, tenant: str = "acme") -> dict[str, Any]:
 
 def _filled(rig: Rig, *entries: dict[str, Any]) -> Store:
     (store := rig.open(FIELDS)).prepare()
+    store.renew_bars()()
     rig.put({each["ticket"]: each for each in entries})
     return store
 
@@ -75,18 +76,6 @@ class Conformance:
             pages += 1
         assert seen == names and pages > 1
 
-    def test_wanted_rows_are_found_at_once_by_any_key_by_tenant_and_by_having_no_key(self, rig: Rig) -> None:
-        keyed = entry("a", key(1)), entry("b", key(2), key(3)), entry("c", key(4), tenant="other")
-        store = _filled(rig, *keyed, entry("d"), entry("e", tenant="other"))
-        assert set(_rows(store, Wanted())) == set()
-        assert set(_rows(store, Wanted(frozenset(map(key, range(3, 70_000)))))) == {"b", "c"}
-        assert set(_rows(store, Wanted(frozenset([key(1)]), frozenset(["other"])))) == {"a", "c", "e"}
-        assert set(_rows(store, Wanted(unkeyed=frozenset(["acme"])))) == {"d"}
-        assert set(_rows(store, Wanted(unkeyed=None))) == {"d", "e"}
-        whole = rig.open(replace(FIELDS, tenant="all", tenant_field=None))
-        assert len(_rows(whole, Wanted(tenants=frozenset(["all"])))) == 5
-        assert set(_rows(whole, Wanted(frozenset([key(1)]), frozenset(["acme"]), None))) == {"a", "d", "e"}
-
     def test_a_fresh_look_shows_labels_and_deletions_and_no_other_row_has_changed(self, rig: Rig) -> None:
         store = _filled(rig, entry("a"), entry("b", key(1), key(2)), entry("c", key(3)))
         before = _rows(store)
@@ -126,6 +115,25 @@ class Conformance:
             rig.put({"c": entry("c", key(3))})
             assert set(_rows(store)) == {"a", "c"}
 
+    def test_a_store_that_says_it_bars_a_tenant_refuses_all_its_keys(self, rig: Rig) -> None:
+        store = _filled(rig, entry("a", key(1)))
+        if store.bar(frozenset([tenant_key("é gone")])):
+            with suppress(Exception):
+                rig.put({"b": entry("b", key(2), tenant="é gone")})
+            rig.put({"c": entry("c", key(3))})
+            assert set(_rows(store)) == {"a", "c"} and not store.lacks_bars()
+
+    def test_ordinary_work_leaves_the_epoch_and_the_fingerprint_as_they_are(self, rig: Rig) -> None:
+        store = _filled(rig, entry("a"), entry("b"))
+        before, rows = (store.epoch(), store.fingerprint), _rows(store)
+        store.bar(frozenset([key(2)]))
+        store.label([replace(rows["a"], keys=[key(1)])])
+        store.delete([rows["b"]])
+        store.save_note("note")
+        store.settle()
+        assert ((other := rig.open(FIELDS)).epoch(), other.fingerprint, other.load_note()) == (*before, "note")
+        assert rig.open(replace(FIELDS, revision=None)).fingerprint != store.fingerprint
+
     def test_the_note_is_kept_in_the_store_and_is_no_row(self, rig: Rig) -> None:
         store = _filled(rig, entry("a"))
         assert store.load_note() is None
@@ -146,3 +154,4 @@ class Conformance:
         store = rig.unreachable(FIELDS)
         assert _error_of(store.check) and _error_of(store.load_note) and _error_of(lambda: store.page(None))
         assert _error_of(lambda: store.reread([row])) and _error_of(lambda: store.delete([row]))
+        assert _error_of(store.settle) and store.fingerprint != rig.open(FIELDS).fingerprint

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Any
 
-from efface.outside.store import Fields, Page, Row, Store, Wanted
+from efface.outside.store import Fields, Page, Row, Store
 
 
 class MemoryStore(Store):
@@ -22,7 +22,7 @@ class MemoryStore(Store):
     def _unchanged(self, rows: Sequence[Row]) -> list[Row]:
         return [row for row in rows if self.rows.get(row.id) is row.stamp]
 
-    def page(self, cursor: str | None, wanted: Wanted | None = None) -> Page:
+    def page(self, cursor: str | None) -> Page:
         names = sorted(name for name in self.rows if cursor is None or name > cursor)[: self._page_rows]
         return Page(self._read(names), names[-1] if len(names) == self._page_rows else None)
 

@@ -1,44 +1,69 @@
 """A table of PostgreSQL, with or without pgvector's columns and indexes. It needs the extra `postgres`.
 
-`prepare` adds the column of keys with two indexes, a trigger that refuses erased keys, and two small tables.
+`prepare` adds the column of keys, a trigger that refuses erased keys, and two small tables.
 """
 
+import logging
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from functools import wraps
 from typing import Any, NamedTuple, TypeVar, cast
 from zlib import crc32
 
 import msgspec
 import psycopg
+from psycopg.conninfo import conninfo_to_dict
 from psycopg.sql import SQL, Composable, Identifier, Literal
 
-from efface.outside.store import Fields, Page, Row, Store, StoreError, Wanted, failing_as
+from efface.outside.store import Fields, Page, Row, RowError, Store, StoreError, failing_as
+
+log = logging.getLogger(__name__)
 
 PAGE_ROWS = 5000
-WAIT_S = 10.0  # for a lock, and for other transactions to end
+WAIT_S = 10.0  # for a lock, and for old readers to end
+WRITERS_S = 3600.0  # for the transactions that were writing to the table to end
 LOOK_S = 0.05
 
 Method = TypeVar("Method", bound=Callable[..., Any])
 
 # With row security off, a policy that would hide rows from the purger makes its queries fail.
-_SESSION = f"SET row_security = off; SET lock_timeout = '{WAIT_S}s'; SET synchronous_commit = on; SET jit = off"
+_SETTINGS = f"""
+SET LOCAL row_security = off; SET LOCAL lock_timeout = '{WAIT_S}s'; SET LOCAL statement_timeout = 0;
+SET LOCAL jit = off; SET LOCAL synchronous_commit = on; SET LOCAL extra_float_digits = 3; SET LOCAL DateStyle = ISO
+"""
+# The classes of SQLSTATE that say something about the server, the session or the query, and nothing about a row.
+_NOT_OF_A_ROW = "08", "0A", "25", "28", "3D", "40", "42", "53", "55", "57", "58", "XX"
+# The types whose JSON is the id that an application would send, and how to get that for the others.
+_AS_IDS = dict.fromkeys(
+    ("text", "varchar", "name", "citext", "uuid", "int2", "int4", "int8", "inet", "json", "jsonb", "enum"), "{}"
+)
+_AS_IDS |= {f"{kind}[]": "{}" for kind in (*_AS_IDS, "numeric")}
+_AS_IDS |= {"bpchar": "{}::text", "bpchar[]": "{}::text[]", "numeric": "trim_scale({})"}
 _TREE = """(
 WITH RECURSIVE tree(part) AS (SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits, tree WHERE inhparent = part)
 TABLE tree
 )"""
 _TABLE = """
-SELECT c.oid, nspname, relname, relkind = 'p' FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-WHERE c.oid = to_regclass($1) AND relkind IN ('r', 'p')
+SELECT c.oid, nspname, relname, relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = to_regclass($1) AND relkind IN ('r', 'p')
 """
+# Each one's name, declared type, place in the primary key, and type beneath all domains.
 _COLUMNS = """
-SELECT attname, format_type(atttypid, atttypmod), array_position(conkey, attnum)
+SELECT attname, format_type(atttypid, atttypmod), array_position(conkey, attnum), (
+    WITH RECURSIVE beneath(type, brackets) AS (
+        SELECT atttypid, '' UNION ALL
+        SELECT CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END, brackets || CASE typtype WHEN 'd' THEN '' ELSE '[]' END
+        FROM beneath JOIN pg_type ON oid = type WHERE typtype = 'd' OR typcategory = 'A'
+    )
+    SELECT CASE typtype WHEN 'e' THEN 'enum' ELSE typname END || brackets
+    FROM beneath JOIN pg_type ON oid = type WHERE typtype <> 'd' AND typcategory <> 'A'
+)
 FROM pg_attribute LEFT JOIN pg_constraint ON conrelid = attrelid AND contype = 'p'
 WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY 3
-"""
+"""  # noqa: E501
 _SET_UP = """
 ALTER TABLE {table} ADD COLUMN IF NOT EXISTS {keys} text[];
 CREATE TABLE IF NOT EXISTS {notes} (name text PRIMARY KEY, note text NOT NULL);
@@ -47,28 +72,48 @@ CREATE OR REPLACE FUNCTION {refuse}() RETURNS trigger LANGUAGE plpgsql SECURITY 
 CREATE OR REPLACE TRIGGER efface_refuse_erased BEFORE INSERT OR UPDATE OF {keys} ON {table} FOR EACH ROW
 WHEN (NEW.{keys} IS NOT NULL AND current_setting('efface.labelling', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION {refuse}()
 """  # noqa: E501
+# A transaction with one snapshot cannot read the keys that were barred since, but the unique index knows them.
 _REFUSE = """
+DECLARE
+    own text[] := NEW.{keys} || (SELECT encode(sha256(convert_to({tenant}, 'UTF8')), 'hex') FROM (SELECT NEW.*) t);
 BEGIN
-    IF EXISTS (SELECT FROM {erased} WHERE key = ANY (NEW.{keys})) THEN
-        RAISE check_violation USING MESSAGE = 'this row is made from a record that efface has erased';
+    IF current_setting('transaction_isolation') NOT IN ('repeatable read', 'serializable') THEN
+        IF NOT EXISTS (SELECT FROM {erased} WHERE key = ANY (own)) THEN
+            RETURN NEW;
+        END IF;
+    ELSE
+        BEGIN
+            INSERT INTO {erased} SELECT DISTINCT key FROM unnest(own) key WHERE key IS NOT NULL ORDER BY 1;
+            RAISE SQLSTATE 'EF001';
+        EXCEPTION
+            WHEN SQLSTATE 'EF001' THEN RETURN NEW;
+            WHEN unique_violation THEN NULL;
+        END;
     END IF;
-    RETURN NEW;
+    RAISE check_violation USING MESSAGE = 'this row is made from a record that efface has erased';
 END
 """
-_IS_INDEXED = """
-SELECT count(*) FROM pg_index JOIN pg_class ON oid = indexrelid
-WHERE indrelid = $1 AND relname = $2::name AND indisvalid
-"""
-# Key by key, or the planner would test each row of the table against all of a long list.
-_WANTED = """
-SELECT found.* FROM unnest($2::text[]) efface(key), LATERAL (
-    SELECT {primary} FROM {table} t WHERE {keys} @> ARRAY[efface.key] OFFSET 0
-) found
-UNION ALL SELECT {primary} FROM {table} t WHERE cardinality($3::text[]) > 0 AND {tenant} = ANY ($3::text[])
-UNION ALL SELECT {primary} FROM {table} t WHERE {unkeyed} AND ($4::text[] IS NULL OR {tenant} = ANY ($4::text[] || ARRAY['']))
+_IS_GUARDED = f"""
+SELECT bool_and(tgenabled IN ('O', 'A')) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid IN {_TREE} AND prosrc = $2
+"""  # noqa: E501
+_HAS_UPDATE_TRIGGERS = f"""
+SELECT EXISTS (
+    SELECT FROM pg_trigger WHERE tgrelid IN {_TREE} AND NOT tgisinternal AND tgtype & 16 > 0 AND tgname <> 'efface_refuse_erased'
+)
+"""  # noqa: E501
+_DELETED = f"SELECT sum(pg_stat_get_xact_tuples_deleted(part)) FROM {_TREE} tree"
+# A row that another transaction has locked is left for a later try, so that it keeps no other row waiting.
+_UNCHANGED = """(
+SELECT given.value, {old} old FROM jsonb_array_elements($1::jsonb) given, {table} t
+WHERE ({primary}) = ({given}) AND t.xmin::text = given.value->>1 FOR {lock} OF t SKIP LOCKED
+) given"""
+_OTHER_CHANGE = "(SELECT min(key) FROM jsonb_each(to_jsonb(t.*)) n WHERE key <> {name} AND n.value <> given.old->key)"
+_EPOCH = f"""
+SELECT md5(extract(epoch FROM pg_postmaster_start_time()) || string_agg(concat(' ', part, ' ', pg_relation_filenode(part)), '' ORDER BY part))
+FROM {_TREE} tree
 """  # noqa: E501
 _WRITERS = f"""
-SELECT coalesce(array_agg(virtualtransaction), '{{}}') FROM pg_locks
+SELECT coalesce(jsonb_object_agg(virtualtransaction, pid), '{{}}') FROM pg_locks
 WHERE relation IN {_TREE} AND mode = 'RowExclusiveLock' AND pid IS DISTINCT FROM pg_backend_pid()
 AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
 """
@@ -82,10 +127,15 @@ WITH heaps AS (SELECT unnest(ARRAY[oid, reltoastrelid]) oid FROM pg_class WHERE 
 SELECT pg_relation_filenode(oid), relkind <> 'r' OR age(relfrozenxid) < age($2::xid) FROM pg_class
 WHERE oid IN (TABLE heaps UNION SELECT indexrelid FROM pg_index WHERE indrelid IN (TABLE heaps)) AND relkind NOT IN ('p', 'I')
 """  # noqa: E501
-# ANALYZE leaves the samples of an empty table as they were, and extended statistics lie in a file of their own.
+# ANALYZE leaves the samples of an empty table or index, and of a column with no target, as they were. Extended
+# statistics lie in a file of their own.
 _OLD_SAMPLES = f"""
-SELECT count(*) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid IN {_TREE} AND (
-    reltuples = 0 AND EXISTS (SELECT FROM pg_stats WHERE schemaname = nspname AND tablename = relname)
+SELECT count(*) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+WHERE (c.oid IN {_TREE} OR c.oid IN (SELECT indexrelid FROM pg_index WHERE indrelid IN {_TREE})) AND (
+    EXISTS (
+        SELECT FROM pg_stats s JOIN pg_attribute a ON attrelid = c.oid AND a.attname = s.attname
+        WHERE schemaname = nspname AND tablename = relname AND (reltuples <= 0 OR attstattarget = 0)
+    )
     OR EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = c.oid)
 )
 """
@@ -95,7 +145,6 @@ class _Table(NamedTuple):
     oid: int
     schema: str
     name: str
-    is_partitioned: bool
     parts: dict[str, Composable]  # by their names in the queries
 
 
@@ -115,21 +164,29 @@ class PostgresTable(Store):
 
     def __init__(self, url: str, table: str, fields: Fields) -> None:
         self.fields, self._url, self._name = fields, url, table
+        with failing_as("PostgreSQL", psycopg.Error):
+            named = {"port": "5432"} | conninfo_to_dict(url)
+        self.address = repr([*map(named.get, ("service", "host", "hostaddr", "port", "dbname")), table])
         self._idle, self._in_use = deque[psycopg.Connection[Any]](), threading.local()
 
     @contextmanager
-    def _session(self) -> Iterator[None]:
-        """Gives this thread a connection, and describes the table afresh, since it may have been replaced."""
+    def _session(self, is_one_transaction: bool = True) -> Iterator[None]:
+        """Gives this thread a connection, and describes the table afresh, since it may have been replaced.
+
+        The settings are the transaction's own, so that they also hold behind a pooler.
+        """
         with failing_as("PostgreSQL", psycopg.Error):
             try:
                 db = self._idle.pop()
             except IndexError:
                 db = psycopg.connect(self._url, autocommit=True, connect_timeout=10, cursor_factory=psycopg.RawCursor)
                 db.prepare_threshold = None  # a plan for any keys would walk the whole table in order
-                db.execute(_SESSION)
+                db.isolation_level = psycopg.IsolationLevel.READ_COMMITTED
             try:
-                self._in_use.session = db, self._describe(db)
-                yield
+                with db.transaction() if is_one_transaction else nullcontext():
+                    db.execute(_SETTINGS)
+                    self._in_use.session = db, self._describe(db)
+                    yield
             finally:
                 self.close() if db.closed else self._idle.append(db)  # a restart has ended the idle ones too
 
@@ -140,17 +197,31 @@ class PostgresTable(Store):
     def _describe(self, db: psycopg.Connection[Any]) -> _Table:
         if not (found := db.execute(_TABLE, [self._name]).fetchone()):
             raise StoreError(f"PostgreSQL: there is no table {self._name!r}")
-        (oid, schema, name, is_partitioned), fields = found, self.fields
+        (oid, schema, name, has_heirs), fields = found, self.fields
+        if has_heirs:
+            raise StoreError(
+                f"PostgreSQL: other tables inherit from {self._name}, and its primary key and trigger do not span them;"
+                " give each of them a custodian, or make them partitions"
+            )
         columns = db.execute(_COLUMNS, [oid]).fetchall()
-        types = {column: kind for column, kind, _ in columns}
+        types = {column: kind for column, kind, *_ in columns}
+        bases = {column: base for column, *_, base in columns}
         if missing := [column for column in fields.lineage if column not in types]:
             raise StoreError(
                 f"PostgreSQL: {self._name} has no column {missing[0]!r}; it has {', '.join(sorted(types))}"
             )
         if types.get(fields.keys, "text[]") != "text[]":
             raise StoreError(f"PostgreSQL: the column {fields.keys!r} is {types[fields.keys]}, and keys need text[]")
-        if not (primary := [column for column, _, place in columns if place]):
-            raise StoreError(f"PostgreSQL: {self._name} has no primary key, by which a sweep could be resumed")
+        if not (primary := [column for column, _, place, _ in columns if place]):
+            raise StoreError(f"PostgreSQL: {self._name} has no primary key, by which to name a row")
+        if unread := [column for column in fields.lineage if bases[column] not in _AS_IDS]:
+            raise StoreError(
+                f"PostgreSQL: the column {unread[0]!r} is {types[unread[0]]}, which has no one spelling as an id or a"
+                " revision; name a column of text, uuid or whole numbers, which may be a generated one"
+            )
+
+        def as_id(column: str) -> Composable:
+            return SQL(_AS_IDS[bases[column]]).format(Identifier("t", column))
 
         def primary_key_in(json: str) -> Composable:
             return SQL(", ".join(f"({json}->>{at})::{types[column]}" for at, column in enumerate(primary)))
@@ -163,19 +234,18 @@ class PostgresTable(Store):
             "keys": Identifier(fields.keys),
             "notes": Identifier(schema, "efface_notes"),
             "erased": Identifier(schema, "efface_erased_keys"),
-            "refuse": Identifier(schema, f"efface_refuse_{fields.keys}"),
+            "refuse": Identifier(schema, f"efface_refuse_{crc32(name.encode()):08x}"),
             "tenant": Literal(fields.tenant)
             if fields.tenant
-            else SQL("coalesce({}::text, '')").format(Identifier(fields.tenant_field or "")),
-            "unkeyed": SQL("coalesce(cardinality({}), 0) = 0").format(Identifier(fields.keys)),
+            else SQL("to_jsonb({}) #>> ARRAY[]::text[]").format(as_id(fields.tenant_field or "")),
             "primary": listed(primary),
             "cursor": primary_key_in("$1::jsonb"),
             "given": primary_key_in("(given.value->0)"),
             "row": SQL("jsonb_build_array({})::text, t.xmin::text, json_build_array({})::text").format(
-                listed(primary, "::text"), listed([*fields.lineage, fields.keys])
+                listed(primary, "::text"), SQL(", ").join([*map(as_id, fields.lineage), Identifier("t", fields.keys)])
             ),
         }
-        return _Table(oid, schema, name, is_partitioned, parts)
+        return _Table(oid, schema, name, parts)
 
     def _run(self, query: str, *values: object, **more: Composable) -> psycopg.Cursor[Any]:
         db, table = self._current()
@@ -191,27 +261,16 @@ class PostgresTable(Store):
 
     @_in_session
     def prepare(self) -> None:
+        self._run(_SET_UP, body=Literal(self._refusal()))
+
+    def _refusal(self) -> str:
         db, table = self._current()
-        self._run(_SET_UP, body=Literal(SQL(_REFUSE).format(**table.parts).as_string(db)))
-        indexes = {
-            "keys": "USING gin ({keys}) WITH (fastupdate = off)",  # or each look-up would scan the pending list
-            "unkeyed": "(({tenant})) WHERE {unkeyed}" if self.fields.tenant_field else "((1)) WHERE {unkeyed}",
-        }
-        for purpose, definition in indexes.items():
-            name, how = f"{table.name[:30]}_efface_{crc32(table.name.encode()):08x}_{purpose}", "CONCURRENTLY"
-            if not self._ask(_IS_INDEXED, table.oid, name):
-                # A build that was cut short has left an index that is not valid.
-                self._run("DROP INDEX IF EXISTS {index}", index=Identifier(table.schema, name))
-                query = f"CREATE INDEX {how * (not table.is_partitioned)} {{index}} ON {{table}} {definition}"
-                self._run(query, index=Identifier(name))
+        return SQL(_REFUSE).format(**table.parts).as_string(db)
 
     @_in_session
-    def page(self, cursor: str | None, wanted: Wanted | None = None) -> Page:
-        query, values = "SELECT {row} FROM {table} t WHERE ($1::jsonb IS NULL OR ({primary}) > ({cursor}))", list[Any]()
-        if wanted and self.fields.tenant not in wanted.tenants:
-            query += f" AND ({{primary}}) IN ({_WANTED})"
-            values = [None if names is None else list(names) for names in wanted]
-        rows = self._rows(self._run(f"{query} ORDER BY {{primary}} LIMIT {PAGE_ROWS}", cursor, *values))
+    def page(self, cursor: str | None) -> Page:
+        query = "SELECT {row} FROM {table} t WHERE ($1::jsonb IS NULL OR ({primary}) > ({cursor}))"
+        rows = self._rows(self._run(f"{query} ORDER BY {{primary}} LIMIT {PAGE_ROWS}", cursor))
         return Page(rows, rows[-1].id if len(rows) == PAGE_ROWS else None)
 
     def _rows(self, found: psycopg.Cursor[Any]) -> list[Row]:
@@ -221,68 +280,123 @@ class PostgresTable(Store):
             for id_, stamp, values in found.fetchall()
         ]
 
-    def _with_each(self, query: str, rows: Sequence[Row]) -> psycopg.Cursor[Any]:
+    def _with_each(self, query: str, rows: Sequence[Row], **more: Composable) -> psycopg.Cursor[Any]:
         given = msgspec.json.encode([(msgspec.Raw(row.id), row.stamp, row.keys) for row in rows]).decode()
-        return self._run(query, given, each=SQL("jsonb_array_elements($1::jsonb) given"))
+        return self._run(query, given, each=SQL("jsonb_array_elements($1::jsonb) given"), **more)
 
     @_in_session
     def reread(self, rows: Sequence[Row]) -> list[Row]:
         return self._rows(self._with_each("SELECT {row} FROM {each}, {table} t WHERE ({primary}) = ({given})", rows))
 
-    @_in_session
-    def label(self, rows: Sequence[Row]) -> int:
-        """The trigger would fail the whole page for one erased key, which the sweep's own look at the gate finds."""
-        with self._current()[0].transaction():
-            self._run("SET LOCAL efface.labelling = on")
-            return self._with_each(
-                "UPDATE {table} t SET {keys} = ARRAY(SELECT jsonb_array_elements_text(given.value->2)) FROM {each}"
-                " WHERE ({primary}) = ({given}) AND t.xmin::text = given.value->>1",
-                rows,
-            ).rowcount
+    @contextmanager
+    def _changing(self) -> Iterator[None]:
+        """A session in which a constraint or a trigger may object to a row, as late as at the commit."""
+        try:
+            with self._session():
+                yield
+        except StoreError as error:
+            if (state := getattr(error.__cause__, "sqlstate", None)) and not state.startswith(_NOT_OF_A_ROW):
+                raise RowError(str(error)) from error
+            raise
 
-    @_in_session
+    def _unchanged(self, lock: str, old: str = "NULL") -> Composable:
+        return SQL(_UNCHANGED).format(**self._current()[1].parts, lock=SQL(lock), old=SQL(old))
+
+    def label(self, rows: Sequence[Row]) -> int:
+        """Our trigger would fail the whole page for one erased key, which the sweep's own look at the gate finds.
+
+        The table's own triggers are left out if the role may do that, and otherwise must not change the row.
+        """
+        with self._changing():
+            db, table = self._current()
+            self._run("SET LOCAL efface.labelling = on")
+            if has_triggers := self._ask(_HAS_UPDATE_TRIGGERS, table.oid):
+                with suppress(psycopg.errors.InsufficientPrivilege), db.transaction():
+                    self._run("SET LOCAL session_replication_role = replica")
+            changes = self._with_each(
+                "UPDATE {table} t SET {keys} = ARRAY(SELECT jsonb_array_elements_text(given.value->2)) FROM {unchanged}"
+                " WHERE ({primary}) = ({given}) RETURNING {other}",
+                rows,
+                unchanged=self._unchanged("NO KEY UPDATE", "to_jsonb(t.*)" if has_triggers else "NULL"),
+                other=SQL(_OTHER_CHANGE if has_triggers else "NULL").format(name=self.fields.keys),
+            ).fetchall()
+            if column := next((column for (column,) in changes if column), None):
+                raise RowError(
+                    f"PostgreSQL: a trigger changes the column {column!r} when a row gets its keys; give the trigger"
+                    " WHEN (current_setting('efface.labelling', true) IS DISTINCT FROM 'on')"
+                )
+            return len(changes)
+
     def delete(self, rows: Sequence[Row]) -> int:
-        query = "DELETE FROM {table} t USING {each} WHERE ({primary}) = ({given}) AND t.xmin::text = given.value->>1"
-        return self._with_each(query, rows).rowcount
+        with self._changing():
+            before = self._ask(_DELETED, oid := self._current()[1].oid)
+            query = "DELETE FROM {table} t USING {unchanged} WHERE ({primary}) = ({given})"
+            count = self._with_each(query, rows, unchanged=self._unchanged("UPDATE")).rowcount
+            if self._ask(_DELETED, oid) > before + count:
+                raise RowError("PostgreSQL: a foreign key or a trigger would delete other rows of the table with it")
+            return count
 
     @_in_session
     def bar(self, keys: frozenset[str]) -> bool:
-        """A transaction that has passed the trigger already may yet commit such a row, so those are waited for."""
+        """The trigger may be an earlier release's, or have gone in a restore. One that is disabled stays so."""
+        if (is_guarded := self._ask(_IS_GUARDED, self._current()[1].oid, body := self._refusal())) is None:
+            self._run(_SET_UP, body=Literal(body))
         self._run("INSERT INTO {erased} SELECT unnest($1::text[]) ON CONFLICT DO NOTHING", sorted(keys))
-        oid, deadline_s = self._current()[1].oid, time.monotonic() + WAIT_S
-        writers = set(self._ask(_WRITERS, oid))
-        while writers := writers and writers.intersection(self._ask(_WRITERS, oid)):
-            if time.monotonic() > deadline_s:
-                raise StoreError(
-                    f"PostgreSQL: a transaction that writes to {self._name} has stayed open for {WAIT_S:g} s"
-                )
-            time.sleep(LOOK_S)
-        return True
+        return is_guarded is not False
+
+    def settle(self) -> None:
+        """A transaction that has passed the trigger already may yet commit an erased row, so those are waited for."""
+        with self._session(is_one_transaction=False):
+            oid, began_s, warned_after_s = self._current()[1].oid, time.monotonic(), WAIT_S
+            first = writers = self._ask(_WRITERS, oid)
+            while processes := [pid for writer, pid in writers.items() if writer in first]:
+                waited_s = time.monotonic() - began_s
+                problem = f"PostgreSQL: a write of the process {processes[0]} to {self._name} has stayed open"
+                if waited_s > WRITERS_S:
+                    raise StoreError(problem)
+                if waited_s > warned_after_s:
+                    log.warning("%s for %.0f s; erasures wait for its end", problem, waited_s)
+                    warned_after_s *= 2
+                time.sleep(LOOK_S)
+                writers = self._ask(_WRITERS, oid)
 
     @_in_session
+    def epoch(self) -> str:
+        return str(self._ask(_EPOCH, self._current()[1].oid))
+
     def reclaim(self) -> bool:
         """A rewrite copies the deleted rows that an old snapshot can see, and skips a table that the role does not own.
 
         So every file must be a new one, and the horizon of each rewrite must lie after the deletions.
         """
-        oid = self._current()[1].oid
+        with self._session(is_one_transaction=False):
+            self._run(f"SET lock_timeout = '{WAIT_S}s'; SET statement_timeout = 0")
+            try:
+                return self._rewrite(self._current()[1].oid)
+            except (psycopg.errors.LockNotAvailable, psycopg.errors.DiskFull, psycopg.errors.QueryCanceled):
+                return False
+            finally:
+                self._run("RESET lock_timeout; RESET statement_timeout")
+
+    def _rewrite(self, oid: int) -> bool:
         self._run("ANALYZE {table}")
+        has_old_samples = self._ask(_OLD_SAMPLES, oid)  # while the counts of rows are still those of ANALYZE's sample
         deleted_by, deadline_s = self._ask("SELECT pg_current_xact_id()::xid::text"), time.monotonic() + WAIT_S
         while self._ask(_OLD_READERS, deleted_by):
             if time.monotonic() > deadline_s:
                 return False
             time.sleep(LOOK_S)
         old = {file for file, _ in self._run(_FILES, oid, deleted_by)}
-        try:
-            self._run("VACUUM FULL {table}, pg_catalog.pg_statistic")
-        except (psycopg.errors.LockNotAvailable, psycopg.errors.DiskFull):
-            return False
+        self._run("VACUUM FULL {table}, pg_catalog.pg_statistic")
         is_rewritten = all(file not in old and is_past for file, is_past in self._run(_FILES, oid, deleted_by))
-        return is_rewritten and not self._ask(_OLD_SAMPLES, oid)
+        return is_rewritten and not has_old_samples
 
     @_in_session
     def load_note(self) -> str | None:
-        found = self._run("SELECT note FROM {notes} WHERE name = $1", self._current()[1].name).fetchone()
+        db, table = self._current()
+        if not self._ask("SELECT to_regclass($1)", table.parts["notes"].as_string(db)):
+            return None
+        found = self._run("SELECT note FROM {notes} WHERE name = $1", table.name).fetchone()
         return str(found[0]) if found else None
 
     @_in_session

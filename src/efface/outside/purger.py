@@ -1,72 +1,55 @@
-"""A custodian's purger: it works off the cluster's tasks in one store, sweeps it when it must, and checks it daily.
+"""A custodian's purger: when it reads its store, and what it then tells the cluster.
 
-It keeps nothing but a note in the store, so it may be killed at any moment, and several may run at once.
+    tasks arrive -> their keys are barred -> every row is swept -> the serial rises -> the store settles
+    -> a second look -> the store is still the one that was read -> receipts
+
+It keeps only that serial in the store, and checks all rows at its start. So it may be killed at any moment, and several
+may run at once.
 """
 
 import logging
+import math
 import threading
 import time
-from collections import Counter, deque
-from collections.abc import Callable, Coroutine, Iterator, Sequence
+from collections.abc import Callable, Iterable
 from concurrent.futures import Executor, ThreadPoolExecutor
-from functools import partial
-from itertools import filterfalse
-from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct
 
-from efface.api.outside import Attestation, Level, Task
+from efface.api import limits
+from efface.api.outside import Attestation, Custodian, Task, Work
 from efface.base.errors import Unavailable
 from efface.client import AsyncClient, Client
 from efface.client.blocking import finish
-from efface.outside.store import Page, Row, Store, StoreError, Wanted
-from efface.outside.sweeping import NO_TENANT, Sweeper
+from efface.outside.judging import NO_TENANT
+from efface.outside.reading import Reading, Report
+from efface.outside.store import Store, StoreError, Wanted, tenant_key
 
 log = logging.getLogger(__name__)
 
 CHECK_S = 24 * 3600.0
+FIRST_RECHECK_S, RECHECK_GROWTH = 4.0, 4
 POLL_S = 1.0
 LONGEST_PAUSE_S = 30.0
-TASKS_S = 5.0  # a long pass stops so often for the tasks that have come
-BATCHES_A_ROUND = 20  # of tasks, so that a steady stream of them does not put the daily check off
-PAGES_AT_ONCE = 4
-_NEW_SWEEP = "the cluster has asked for a new sweep, which begins in the next round"
-
-Covered = frozenset[str] | None  # a custodian's tenants, or None for all
-_Work = Coroutine[Any, Any, None]
-_Begun = list[tuple[Sweeper, Callable[[], _Work]]]  # each tenant's part of a page, with what finishes it
+STANDING_S = 5.0  # a long read asks so often whether the cluster has lost data
+REPLIES_A_ROUND = 50  # of tasks, which share one read
+RECEIPTS_A_CALL = 1000
+_VOID = "the cluster has asked for a new sweep, or another purger was quicker; the next round begins anew"
 
 
-class Report(Struct):
-    """What one round has done. `faults` counts the rows that cannot be registered, and `fault` explains the first."""
-
-    tasks: int = 0
-    level: Level | None = None
-    remaining: int = 0
-    passed: Literal["sweep", "check"] | None = None
-    read: int = 0
-    labelled: int = 0
-    deleted: int = 0
-    faults: int = 0
-    fault: str = ""
-
-    @property
-    def is_stuck(self) -> bool:
-        return bool(self.remaining or self.faults)
+class WrongStore(StoreError):
+    """The custodian stands for another store, or for other fields, than this purger was given."""
 
 
 class _Note(Struct):
-    """How far the pass over all rows has come. A pass with no `sweep` token is the daily check."""
+    """The serials rise before each receipt, and the cluster keeps them too. They are by custodian."""
 
-    sweep: str | None = None
-    cursor: str | None = None
-    checked_s: float | None = None  # when the last whole pass ended
-    serial: int = 0  # rises with each purge, so that a running purger sees the store go back to a backup
+    serials: dict[str, int] = {}
 
 
 class AsyncPurger:
-    """The store's calls block, so give it an event loop of its own. `progress` is called after each page of a pass."""
+    """The store's calls block, so give it an event loop of its own. `progress` is called after each page of a read."""
 
     def __init__(
         self,
@@ -76,150 +59,155 @@ class AsyncPurger:
         *,
         physical: bool = False,
         progress: Callable[[Report], object] = lambda _: None,
-        clock: Callable[[], float] = time.time,
+        clock: Callable[[], float] = time.monotonic,
     ) -> None:
         self._client, self._name, self._store = client, name, store
         self._physical, self._progress, self._clock = physical, progress, clock
         self.threads: Executor | None = None
-        self._serial = 0
+        self._epoch = ""  # the store's, at the last check
+        self._check_at_s, self._between_checks_s = -math.inf, CHECK_S
+        self._tried: set[str | None] = set()  # the tokens of the last round
 
-    async def run_once(self, *, check: bool = False) -> Report:
-        """Does all that is owed now. With `check`, or a day after the last pass, it also sweeps all rows."""
-        report, saved = Report(), self._store.load_note()
-        note = msgspec.json.decode(saved, type=_Note) if saved else _Note()
-        if note.serial < self._serial:
-            self._save(note := _Note())
-        self._serial = max(self._serial, note.serial)
-        sweep = await self._work_off(report)
-        if report.deleted:
-            self._save(note)
-        is_due = check or note.checked_s is None or abs(self._clock() - note.checked_s) >= CHECK_S
-        if sweep or is_due:
-            owes_sweep, covered = await self._standing()  # after the token, so that no new tenant is missed
-            if sweep or not owes_sweep:  # else the cluster holds the token back until it has merged a disk
-                cursor = note.cursor if sweep == note.sweep and not check else None
-                await self._pass(_Note(sweep, cursor, note.checked_s), covered, report)
-        return report
+    async def run_once(self, *, check: bool = False, retry: bool = True) -> Report:
+        """Does all that is owed now. With `check`, it sweeps all tenants' rows even if that is not due.
 
-    async def _standing(self) -> tuple[bool, Covered]:
-        """Whether the custodian owes a sweep, and its tenants."""
-        custodian, tenant = await self._client.custodian(self._name), self._store.fields.tenant
-        if custodian.tenants is not None and tenant not in (None, *custodian.tenants):
-            raise StoreError(f"the store's rows are of the tenant {tenant!r}, which {self._name} does not cover")
-        return custodian.owes_sweep, None if custodian.tenants is None else frozenset(custodian.tenants)
-
-    async def _work_off(self, report: Report) -> str | None:
-        """Returns the token of the sweep that is owed."""
-        for _ in range(BATCHES_A_ROUND):
-            if not (work := await self._client.custodian_work(self._name)).tasks:
-                break
-            statuses = await self._client.custodian_receipts(self._name, await self._purge(work.tasks, report))
-            report.tasks += statuses.count("confirmed")
-            if "remaining" in statuses or work.sweep:
-                break
-        return work.sweep
-
-    async def _purge(self, tasks: Sequence[Task], report: Report) -> list[Attestation]:
-        """The receipts rest on a second look, which takes nothing from the deletion.
-
-        A row that was written with no key may be anybody's, so it is registered first, unless a sweep will do that.
-        One that cannot be registered counts as remaining for each task of its tenant.
+        Without `retry`, tasks that the last round could not confirm are no reason to read the store again.
         """
-        store, (owes_sweep, covered), faulty = self._store, await self._standing(), Counter[str]()
-        keys = frozenset(key for task in tasks for key in task.keys)
-        wanted = Wanted(keys, frozenset(task.tenant for task in tasks if task.everything))
-        store.bar(keys)
-        for rows in store.pages(wanted if owes_sweep else wanted._replace(unkeyed=covered)):
-            if erased := list(filter(wanted.is_erased, rows)):
-                report.deleted += store.delete(erased)
-            begun = self._begin(list(filterfalse(wanted.is_erased, rows)), covered)
-            await _collect(begun, report)
-            faulty.update({sweeper.tenant: len(sweeper.faults) for sweeper, _ in begun})
-        # Before the files are reclaimed, or they might keep a row that somebody else deleted in between.
-        left = [row for rows in store.pages(wanted) for row in rows if wanted.is_erased(row)]
-        report.remaining = len(left)
-        of_tenant = Counter(row.tenant for row in left)
+        store, work = self._store, await self._work()
+        if work.store not in ("", store.fingerprint):
+            raise WrongStore(
+                f"the custodian {self._name} stands for another store, or other fields, than this purger was given. If"
+                f" the purger is right, run `efface custodian add` again, or set its `store` to {store.fingerprint!r}"
+            )
+        epoch, serial = store.epoch(), self._note().serials.get(self._name, 0)
+        if check or epoch != self._epoch or serial < work.serial or store.lacks_bars():
+            self._check_at_s = -math.inf
+        tokens = {None, work.sweep, *(task.token for task in work.tasks)}
+        is_due = self._clock() >= self._check_at_s
+        if not is_due and not tokens.difference([None], () if retry else self._tried):
+            return Report()
+        custodian = await self._client.custodian(self._name)  # after the token, so that no new tenant is missed
+        if custodian.owes_sweep and not work.sweep:  # the cluster holds the token back until it has merged a disk
+            return Report()
+        reading = self._reading(custodian, work, is_whole=is_due or bool(work.sweep))
+        is_barred = await self._bar(work.tasks)
+        await self._sweep(reading, work)
+        serial = self._settle(reading, work, epoch, serial)
+        self._epoch = epoch
+        self._plan_check(reading, may_gain_rows=bool(work.tasks) and not is_barred)
+        await self._confirm(reading, work, serial)
+        self._tried = tokens
+        return reading.report
 
-        def remaining(task: Task) -> int:
-            own = set(task.keys)
-            found = of_tenant[task.tenant] if task.everything else sum(not own.isdisjoint(row.keys) for row in left)
-            return found + faulty[task.tenant] + faulty[NO_TENANT]
-
-        counts = list(map(remaining, tasks))
-        report.level = "physical" if self._physical and 0 in counts and store.reclaim() else "logical"
-        return [Attestation(task.token, count, report.level) for task, count in zip(tasks, counts, strict=True)]
-
-    async def _pass(self, note: _Note, covered: Covered, report: Report) -> None:
-        """A sweep that meets a faulty row goes on to the end, and is resumed at that row."""
-        report.passed, worked_s = "sweep" if note.sweep else "check", self._clock()
-        for (rows, cursor), begun in self._begun_pages(note, covered):
-            await _collect(begun, report)
-            report.read += len(rows)
-            self._progress(report)
-            if cursor and not (note.sweep and report.faults):
-                self._save(_Note(note.sweep, cursor, note.checked_s))
-            if self._clock() >= worked_s + TASKS_S:
-                if await self._work_off(report) != note.sweep:
-                    raise Unavailable(_NEW_SWEEP)
-                worked_s = self._clock()
-        if note.sweep:
-            if report.faults:
-                raise StoreError(describe_faults(report))
-            if await self._client.custodian_receipts(self._name, [Attestation(note.sweep, 0)]) != ["confirmed"]:
-                raise Unavailable(_NEW_SWEEP)
-        self._save(_Note(checked_s=self._clock()))
-
-    def _begun_pages(self, note: _Note, covered: Covered) -> Iterator[tuple[Page, _Begun]]:
-        """With threads, the next few pages are under way while one is waited for."""
-        ahead, cursor = deque[tuple[Page, _Begun]](), note.cursor
-        while True:
-            page = self._store.page(cursor)
-            ahead.append((page, self._begin(page.rows, covered)))
-            if (cursor := page.next) is None:
+    async def _work(self) -> Work:
+        more = work = await self._client.custodian_work(self._name)
+        for _ in range(REPLIES_A_ROUND - 1):
+            if not more.more:
                 break
-            if len(ahead) >= (PAGES_AT_ONCE if self.threads else 1):
-                yield ahead.popleft()
-        yield from ahead
+            more = await self._client.custodian_work(self._name, skip=len(work.tasks))
+            work.tasks += more.tasks
+        return work
 
-    def _begin(self, rows: list[Row], covered: Covered) -> _Begun:
-        by_tenant, begun = dict[str, list[Row]](), _Begun()
-        for row in rows:
-            by_tenant.setdefault(row.tenant or NO_TENANT, []).append(row)
-        for tenant, own in by_tenant.items():
-            if covered is None or tenant == NO_TENANT or tenant in covered:
-                sweeper = Sweeper(self._client, self._store, tenant)
-                work = partial(sweeper.sweep, own)
-                begun.append((sweeper, _on_thread(self.threads, work) if self.threads else work))
-        return begun
+    def _reading(self, custodian: Custodian, work: Work, is_whole: bool) -> Reading:
+        own, asked = self._store.fields.tenant, frozenset(task.tenant for task in work.tasks)
+        if custodian.tenants is not None and own not in (None, *custodian.tenants):
+            raise StoreError(f"the store's rows are of the tenant {own!r}, which {self._name} does not cover")
+        covered = None if custodian.tenants is None else frozenset(custodian.tenants)
+        wanted = Wanted(covered if is_whole else asked & (covered or asked))
+        reading = Reading(self._client, self._store, wanted, work.tasks, self.threads)
+        reading.report.passed = "sweep" if work.sweep else "check" if is_whole else None
+        for tenant in sorted(asked - {own}) if own else ():
+            problem = f"all rows of this store are of {own!r}, so it cannot speak for another"
+            reading.leave_out(tenant, f"{problem}. Give that one a custodian of its own, and take it from {self._name}")
+        return reading
 
-    def _save(self, note: _Note) -> None:
-        note.serial = self._serial + 1
+    async def _bar(self, tasks: list[Task]) -> bool:
+        """Returns whether the store now refuses their keys. One that may have gone back gets earlier ones too."""
+        if not self._store.bar(_keys_of(tasks)):
+            return False
+        if self._check_at_s == -math.inf:
+            finish_renewal, count, is_more = self._store.renew_bars(), 0, True
+            while is_more:
+                done = await self._client.custodian_work(self._name, most=limits.TASKS, skip=count, done=True)
+                if not self._store.bar(_keys_of(done.tasks if count else [*tasks, *done.tasks])):
+                    return False
+                count, is_more = count + len(done.tasks), done.more
+            finish_renewal()
+        return True
+
+    async def _sweep(self, reading: Reading, work: Work) -> None:
+        asked_s = self._clock()
+
+        async def require_standing() -> None:
+            nonlocal asked_s
+            owes_sweep = (await self._client.custodian(self._name)).owes_sweep
+            if owes_sweep and (await self._client.custodian_work(self._name, most=1)).sweep != (work.sweep or ""):
+                raise Unavailable(_VOID)
+            asked_s = self._clock()
+
+        async def after_page() -> None:
+            self._progress(reading.report)
+            if self._clock() >= asked_s + STANDING_S:
+                await require_standing()
+
+        await reading.sweep(after_page, require_standing)
+
+    def _settle(self, reading: Reading, work: Work, epoch: str, serial: int) -> int:
+        """Returns the new serial. It rises after the deletions, so every backup that lacks them has a lower one."""
+        note = self._note_unless_gone_back(epoch, serial)
+        serial = note.serials[self._name] = max(note.serials.get(self._name, 0), work.serial) + 1
         self._store.save_note(msgspec.json.encode(note).decode())
-        self._serial = note.serial
+        self._store.settle()
+        reading.look_again()
+        self._note_unless_gone_back(epoch, serial)
+        return serial
+
+    def _note(self) -> _Note:
+        try:
+            return msgspec.json.decode(self._store.load_note() or "{}", type=_Note)
+        except msgspec.DecodeError:
+            return _Note()
+
+    def _note_unless_gone_back(self, epoch: str, serial: int) -> _Note:
+        if (note := self._note()).serials.get(self._name, 0) < serial or self._store.epoch() != epoch:
+            self._check_at_s = -math.inf
+            raise StoreError("the store was restarted, restored or replaced while it was read")
+        return note
+
+    def _plan_check(self, reading: Reading, may_gain_rows: bool) -> None:
+        """A store that bars no keys may yet get a late row, so it is checked soon, and then ever more rarely."""
+        if reading.report.passed:
+            self._check_at_s, self._between_checks_s = math.inf, min(RECHECK_GROWTH * self._between_checks_s, CHECK_S)
+        if may_gain_rows and not reading.report.is_stuck:
+            self._between_checks_s = FIRST_RECHECK_S
+        elif may_gain_rows or (reading.failed and reading.report.passed):
+            self._between_checks_s = min(self._between_checks_s, LONGEST_PAUSE_S)
+        self._check_at_s = min(self._check_at_s, self._clock() + self._between_checks_s)
+
+    async def _confirm(self, reading: Reading, work: Work, serial: int) -> None:
+        report, store, receipts = reading.report, self._store, list[Attestation]()
+        if work.tasks:
+            counts = [reading.remaining(task.tenant) for task in work.tasks]
+            # After the second look, or the files might keep a row that somebody else deleted in between.
+            report.level = "physical" if self._physical and 0 in counts and store.reclaim() else "logical"
+            receipts = [Attestation(task.token, n, report.level) for task, n in zip(work.tasks, counts, strict=True)]
+        unswept = sorted({*reading.left, *reading.failed})
+        is_futile = NO_TENANT in unswept or store.fields.tenant in unswept or len(unswept) > limits.UNSWEPT_TENANTS
+        if work.sweep and not is_futile:
+            receipts.append(Attestation(work.sweep, 0, report.level or "logical", unswept))
+        statuses = list[str]()
+        for first in range(0, len(receipts), RECEIPTS_A_CALL):
+            some = receipts[first : first + RECEIPTS_A_CALL]
+            statuses += await self._client.custodian_receipts(self._name, some, store=store.fingerprint, serial=serial)
+        report.tasks = statuses[: len(work.tasks)].count("confirmed")
+        if "void" in statuses:
+            raise Unavailable(_VOID)
+        if work.sweep and is_futile:
+            raise StoreError(" ".join(report.warnings) or "erased rows came while the store was swept")
 
 
-def _on_thread(threads: Executor, work: Callable[[], _Work]) -> Callable[[], _Work]:
-    """Only for a blocking client, whose coroutines need no event loop."""
-    started = threads.submit(lambda: finish(work()))
-
-    async def wait() -> None:
-        started.result()
-
-    return wait
-
-
-async def _collect(begun: _Begun, report: Report) -> None:
-    for sweeper, work in begun:
-        await work()
-        report.labelled += sweeper.labelled
-        report.deleted += sweeper.deleted
-        report.faults += len(sweeper.faults)
-        report.fault = report.fault or next((f"{row_id}: {why}" for row_id, why in sweeper.faults.items()), "")
-
-
-def describe_faults(report: Report) -> str:
-    problem = f"{report.faults:,} of the rows cannot be registered, and erasures wait until you mend or delete them"
-    return f"{problem}. The first is {report.fault}"
+def _keys_of(tasks: Iterable[Task]) -> frozenset[str]:
+    return frozenset(key for task in tasks for key in ([tenant_key(task.tenant)] if task.everything else task.keys))
 
 
 class Purger:
@@ -237,12 +225,12 @@ class Purger:
         self._threads = store.threads
         self._purger = AsyncPurger(client.calls, name, store, physical=physical, progress=progress)
 
-    def run_once(self, *, check: bool = False) -> Report:
+    def run_once(self, *, check: bool = False, retry: bool = True) -> Report:
         """See `AsyncPurger.run_once`. Raises StoreError, Unavailable or Refused, and is then safe to call again."""
         threads = ThreadPoolExecutor(self._threads)
         self._purger.threads = threads if self._threads > 1 else None
         try:
-            return finish(self._purger.run_once(check=check))
+            return finish(self._purger.run_once(check=check, retry=retry))
         finally:
             threads.shutdown(cancel_futures=True)
 
@@ -255,13 +243,23 @@ class Purger:
         on_round: Callable[[Report], object] = lambda _: None,
         on_failure: Callable[[Exception], object] = log.warning,
     ) -> None:
-        """Until `stop` is set. It outlasts a store or a cluster that is away, and ends only on a refusal."""
-        stop, pause_s = stop or threading.Event(), 0.0
+        """Until `stop` is set. It outlasts a store or a cluster that is away, and ends only on a refusal or WrongStore.
+
+        Tasks that are stuck are tried ever more rarely, and keep no new one waiting.
+        """
+        stop, pause_s, backoff_s, retry_at_s = stop or threading.Event(), 0.0, 0.0, -math.inf
         while not stop.wait(pause_s):
+            longer_s = max(poll_s, min(2 * backoff_s, LONGEST_PAUSE_S))
             try:
-                on_round(report := self.run_once(check=check))
-                check, is_stuck = False, report.is_stuck
+                on_round(report := self.run_once(check=check, retry=(retry := time.monotonic() >= retry_at_s)))
+            except WrongStore:
+                raise
             except (StoreError, Unavailable) as failure:
                 on_failure(failure)
-                is_stuck = True
-            pause_s = max(poll_s, min(2 * pause_s, LONGEST_PAUSE_S) * is_stuck)
+                pause_s = backoff_s = longer_s
+                continue
+            check, pause_s = False, poll_s
+            if report.is_stuck:
+                backoff_s, retry_at_s = longer_s, time.monotonic() + longer_s
+            elif retry:
+                backoff_s = 0.0

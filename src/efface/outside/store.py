@@ -1,15 +1,21 @@
 """What a purger needs of a store. An adapter implements `Store`, and must pass conformance.py."""
 
+import hashlib
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any, NamedTuple
 
+import msgspec
 from msgspec import Struct
 
 
 class StoreError(Exception):
     """The store cannot be reached, or is not as it was described."""
+
+
+class RowError(StoreError):
+    """The store objects to the change of some of the rows, as a foreign key does. The purger finds out which."""
 
 
 @contextmanager
@@ -86,24 +92,35 @@ def _listed(value: Any) -> list[Any]:
     return [each for each in value if each not in (None, "")]
 
 
+def tenant_key(tenant: str) -> str:
+    """Stands for all keys of an erased tenant among those that a store bars."""
+    return hashlib.sha256(tenant.encode()).hexdigest()
+
+
+def _digest(*values: object) -> str:
+    return hashlib.sha256(msgspec.json.encode(values)).hexdigest()[:16]
+
+
+class Fingerprint(NamedTuple):
+    """Digests of where a store is, of how its rows' tenant is known, and of its other fields."""
+
+    address: str
+    tenancy: str
+    fields: str
+
+    @classmethod
+    def parse(cls, text: str) -> "Fingerprint":
+        """Another purger may name its store in any way."""
+        return cls(*[*text.split(".", 2), "", ""][:3])
+
+
 class Wanted(NamedTuple):
-    """Rows with any of the `keys`, all rows of the `tenants`, and rows with no key in the tenants `unkeyed`.
+    """The rows of the `tenants`, or of all if that is None. A row that names no tenant may be of any."""
 
-    There, None stands for all tenants, and a row that names no tenant may be of any.
-    """
-
-    keys: frozenset[str] = frozenset()
-    tenants: frozenset[str] = frozenset()
-    unkeyed: frozenset[str] | None = frozenset()
-
-    def is_erased(self, row: Row) -> bool:
-        return row.tenant in self.tenants or not self.keys.isdisjoint(row.keys)
+    tenants: frozenset[str] | None = None
 
     def covers(self, row: Row) -> bool:
-        lacks_keys = not row.keys and (
-            self.unkeyed is None or bool(row.tenant in self.unkeyed if row.tenant else self.unkeyed)
-        )
-        return lacks_keys or self.is_erased(row)
+        return self.tenants is None or not row.tenant or row.tenant in self.tenants
 
 
 class Page(NamedTuple):
@@ -116,14 +133,25 @@ class Store(ABC):
 
     fields: Fields
     threads = 1  # how many may call it at once
+    address = ""  # tells this store from every other, and holds no password
+
+    @property
+    def fingerprint(self) -> str:
+        """The cluster takes a custodian's receipts for only one."""
+        fields = self.fields
+        named = _digest(fields.record, sorted(set(fields.subjects)), fields.revision, fields.sources, fields.keys)
+        return ".".join(Fingerprint(_digest(self.address), _digest(fields.tenant, fields.tenant_field), named))
 
     @abstractmethod
     def check(self) -> None:
         """Raises unless the store can be reached and has the fields that say where a row came from."""
 
     @abstractmethod
-    def page(self, cursor: str | None, wanted: Wanted | None = None) -> Page:
-        """A row that is there throughout a pass comes at least once. Rows not `wanted` may be left out."""
+    def page(self, cursor: str | None) -> Page:
+        """A row that is there throughout a pass comes at least once, with an id that no other row has.
+
+        It raises if the store has become one whose rows it may miss, misread or damage.
+        """
 
     @abstractmethod
     def reread(self, rows: Sequence[Row]) -> list[Row]:
@@ -131,11 +159,14 @@ class Store(ABC):
 
     @abstractmethod
     def label(self, rows: Sequence[Row]) -> int:
-        """Stores each row's `keys`, unless the row has changed or gone since it was read. Returns how many it did."""
+        """Stores each row's `keys` and changes nothing else, unless the row has changed or gone since it was read.
+
+        Returns how many it did, or raises RowError.
+        """
 
     @abstractmethod
     def delete(self, rows: Sequence[Row]) -> int:
-        """Deletes each row, unless it has changed since it was read. Returns how many went."""
+        """Deletes each row and no other, unless it has changed since it was read. Otherwise it is like `label`."""
 
     @abstractmethod
     def load_note(self) -> str | None:
@@ -152,8 +183,30 @@ class Store(ABC):
         self.check()
 
     def bar(self, keys: frozenset[str]) -> bool:
-        """Makes the store refuse every later row with one of these keys. Returns False if it cannot do that."""
+        """Makes the store refuse every later row with one of these keys. Returns False if it cannot do that.
+
+        Every row also counts as having the `tenant_key` of its tenant.
+        """
         return False
+
+    def lacks_bars(self) -> bool:
+        """Whether the store may have forgotten a key that it barred."""
+        return False
+
+    def renew_bars(self) -> Callable[[], object]:
+        """Every key that was ever erased is about to be barred again. The result is called once that is done."""
+        return lambda: None
+
+    def settle(self) -> None:
+        """Returns once the deletions so far would outlast a crash, and every reader sees them.
+
+        It also waits for any write that came before the last `bar` and has yet to show.
+        """
+        return
+
+    def epoch(self) -> str:
+        """Changes whenever deleted rows may have come back, as with a restart, a failover or a restore."""
+        return ""
 
     def reclaim(self) -> bool:
         """Rewrites the store's files. Returns True only after a check that no deleted row is in them."""
@@ -162,7 +215,7 @@ class Store(ABC):
     def pages(self, wanted: Wanted | None = None) -> Iterator[list[Row]]:
         cursor = None
         while True:
-            rows, cursor = self.page(cursor, wanted)
+            rows, cursor = self.page(cursor)
             yield list(filter(wanted.covers, rows)) if wanted else rows
             if cursor is None:
                 return

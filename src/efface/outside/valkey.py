@@ -1,19 +1,25 @@
 """The hashes under one prefix in a Valkey or Redis server that is used as a cache. It needs the extra `valkey`.
 
-A cache may evict any key, so an index of ours could go before its entries do. Each purge therefore scans the prefix.
+A cache may evict or lose any key. So the set of erased keys holds a mark that it is whole in this run of the server,
+and `put` stores nothing without that mark.
 """
 
 import json
 import re
-from collections.abc import Mapping, Sequence
+import secrets
+import time
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from typing import Any
 
 import valkey
 
-from efface.outside.store import Fields, Page, Row, Store, StoreError, Wanted, failing_as
+from efface.outside.store import Fields, Page, Row, Store, StoreError, failing_as, tenant_key
 
 PAGE_ROWS = 1000
 TIMEOUT_S = 30
+SAVE_S = 3600.0
+LOOK_S = 0.05
 
 _failing = failing_as("Valkey", valkey.ValkeyError)
 
@@ -38,15 +44,25 @@ for at, name in ipairs(KEYS) do
 end
 return changed
 """  # fmt: skip
-_PUT = """
-for _, key in ipairs(cjson.decode(ARGV[1])) do
+# A restart changes the first id, and a failover the second.
+_RUN = """
+local run = redis.call('INFO', 'server'):match('run_id:(%x+)') .. redis.call('INFO', 'replication'):match('master_replid:(%x+)')
+"""  # noqa: E501
+_IS_WHOLE = _RUN + "return redis.call('SISMEMBER', KEYS[1], run)"
+_BEGIN_RENEWAL = _RUN + "redis.call('SADD', KEYS[1], run .. ARGV[1])"
+_END_RENEWAL = _RUN + "if redis.call('SREM', KEYS[1], run .. ARGV[1]) == 1 then redis.call('SADD', KEYS[1], run) end"
+# ARGV[1] lists the tenant's key, and then the entry's own.
+_PUT = _RUN + """
+local keys = cjson.decode(ARGV[1])
+for _, key in ipairs(keys) do
     if redis.call('SISMEMBER', KEYS[2], key) == 1 then return 0 end
 end
+if #keys > 1 and redis.call('SISMEMBER', KEYS[2], run) == 0 then return -1 end
 redis.call('DEL', KEYS[1])
 redis.call('HSET', KEYS[1], unpack(ARGV, 3))
 if ARGV[2] ~= '0' then redis.call('PEXPIRE', KEYS[1], ARGV[2]) end
 return 1
-"""
+"""  # fmt: skip
 
 
 class ValkeyCache(Store):
@@ -59,16 +75,25 @@ class ValkeyCache(Store):
             self._db: Any = valkey.Valkey.from_url(url, socket_timeout=TIMEOUT_S, socket_connect_timeout=TIMEOUT_S)
         self.fields, self._prefix, self._names = fields, prefix, [*fields.lineage, fields.keys]
         self._note, self._erased = f"efface:note:{prefix}", f"efface:erased:{prefix}"
+        named = {"port": 6379, "db": 0} | self._db.connection_pool.connection_kwargs
+        self.address = repr([*map(named.get, ("path", "host", "port", "db")), prefix])
 
     @_failing
     def put(self, name: str, entry: Mapping[str, Any], keys: Sequence[str], ttl_s: float | None = None) -> bool:
-        """Replaces the entry `prefix + name`, unless a key is erased. Lists and dicts are stored as JSON."""
+        """Replaces the entry `prefix + name`, unless a key is erased. Lists and dicts are stored as JSON.
+
+        It raises StoreError from a restart or an eviction until the purger has barred the erased keys again.
+        """
         if missing := [field for field in self.fields.lineage if field not in entry]:
             raise ValueError(f"the entry lacks the field {missing[0]!r}, which says where it came from")
         values = {**entry, self.fields.keys: list(keys)}
         flat = [json.dumps(each) if isinstance(each, list | dict) else each for pair in values.items() for each in pair]
         ttl_ms = 0 if ttl_s is None else max(1, round(1000 * ttl_s))
-        return bool(self._db.eval(_PUT, 2, self._prefix + name, self._erased, json.dumps(list(keys)), ttl_ms, *flat))
+        tenant = self.fields.tenant or entry[self.fields.tenant_field or ""]
+        own = json.dumps([tenant_key(tenant.decode() if isinstance(tenant, bytes) else str(tenant)), *keys])
+        if (stored := self._db.eval(_PUT, 2, self._prefix + name, self._erased, own, ttl_ms, *flat)) < 0:
+            raise StoreError("Valkey: the server may have forgotten which keys are erased; its purger must run first")
+        return bool(stored)
 
     @_failing
     def check(self) -> None:
@@ -98,7 +123,7 @@ class ValkeyCache(Store):
         return list(self._db.eval(_READ_EACH, len(names), *names, json.dumps(self._names)))
 
     @_failing
-    def page(self, cursor: str | None, wanted: Wanted | None = None) -> Page:
+    def page(self, cursor: str | None) -> Page:
         """After a restart or a failover of the server, the scan begins again."""
         server, _, place = (cursor or f"{self._server()} 0").partition(" ")
         following, names = self._scan(int(place))
@@ -150,8 +175,58 @@ class ValkeyCache(Store):
             try:
                 self._db.sadd(self._erased, *keys)
             except valkey.exceptions.OutOfMemoryError:  # a full server still deletes
+                self._db.srem(self._erased, self.epoch())
                 return False
         return True
+
+    @_failing
+    def lacks_bars(self) -> bool:
+        return not self._db.eval(_IS_WHOLE, 1, self._erased)
+
+    def renew_bars(self) -> Callable[[], object]:
+        """The set is whole if it has neither gone nor gone back between the two calls."""
+        nonce = secrets.token_hex(8)
+
+        @_failing
+        def run(script: str) -> None:
+            with suppress(valkey.exceptions.OutOfMemoryError):
+                self._db.eval(script, 1, self._erased, nonce)
+
+        run(_BEGIN_RENEWAL)
+        return lambda: run(_END_RENEWAL)
+
+    @_failing
+    def epoch(self) -> str:
+        return str(self._db.eval(_RUN + "return run", 0).decode())
+
+    @_failing
+    def settle(self) -> None:
+        """A failover takes a replica. A start loads the append-only file, or without that any snapshot."""
+        about, wait_ms = self._db.info(), 500 * TIMEOUT_S
+        with self._db.pipeline(transaction=False) as pipeline:  # each wait is for its own connection's last write
+            pipeline.append(self._note, "").wait(about["connected_slaves"], wait_ms)
+            if about["aof_enabled"]:
+                pipeline.waitaof(1, 0, wait_ms)
+            _, replicas, *synced = pipeline.execute()
+        if replicas < about["connected_slaves"] or not all(files for files, _ in synced):
+            raise StoreError("Valkey: a replica or the append-only file has yet to get the deletions")
+        if not about["aof_enabled"] and self._may_have_snapshot(about):
+            self._await_snapshot()  # one that is under way may have begun before the deletions
+            self._db.bgsave(schedule=False)
+            if self._await_snapshot() != "ok":
+                raise StoreError("Valkey: the server cannot save a snapshot, so a restart would undo the deletions")
+
+    def _may_have_snapshot(self, about: Mapping[str, Any]) -> bool:
+        """A server that is too old to count them may have one."""
+        return bool(about.get("rdb_saves", 1) or about.get("rdb_last_load_keys_loaded", 1))
+
+    def _await_snapshot(self) -> str:
+        deadline_s = time.monotonic() + SAVE_S
+        while (about := self._db.info("persistence"))["rdb_bgsave_in_progress"]:
+            if time.monotonic() > deadline_s:
+                raise StoreError("Valkey: the server has yet to finish a snapshot")
+            time.sleep(LOOK_S)
+        return str(about["rdb_last_bgsave_status"])
 
     @_failing
     def load_note(self) -> str | None:

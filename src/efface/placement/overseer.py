@@ -109,7 +109,8 @@ class Overseer:
             problems.append(f"{self._env.node} has yet to see that no restore has replaced the cluster")
         changes = plan.changes(state, health.away_s)
         changes = changes or [plan.COMPARING] * (health.balanced_at < self._stirred_at)
-        return s.Cluster(nodes, len(state.shards), not problems, problems, changes, health.notices(problems=False))
+        warnings = health.notices(problems=False) + self._ledger.outside.warnings(self._env.wall_ms())
+        return s.Cluster(nodes, len(state.shards), not problems, problems, changes, warnings)
 
     async def left_etcd(self) -> None:
         """A removed node's member of etcd may be needed for the vote that removes it."""

@@ -2,6 +2,7 @@
 
 import hashlib
 import secrets
+from itertools import islice
 
 import msgspec
 
@@ -20,6 +21,7 @@ from efface.erasure.outside_queries import CountOwed, GetWork
 from efface.server.front import Front, not_found
 
 TOKENS_A_STEP = 128
+STUCK_NAMED = 100
 
 
 class _Token(msgspec.Struct, array_like=True):
@@ -27,6 +29,7 @@ class _Token(msgspec.Struct, array_like=True):
     lost_at: int
     task: int  # or the position since which a sweep is owed
     link: bytes | None  # None for a sweep
+    tenant: bytes = b""
 
 
 class Custodians(Front):
@@ -52,9 +55,8 @@ class Custodians(Front):
             tenants |= {self.tenant_key(tenant): self.sealer.seal_name(tenant) for tenant in some}
         token = f"efface-{secrets.token_urlsafe(32)}"
         token_id, token_hash = f"tok-{secrets.token_hex(6)}", hashlib.sha256(token.encode()).digest()
-        await self._set(
-            grant, name, tenants, request.abandon, c.AddToken(token_id, token_hash, "custodian", None, grant.id, name)
-        )
+        issued = c.AddToken(token_id, token_hash, "custodian", None, grant.id, name)
+        await self._set(grant, name, tenants, request.abandon, request.store, issued)
         return o.IssuedCustodian(name, token)
 
     async def retire_custodian(self, grant: s.Grant, name: str, request: o.Abandon) -> s.Empty:
@@ -62,11 +64,11 @@ class Custodians(Front):
         if name in self.state.outside.changes and name not in self.state.outside.custodians:
             await self.follower.bundled(self.state.position)
         self._custodian(name)
-        await self._set(grant, name, {}, request.abandon)
+        await self._set(grant, name, {}, request.abandon, None)
         return s.Empty()
 
     async def _set(
-        self, grant: s.Grant, name: str, tenants: dict[bytes, bytes], abandon: bool, *more: c.Command
+        self, grant: s.Grant, name: str, tenants: dict[bytes, bytes], abandon: bool, store: str | None, *more: c.Command
     ) -> None:
         """An erasure that comes between the look at what is owed and the change counts as after the change."""
         await self.follower.bundled(self.state.position)  # or each try while it is away would leave a token to nobody
@@ -77,19 +79,28 @@ class Custodians(Front):
             if self._custodian(name).sweep_at or any(map(dropped.covers, owed)):
                 problem = "the custodian still owes a sweep or erasures of a tenant that it would give up"
                 raise Refused(409, "owes_work", f"{problem}; run its purger, or abandon its store")
-        change = c.SetCustodian(name, secrets.token_bytes(8), follows, tenants, abandon * self.env.wall_ms(), grant.id)
+        change = c.SetCustodian(
+            name, secrets.token_bytes(8), follows, tenants, abandon * self.env.wall_ms(), grant.id, store
+        )
         await self.decide(change, *more)
         if outside.changes[name] != change.id:
             raise Unavailable("another call has changed this custodian meanwhile")
 
     async def get_custodian(self, name: str) -> o.Custodian:
         custodian = self._custodian(name)
-        owed = (await self.ask_coordinator(CountOwed(self.state.position, name))).values()
+        owed = await self.ask_coordinator(CountOwed(self.state.position, name))
         names = list[str]()
         async for some in paced(filter(None, custodian.tenants.values()), TOKENS_A_STEP):
             names += map(self.sealer.open_name, some)
-        tasks, erasures = sum(tasks for tasks, _ in owed), sum(erasures for _, erasures in owed)
-        return o.Custodian(name, sorted(names) or None, bool(custodian.sweep_at), tasks, erasures)
+        tasks, erasures = (sum(counts[at] for counts in owed.values()) for at in (0, 1))
+        troubled = (tenant for tenant, (_, _, rows) in owed.items() if rows and tenant in self.state.tenants)
+        stuck = {self._name_of(tenant): owed[tenant][2] for tenant in islice(troubled, STUCK_NAMED)}
+        return o.Custodian(
+            name, sorted(names) or None, bool(custodian.sweep_at), tasks, erasures, custodian.store, stuck
+        )
+
+    def _name_of(self, tenant: bytes) -> str:
+        return self.sealer.open_name(self.state.tenants[tenant].sealed_name)
 
     async def list_custodians(self) -> o.Custodians:
         custodians = self.state.outside.custodians
@@ -97,36 +108,48 @@ class Custodians(Front):
 
     async def custodian_work(self, name: str, request: o.AskForWork) -> o.Work:
         self._custodian(name)
-        owed = await self.ask_coordinator(GetWork(self.state.position, name, request.max))
+        owed = await self.ask_coordinator(GetWork(self.state.position, name, request.max, request.skip, request.done))
         await self.follower.reach(owed.position)
         tasks = list[o.Task]()
         async for some in paced_by(owed.tasks, 32 << 10, lambda task: 256 + len(task.keys)):
-            tasks += [self._task(task, self._seal(_Token(name, owed.lost_at, task.id, task.link))) for task in some]
-        return o.Work(tasks, self._seal(_Token(name, owed.lost_at, owed.sweep_at, None)) if owed.sweep_at else None)
+            tasks += [
+                self._task(task, self._seal(_Token(name, owed.lost_at, task.id, task.link, task.tenant)))
+                for task in some
+            ]
+        sweep = self._seal(_Token(name, owed.lost_at, owed.sweep_at, None)) if owed.sweep_at else None
+        custodian = self._custodian(name)
+        return o.Work(tasks, sweep, owed.more, custodian.store, custodian.serial)
 
     def _task(self, task: Task, token: str) -> o.Task:
         births = list(map(packed_birth, self.state.outside.births(task.tenant)))
-        tenant = self.sealer.open_name(self.state.tenants[task.tenant].sealed_name)
+        tenant = self._name_of(task.tenant)
         if task.keys == EVERYTHING:
             return o.Task(token, tenant, [], everything=True)
         return o.Task(token, tenant, [key_text(key, birth) for key in unpack(task.keys) for birth in births])
 
     async def custodian_receipts(self, name: str, request: o.Receipts) -> o.ReceiptOutcomes:
         """The reply says that the log has the receipts. One that a restore takes back is asked for again."""
-        sweep_at, statuses = self._custodian(name).sweep_at, list[o.ReceiptStatus]()
-        attested = c.Attested(name, self.state.losses.latest_at, [])
+        custodian, statuses = self._custodian(name), list[o.ReceiptStatus]()
+        attested = c.Attested(name, self.state.losses.latest_at, [], store=request.store, serial=request.serial)
+        sweep_at, is_accepted = custodian.sweep_at, custodian.accepts(attested)
         async for some in paced(request.results, TOKENS_A_STEP):
             for receipt in some:
                 token = self._open(name, receipt.token)
-                if token.lost_at != attested.lost_at or (token.link is None and sweep_at not in (0, token.task)):
+                is_outdated = token.lost_at != attested.lost_at or (
+                    token.link is None and sweep_at not in (0, token.task)
+                )
+                if is_outdated or not is_accepted:
                     statuses.append("void")
                     continue
                 statuses.append("remaining" if receipt.remaining else "confirmed")
-                if not receipt.remaining and token.link is not None:
+                if token.link is not None and receipt.remaining:
+                    attested.stuck[token.tenant] = receipt.remaining
+                elif token.link is not None:
                     attested.tasks.append((token.task, token.link, receipt.level))
-                elif not receipt.remaining:
+                elif sweep_at and not receipt.remaining and not attested.sweep_at:
                     attested.sweep_at, attested.sweep_level = sweep_at, receipt.level
-        if attested.tasks or attested.sweep_at:
+                    attested.unswept = list(map(self.tenant_key, receipt.unswept))
+        if attested.tasks or attested.sweep_at or attested.stuck:
             await self._announcer.announce(await self.follower.propose(attested))
         return o.ReceiptOutcomes(list(map(o.ReceiptOutcome, statuses)))
 

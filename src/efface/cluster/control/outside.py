@@ -5,11 +5,18 @@ from msgspec import Struct
 from efface.cluster.control import commands as c
 
 ALL_TENANTS = b""
+READS_ALL_SINCE = 5  # the version before which a purger might attest a store that it had not read
 
 
 class OutsideCustodian(Struct):
     tenants: dict[bytes, bytes]  # their sealed names. ALL_TENANTS stands for every tenant, present and future
     sweep_at: int  # the position since which it owes a sweep, or 0
+    store: str = ""  # the fingerprint that its receipts must have. Until it has one, the first receipt gives it
+    serial: int = 0  # of its last receipts. A store that has a lower one has gone back
+
+    def accepts(self, command: c.Attested) -> bool:
+        """The answer is the same before and after the command is applied."""
+        return self.store in ("", command.store) and command.serial >= self.serial
 
     def covers(self, tenant: bytes) -> bool:
         return tenant in self.tenants or ALL_TENANTS in self.tenants
@@ -69,19 +76,26 @@ class Outside(Struct):
             self.abandoned.append(Abandoned(name, command.abandons_ms, dropped.tenants, dropped.kept))
             self._renew_keys(position)  # markers may be forgotten from here on
         if command.tenants:
-            sweep_at = old.sweep_at if old and all(map(old.covers, command.tenants)) else position
-            self.custodians[name] = OutsideCustodian(command.tenants, sweep_at)
+            if old is None or command.store not in (None, old.store):
+                old = OutsideCustodian({}, position, command.store or "")
+            sweep_at = old.sweep_at if all(map(old.covers, command.tenants)) else position
+            self.custodians[name] = OutsideCustodian(command.tenants, sweep_at, old.store, old.serial)
             self.first_covered_at = dict.fromkeys(command.tenants, position) | self.first_covered_at
         else:
             self.custodians.pop(name, None)
 
     def attest(self, command: c.Attested) -> None:
-        if (custodian := self.custodians.get(command.custodian)) and custodian.sweep_at == command.sweep_at:
-            custodian.sweep_at = 0
+        if (custodian := self.custodians.get(command.custodian)) and custodian.accepts(command):
+            custodian.store, custodian.serial = command.store, command.serial
+            if custodian.sweep_at == command.sweep_at:
+                custodian.sweep_at = 0
 
     def note_loss(self, position: int) -> None:
         """The cluster may have lost the records that some rows were made from."""
         self._renew_keys(position)
+        self.owe_sweeps(position)
+
+    def owe_sweeps(self, position: int) -> None:
         for custodian in self.custodians.values():
             custodian.sweep_at = position
 

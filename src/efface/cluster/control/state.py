@@ -27,6 +27,7 @@ from efface.cluster.control.fields import StateFields
 from efface.cluster.control.holders import Event
 from efface.cluster.control.links import Links
 from efface.cluster.control.model import Node, Reembedding, Shard, Tenant, Token, is_last_admin, without
+from efface.cluster.control.outside import READS_ALL_SINCE
 from efface.cluster.control.placement import REPLICAS, first_placement
 from efface.cluster.control.snapshots import CUSTODIAN
 
@@ -218,6 +219,8 @@ class ClusterState(StateFields):
             self.count_members()
             if self.version != version:
                 upgrade.leave_version(self, version)
+            if version < READS_ALL_SINCE <= self.version:
+                self.outside.owe_sweeps(self.position)
             if self.min_disks < regrouping.DISKS or isinstance(command, c.Restored):
                 self.losses.write_sets.clear()
 

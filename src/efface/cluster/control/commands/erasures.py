@@ -97,6 +97,7 @@ class SetCustodian(Base):
     tenants: dict[bytes, bytes]  # as in outside.py. With none it is retired
     abandons_ms: int  # when the store's rows of the tenants that it loses were given up, or 0 if they are gone
     by: str
+    store: str | None = None  # the fingerprint of its store, unless that stays
 
 
 class Attested(Base):
@@ -108,6 +109,10 @@ class Attested(Base):
     tasks: list[tuple[int, bytes, Literal["logical", "physical"]]]  # each one's id and link, and the level
     sweep_at: int = 0
     sweep_level: Literal["logical", "physical"] = "logical"
+    store: str = ""
+    serial: int = 0
+    stuck: dict[bytes, int] = {}  # the tenants of the tasks that it could not confirm, with the rows that are left
+    unswept: list[bytes] = []  # the tenants that the sweep has left out
 
 
 ErasureCommand = (

@@ -1,0 +1,196 @@
+"""The one place that decides whether a row may be deleted.
+
+A row goes only if an erasure covers it, or a deletion or redaction outranks it. The cluster says which, in its answer
+to a registration of what the row itself names. The row's keys may be out of date, so they serve only to date a row
+that has no revision.
+"""
+
+from collections.abc import Iterable
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from efface.api import limits
+from efface.api.schemas import Id, Record, Version, WriteResult, check_size
+from efface.base.errors import Refused, Unavailable
+from efface.client import AsyncClient
+from efface.outside.store import Row
+
+NO_TENANT = ""
+_ERASED, _DELETED, _REDACTED, _DOUBTED = ("erased", "has_erased_subject"), "unknown", "stale", "conflict"
+
+_UNDATED = "its record has been redacted, and it has no revision or key to show whether it is from before that"
+_TIED = "it has a redaction's own revision and a key from before that, so it may hold the old text; publish it again"
+_LOST = "its record is redacted and since deleted or lost, and it has no revision; publish it again or delete it"
+_BROUGHT_BACK = "its record was deleted before the cluster lost data; send the record or its deletion again"
+
+Verdict = Literal["allowed", "erased", "refused"]
+
+
+class Judged(Struct):
+    """`faults` may hold erased content, so erasures wait for them. `hidden` rows do not, but lack valid keys.
+
+    Both give the reason, by the row's id.
+    """
+
+    unchanged: list[Row] = []
+    relabelled: list[Row] = []  # with the keys that they should have
+    doomed: list[Row] = []
+    faults: dict[str, str] = {}
+    hidden: dict[str, str] = {}
+
+
+class _Source(Struct, frozen=True, gc=False):
+    id: Id
+    subjects: tuple[Id, ...]
+    revision: Version | None = None
+
+
+def _key_of(result: WriteResult | str) -> str:
+    return "" if isinstance(result, str) else result.key or ""
+
+
+def _status_of(result: WriteResult | str) -> str:
+    return result if isinstance(result, str) else result.status
+
+
+def _condemns(status: str, source: _Source) -> bool:
+    return status in (*_ERASED, _DELETED) or (status == _REDACTED and source.revision is not None)
+
+
+def _united(records: list[Record]) -> Record:
+    if len(records) == 1:
+        return records[0]
+    return replace(records[0], subjects=list(dict.fromkeys(subject for each in records for subject in each.subjects)))
+
+
+class Judge:
+    """For the rows of one tenant."""
+
+    def __init__(self, client: AsyncClient, tenant: str) -> None:
+        self._client, self.tenant = client, tenant
+
+    async def judge(self, rows: list[Row]) -> Judged:
+        judged, records = Judged(), dict[_Source, Record]()
+        sourced = [(row, sources) for row in rows if (sources := self._sources(row, records, judged))]
+        results = dict(zip(records, await self._united_results(list(records.values())), strict=True))
+        undated, rekeyed = list[Row](), list[tuple[Row, list[str], list[Record]]]()
+        for row, sources in sourced:
+            keys = [_key_of(results[source]) for source in sources]
+            if all(keys) and keys == row.keys:
+                judged.unchanged.append(row)
+                continue
+            statuses = [_status_of(results[source]) for source in sources]
+            if all(keys):
+                fresh = [records[source] for source, key in zip(sources, keys, strict=True) if key not in row.keys]
+                rekeyed.append((row, keys, fresh))
+            elif any(map(_condemns, statuses, sources)):
+                judged.doomed.append(row)
+            elif others := [status for status in statuses if status not in ("stored", _REDACTED, _DOUBTED)]:
+                judged.faults[row.id] = others[0]
+            elif _REDACTED in statuses:
+                undated.append(row)
+            elif _DOUBTED in statuses:
+                judged.hidden[row.id] = _BROUGHT_BACK
+            else:
+                judged.faults[row.id] = "its tenant has no custodian"
+        await self._date_by_keys(undated, judged)
+        await self._rekey(rekeyed, judged)
+        if judged.faults and await self._is_tenant_erased():
+            return Judged(doomed=rows)
+        return judged
+
+    async def refused(self, rows: list[Row]) -> list[Row]:
+        """Those with a key that the gate does not allow."""
+        verdicts = await self._gate((key for row in rows for key in row.keys), with_erased=False)
+        refused = {key for key, verdict in verdicts.items() if verdict != "allowed"}
+        return [row for row in rows if not refused.isdisjoint(row.keys)]
+
+    async def _date_by_keys(self, rows: list[Row], judged: Judged) -> None:
+        """These have a redacted record and no revision. The key that the redaction retired is from before it."""
+        verdicts = await self._gate(key for row in rows for key in row.keys)
+        for row in rows:
+            if "erased" in (own := {verdicts[key] for key in row.keys}):
+                judged.doomed.append(row)
+            elif len(row.keys) < len(row.sources):
+                judged.faults[row.id] = _UNDATED
+            elif "refused" in own:
+                judged.hidden[row.id] = _LOST
+
+    async def _rekey(self, rekeyed: list[tuple[Row, list[str], list[Record]]], judged: Judged) -> None:
+        """A row gives a retired key up only if it is newer than the redaction, so that one revision less would pass."""
+        verdicts = await self._gate(key for row, keys, _ in rekeyed for key in row.keys if key not in keys)
+        probes = [
+            (row.id, replace(record, revision=record.revision - 1 if record.revision else None))
+            for row, _, fresh in rekeyed
+            if "erased" in map(verdicts.get, row.keys)
+            for record in fresh
+        ]
+        results = await self._united_results([record for _, record in probes])
+        tied = {id_ for (id_, _), result in zip(probes, results, strict=True) if _status_of(result) == _REDACTED}
+        judged.faults |= dict.fromkeys(sorted(tied), _TIED)
+        judged.relabelled += [replace(row, keys=keys) for row, keys, _ in rekeyed if row.id not in tied]
+
+    async def _is_tenant_erased(self) -> bool:
+        """Only then is text that is no key refused for good."""
+        return self.tenant != NO_TENANT and await self._gate([""]) == {"": "erased"}
+
+    async def _gate(self, keys: Iterable[str], *, with_erased: bool = True) -> dict[str, Verdict]:
+        verdicts = await self._client.gate(self.tenant, asked := list(dict.fromkeys(keys)), with_erased=with_erased)
+        if verdicts.partial:
+            raise Unavailable("a shard of the tenant cannot judge its keys now")
+        erased = set(verdicts.erased)
+        return {
+            key: "allowed" if verdicts.allow[at] else "erased" if at in erased else "refused"
+            for at, key in enumerate(asked)
+        }
+
+    def _sources(self, row: Row, records: dict[_Source, Record], judged: Judged) -> list[_Source]:
+        """Adds their registrations to `records`. A row that does not say where it came from has none, and a fault."""
+        try:
+            if not (sources := msgspec.convert(row.sources, list[_Source], strict=False)):
+                raise ValueError("it names no record")
+            if self.tenant == NO_TENANT:
+                raise ValueError("it names no tenant")
+            check_size("its tenant's name", self.tenant, limits.ID_BYTES)
+            for source in sources:
+                if not source.subjects:
+                    raise ValueError("it names no subject")
+                if source not in records:
+                    records[source] = Record(source.id, list(source.subjects), revision=source.revision, register=True)
+        except (ValueError, msgspec.ValidationError) as error:
+            judged.faults[row.id] = str(error)
+            return []
+        return sources
+
+    async def _united_results(self, records: list[Record]) -> list[WriteResult | str]:
+        """A record goes once, with the subjects of all its rows, since each later subject would cost a log entry.
+
+        If that is refused, each row's own subjects decide, so that no row goes for another's erased person.
+        """
+        if len({record.id for record in records}) == len(records):
+            return await self._results(records)
+        alike: dict[tuple[str, int | None], list[Record]] = {}
+        for record in records:
+            alike.setdefault((record.id, record.revision), []).append(record)
+        results = dict(zip(alike, await self._results(list(map(_united, alike.values()))), strict=True))
+        outcomes = {
+            source: iter(await self._results(own) if len(own) > 1 and not _key_of(results[source]) else ())
+            for source, own in alike.items()
+        }
+        return [next(outcomes[each.id, each.revision], results[each.id, each.revision]) for each in records]
+
+    async def _results(self, records: list[Record]) -> list[WriteResult | str]:
+        """A record that makes the cluster refuse its whole batch is found by halving, and gets the reason."""
+        half = len(records) // 2
+        try:
+            if len(records) <= limits.BATCH:  # the client would first have several batches checked, for nothing
+                return list(await self._client.register(self.tenant, records)) if records else []
+        except Refused as refusal:
+            if refusal.status != 400:
+                raise
+            if not half:
+                return [refusal.message]
+        return await self._results(records[:half]) + await self._results(records[half:])

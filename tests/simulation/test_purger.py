@@ -1,0 +1,222 @@
+"""When a purger may delete a row, and when the cluster takes its receipt."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from efface.api import outside as o
+from efface.base.errors import Unavailable
+from efface.erasure import outside_queries
+from efface.outside import AsyncPurger, RowError, StoreError, WrongStore, purger, tenant_key
+from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
+from tests.simulation.test_outside_stores import adopted, confirm, go_back, is_held, purged, source, sweep, tasks_of
+
+
+async def shared(shop):
+    """A store whose rows name their tenants. It has yet to be swept."""
+    app = await adopted(shop, swept=False, tenants=None)
+    app.store.fields = replace(app.store.fields, tenant=None, tenant_field="tenant")
+    return app
+
+
+def row(tenant, who="ann"):
+    return {"tenant": tenant, "sources": [{"id": who, "subjects": [who]}], "keys": []}
+
+
+async def warnings(shop):
+    return " ".join((await shop.world.ask("get_cluster")).warnings)
+
+
+# Deletions
+
+
+@simulated()
+async def test_a_retired_key_condemns_no_row_that_may_be_newer_than_the_redaction(shop):
+    await (app := await adopted(shop)).publish("older", source())
+    for name, revision in ("undated", None), ("tied", 3), ("newer", 4):
+        app.write(name, [source(revision=revision)], app.rows["older"]["keys"])
+    [redacted] = (await shop.put(record("r", "less", who="ann", revision=3, redact=True))).results
+    await tasks_of(app)
+    assert "tied: it has a redaction's own revision" in (await app.purger.run_once()).fault
+    assert (set(app.rows), await app.shown()) == ({"tied", "newer"}, {"newer"})
+    assert await is_held(shop, redacted.erasure)
+    await app.publish("tied", source(revision=3))
+    await purged(shop, app, redacted.erasure)
+    assert await app.shown() == {"tied", "newer"}
+
+
+@simulated()
+async def test_a_row_that_was_filled_from_another_record_does_not_go_for_its_old_key(shop):
+    await (app := await adopted(shop)).publish("row", source())
+    app.write("row", [source("b", "bob")], app.rows["row"]["keys"])
+    await purged(shop, app, await shop.erase("ann"))
+    assert await app.shown() == {"row"}
+
+
+@simulated()
+async def test_a_row_with_no_revision_outlives_the_loss_of_its_redacted_record(shop):
+    app, snapshot = await adopted(shop), await shop.snapshot()
+    [redacted] = (await shop.put(record("r", "less", who="ann", revision=3, redact=True))).results
+    app.write("row", [source(revision=None)], [redacted.key])
+    await go_back(shop, snapshot)
+    await sweep(app)
+    assert (await app.purger.run_once(check=True)).hidden == len(app.rows) == 1
+
+
+# Receipts
+
+
+@simulated()
+async def test_a_receipt_for_other_fields_or_with_a_lower_serial_is_void(shop):
+    await (app := await adopted(shop)).publish("row", source())
+    erasure, client, fingerprint = await shop.erase("ann"), app.client, app.store.fingerprint
+    receipts = [o.Attestation((await tasks_of(app))[0].token, 0)]
+    for store, serial in ("", 9), ("other", 9), (fingerprint, 0):
+        assert await client.custodian_receipts("store", receipts, store=store, serial=serial) == ["void"]
+    await client.put_custodian("store", [shop.name], store="other")
+    assert (await client.custodian("store")).owes_sweep
+    with pytest.raises(WrongStore):
+        await app.purger.run_once()
+    assert await is_held(shop, erasure) and app.rows
+
+
+@simulated()
+async def test_a_store_of_one_tenant_confirms_no_other_tenants_task(shop):
+    app, other = await adopted(shop, tenants=[shop.name, "other"]), shop.other("other")
+    held = await other.erase(record="r")
+    await purged(shop, app, await shop.erase(record="r"))
+    assert "cannot speak for another" in (await app.purger.run_once()).failure and await is_held(other, held)
+
+
+@simulated()
+async def test_a_sweep_that_was_cut_short_reads_the_rows_that_came_behind_it(shop):
+    app = await adopted(shop, swept=False)
+    for number in range(20):
+        app.write(f"row{number:02}", [source(f"r{number}", "bob")], [])
+    with pytest.raises(ZeroDivisionError):
+        await AsyncPurger(app.client, "store", app.store, progress=lambda report: 1 / (report.read - 16)).run_once()
+    app.write("a row", [source()], [])
+    erasure = await shop.erase("ann")
+    await tasks_of(app)
+    await app.purger.run_once()
+    assert await shop.certificate(erasure) and "a row" not in app.rows
+
+
+@simulated()
+async def test_a_deletion_that_only_seems_to_have_happened_is_not_confirmed(shop):
+    app = await adopted(shop)
+    app.write("row", [source()], [])
+    app.store.delete, app.store.reread = len, lambda _: []
+    erasure = await shop.erase("ann")
+    await tasks_of(app)
+    assert (await app.purger.run_once()).remaining == 1 and await is_held(shop, erasure)
+
+
+@pytest.mark.parametrize("sign", ["serial", "serial during a check", "epoch", "start", "none"])
+@simulated()
+async def test_erased_rows_that_come_back_are_soon_deleted_and_their_keys_barred_again(shop, sign):
+    app, barred = await adopted(shop), set()
+    if sign != "none":
+        app.store.bar = lambda keys: barred.update(keys) or True
+    await app.publish("row", source())
+    rows, notes = {"row": app.rows.pop("row")}, dict(app.store.notes)
+    await purged(shop, app, await shop.erase("ann"))
+    await purged(shop, app, await shop.erase(everything=True))
+
+    def restore(_=None):
+        app.rows.update(rows)
+        app.store.notes.update(notes if "serial" in sign else {})
+        app.purger._progress = lambda _: None
+        barred.clear()
+
+    if sign == "serial during a check":
+        app.purger._progress = restore
+        with pytest.raises(StoreError, match="while it was read"):
+            await app.purger.run_once(check=True)
+    else:
+        restore()
+    if sign == "epoch":
+        app.store.epoch = lambda: "restarted"
+    if sign == "start":
+        app.purger = AsyncPurger(app.client, "store", app.store)
+    await asyncio.sleep(20)
+    await app.purger.run_once()
+    assert not app.rows
+    assert sign == "none" or barred == {*rows["row"]["keys"], tenant_key(shop.name)}
+
+
+# One tenant's trouble
+
+
+@pytest.mark.parametrize("trouble", ["a faulty row", "an undeletable row", "no answer"])
+@pytest.mark.parametrize("is_swept", [False, True])
+@simulated()
+async def test_trouble_holds_up_only_its_own_tenants_erasures_and_is_shown(shop, trouble, is_swept):
+    app, other = await shared(shop), shop.other("other")
+    if is_swept:
+        await sweep(app)
+    app.rows |= {"a": row(shop.name), "bad": row("other"), "good": row("other")}
+    delete, register = app.store.delete, app.client.register
+
+    def refuse_bad(rows):
+        if "bad" in {each.id for each in rows}:
+            raise RowError("a foreign key")
+        return delete(rows)
+
+    async def ignore_other(tenant, records):
+        if tenant == "other":
+            raise Unavailable
+        return await register(tenant, records)
+
+    if trouble == "a faulty row":
+        app.rows["bad"]["sources"] = []
+    elif trouble == "an undeletable row":
+        app.store.delete = refuse_bad
+    else:
+        app.client.register = ignore_other
+    held = await other.erase("ann")
+    await purged(shop, app, await shop.erase("ann"))
+    assert await is_held(other, held) and (await app.purger.run_once()).is_stuck
+    assert set(app.rows) == ({"bad", "good"} if trouble == "no answer" else {"bad"})
+    assert (await app.client.custodian("store")).stuck == {"other": 1}
+    assert "the custodian store holds up erasures: its purger cannot clear" in await warnings(shop)
+    assert not (await app.purger.run_once(retry=False)).read
+    del app.rows["bad"]
+    app.client.register = register
+    await purged(other, app, held)
+    assert not app.rows and not await warnings(shop)
+
+
+@simulated()
+async def test_a_sweep_that_leaves_a_tenant_out_releases_none_of_its_erasures(shop):
+    app = await shared(shop)
+    erasure = await shop.erase("ann")
+    await confirm(app, (await tasks_of(app))[0].token)
+    app.rows["bad"] = row(shop.name) | {"sources": []}
+    await sweep(app)
+    assert await is_held(shop, erasure)
+    await purged(shop, app, await shop.erase(everything=True))
+    assert await shop.certificate(erasure) and not app.rows
+
+
+@simulated()
+async def test_a_stuck_tenants_tasks_give_way_and_many_replies_share_one_read(shop, monkeypatch):
+    monkeypatch.setattr(outside_queries, "KEYS_A_REPLY", 1)
+    monkeypatch.setattr(purger, "REPLIES_A_ROUND", 2)
+    await sweep(app := await shared(shop))
+    app.rows["bad"] = row("other") | {"sources": []}
+    for tenant in shop.other("other"), shop:
+        for name in "ab":
+            assert await is_held(tenant, await tenant.erase(record=name))
+    assert [(await app.purger.run_once()).tasks for _ in range(2)] == [0, 2]
+
+
+@pytest.mark.parametrize("is_swept", [False, True])
+@simulated()
+async def test_a_custodian_with_no_purger_is_shown(shop, is_swept):
+    await adopted(shop, swept=is_swept)
+    assert await is_held(shop, await shop.erase("ann")) and not await warnings(shop)
+    await asyncio.sleep(60)
+    assert "the custodian store holds up erasures: they have waited" in await warnings(shop)
