@@ -147,7 +147,8 @@ def test_each_document_of_a_shrunk_index_comes_once_and_a_block_is_the_rows_own_
     db.indices.shrink(index="own1", target="own2", body={"settings": {"number_of_replicas": 0}})
     db.cluster.health(index="own2", params={"wait_for_status": "green"})
     db.indices.delete(index="own1")
-    assert len(rows := rows_of(own)) == len({row.id for row in rows}) == 100
+    rows = rows_of(own)
+    assert len(rows) == len({row.id for row in rows}) == 100
     with pytest.raises(RowError, match="block"):
         own.delete(rows[:1])
 

@@ -26,7 +26,7 @@ def row(tenant, who="ann"):
 
 
 async def warnings(shop):
-    return " ".join((await shop.world.ask("get_cluster")).warnings)
+    return " ".join((await shop.world.ask("cluster")).warnings)
 
 
 # Deletions
