@@ -131,3 +131,13 @@ def test_nothing_takes_a_completion_back(log, command):
     log.append(command)
     log.bundle()
     assert (log.status, log.ledger.book.size, log.ledger.book.merkle.size) == ("complete", 1, 1)
+
+
+def test_a_drill_completes_the_erasures_that_waited_for_a_store(log):
+    log.append(c.SetCustodian("db", b"1", b"", {b"t": b"sealed"}, 0, "admin"))
+    log.sign(*NODES)
+    assert log.ledger.outside.holds_any
+    log.append(c.Restored([Member("d1", "127.0.0.1", 7000)], ["d1"], b"admin", "", [], "", drill=True))
+    log.append(c.Restarted("d1", 1, False))
+    log.bundle()
+    assert log.status == "complete"

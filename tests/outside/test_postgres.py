@@ -125,6 +125,31 @@ def test_files_are_not_called_reclaimed_while_an_old_snapshot_can_see_the_rows(d
     assert store.reclaim()
 
 
+@pytest.mark.parametrize(
+    "sampling",
+    [
+        "CREATE INDEX ON chunks (lower(ticket)) WHERE name = 'a'; ANALYZE chunks",
+        "ANALYZE chunks; ALTER TABLE chunks ALTER ticket SET STATISTICS 0",
+    ],
+)
+def test_files_are_not_called_reclaimed_while_old_samples_stay(database, rig, sampling):
+    (store := rig.open(FIELDS)).prepare()
+    rig.put({name: entry(name) for name in "ab"})
+    database[1].execute(sampling)
+    store.delete(store.page(None).rows[:1])
+    assert not store.reclaim()
+
+
+def test_the_databases_statement_timeout_cancels_no_rewrite(database, rig):
+    rig.put({"a": entry("a")})
+    database[1].execute(f"""
+        CREATE FUNCTION slow(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT $1 FROM pg_sleep(1.1)';
+        CREATE INDEX ON chunks (slow(name)); ALTER DATABASE {database[1].info.dbname} SET statement_timeout = '1s'
+    """)
+    (store := rig.open(FIELDS)).prepare()
+    assert store.reclaim()
+
+
 def test_a_purge_waits_for_a_transaction_that_has_passed_the_trigger(database, rig, monkeypatch):
     (store := rig.open(FIELDS)).prepare()
     with psycopg.connect(database[0]) as writer, monkeypatch.context() as patched:

@@ -65,6 +65,29 @@ async def test_a_row_with_no_revision_outlives_the_loss_of_its_redacted_record(s
     assert (await app.purger.run_once(check=True)).hidden == len(app.rows) == 1
 
 
+@pytest.mark.parametrize("loss", ["restore", "give-up"])
+@simulated(nodes=7)
+async def test_a_deletion_that_a_loss_has_brought_back_condemns_only_older_rows(shop, loss):
+    app, revisions = await adopted(shop), {"older": 1, "tied": 2, "undated": None, "newer": 3}
+    await shop.store(*(s.Record(name, deleted=True, revision=2) for name in revisions))
+    snapshot = await shop.snapshot()
+    await shop.store(*(record(name, "back", who="ann") for name in revisions))
+    for name, revision in revisions.items():
+        assert await app.publish(name, source(name, revision=revision))
+    if loss == "restore":
+        await go_back(shop, snapshot)
+    else:
+        shop.lose(*shop.shards[0].holders)
+        await shop.give_up_first_shard()
+    await sweep(app)
+    assert (await shop.put(record("undated", "late", who="bob", revision=1))).results[0].status == "stale"
+    assert (await app.purger.run_once(check=True)).hidden == 2
+    assert (set(app.rows), await app.shown()) == ({"tied", "undated", "newer"}, {"newer"})
+    await shop.store(record("undated", "back", who="ann"), s.Record("tied", deleted=True, revision=2))
+    await app.purger.run_once(check=True)
+    assert set(app.rows) == await app.shown() == {"undated", "newer"}
+
+
 # Receipts
 
 

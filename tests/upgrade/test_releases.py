@@ -15,6 +15,8 @@ from efface.cluster.control.state import ClusterState
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.node.databases import Databases
+from efface.outside import Fields, Purger
+from efface.outside.memory import MemoryStore
 from tests.snapshots.living import checked, erase, until
 from tests.snapshots.test_restore import efface, restored
 from tests.upgrade import sample
@@ -73,6 +75,18 @@ def check_pass(folder, release):
     backdated = (command for command in commands if isinstance(command, c.LogSubjects) and command.is_backdated)
     gained = {key: len(packed) // DIGEST_BYTES for each in backdated for key, packed in each.subjects.items()}
     assert list(gained.values()) == ([4, 4] if release in EARLY_RELEASES else [])  # r1 of `plain` and of `spread`
+
+
+def check_outside_store(client, table):
+    """Its custodian owes a sweep, which leaves the rows as they are, and then goes on."""
+    fields = Fields(tenant="outside", record="ticket", subjects=("person",), revision="edit")
+    (store := MemoryStore(dict(table["rows"]), fields)).notes.update(table["notes"])
+    purger = Purger(client, "table", store)
+    assert client.custodian("table").owes_sweep
+    until(lambda: purger.run_once() and not client.custodian("table").owes_sweep)
+    [erasure] = client.erase("outside", "u3").ids
+    until(lambda: purger.run_once() and client.erasure(erasure).state == "complete")
+    assert store.rows == {name: row for name, row in table["rows"].items() if name != "row3"}
 
 
 def check_followed(client, before):
@@ -164,6 +178,8 @@ def test_the_cluster_opens_whole_and_goes_on(tmp_path, release, answers):
         if "followed" in answers:
             check_followed(client, answers["followed"])
             check_quoted(client)
+        if "table" in answers:
+            check_outside_store(client, answers["table"])
 
         for tenant in ("plain", "spread"):
             version = client.get_record(tenant, "r4").version

@@ -183,6 +183,8 @@ class Plan:
             refusal = refusal or copy.refusal(unconditional, event, verdict, after, is_covered=False)
         if is_covered and terms.register:
             self.unregistered.append(head)
+        if terms.register and refusal == ("unknown", None) and self._may_be_undone(copy, event):
+            return "conflict", None
         if refusal or self._is_dry:
             return refusal or copy.suppose(sent, verdict, after)
         if verdict == "redacted":
@@ -207,6 +209,12 @@ class Plan:
         head = replace(record.head, seqno=self._seqno, version=version, number=self._number_after(None, record))
         self.changed[head.key] = with_write_size(Item(head, record.body), len(self._keys))
         return "stored", version
+
+    def _may_be_undone(self, copy: WorkingCopy, row: Event) -> bool:
+        """Whether a lost write may have followed the deletion, and the row that. A purger deletes on `unknown`."""
+        if not (copy.stored and copy.record and self._reviser.is_from_before_loss(copy.stored)):
+            return False
+        return row.revision is None or row.revision >= copy.record.stamp_of(LIFE).revision
 
     def _is_registered(self, known: Head, event: Event) -> bool:
         """Whether the head alone shows that a registration changes nothing, so that the record need not be read."""
