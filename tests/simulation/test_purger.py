@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from efface.api import outside as o
+from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.erasure import outside_queries
 from efface.outside import AsyncPurger, RowError, StoreError, WrongStore, purger, tenant_key
