@@ -68,7 +68,8 @@ class Reviser:
 
     def updated(self, old: Item, draft: Item, version: int) -> Item:
         record = _over(old, draft, version, self._may_have_descendants, self._now_ms)
-        if old.head.deleted and version != old.head.version and _last_event(old) == _last_event(record):
+        is_as_deleted = old.head.deleted and draft.head.deleted and body_of(old).revision == body_of(draft).revision
+        if is_as_deleted and version != old.head.version:
             return record  # it has only gained subjects, which does not show that its deletion still stands
         return _after_loss(old if self._may_have_descendants else None, record, self._lost_at)
 
@@ -120,11 +121,6 @@ def _over(old: Item, draft: Item, version: int, may_have_descendants: bool, now_
     subjects = united(old.head.subjects, draft.head.subjects)
     head = replace(old.head, version=version, subjects=subjects, deleted=draft.head.deleted)
     return revised(Item(head, after), chunks, detail)
-
-
-def _last_event(record: Item) -> object:
-    body = body_of(record)
-    return record.head.deleted, body.revision, record_detail(body.detail).stamps
 
 
 def _changes_text(before: list[Chunk], after: list[Chunk]) -> bool:
