@@ -126,9 +126,9 @@ class OutsideLoad(Application):
                 await asyncio.sleep(delay_s)
                 self.write(row, records, keys)
             return
-        if await attempt(self.publish(row, *records, meanwhile=lambda: asyncio.sleep(delay_s))):
+        if await self.publish(row, *records, meanwhile=lambda: asyncio.sleep(delay_s)):
             self._published.add(row)
-        self._excused.discard(row)
+        self._excused.discard(row)  # not for a publisher that cannot reach the gate, which is as good as dead
 
     async def _doom(self) -> None:
         if (ticket := self._random.choice(self._tickets[-4:])).erasure:

@@ -1,15 +1,19 @@
 """When a purger may delete a row, and when the cluster takes its receipt."""
 
 import asyncio
+from contextlib import nullcontext
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from efface.api import outside as o
 from efface.api import schemas as s
-from efface.base.errors import Unavailable
+from efface.base.errors import Refused, Unavailable
+from efface.base.tasks import attempt
 from efface.erasure import outside_queries
 from efface.outside import AsyncPurger, RowError, StoreError, WrongStore, purger, tenant_key
+from tests.simulation.outside import Application
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
 from tests.simulation.test_outside_stores import adopted, confirm, go_back, is_held, purged, source, sweep, tasks_of
@@ -89,7 +93,54 @@ async def test_a_deletion_that_a_loss_has_brought_back_condemns_only_older_rows(
     assert set(app.rows) == await app.shown() == {"undated", "newer"}
 
 
+@pytest.mark.parametrize("event", ["no gate", "restore", "deletion"])
+@simulated()
+async def test_a_publisher_deletes_its_row_only_for_what_condemns_it(shop, event):
+    app, snapshot = await adopted(shop), await shop.snapshot()
+
+    async def meanwhile():
+        if event == "restore":
+            await go_back(shop, snapshot)
+        elif event == "deletion":
+            await shop.store(s.Record("r", deleted=True))
+        else:
+            app.client.gate = AsyncMock(side_effect=Unavailable)
+
+    outcome = await attempt(app.publish("row", source(), meanwhile=meanwhile))
+    assert (outcome, list(app.rows)) == ((False, []) if event == "deletion" else (None, ["row"]))
+
+
+@pytest.mark.parametrize("is_overtaken", [False, True])
+@simulated()
+async def test_a_repeated_try_to_add_a_tenant_drops_none_that_was_added_since(shop, is_overtaken):
+    app, other = await adopted(shop), Application(shop.world, shop.name)
+    call = app.client.call
+
+    async def lose_a_reply(method, *arguments, **options):
+        if method == b"PUT":
+            app.client.call = call
+            await call(method, *arguments)
+            if is_overtaken:
+                await other.client.put_custodian("store", [shop.name, "second", "third"])
+            await sweep(other)
+        return await call(method, *arguments)
+
+    app.client.call = lose_a_reply
+    with pytest.raises(Refused, match="another call") if is_overtaken else nullcontext():
+        await app.client.put_custodian("store", [shop.name, "second"])
+    assert len((await app.client.custodian("store")).tenants) == 2 + is_overtaken
+
+
 # Receipts
+
+
+@simulated()
+async def test_a_row_whose_tenant_only_the_store_takes_for_this_one_holds_it_up(shop):
+    await sweep(app := await shared(shop))
+    app.rows["row"], app.store.ignores_case = row(shop.name.upper()), lambda: True
+    erasure = await shop.erase("ann")
+    await tasks_of(app)
+    assert "the store takes for" in (await app.purger.run_once()).fault and await is_held(shop, erasure)
 
 
 @simulated()

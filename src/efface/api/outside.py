@@ -18,6 +18,11 @@ NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 NAME_RULE = "a custodian's name is 1 to 64 letters, digits, dots, hyphens and underscores, from a letter or digit on"
 
 
+def condemns(status: str, revision: int | None) -> bool:
+    """Whether a row must go, if this is the status of its registration at its own revision."""
+    return status in ("erased", "has_erased_subject", "unknown") or (status == "stale" and revision is not None)
+
+
 class RowKeys(Request):
     """A reader that needs only `allow` sets `with_erased` to false, which spares a question to a primary."""
 
@@ -38,11 +43,13 @@ class Verdicts(Reply, omit_defaults=True):
 class Coverage(Request):
     """The tenants of which the custodian's store may hold rows. Null stands for all, present and future.
 
-    `store` is the fingerprint that its receipts must have from now on. Another one than before owes a sweep."""
+    `store` is the fingerprint that its receipts must have from now on. Another one than before owes a sweep.
+    `if_version` is the `version` that the custodian must still have, or "" if there must be none."""
 
     tenants: Annotated[list[Id], Meta(min_length=1, max_length=limits.CUSTODIAN_TENANTS)] | None
     abandon: bool = False  # as in the query
     store: StoreName | None = None
+    if_version: StoreName | None = None
 
     def __post_init__(self) -> None:
         for tenant in self.tenants or ():
@@ -74,6 +81,7 @@ class Custodian(Reply):
     erasures: int
     store: str = ""
     stuck: dict[str, int] = field(default_factory=dict)
+    version: str = ""
 
 
 class Custodians(Reply):

@@ -13,7 +13,7 @@ import click
 import msgspec
 import tomli_w
 
-from efface.api.outside import NAME, NAME_RULE, Attestation, Level
+from efface.api.outside import NAME, NAME_RULE, Attestation, Custodian, Level
 from efface.base.config.files import write_file
 from efface.base.errors import Refused
 from efface.cli.exits import Exit, Stop
@@ -96,7 +96,8 @@ def add(
     With no store it only adds the custodian and prints its token, for a purger of your own.
     """
     if (described := _describe(tenants, given)) is None:
-        say(client.put_custodian(name, _with_earlier(client, name, tenants)).token)
+        known = _find(client, name)
+        say(client.put_custodian(name, _with_earlier(known, tenants), if_version=known.version).token)
         return
     file = file or Path(f"{name}.custodian.toml")
     earlier = _read(file) if file.exists() else None
@@ -112,10 +113,10 @@ def add(
         content = _File(config.urls, "", described, config.ca and str((path.parent / config.ca).resolve()))
         content.token = earlier.token if earlier else ""
         _write(file, content)  # first, so that no custodian is left without its file, and a running purger finds it
-        covered, known = _with_earlier(client, name, tenants), _find(client, name)
-        is_as_known = known and (known.tenants, known.store) == (covered, store.fingerprint)
+        covered = _with_earlier(known := _find(client, name), tenants)
+        is_as_known = (known.tenants, known.store) == (covered, store.fingerprint)
         if not (is_as_known and _is_valid(file, name, content.token)):
-            content.token = client.put_custodian(name, covered, store=store.fingerprint).token
+            content.token = client.put_custodian(name, covered, store=store.fingerprint, if_version=known.version).token
             _write(file, content)
         report = Purger(client, name, store, progress=_progress()).run_once()
     _tell(report)
@@ -168,14 +169,14 @@ def _describe(tenants: tuple[str, ...], given: dict[str, Any]) -> _Described | N
         raise click.UsageError(str(error).replace("`subjects`", "`subject`")) from error
 
 
-def _find(client: Client, name: str) -> Any:
-    return next((each for each in client.custodians() if each.name == name), None)
+def _find(client: Client, name: str) -> Custodian:
+    """One that does not exist has no tenants."""
+    return next((each for each in client.custodians() if each.name == name), Custodian(name, [], False, 0, 0))
 
 
-def _with_earlier(client: Client, name: str, tenants: tuple[str, ...]) -> list[str] | None:
+def _with_earlier(known: Custodian, tenants: tuple[str, ...]) -> list[str] | None:
     """Dropping a tenant says that its rows are gone, which `add` must never say by omission."""
-    earlier = known.tenants if (known := _find(client, name)) else []
-    return sorted({*earlier, *tenants}) if tenants and earlier is not None else None
+    return sorted({*known.tenants, *tenants}) if tenants and known.tenants is not None else None
 
 
 def _is_valid(file: Path, name: str, token: str) -> bool:
@@ -330,7 +331,7 @@ def list_custodians(client: Client, as_json: bool) -> None:
 @with_client
 def remove(client: Client, name: str, tenants: tuple[str, ...], abandon: bool, yes: bool) -> None:
     """Retire a custodian, on your word that its store's rows are gone. The store is not touched."""
-    had = client.custodian(name).tenants or []
+    had = (known := client.custodian(name)).tenants or []
     if unknown := [tenant for tenant in tenants if tenant not in had]:
         raise Stop(Exit.BAD_INPUT, f"{name} has no list of tenants with {unknown[0]} in it")
     if not yes and abandon:
@@ -340,7 +341,7 @@ def remove(client: Client, name: str, tenants: tuple[str, ...], abandon: bool, y
             f"Erasures will no longer reach {name}. Are {'those tenants' + chr(39) if tenants else 'its'} rows gone?"
         )
     if tenants and (kept := [tenant for tenant in had if tenant not in tenants]):
-        client.put_custodian(name, kept, abandon=abandon)
+        client.put_custodian(name, kept, abandon=abandon, if_version=known.version)
         say(f"Took {counted(len(had) - len(kept), 'tenant')} from the custodian {name}.")
     else:
         client.retire_custodian(name, abandon=abandon)

@@ -50,9 +50,11 @@ class OutsideCalls:
         """Stores rows that are made from these records, unless one is erased, deleted or out of date.
 
         It writes or registers the records, calls `write` with their keys, and asks the gate. `write` must commit.
-        Unless every key is then allowed it calls `delete`, and returns False, or raises Unavailable if the gate could
-        not tell. A redaction that has not happened raises NotRedacted.
+        It calls `delete` if a record has meanwhile been erased, deleted or redacted, and returns False. If it cannot
+        tell, it raises Unavailable, and leaves the rows to the gate and the purger. A redaction that has not happened
+        raises NotRedacted.
         """
+        records = list(records)
         results = await self._write(tenant, (redactions := Redactions()).noting(records))
         redactions.check(results)
         if not results:
@@ -64,16 +66,23 @@ class OutsideCalls:
                 409, "no_custodian", "the tenant has no custodian, so its records have no keys; add one first"
             )
         await _result(write(keys))
-        is_allowed = False
-        try:
-            verdicts = await self.gate(tenant, keys, with_erased=False)
-            is_allowed = all(verdicts.allow)
-        finally:
-            if not is_allowed:
-                await _result(delete())
-        if verdicts.partial:
-            raise Unavailable("the gate could not judge the row's keys, so it was deleted; publish it again")
-        return is_allowed
+        if all((verdicts := await self.gate(tenant, keys)).allow):
+            return True
+        if not verdicts.erased and not await self._has_gone(tenant, records):
+            raise Unavailable("the row is written, but the gate does not allow its keys yet; publish it again")
+        await _result(delete())
+        return False
+
+    async def _has_gone(self, tenant: str, records: Records) -> bool:
+        """The gate refuses a deleted record's key and a lost one's alike."""
+        given = (msgspec.structs.asdict(each) if isinstance(each, Record) else each for each in records)
+        named = [
+            {"id": each["id"], "subjects": each["subjects"], "revision": each.get("revision")}
+            for each in given
+            if each.get("subjects")
+        ]
+        results = await self.register(tenant, named)
+        return any(o.condemns(result.status, each["revision"]) for result, each in zip(results, named, strict=True))
 
     async def allowed(
         self,
@@ -131,14 +140,38 @@ class OutsideCalls:
         return verdicts
 
     async def put_custodian(
-        self, name: str, tenants: Sequence[str] | None, *, abandon: bool = False, store: str | None = None
+        self,
+        name: str,
+        tenants: Sequence[str] | None,
+        *,
+        abandon: bool = False,
+        store: str | None = None,
+        if_version: str | None = None,
     ) -> o.IssuedCustodian:
         """Adds a custodian, or changes its tenants. None stands for all. Each call issues another token.
 
-        `store` is the fingerprint of the store that it stands for from now on.
+        `store` is the fingerprint of the store that it stands for from now on. The call is refused if another has
+        changed the custodian since it had the `version` given, or else since this call began.
         """
-        body = encode({"tenants": tenants, "store": store})
-        return await self._session.call(b"PUT", _path(name, "", abandon), o.IssuedCustodian, body)
+        known = await self._find_custodian(name)
+        version = (known.version if known else "") if if_version is None else if_version
+        while True:
+            try:
+                body = encode({"tenants": tenants, "store": store, "if_version": version})
+                return await self._session.call(b"PUT", _path(name, "", abandon), o.IssuedCustodian, body)
+            except Refused as refusal:
+                now = await self._find_custodian(name) if refusal.code == "custodian_changed" else None
+                if not now or set(now.tenants or ()) != set(tenants or ()) or store not in (None, now.store):
+                    raise
+                version = now.version  # it is as was asked, as after a lost reply, so only the token is lacking
+
+    async def _find_custodian(self, name: str) -> o.Custodian | None:
+        try:
+            return await self.custodian(name)
+        except Refused as refusal:
+            if refusal.code != "unknown_custodian":
+                raise
+            return None
 
     async def retire_custodian(self, name: str, *, abandon: bool = False) -> None:
         """On your word that its rows are gone. With `abandon` they need not be, and all later certificates say so."""

@@ -13,13 +13,14 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from efface.api import limits
+from efface.api.outside import condemns
 from efface.api.schemas import Id, Record, Version, WriteResult, check_size
 from efface.base.errors import Refused, Unavailable
 from efface.client import AsyncClient
 from efface.outside.store import Row
 
 NO_TENANT = ""
-_ERASED, _DELETED, _REDACTED, _DOUBTED = ("erased", "has_erased_subject"), "unknown", "stale", "conflict"
+_REDACTED, _DOUBTED = "stale", "conflict"
 
 _UNDATED = "its record has been redacted, and it has no revision or key to show whether it is from before that"
 _TIED = "it has a redaction's own revision and a key from before that, so it may hold the old text; publish it again"
@@ -56,10 +57,6 @@ def _status_of(result: WriteResult | str) -> str:
     return result if isinstance(result, str) else result.status
 
 
-def _condemns(status: str, source: _Source) -> bool:
-    return status in (*_ERASED, _DELETED) or (status == _REDACTED and source.revision is not None)
-
-
 def _united(records: list[Record]) -> Record:
     if len(records) == 1:
         return records[0]
@@ -86,7 +83,7 @@ class Judge:
             if all(keys):
                 fresh = [records[source] for source, key in zip(sources, keys, strict=True) if key not in row.keys]
                 rekeyed.append((row, keys, fresh))
-            elif any(map(_condemns, statuses, sources)):
+            elif any(map(condemns, statuses, (source.revision for source in sources))):
                 judged.doomed.append(row)
             elif others := [status for status in statuses if status not in ("stored", _REDACTED, _DOUBTED)]:
                 judged.faults[row.id] = others[0]

@@ -8,6 +8,7 @@ import json
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -45,7 +46,8 @@ class OpenSearchIndex(Store):
     def __init__(self, url: str, index: str, fields: Fields, **options: Any) -> None:
         self.fields, self._index, self._names = fields, index, [*fields.lineage, fields.keys]
         with failing_as("OpenSearch", ValueError):
-            self._db = OpenSearch(url, timeout=options.pop("timeout", TIMEOUT_S), **options)
+            self._connect = partial(OpenSearch, url, timeout=options.pop("timeout", TIMEOUT_S), **options)
+            self._db = self._connect()
         self.address = repr([*map(self._db.transport.hosts[0].get, ("host", "port", "url_prefix")), index])
 
     @_failing
@@ -185,6 +187,15 @@ class OpenSearchIndex(Store):
         """A restore over an index gives it another history."""
         settings = (about["settings"] for about in self._indexes().values())
         return " ".join(sorted(each["index.uuid"] + each.get("index.history.uuid", "") for each in settings))
+
+    def reconnect(self) -> None:
+        self._db.close()
+        self._db = self._connect()
+
+    @_failing
+    def ignores_case(self) -> bool:
+        mapped = (dict(_mapped(about["mappings"])) for about in self._indexes().values())
+        return any("normalizer" in each.get(self.fields.tenant_field or "", ()) for each in mapped)
 
     def _meta(self) -> tuple[str, dict[str, Any]]:
         """Of the last index, which is the least likely to be read-only."""

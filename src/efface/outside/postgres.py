@@ -4,6 +4,8 @@
 """
 
 import logging
+import os
+import socket
 import threading
 import time
 from collections import deque
@@ -15,7 +17,7 @@ from zlib import crc32
 
 import msgspec
 import psycopg
-from psycopg.conninfo import conninfo_to_dict
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from psycopg.sql import SQL, Composable, Identifier, Literal
 
 from efface.outside.store import Fields, Page, Row, RowError, Store, StoreError, failing_as
@@ -25,15 +27,20 @@ log = logging.getLogger(__name__)
 PAGE_ROWS = 5000
 WAIT_S = 10.0  # for a lock, and for old readers to end
 WRITERS_S = 3600.0  # for the transactions that were writing to the table to end
-LOOK_S = 0.05
+READ_S, CHANGE_S = 60.0, 3600.0  # after which a server counts as frozen
+LOOK_S = 0.1
 
 Method = TypeVar("Method", bound=Callable[..., Any])
 
 # With row security off, a policy that would hide rows from the purger makes its queries fail.
 _SETTINGS = f"""
 SET LOCAL row_security = off; SET LOCAL lock_timeout = '{WAIT_S}s'; SET LOCAL statement_timeout = 0;
-SET LOCAL jit = off; SET LOCAL synchronous_commit = on; SET LOCAL extra_float_digits = 3; SET LOCAL DateStyle = ISO
+SET LOCAL jit = off; SET LOCAL max_parallel_workers_per_gather = 0;
+SET LOCAL extra_float_digits = 3; SET LOCAL DateStyle = ISO;
+SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') <> 'remote_apply'
 """
+_TO_PRIMARY = "/*NO LOAD BALANCE*/ "  # for Pgpool-II
+_OR_STANDBY = " UNION ALL SELECT NULL, NULL, NULL WHERE pg_is_in_recovery()"  # each query may go to another server
 # The classes of SQLSTATE that say something about the server, the session or the query, and nothing about a row.
 _NOT_OF_A_ROW = "08", "0A", "25", "28", "3D", "40", "42", "53", "55", "57", "58", "XX"
 # The types whose JSON is the id that an application would send, and how to get that for the others.
@@ -145,7 +152,19 @@ class _Table(NamedTuple):
     oid: int
     schema: str
     name: str
+    ignores_case: bool  # in its tenants' names
     parts: dict[str, Composable]  # by their names in the queries
+
+
+@contextmanager
+def _cut_after(limit_s: float, db: psycopg.Connection[Any]) -> Iterator[None]:
+    """No setting of the server or of TCP ends a query to a server that is frozen."""
+    with socket.socket(fileno=os.dup(db.fileno())) as link:
+        (timer := threading.Timer(limit_s, link.shutdown, [socket.SHUT_RDWR])).start()
+        try:
+            yield
+        finally:
+            timer.cancel()
 
 
 def _in_session(method: Method) -> Method:
@@ -163,14 +182,15 @@ class PostgresTable(Store):
     threads = 8
 
     def __init__(self, url: str, table: str, fields: Fields) -> None:
-        self.fields, self._url, self._name = fields, url, table
+        self.fields, self._name = fields, table
         with failing_as("PostgreSQL", psycopg.Error):
             named = {"port": "5432"} | conninfo_to_dict(url)
+        self._url = make_conninfo(url, connect_timeout=10, target_session_attrs="read-write")
         self.address = repr([*map(named.get, ("service", "host", "hostaddr", "port", "dbname")), table])
         self._idle, self._in_use = deque[psycopg.Connection[Any]](), threading.local()
 
     @contextmanager
-    def _session(self, is_one_transaction: bool = True) -> Iterator[None]:
+    def _session(self, limit_s: float | None = None, is_one_transaction: bool = True) -> Iterator[None]:
         """Gives this thread a connection, and describes the table afresh, since it may have been replaced.
 
         The settings are the transaction's own, so that they also hold behind a pooler.
@@ -179,12 +199,12 @@ class PostgresTable(Store):
             try:
                 db = self._idle.pop()
             except IndexError:
-                db = psycopg.connect(self._url, autocommit=True, connect_timeout=10, cursor_factory=psycopg.RawCursor)
+                db = psycopg.connect(self._url, autocommit=True, cursor_factory=psycopg.RawCursor)
                 db.prepare_threshold = None  # a plan for any keys would walk the whole table in order
                 db.isolation_level = psycopg.IsolationLevel.READ_COMMITTED
             try:
-                with db.transaction() if is_one_transaction else nullcontext():
-                    db.execute(_SETTINGS)
+                with _cut_after(limit_s or READ_S, db), db.transaction() if is_one_transaction else nullcontext():
+                    db.execute(_TO_PRIMARY + _SETTINGS)
                     self._in_use.session = db, self._describe(db)
                     yield
             finally:
@@ -195,7 +215,7 @@ class PostgresTable(Store):
         return session
 
     def _describe(self, db: psycopg.Connection[Any]) -> _Table:
-        if not (found := db.execute(_TABLE, [self._name]).fetchone()):
+        if not (found := db.execute(_TO_PRIMARY + _TABLE, [self._name]).fetchone()):
             raise StoreError(f"PostgreSQL: there is no table {self._name!r}")
         (oid, schema, name, has_heirs), fields = found, self.fields
         if has_heirs:
@@ -203,7 +223,7 @@ class PostgresTable(Store):
                 f"PostgreSQL: other tables inherit from {self._name}, and its primary key and trigger do not span them;"
                 " give each of them a custodian, or make them partitions"
             )
-        columns = db.execute(_COLUMNS, [oid]).fetchall()
+        columns = db.execute(_TO_PRIMARY + _COLUMNS, [oid]).fetchall()
         types = {column: kind for column, kind, *_ in columns}
         bases = {column: base for column, *_, base in columns}
         if missing := [column for column in fields.lineage if column not in types]:
@@ -245,15 +265,15 @@ class PostgresTable(Store):
                 listed(primary, "::text"), SQL(", ").join([*map(as_id, fields.lineage), Identifier("t", fields.keys)])
             ),
         }
-        return _Table(oid, schema, name, parts)
+        return _Table(oid, schema, name, bases.get(fields.tenant_field) == "citext", parts)
 
     def _run(self, query: str, *values: object, **more: Composable) -> psycopg.Cursor[Any]:
         db, table = self._current()
-        return db.execute(SQL(query).format(**table.parts, **more), values or None)
+        return db.execute(SQL(_TO_PRIMARY + query).format(**table.parts, **more), values or None)
 
     def _ask(self, query: str, *values: object) -> Any:
         """The one value of a query that names nothing of the user's."""
-        return self._current()[0].execute(query, values).fetchall()[0][0]
+        return self._current()[0].execute(_TO_PRIMARY + query, values).fetchall()[0][0]
 
     @_in_session
     def check(self) -> None:
@@ -270,14 +290,16 @@ class PostgresTable(Store):
     @_in_session
     def page(self, cursor: str | None) -> Page:
         query = "SELECT {row} FROM {table} t WHERE ($1::jsonb IS NULL OR ({primary}) > ({cursor}))"
-        rows = self._rows(self._run(f"{query} ORDER BY {{primary}} LIMIT {PAGE_ROWS}", cursor))
+        rows = self._rows(self._run(f"({query} ORDER BY {{primary}} LIMIT {PAGE_ROWS}){_OR_STANDBY}", cursor))
         return Page(rows, rows[-1].id if len(rows) == PAGE_ROWS else None)
 
     def _rows(self, found: psycopg.Cursor[Any]) -> list[Row]:
         fields, names = self.fields, [*self.fields.lineage, self.fields.keys]
+        if (None, None, None) in (rows := found.fetchall()):
+            raise StoreError("PostgreSQL: a standby has answered, and it may lack rows; give the primary's own address")
         return [
             fields.row(id_, stamp, dict(zip(names, msgspec.json.decode(values), strict=True)))
-            for id_, stamp, values in found.fetchall()
+            for id_, stamp, values in rows
         ]
 
     def _with_each(self, query: str, rows: Sequence[Row], **more: Composable) -> psycopg.Cursor[Any]:
@@ -292,7 +314,7 @@ class PostgresTable(Store):
     def _changing(self) -> Iterator[None]:
         """A session in which a constraint or a trigger may object to a row, as late as at the commit."""
         try:
-            with self._session():
+            with self._session(CHANGE_S):
                 yield
         except StoreError as error:
             if (state := getattr(error.__cause__, "sqlstate", None)) and not state.startswith(_NOT_OF_A_ROW):
@@ -346,19 +368,23 @@ class PostgresTable(Store):
 
     def settle(self) -> None:
         """A transaction that has passed the trigger already may yet commit an erased row, so those are waited for."""
-        with self._session(is_one_transaction=False):
-            oid, began_s, warned_after_s = self._current()[1].oid, time.monotonic(), WAIT_S
-            first = writers = self._ask(_WRITERS, oid)
-            while processes := [pid for writer, pid in writers.items() if writer in first]:
-                waited_s = time.monotonic() - began_s
-                problem = f"PostgreSQL: a write of the process {processes[0]} to {self._name} has stayed open"
-                if waited_s > WRITERS_S:
-                    raise StoreError(problem)
-                if waited_s > warned_after_s:
-                    log.warning("%s for %.0f s; erasures wait for its end", problem, waited_s)
-                    warned_after_s *= 2
-                time.sleep(LOOK_S)
-                writers = self._ask(_WRITERS, oid)
+        began_s, warned_after_s = time.monotonic(), WAIT_S
+        first = writers = self._writers()
+        while processes := [pid for writer, pid in writers.items() if writer in first]:
+            waited_s = time.monotonic() - began_s
+            problem = f"PostgreSQL: a write of the process {processes[0]} to {self._name} has stayed open"
+            if waited_s > WRITERS_S:
+                raise StoreError(problem)
+            if waited_s > warned_after_s:
+                log.warning("%s for %.0f s; erasures wait for its end", problem, waited_s)
+                warned_after_s *= 2
+            time.sleep(LOOK_S)
+            writers = self._writers()
+
+    @_in_session
+    def _writers(self) -> dict[str, int | None]:
+        """The process of each transaction that has written to the table."""
+        return dict(self._ask(_WRITERS, self._current()[1].oid))
 
     @_in_session
     def epoch(self) -> str:
@@ -369,7 +395,10 @@ class PostgresTable(Store):
 
         So every file must be a new one, and the horizon of each rewrite must lie after the deletions.
         """
-        with self._session(is_one_transaction=False):
+        with self._session(threading.TIMEOUT_MAX, is_one_transaction=False):
+            if self._ask("SELECT pg_backend_pid()") != self._current()[0].info.backend_pid:
+                log.warning("a rewrite needs a session of its own, which a pooler does not give; the level is logical")
+                return False
             self._run(f"SET lock_timeout = '{WAIT_S}s'; SET statement_timeout = 0")
             try:
                 return self._rewrite(self._current()[1].oid)
@@ -403,6 +432,13 @@ class PostgresTable(Store):
     def save_note(self, note: str) -> None:
         query = "INSERT INTO {notes} VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET note = excluded.note"
         self._run(query, self._current()[1].name, note)
+
+    def reconnect(self) -> None:
+        self.close()
+
+    @_in_session
+    def ignores_case(self) -> bool:
+        return self._current()[1].ignores_case
 
     def close(self) -> None:
         with suppress(IndexError):

@@ -66,6 +66,7 @@ class AsyncPurger:
         self.threads: Executor | None = None
         self._epoch = ""  # the store's, at the last check
         self._check_at_s, self._between_checks_s = -math.inf, CHECK_S
+        self._reconnect_at_s = -math.inf
         self._tried: set[str | None] = set()  # the tokens of the last round
 
     async def run_once(self, *, check: bool = False, retry: bool = True) -> Report:
@@ -79,18 +80,22 @@ class AsyncPurger:
                 f"the custodian {self._name} stands for another store, or other fields, than this purger was given. If"
                 f" the purger is right, run `efface custodian add` again, or set its `store` to {store.fingerprint!r}"
             )
+        tokens = {None, work.sweep, *(task.token for task in work.tasks)}
+        has_work = bool(tokens.difference([None], () if retry else self._tried))
+        if has_work or self._clock() >= self._reconnect_at_s:
+            self._reconnect_at_s = self._clock() + LONGEST_PAUSE_S
+            store.reconnect()
         epoch, serial = store.epoch(), self._note().serials.get(self._name, 0)
         if check or epoch != self._epoch or serial < work.serial or store.lacks_bars():
             self._check_at_s = -math.inf
-        tokens = {None, work.sweep, *(task.token for task in work.tasks)}
         is_due = self._clock() >= self._check_at_s
-        if not is_due and not tokens.difference([None], () if retry else self._tried):
+        if not (is_due or has_work):
             return Report()
         custodian = await self._client.custodian(self._name)  # after the token, so that no new tenant is missed
         if custodian.owes_sweep and not work.sweep:  # the cluster holds the token back until it has merged a disk
             return Report()
         reading = self._reading(custodian, work, is_whole=is_due or bool(work.sweep))
-        is_barred = await self._bar(work.tasks)
+        is_barred = await self._bar(work.tasks) and not store.can_be_bypassed
         await self._sweep(reading, work)
         serial = self._settle(reading, work, epoch, serial)
         self._epoch = epoch
@@ -157,8 +162,10 @@ class AsyncPurger:
         note = self._note_unless_gone_back(epoch, serial)
         serial = note.serials[self._name] = max(note.serials.get(self._name, 0), work.serial) + 1
         self._store.save_note(msgspec.json.encode(note).decode())
-        self._store.settle()
-        reading.look_again()
+        if work.tasks or work.sweep or reading.report.deleted:
+            self._store.settle()
+            reading.look_again()
+        self._store.reconnect()
         self._note_unless_gone_back(epoch, serial)
         return serial
 

@@ -63,6 +63,7 @@ class Reading:
         self._client, self._store, self._wanted, self._threads = client, store, wanted, threads
         self._erased_keys = {key for task in tasks for key in task.keys}
         self._erased_tenants = {task.tenant for task in tasks if task.everything}
+        self._asked = {task.tenant for task in tasks}
         self._doomed: set[int] = set()
         self.report = Report()
         self.left: dict[str, set[str]] = {}  # by tenant, the ids of the rows that hold it up
@@ -92,14 +93,17 @@ class Reading:
 
     def look_again(self) -> None:
         """It takes nothing from the deletions, nor from any query but a plain read of all rows."""
-        for rows in (
-            self._store.pages(self._wanted) if self._doomed or self._erased_keys or self._erased_tenants else ()
-        ):
-            for row in rows:
+        spellings = {tenant.casefold(): tenant for tenant in self._asked} if self._store.ignores_case() else {}
+        for rows in self._store.pages() if self._doomed or self._asked else ():
+            for row in filter(self._wanted.covers, rows):
                 is_erased = row.tenant in self._erased_tenants or not self._erased_keys.isdisjoint(row.keys)
                 if is_erased or (self._doomed and _likeness(row) in self._doomed):
                     self.left.setdefault(row.tenant or NO_TENANT, set()).add(row.id)
                     self.report.remaining += 1
+            for row in rows if spellings else ():
+                if (meant := spellings.get((row.tenant or NO_TENANT).casefold())) and meant != row.tenant:
+                    why = f"its tenant is {row.tenant!r}, which the store takes for {meant!r}, and efface does not"
+                    self._blame(meant, {row.id: why})
 
     def _begun_pages(self) -> Iterator[_Begun]:
         """With threads, the next few pages are under way while one is waited for."""
@@ -126,13 +130,16 @@ class Reading:
         report = self.report
         report.labelled += sweeper.labelled
         report.deleted += sweeper.deleted
-        report.faults += len(sweeper.faults)
         report.hidden += len(sweeper.hidden)
-        report.fault = report.fault or _first(sweeper.faults)
         report.why_hidden = report.why_hidden or _first(sweeper.hidden)
         self._doomed.update(map(_likeness, sweeper.doomed))
         if sweeper.faults:
-            self.left.setdefault(sweeper.tenant, set()).update(sweeper.faults)
+            self._blame(sweeper.tenant, sweeper.faults)
+
+    def _blame(self, tenant: str, faults: dict[str, str]) -> None:
+        self.report.faults += len(faults)
+        self.report.fault = self.report.fault or _first(faults)
+        self.left.setdefault(tenant, set()).update(faults)
 
 
 def _likeness(row: Row) -> int:

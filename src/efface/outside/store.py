@@ -133,6 +133,7 @@ class Store(ABC):
 
     fields: Fields
     threads = 1  # how many may call it at once
+    can_be_bypassed = False  # by a writer that does not ask which keys are barred
     address = ""  # tells this store from every other, and holds no password
 
     @property
@@ -203,6 +204,14 @@ class Store(ABC):
         It also waits for any write that came before the last `bar` and has yet to show.
         """
         return
+
+    def reconnect(self) -> None:
+        """Ends its connections, which may lead to a server that no longer is the one at its address."""
+        return
+
+    def ignores_case(self) -> bool:
+        """Whether the store's queries take two spellings of a tenant's name for one."""
+        return False
 
     def epoch(self) -> str:
         """Changes whenever deleted rows may have come back, as with a restart, a failover or a restore."""

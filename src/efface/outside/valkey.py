@@ -68,7 +68,7 @@ return 1
 class ValkeyCache(Store):
     """The keys and the sources of an entry are JSON lists. A field of subjects holds one subject, or a JSON list."""
 
-    threads = 8
+    threads, can_be_bypassed = 8, True
 
     def __init__(self, url: str, prefix: str, fields: Fields) -> None:
         with failing_as("Valkey", ValueError):
@@ -235,6 +235,9 @@ class ValkeyCache(Store):
     @_failing
     def save_note(self, note: str) -> None:
         self._db.set(self._note, note)
+
+    def reconnect(self) -> None:
+        self._db.connection_pool.disconnect(inuse_connections=False)
 
     def close(self) -> None:
         self._db.close()

@@ -56,7 +56,7 @@ class Custodians(Front):
         token = f"efface-{secrets.token_urlsafe(32)}"
         token_id, token_hash = f"tok-{secrets.token_hex(6)}", hashlib.sha256(token.encode()).digest()
         issued = c.AddToken(token_id, token_hash, "custodian", None, grant.id, name)
-        await self._set(grant, name, tenants, request.abandon, request.store, issued)
+        await self._set(grant, name, tenants, request, issued)
         return o.IssuedCustodian(name, token)
 
     async def retire_custodian(self, grant: s.Grant, name: str, request: o.Abandon) -> s.Empty:
@@ -64,30 +64,40 @@ class Custodians(Front):
         if name in self.state.outside.changes and name not in self.state.outside.custodians:
             await self.follower.bundled(self.state.position)
         self._custodian(name)
-        await self._set(grant, name, {}, request.abandon, None)
+        await self._set(grant, name, {}, o.Coverage(None, request.abandon))
         return s.Empty()
 
     async def _set(
-        self, grant: s.Grant, name: str, tenants: dict[bytes, bytes], abandon: bool, store: str | None, *more: c.Command
+        self, grant: s.Grant, name: str, tenants: dict[bytes, bytes], request: o.Coverage, *more: c.Command
     ) -> None:
         """An erasure that comes between the look at what is owed and the change counts as after the change."""
         await self.follower.bundled(self.state.position)  # or each try while it is away would leave a token to nobody
         outside = self.state.outside
         follows, dropped = outside.changes.get(name, b""), outside.dropped_by(name, tenants)
-        if dropped.tenants and not abandon:
+        if request.if_version not in (None, follows.hex() if name in outside.custodians else ""):
+            raise Refused(
+                409, "custodian_changed", "another call has changed this custodian; look at it, and try again"
+            )
+        if dropped.tenants and not request.abandon:
             owed = await self.ask_coordinator(CountOwed(self.state.position, name))
             if self._custodian(name).sweep_at or any(map(dropped.covers, owed)):
                 problem = "the custodian still owes a sweep or erasures of a tenant that it would give up"
                 raise Refused(409, "owes_work", f"{problem}; run its purger, or abandon its store")
         change = c.SetCustodian(
-            name, secrets.token_bytes(8), follows, tenants, abandon * self.env.wall_ms(), grant.id, store
+            name,
+            secrets.token_bytes(8),
+            follows,
+            tenants,
+            request.abandon * self.env.wall_ms(),
+            grant.id,
+            request.store,
         )
         await self.decide(change, *more)
         if outside.changes[name] != change.id:
             raise Unavailable("another call has changed this custodian meanwhile")
 
     async def get_custodian(self, name: str) -> o.Custodian:
-        custodian = self._custodian(name)
+        custodian, version = self._custodian(name), self.state.outside.changes[name].hex()
         owed = await self.ask_coordinator(CountOwed(self.state.position, name))
         names = list[str]()
         async for some in paced(filter(None, custodian.tenants.values()), TOKENS_A_STEP):
@@ -96,7 +106,7 @@ class Custodians(Front):
         troubled = (tenant for tenant, (_, _, rows) in owed.items() if rows and tenant in self.state.tenants)
         stuck = {self._name_of(tenant): owed[tenant][2] for tenant in islice(troubled, STUCK_NAMED)}
         return o.Custodian(
-            name, sorted(names) or None, bool(custodian.sweep_at), tasks, erasures, custodian.store, stuck
+            name, sorted(names) or None, bool(custodian.sweep_at), tasks, erasures, custodian.store, stuck, version
         )
 
     def _name_of(self, tenant: bytes) -> str:
