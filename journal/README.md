@@ -106,6 +106,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [The recovery bundle as the outside witness](outside-witness.md)
 - [The lease of the bundle, and the wait after a restore](bundle-lease.md)
 - [Every cluster has a bundle, and how a lone node founds one](founding.md)
+- [Operators' calls that are repeated](repeated-operator-calls.md)
 
 ## Machines that fail
 

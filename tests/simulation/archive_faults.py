@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
+from efface.base.tasks import insist
 from efface.bundle.stores.objects import ArchiveError
 from tests.fakes.objects import MemoryStore
 from tests.simulation.archive import SlowStore, places_of
@@ -87,6 +88,16 @@ async def move(world: World, snapshots: bool = True, bundle: bool = True, abando
     with contextlib.suppress(Refused, Unavailable):
         return (await world.ask("move_snapshots", request=s.Places(*places, abandon))).operation
     return ""
+
+
+async def move_to(world: World, request: s.Places) -> s.Operation:
+    """Makes those of the places that do not exist, and waits for the move to end."""
+    for place in filter(None, (request.snapshot_dir, request.bundle_path)):
+        world.stores.setdefault(place, SlowStore(place, world.random))
+    name = (await insist(lambda: world.ask("move_snapshots", request=request))).operation
+    while (operation := await insist(lambda: world.ask("get_operation", id=name))).state == "running":
+        await asyncio.sleep(0.2)
+    return operation
 
 
 def adopt_places(world: World) -> None:

@@ -1,4 +1,4 @@
-"""Both places are abandoned while they are away, and come back."""
+"""Places are abandoned while they are away, and come back."""
 
 import asyncio
 import contextlib
@@ -6,9 +6,12 @@ import contextlib
 import pytest
 
 from efface.api import schemas as s
+from efface.cluster.control.snapshots import MOVES_KEPT
 from tests.set_up import need
 from tests.simulation.archive import SlowStore, places_of
-from tests.simulation.archive_faults import adopt_places, impaired, move, unmounted
+from tests.simulation.archive_faults import adopt_places, impaired, move, move_to, unmounted
+from tests.simulation.bundling import Backup
+from tests.simulation.folders import refusal_of, restore_folders
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
 
@@ -98,7 +101,7 @@ async def test_a_restored_cluster_takes_snapshots_in_a_bundle_that_was_abandoned
 @pytest.mark.parametrize("was_away", [False, True])
 @simulated()
 async def test_a_restored_cluster_moves_back_to_a_bundle_that_was_abandoned_before_the_restore(shop, was_away):
-    async def move_to(bundle, abandon):
+    async def move_bundle(bundle, abandon):
         operation = (await shop.ask("move_snapshots", s.Places(None, bundle, abandon=abandon))).operation
         await reach("the move to end", lambda: not world.etcd.state.snapshots.moving)
         assert not world.etcd.state.snapshots.moves[operation].failure
@@ -108,14 +111,81 @@ async def test_a_restored_cluster_moves_back_to_a_bundle_that_was_abandoned_befo
     await shop.snapshot()
     world.stores["/second"] = SlowStore("/second", world.random)
     with unmounted(world, first) if was_away else contextlib.nullcontext():
-        await move_to("/second", abandon=True)
+        await move_bundle("/second", abandon=True)
     taken = await shop.snapshot()
     adopt_places(world)
     await shop.restore(taken)
     await shop.settle()
     taken = await shop.snapshot()
     world.stores["/first"] = world.stores[first]
-    await move_to("/first", abandon=False)
+    await move_bundle("/first", abandon=False)
     adopt_places(world)
     await shop.restore(taken)
     await reach("the restored cluster", lambda: shop.has_text("b", "text"))
+
+
+def mirror(world, place, name):
+    world.stores[name] = SlowStore(name, world.random)
+    world.stores[name].objects = dict(world.stores[place].objects)
+    return name
+
+
+@simulated(encrypt=False)
+async def test_a_place_that_is_abandoned_for_a_copy_of_it_is_listed_until_it_is_emptied_itself(shop):
+    world, old = shop.world, "/first"
+    await move_to(world, s.Places(old))
+    await shop.store(record("a", "secret", who="ada"))
+    await shop.snapshot()
+    copy = mirror(world, old, "/mirror")
+    with unmounted(world, old):
+        await move_to(world, s.Places(copy, abandon=True))
+        await shop.snapshot()
+        assert ("snapshots", "abandoned") in await shop.outcomes(await shop.erase("ada"))
+    assert not any(b"secret" in data for data in world.stores[copy].objects.values())
+    for taken in list(world.etcd.state.snapshots.by_id):
+        await shop.ask("delete_snapshot", id=taken)
+    await reach("the archive to close", lambda: not world.etcd.state.snapshots.marker)
+    await move_to(world, s.Places(old))
+    assert await within(30, lambda: not world.etcd.state.snapshots.abandoned)
+    assert not any(b"secret" in data for data in world.stores[old].objects.values())
+
+
+@simulated()
+async def test_places_that_were_abandoned_for_copies_of_them_restore_nothing(shop):
+    world, old = shop.world, places_of(shop.world)
+    await shop.store(record("a", "secret", who="ada"))
+    taken = await shop.snapshot()
+    copies = [mirror(world, place, f"/mirror-{number}") for number, place in enumerate(old)]
+    with unmounted(world, *old):
+        await move_to(world, s.Places(*copies, abandon=True))
+        await shop.snapshot()
+        assert ("snapshots", "abandoned") in await shop.outcomes(await shop.erase("ada"))
+    await asyncio.sleep(30)
+    assert not await shop.try_to_restore(taken)
+
+
+@pytest.mark.parametrize("told", ["the snapshots' place", "the bundle, once it is back"])
+@simulated()
+async def test_a_bundle_that_was_abandoned_with_no_snapshot_restores_no_folders(shop, told):
+    world, comes_back = shop.world, "back" in told
+    await shop.store(record("a", "secret", who="ada"))
+    backup = Backup(world)
+    with unmounted(world, *places_of(world)[not comes_back :]):
+        for _ in range(MOVES_KEPT + 1):
+            await move_to(world, s.Places(None, "/second", abandon=True))
+        await shop.certificate(await shop.erase("ada"))
+    await asyncio.sleep(30 * comes_back)
+    assert "took its place, which was /second" in await refusal_of(shop, backup)
+
+
+@pytest.mark.parametrize("places", [["/second"], ["/second", "/third"], ["/second", "/first"]])
+@simulated()
+async def test_the_bundles_that_follow_it_restore_folders(shop, places):
+    await move_to(shop.world, s.Places(None, "/first"))
+    await shop.store(record("b", "text"))
+    for place in places:
+        need((await move_to(shop.world, s.Places(None, place, abandon=True))).state == "done", "a move")
+        await asyncio.sleep(15)
+    adopt_places(shop.world)
+    await restore_folders(shop, Backup(shop.world))
+    assert await shop.has_text("b", "text")

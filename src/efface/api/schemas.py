@@ -1082,11 +1082,14 @@ class Snapshots(Reply):
 
 
 class Places(Request):
-    """Each is an absolute folder or `s3://BUCKET/PREFIX`. `abandon`: the old ones are destroyed, with all snapshots."""
+    """Each is an absolute folder or `s3://BUCKET/PREFIX`. `abandon`: the old ones are destroyed, with all snapshots.
+
+    `request_id`: any name that all tries of this request share, so that only the first begins a move."""
 
     snapshot_dir: Annotated[str, Meta(min_length=1, max_length=1024)] | None = None
     bundle_path: Annotated[str, Meta(min_length=1, max_length=1024)] | None = None
     abandon: bool = False
+    request_id: Label | None = None
 
 
 class OperationStarted(Reply):

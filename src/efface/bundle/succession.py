@@ -21,6 +21,7 @@ LOOK_LASTS_S = 10.0  # a node serves for this long after it began a look
 WATCH_S = 4 * HEARTBEAT_S  # long enough for another node to take over from an appender that has died
 POSITION = "bundle-position"  # among the snapshots: how far the bundle had come
 CLAIMS = "claims"  # among the snapshots: the markers of the clusters that restores have replaced
+ABANDONMENT = "abandoned/bundle"  # in either place: where the log went on, and a position that the old bundle lacks
 _MOVES_FOLLOWED = 32
 
 Confirm = Callable[[Tail], Awaitable[None]]
@@ -81,6 +82,25 @@ async def require_unclaimed(store: ObjectStore, markers: Iterable[str]) -> None:
 async def claim_snapshots(store: ObjectStore, marker: str) -> None:
     with contextlib.suppress(Conflict):
         await store.swap(f"{CLAIMS}/{marker}", b"", None)
+
+
+async def note_abandonment(place: Bundle, note: Tail) -> None:
+    old = await place.store.get(ABANDONMENT)
+    await place.swap(replace(note, tag=old.tag if old else None), ABANDONMENT)
+
+
+async def successor_of(bundle: Bundle, tail: Tail, stores: Iterable[ObjectStore]) -> str:
+    """The place for which it was abandoned, if one of these says so. One that is in force again outgrows the note."""
+    for store in stores:
+        note = await bundle.at(store).read(ABANDONMENT)
+        if (
+            note
+            and note.origin == tail.origin
+            and note.position > tail.position
+            and note.moved_to != bundle.store.place
+        ):
+            return note.moved_to
+    return ""
 
 
 async def _require_writable(store: ObjectStore) -> None:

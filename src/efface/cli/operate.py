@@ -154,7 +154,8 @@ def move(
         confirm("Give up every snapshot? Certificates will list the old archive as abandoned.")
     places = (place and (place if "://" in place else os.path.abspath(place)) for place in (snapshots, bundle))
     run = client.move_snapshots(*places, abandon=abandon, wait=wait)
-    _conclude(run, f"The move (operation {run.id}) is {run.state}.", run.state, run.detail, as_json)
+    remark = f": {run.detail}" if run.state == "done" and run.detail else ""
+    _conclude(run, f"The move (operation {run.id}) is {run.state}{remark}.", run.state, run.detail, as_json)
 
 
 def _conclude(result: object, sentence: str, state: str, detail: str, as_json: bool) -> None:

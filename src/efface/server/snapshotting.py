@@ -1,8 +1,11 @@
 """Snapshots, rebuilds and moves. A call only puts its wish in the log; the snapshot leader does the work."""
 
+import hashlib
 import os
 import secrets
 from typing import TypeVar
+
+import msgspec
 
 from efface.api import schemas as s
 from efface.base.config import shared
@@ -17,6 +20,7 @@ from efface.server.front import Front, not_found
 T = TypeVar("T")
 
 QUEUED_SNAPSHOTS = 16
+NEEDLESS = "these places are in force already, and sound, so nothing more was given up"
 
 
 class Snapshotting(Front):
@@ -58,12 +62,16 @@ class Snapshotting(Front):
 
     async def move_snapshots(self, grant: s.Grant, request: s.Places) -> s.OperationStarted:
         snapshots, places = self.state.snapshots, self._new_places(request)
-        operation = secrets.token_hex(8)
-        await self.decide(c.MoveArchive(operation, places, request.abandon, self.env.wall_ms(), grant.id))
+        digest = hashlib.blake2b(msgspec.json.encode(request), digest_size=8)
+        operation = digest.hexdigest() if request.request_id else secrets.token_hex(8)
+        if operation in snapshots.moves:
+            return await self.settled(s.OperationStarted(operation))
+        await self.decide(c.MoveArchive(operation, places, request.abandon, self.env.wall_ms(), grant.id, goes_on=True))
         if operation in snapshots.moves:
             return s.OperationStarted(operation)
         running = snapshots.moves[name] if (name := snapshots.moving) else None
-        if name and running and places.items() <= running.target.items() and running.abandon == request.abandon:
+        is_alike = running and request.abandon == (running.abandon or running.is_sequel)
+        if name and running and is_alike and places.items() <= running.target.items():
             return s.OperationStarted(name)
         raise Refused(409, "busy", "another move or a restore is running")
 
@@ -83,7 +91,8 @@ class Snapshotting(Front):
     async def get_operation(self, operation: str) -> s.Operation:
         if move := self.state.snapshots.moves.get(operation):
             if move.stage == "ended":
-                return await self.settled(s.Operation(operation, "failed" if move.failure else "done", move.failure))
+                detail = move.failure or (NEEDLESS if move.target and not move.source else "")
+                return await self.settled(s.Operation(operation, "failed" if move.failure else "done", detail))
             return await self.settled(s.Operation(operation, "running", self.state.snapshots.trouble or move.stage))
         if (rebuild := self.state.snapshots.rebuilds.get(operation)) is None:
             raise not_found("operation")

@@ -72,7 +72,7 @@ class Archive:
         inherited: bytes | None,
         name: str | None,
         anew: bool = False,
-        is_moving: bool = False,
+        despite_history: bool = False,
     ) -> "Archive":
         """`inherited` is the secret of a lost cluster.
 
@@ -80,7 +80,7 @@ class Archive:
         name, and None makes that an error. Only one that is begun `anew` takes the place of one that has moved away.
         """
         await cls._read(site, secret, inherited, name, anew)  # so that a writer with no right to it disturbs nobody
-        if not is_moving:  # which is a cure for it. Each receipt asks for itself
+        if not despite_history:  # a move is a cure for it, and needs a restore to end. Each receipt asks for itself
             await site.require_no_history()
         await site.bundle.claim()
         await site.content.claim()

@@ -67,9 +67,9 @@ class SnapshotLeader:
         self._ledger, self._signer, self._election = ledger, signer, Election(follower, self._sites)
         self._outlook, self._mover = (
             Outlook(follower, self._election),
-            ArchiveMover(follower, self._sites, self._election),
+            ArchiveMover(follower, self._sites, self._election, self._is_key_lost),
         )
-        self._disowning = Disowning(self._snapshots, self._sites)
+        self._disowning = Disowning(follower, self._sites)
         self._shedding = Shedding(follower, self._sites, self._secret)
         SnapshotWorker(follower, ledger, self._sites, self._election)
         self._founded_ms, self._since_scheduled = 0, Age()
@@ -104,7 +104,8 @@ class SnapshotLeader:
         self._outlook.update(self._founded_ms)
         since_s = self._since_scheduled.seconds(snapshots.last_scheduled_ms or self._founded_ms, env.wall_ms())
         due = schedule.due(snapshots, env.settings, since_s, env.wall_ms(), self._founded_ms)
-        if env.node not in self._state.usable_voters or not (due or self._has_duties or snapshots.abandoned):
+        looks_out = snapshots.abandoned or snapshots.bundle_abandonments
+        if env.node not in self._state.usable_voters or not (due or self._has_duties or looks_out):
             election.leads = False
             return
         led = election.leads
@@ -158,9 +159,12 @@ class SnapshotLeader:
         if isinstance(failure, ArchiveError) and not isinstance(failure, TakenOver):
             self._failing_s = self._failing_s if self._failure else now_s()
             self._failed = str(failure), self._mover.situation()
-            work = self._snapshots.taking, self._snapshots.rebuilding, self._snapshots.moving, self._mover.situation()
-            if self._first_failed[0] != work:
-                self._first_failed = work, now_s()
+            if self._first_failed[0] != self._work:
+                self._first_failed = self._work, now_s()
+
+    @property
+    def _work(self) -> object:
+        return self._snapshots.taking, self._snapshots.rebuilding, self._snapshots.moving, self._mover.situation()
 
     async def _report(self) -> None:
         """Puts the reason where every node can show it to whoever waits. Changing reasons do not flood the log."""
@@ -173,7 +177,7 @@ class SnapshotLeader:
                 await leadership.archive.require_current()
             self._reported_s = now_s()
             await self._follower.propose(c.ArchiveTrouble(trouble))
-        if self._failure and now_s() > self._first_failed[1] + GIVE_UP_S:
+        if self._failure and self._first_failed[0] == self._work and now_s() > self._first_failed[1] + GIVE_UP_S:
             await self._give_up(self._failure)
 
     async def _give_up(self, reason: str) -> None:
@@ -277,7 +281,7 @@ class SnapshotLeader:
             found = [marker for marker in list(snapshots.abandoned) if await site.has_marker(marker)]
             if not (found or snapshots.taking):
                 return
-            await require_unclaimed(site.content, snapshots.abandoned)
+            await require_unclaimed(site.content, snapshots.own_markers)
             if any(not site.is_own_marker(name) for name in await site.content.names(MARKERS)):
                 raise NotShared(f"{site.content.place} holds another cluster's backups; see `efface snapshot move`")
             await self._election.prove_shared(marker := site.new_marker())
@@ -287,7 +291,7 @@ class SnapshotLeader:
             await self._follower.propose()  # after the takeover, so no earlier leader can register and write unseen
             if not snapshots.marker:
                 await archive.empty(range(len(self._state.shards)))  # no erasure has reached what it still holds
-                await self._follower.propose(c.OpenArchive(marker, found))
+                await self._follower.propose(c.OpenArchive(marker, await self._disowning.unmark_copies(found)))
                 await self._election.hold()
         except ArchiveError as failure:
             if not isinstance(failure, NotShared) or not snapshots.taking:
@@ -299,10 +303,11 @@ class SnapshotLeader:
         await self._follower.propose()
         marker, known = snapshots.marker, snapshots.version  # before the head is read, which can only be newer
         if snapshots.restoring:
-            archive = await Archive.claim(site, secret, seed.read_secret(self._env.config.folder), None)
+            inherited = seed.read_secret(self._env.config.folder)
+            archive = await Archive.claim(site, secret, inherited, None, despite_history=True)
             await site.leave_marker(marker)
         elif marker and await site.has_marker(marker):
-            archive = await Archive.claim(site, secret, None, snapshots.archive, is_moving=bool(snapshots.moving))
+            archive = await Archive.claim(site, secret, None, snapshots.archive, despite_history=bool(snapshots.moving))
         else:
             raise ArchiveError(f"{site.content.place} or {site.bundle.place} is empty, or not the same storage")
         if archive.catalog.version < known or not archive.catalog.turn:
@@ -322,6 +327,13 @@ class SnapshotLeader:
     @property
     def _secret_name(self) -> str:
         return f"archive/{self._snapshots.restored_at}"
+
+    async def _is_key_lost(self) -> bool:
+        try:
+            await self._secret()
+        except ArchiveError:
+            return True
+        return False
 
     async def _secret(self) -> bytes:
         name, config = self._secret_name, self._env.config

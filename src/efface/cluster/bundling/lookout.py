@@ -209,7 +209,7 @@ class Lookout:
         snapshots, store = self._state.snapshots, self._site.open_store(place := self._env.settings.snapshot_dir)
         async with self._site.within(LOOK_LASTS_S / 2, place):
             was_there = (marker := snapshots.marker) and await store.get(marker)
-            await require_unclaimed(store, [marker, *snapshots.abandoned])
+            await require_unclaimed(store, snapshots.own_markers)
             return bool(was_there and await store.get(marker))
 
     # The word of others

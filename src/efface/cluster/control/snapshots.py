@@ -1,10 +1,11 @@
 """What the cluster state knows of snapshots: which exist, whether their archive is a custodian, rebuilds, moves."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Literal
 
 from msgspec import Struct
 
+from efface.base.config.settings import PLACE_KEYS
 from efface.cluster.control import commands as c
 
 CUSTODIAN = "snapshots"
@@ -50,6 +51,11 @@ class ArchiveMove(Struct):
     at_ms: int
     stage: c.MoveStage = "copying"
     failure: str = ""
+    is_sequel: bool = False  # its call abandoned what an earlier move had yet to clear, and it abandons nothing more
+
+    @property
+    def has_switched(self) -> bool:
+        return self.stage in ("clearing", "ended") and not self.failure
 
     @property
     def left(self) -> dict[str, str]:
@@ -82,8 +88,31 @@ class Snapshots(Struct):
     version: tuple[int, int] = (0, 0)  # that the bundle's head is known to have reached
     outdated_through: int = 0  # the snapshots up to this number may hold erased items again
     abandoned: dict[str, int] = {}  # when each archive was given up uninspected, by its marker
+    abandoned_in: dict[str, dict[str, str]] = {}  # by the same: those of its places that the cluster has left since
+    inherited: tuple[str, ...] | None = None  # the markers that were abandoned as of the latest restore
     moves: dict[str, ArchiveMove] = {}  # oldest first
     refills: dict[int, Refill] = {}  # by shard
+
+    def __post_init__(self) -> None:
+        """Works out what a checkpoint of an earlier release lacks."""
+        if self.restored_at and self.inherited is None:
+            self.inherited = tuple(self.abandoned)
+        for move in () if self.abandoned_in else self.moves.values():
+            if move.has_switched:
+                self._leave(move.source, [marker for marker, at_ms in self.abandoned.items() if at_ms <= move.at_ms])
+
+    @property
+    def own_markers(self) -> list[str]:
+        """A claim of one of these has replaced this cluster. A claim of an inherited one may be what founded it."""
+        return [self.marker, *(marker for marker in self.abandoned if marker not in (self.inherited or ()))]
+
+    @property
+    def bundle_abandonments(self) -> dict[str, ArchiveMove]:
+        return {
+            name: move
+            for name, move in self.moves.items()
+            if move.abandon and move.has_switched and "bundle_path" in move.source
+        }
 
     @property
     def kept(self) -> list[int]:
@@ -179,24 +208,43 @@ class Snapshots(Struct):
         """Returns the new places, if this command puts them in force."""
         move = self.moves[name] if (name := self.moving) else None
         if isinstance(command, c.AdvanceArchiveMove):
-            return self._advance(move, command) if move and (name, move.stage) == (command.id, command.stage) else None
-        if command.id in self.moves or self.restoring or (move and move.abandon and move.target == command.places):
+            if move and (name, move.stage) == (command.id, command.stage) and self._advance(move, command):
+                self._leave(move.source, self.abandoned)
+                return move.target
             return None
+        if command.id in self.moves or self.restoring or (move and self._repeats(command, move)):
+            return None
+        source = _places_in(settings, command.places)
         if name and move and command.abandon and move.stage in ("switching", "clearing"):
             self.abandoned[name], was_clearing, move.stage = command.at_ms, move.stage == "clearing", "ended"
-            if was_clearing:  # the archive is whole in the places that are in force
+            if was_clearing and command.goes_on and source != command.places:
+                self.moves[command.id] = ArchiveMove(source, command.places, False, command.at_ms, is_sequel=True)
+                self.trouble = ""
+            elif was_clearing:  # the archive is whole in the places that are in force
                 self.moves[command.id] = ArchiveMove({}, {}, True, command.at_ms, "ended")
             else:
                 move.failure, move = "it was abandoned", None
         if not move:
-            source = {setting: str(settings.get(setting, "")) for setting in command.places}
             self.moves[command.id] = ArchiveMove(source, command.places, command.abandon, command.at_ms)
-        self.moves = dict(list(self.moves.items())[-MOVES_KEPT:])
+        kept = {*list(self.moves)[-MOVES_KEPT:], *list(self.bundle_abandonments)[-MOVES_KEPT:]}
+        self.moves = {name: move for name, move in self.moves.items() if name in kept}
         return None
 
-    def _advance(self, move: ArchiveMove, command: c.AdvanceArchiveMove) -> dict[str, str] | None:
+    def _repeats(self, command: c.MoveArchive, move: ArchiveMove) -> bool:
+        """A sequel's own clearing can be abandoned in its turn, which loses no snapshot."""
+        is_stuck = move.stage == "clearing" and bool(self.trouble)
+        return move.target == command.places and (move.abandon or (move.is_sequel and not is_stuck))
+
+    def _leave(self, places: dict[str, str], markers: Iterable[str]) -> None:
+        for marker in markers:
+            self.abandoned_in[marker] = places | self.abandoned_in.get(marker, {})
+
+    def _advance(self, move: ArchiveMove, command: c.AdvanceArchiveMove) -> bool:
+        """Returns whether the move switches to its places."""
         failure = command.failure
-        if move.stage == "clearing" or (failure and move.stage == "copying"):
+        if command.is_needless:
+            move.stage, move.source = "ended", {}
+        elif move.stage == "clearing" or (failure and move.stage == "copying"):
             move.stage, move.failure, self.trouble = "ended", move.failure or failure, ""
         elif move.abandon and command.switches and move.stage == "copying":
             move.stage = "switching"
@@ -204,15 +252,15 @@ class Snapshots(Struct):
             self._fail_through(self.taken, "its place was abandoned")
             self._abandon(move.at_ms)
             move.stage = "ended"
-            return move.target
+            return True
         elif move.stage == "copying":
             move.stage = "frozen"
         elif move.stage == "frozen":
             move.stage, move.failure = "clearing" if failure else "switching", failure
         elif not failure:
             move.stage = "clearing"
-            return move.target
-        return None
+            return True
+        return False
 
     def _abandon(self, at_ms: int) -> None:
         if self.marker:
@@ -240,7 +288,7 @@ class Snapshots(Struct):
                 if (operation := self.rebuilding) and self.in_use(name):
                     self.apply(c.EndRebuild(operation, reason))
 
-    def restore(self, command: c.Restored, position: int) -> None:
+    def restore(self, command: c.Restored, position: int, settings: Mapping[str, object]) -> None:
         self.by_id = {name: snapshot for name, snapshot in self.by_id.items() if name in command.whole}
         for snapshot in self.by_id.values():
             snapshot.state = "ready"
@@ -255,8 +303,14 @@ class Snapshots(Struct):
             move.stage, move.failure = "ended", "the cluster was lost"
         if command.abandons_ms:
             self._abandon(command.abandons_ms)
+        self.inherited = tuple(self.abandoned)
+        self._leave(_places_in(settings, PLACE_KEYS), self.abandoned)  # the restore may have been given copies
         self.marker, self.trouble, self.is_drill = command.marker, "", self.is_drill or command.drill
         self.restored_at, self.restoring, self.refills = position, command.snapshot, {}
+
+
+def _places_in(settings: Mapping[str, object], names: Iterable[str]) -> dict[str, str]:
+    return {name: str(settings.get(name, "")) for name in names}
 
 
 def describe_loss(loss: c.Loss, tenant: str) -> str:

@@ -247,7 +247,7 @@ class ClusterState(StateFields):
             lost = self.shards[number]
             lost = replace(lost.after(Event.DROP, lost.members).after(Event.RELEASE, lost.holders), members=())
             self.shards[number] = lost.begun_again(self.last_term, nodes, nodes)
-        self.snapshots.restore(command, self.position)
+        self.snapshots.restore(command, self.position, self.settings.values)
         self.snapshots.inherits_plain |= not self.settings.values.get("encrypt")
         self.settings.restore(self.position)
         # Each slice is loaded into the shard that it was saved from, so the ranges go back to where they were then.

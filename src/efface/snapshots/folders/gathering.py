@@ -73,11 +73,12 @@ class Gathering:
         remains = self._remains
         site = drill or remains.site
         if self._base and not drill:
-            archive = await Archive.claim(site, remains.secret, None, None)
+            archive = await Archive.claim(site, remains.secret, None, None, despite_history=True)
             if archive.catalog.slices:
                 await archive.begin(0)  # which converts format 1
         else:
-            await site.require_no_history()
+            if drill:
+                await site.require_no_history()
             for store in site.stores:
                 await store.claim()
             await site.leave_marker(site.new_marker())  # or the new nodes would take the places for empty mount points

@@ -47,6 +47,6 @@ def require_no_snapshots(inputs: Inputs, remains: Remains) -> None:
     has_some = any(snapshot.state == "ready" for snapshot in remains.state.snapshots.by_id.values())
     if has_some and not {SNAPSHOTS, BUNDLE}.intersection(inputs.without):
         raise ConfigError(
-            f"the cluster had snapshots, and {remains.site.content.place} holds none that this bundle has the keys to."
-            f" Only if they are destroyed, add --without {SNAPSHOTS}"
+            f"the cluster had snapshots, and {remains.site.content.place} holds none that this bundle has the keys to"
+            f"{remains.whereabouts}. Only if they are destroyed, add --without {SNAPSHOTS}"
         )

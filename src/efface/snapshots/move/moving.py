@@ -12,7 +12,7 @@ that abandons the old places has only `copying`, which tries the new ones, and `
 import asyncio
 import contextlib
 import secrets
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import replace
 from typing import NoReturn
 
@@ -40,7 +40,9 @@ CLEARED = "moves/cleared"  # in a bucket: a move has sent deletions there
 
 
 class ArchiveMover:
-    def __init__(self, follower: StateFollower, sites: Sites, election: Election) -> None:
+    def __init__(
+        self, follower: StateFollower, sites: Sites, election: Election, is_key_lost: Callable[[], Awaitable[bool]]
+    ) -> None:
         self._follower, self._env, self._state, self._snapshots = (
             follower,
             follower.env,
@@ -48,6 +50,7 @@ class ArchiveMover:
             follower.state.snapshots,
         )
         self._sites, self._election, self._copies = sites, election, Copies(follower)
+        self._is_key_lost = is_key_lost
         self._copied: set[str] = set()  # sealed files, which never change
 
     async def run(self, archive: Archive | None) -> NoReturn:
@@ -74,6 +77,9 @@ class ArchiveMover:
         new = [store for store in target.stores if store not in source.stores]
         try:
             if stage == "copying" and move.abandon:
+                if await self._is_needless(move):
+                    await self._follower.propose(c.AdvanceArchiveMove(name, stage, is_needless=True))
+                    return
                 await self._try_places(move, marker)
             elif stage == "copying":
                 await self._prepare(move, marker, archive)
@@ -96,6 +102,23 @@ class ArchiveMover:
                 raise
             failure = str(error)
         await self._follower.propose(c.AdvanceArchiveMove(name, stage, failure, switches=True))
+
+    async def _is_needless(self, move: ArchiveMove) -> bool:
+        """Of one that abandons places for themselves. Unless they are lost, it repeats a move that has ended."""
+        site, marker = self._sites.at(), self._snapshots.marker
+        if self._sites.at(move.target).stores != site.stores:
+            return False
+        stores = {"snapshot_dir": site.content, "bundle_path": site.bundle}
+        async with limited(site.stores):
+            await self._require_unreplaced()
+            lost = {setting for setting, store in stores.items() if marker and not await store.get(marker)}
+            if self._state.bundle.shared:
+                tail = await Bundle.of(self._env.config, site.bundle).read()
+                if tail is None or tail.moved_to or tail.origin != self._state.bundle.origin:
+                    lost.add("bundle_path")
+        if lost and lost.isdisjoint(move.target):
+            raise ArchiveError(f"the place given is sound, and {stores[min(lost)].place} is empty; give that one")
+        return not lost and not (marker and await self._is_key_lost())
 
     async def _try_places(self, move: ArchiveMove, marker: str) -> None:
         """Of a move that abandons. Erasures wait, and no heartbeat is written, so each step has a limit."""
@@ -146,7 +169,7 @@ class ArchiveMover:
                 self._copied.update(await self._copies.copy(source.content, target.content, sorted(sealed)))
 
     async def _require_unclaimed(self, store: ObjectStore) -> None:
-        await succession.require_unclaimed(store, [self._snapshots.marker, *self._snapshots.abandoned])
+        await succession.require_unclaimed(store, self._snapshots.own_markers)
 
     async def _require_unreplaced(self) -> None:
         """A claim stops the nodes only once their lease has run out, and by then they would look elsewhere."""
@@ -269,10 +292,14 @@ class ArchiveMover:
         source, target, known = self._sites.at(), self._sites.at(move.target), self._state.bundle
         if "bundle_path" not in move.target or not known.shared:
             return
-        for store in source.stores if (marker := self._snapshots.marker) else ():
+        note = Tail(known.origin, known.generation, self._state.position + 1, moved_to=target.bundle.place)
+        for store in source.stores if (marker := self._snapshots.marker) else [source.content]:
             is_kept = store is source.content and "snapshot_dir" not in move.target
             async with contextlib.nullcontext() if is_kept else _if_it_answers():
-                await disown(store, marker)
+                if marker:
+                    await disown(store, marker)
+                else:
+                    await succession.note_abandonment(Bundle.of(self._env.config, store), note)
         async with _if_it_answers():
             await self._move_tail(move, target)
         bundle = Bundle.of(self._env.config, target.bundle)
@@ -332,11 +359,12 @@ class ArchiveMover:
             if _takes_any_writer(store):
                 await await_writers(self._follower, archive, shard)
             await store.claim_part(f"shard-{shard}")  # which removes the drafts of writers that crashed
+        # These go first. While they are there, a restore takes the place for whole and a missing file for damage.
+        await self._discard(move, store, [self._snapshots.marker, heartbeats.name_of(archive.site.cluster)])
         await self._discard(move, store, await own_names(store, archive.catalog.archive))
         if was_in_force:  # no later verification looks there
             await verify.own_files(left, archive.catalog.archive)
         await _require_no_history(store, archive.catalog.archive)
-        await self._discard(move, store, [self._snapshots.marker, heartbeats.name_of(archive.site.cluster)])
         await _require_marker(store, marker)
 
 

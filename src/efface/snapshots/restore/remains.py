@@ -83,6 +83,12 @@ class Remains:
         """How far the bundle itself has the log."""
         return max([self.tail.position if self.tail else 0, *(part.last for part in self.catalog.log)])
 
+    @property
+    def whereabouts(self) -> str:
+        """For a refusal, if the log that was replayed has the snapshots in another place than the one given."""
+        place = self.state.settings.values.get("snapshot_dir")
+        return f". The cluster last kept its snapshots in {place}" if place and place != self.site.content.place else ""
+
     async def refresh(self) -> None:
         head, _ = await self.site.head()
         if head and head != self._head:
@@ -114,10 +120,11 @@ class Remains:
     async def require_current(self) -> None:
         """Of the log that was replayed: neither place may show that the cluster went on without this bundle."""
         content, bundle, marker = self.site.content.place, self.site.bundle.place, self.state.snapshots.marker
-        if marker and await self.site.is_disowned(marker):
+        successor = self.tail and await succession.successor_of(self.log, self.tail, self.site.stores)
+        if successor or (marker and await self.site.is_disowned(marker)):
             raise ConfigError(
                 f"{bundle} was abandoned by `efface snapshot move --abandon`, and lacks the erasures since. Give the"
-                " bundle that took its place"
+                f" bundle that took its place{f', which was {successor}' if successor else ''}"
             )
         generation = max(self.tail.generation if self.tail else 0, self.state.bundle.generation)
         if self.noted and (self.noted.generation > generation or self.noted.position > self.state.position):

@@ -109,9 +109,9 @@ async def survey(source: Source, log_file: BinaryIO | None = None) -> Survey:
                 raise
     restorable = await remains.restorable()
     if not source.folders or source.snapshot:
-        snapshot = _choose(restorable, source.snapshot, content.place)
+        snapshot = _choose(restorable, source.snapshot, remains)
     elif current := _not_rolled_back(remains.state, restorable):
-        snapshot = _choose(current, None, content.place)
+        snapshot = _choose(current, None, remains)
     else:
         require_no_snapshots(source.folders, remains)
         return Survey(remains, "", {}, [], False, scratch)
@@ -306,11 +306,12 @@ async def _pages_of(log_file: BinaryIO) -> Pages:
         yield page
 
 
-def _choose(restorable: dict[str, bool], wanted: str | None, place: str) -> str:
+def _choose(restorable: dict[str, bool], wanted: str | None, remains: Remains) -> str:
+    place, hint = remains.site.content.place, remains.whereabouts
     if not restorable:
-        raise ConfigError(f"{place} holds no whole snapshot that this bundle has the keys to")
+        raise ConfigError(f"{place} holds no whole snapshot that this bundle has the keys to{hint}")
     if wanted is not None and wanted not in restorable:
-        raise ConfigError(f"{wanted} cannot be restored from {place}; these can: {', '.join(restorable)}")
+        raise ConfigError(f"{wanted} cannot be restored from {place}; these can: {', '.join(restorable)}{hint}")
     return wanted or max(reversed(restorable), key=restorable.__getitem__)
 
 

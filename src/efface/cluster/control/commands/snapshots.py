@@ -84,6 +84,7 @@ class MoveArchive(Base):
     abandon: bool  # the operator's word that the places which are left are destroyed
     at_ms: int
     by: str
+    goes_on: bool = False  # to its places, if it abandons another move's clearing. In earlier releases it ended there
 
 
 class AdvanceArchiveMove(Base):
@@ -93,6 +94,7 @@ class AdvanceArchiveMove(Base):
     stage: MoveStage
     failure: str = ""
     switches: bool = False  # a move that abandons goes through `switching`. In earlier releases it ended at once
+    is_needless: bool = False  # the places that it would abandon are its own targets, and sound: it ends with no change
 
 
 class ArchiveTrouble(Base):

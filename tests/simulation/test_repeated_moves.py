@@ -1,0 +1,90 @@
+"""A move that abandons can be asked for again, and gives up nothing that is sound."""
+
+import asyncio
+
+import pytest
+
+from efface.api import schemas as s
+from tests.set_up import need
+from tests.simulation.archive import SlowStore, places_of
+from tests.simulation.archive_faults import move_to, unmounted
+from tests.simulation.plain import record
+from tests.simulation.scripted import reach, simulated
+
+
+async def stick_at_clearing(shop, fails):
+    """A move of the bundle from /first to /second loses the place that it must clear. Returns a snapshot."""
+
+    def is_at(stage):
+        return any(move.stage == stage for move in world.etcd.state.snapshots.moves.values())
+
+    world = shop.world
+    await move_to(world, s.Places(None, "/first"))
+    await shop.store(record("a", "text", who="ada"))
+    taken = await shop.snapshot()
+    world.stores["/second"] = SlowStore("/second", world.random)
+    world.spawn(shop.ask("move_snapshots", s.Places(None, "/second")))
+    stage, lost = ("frozen", "/second") if fails else ("clearing", "/first")
+    await reach(stage, lambda: is_at(stage), 0.001)
+    world.stores[lost].trouble = 1.0
+    await asyncio.sleep(20)
+    need(is_at("clearing"), "a move that waits")
+    return taken
+
+
+@pytest.mark.parametrize("places", [("/content", None), (None, "/second"), ("/content", "/second")])
+@simulated()
+async def test_the_command_is_run_again_once_there_is_a_snapshot_in_the_new_places(shop, places):
+    await shop.store(record("a", "text"))
+    await shop.snapshot()
+    assert not (await move_to(shop.world, s.Places(*places, abandon=True))).detail
+    taken = await shop.snapshot()
+    again = await move_to(shop.world, s.Places(*places, abandon=True))
+    assert shop.world.etcd.state.snapshots.is_ready(taken)
+    assert again.state == "done" and "nothing more was given up" in again.detail
+
+
+@simulated()
+async def test_a_late_try_does_not_undo_the_move_after_it(shop):
+    first = await move_to(shop.world, request := s.Places("/content", abandon=True, request_id="once"))
+    await move_to(shop.world, s.Places("/later"))
+    taken = await shop.snapshot()
+    assert await move_to(shop.world, request) == first
+    assert places_of(shop.world)[0] == "/later" and shop.world.etcd.state.snapshots.is_ready(taken)
+
+
+@pytest.mark.parametrize("lost", [0, 1])
+@simulated()
+async def test_a_destroyed_place_is_abandoned_for_itself_and_a_sound_one_is_not(shop, lost):
+    world, requests = shop.world, [s.Places("/content", abandon=True), s.Places(None, "/first", abandon=True)]
+    await move_to(world, s.Places("/content", "/first"))
+    await shop.store(record("a", "text", who="ada"))
+    taken = await shop.snapshot()
+    with unmounted(world, place := places_of(world)[lost]):
+        assert f"{place} is empty" in (await move_to(world, requests[not lost])).detail
+        assert world.etcd.state.snapshots.is_ready(taken)
+        assert (await move_to(world, requests[lost])).state == "done"
+        assert ("snapshots", "abandoned") in await shop.outcomes(await shop.erase("ada"))
+
+
+@pytest.mark.parametrize(("fails", "place"), [(False, "/second"), (False, "/third"), (True, "/third")])
+@simulated()
+async def test_a_clearing_is_abandoned_again_and_again_and_the_snapshots_reach_the_place_given(shop, fails, place):
+    world, request = shop.world, s.Places(None, place, abandon=True)
+    taken = await stick_at_clearing(shop, fails)
+    tries = []
+    for _ in range(8):
+        tries.append(world.spawn(move_to(world, request)))
+        await asyncio.sleep(0.3)
+    assert not [operation.detail for operation in await asyncio.gather(*tries) if operation.state != "done"]
+    assert places_of(world)[1] == place and world.etcd.state.snapshots.is_ready(taken)
+    assert {("snapshots", "abandoned"), ("snapshots", "verified")} <= await shop.outcomes(await shop.erase("ada"))
+
+
+@simulated()
+async def test_a_move_to_a_dead_place_is_not_done_by_being_abandoned(shop):
+    taken = await stick_at_clearing(shop, fails=True)
+    for _ in range(2):
+        assert (await move_to(shop.world, s.Places(None, "/second", abandon=True))).state == "failed"
+    assert places_of(shop.world)[1] == "/first" and shop.world.etcd.state.snapshots.is_ready(taken)
+    assert ("snapshots", "abandoned") in await shop.outcomes(await shop.erase("ada"))
