@@ -19,3 +19,8 @@ later move.
 **What failed.** A call that abandons a clearing goes on as a plain move. At first, a repeat could abandon that move
 whenever the leader reported trouble. A test that repeats the call every 0.3 s met a stale report during `switching`,
 and lost the snapshots. Now a repeat can abandon only that move's clearing, which loses none.
+
+**The other calls,** by reading. [`give-up`](bugs/give_up_refused_after_giving_up.md) and
+[`rotate_keys`](bugs/late_rotation_revives_key.md) needed fixes. Deleting a snapshot, removing a node and revoking a token
+name something whose id is never used again. `reembed` names the version that it follows. A repeated snapshot, rebuild or
+rotation of a data key only does its work twice. A repeated `create_token` leaves a token whose text nobody has.

@@ -5,14 +5,16 @@ import http.client
 import json
 import shutil
 
+import pytest
 import uvloop
 from click.testing import CliRunner
 from msgspec.structs import replace
 
 from efface import Client
+from efface.api.schemas import NewKeys
 from efface.base.config import pki
 from efface.base.config.settings import ETCD_CLIENT_PORT, ETCD_PEER_PORT, load
-from efface.base.errors import Unavailable
+from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
 from efface.base.net.tcp import TcpNetwork
 from efface.base.notices import Checkup
@@ -108,7 +110,11 @@ def test_certificates_outlive_growth_and_a_change_of_key(tmp_path):
         earlier = shutil.copy(key, tmp_path / "earlier.pub")
         (folder / "signing.key").unlink()
         assert "rotate-keys" in command(cluster, "add", cluster.reserve(), exit_code=1)
+        before = client.keys()
         command(cluster, "rotate-keys")
+        late_try = NewKeys(before.authority, {name: node.admission for name, node in before.nodes.items()})
+        with pytest.raises(Refused, match="has been replaced"):
+            client.rotate_keys(late_try)
         rotated = certify(client, "third")
         for certificate in (alone, grown, rotated, client.certificate(alone["erasure"])):
             assert verified(tmp_path, certificate, key).exit_code == 0

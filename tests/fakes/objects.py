@@ -58,6 +58,9 @@ class MemoryStore:
             self._change()
             self.objects.pop(name, None)
 
+    async def bury(self, names: list[str]) -> None:
+        await self.delete(names)
+
     async def discard(self, names: list[str]) -> None:
         await self.delete(names)
 

@@ -16,7 +16,7 @@ from tests.simulation.archive import SlowStore, places_of
 from tests.simulation.machine import Machine
 from tests.simulation.world import World
 
-_WRITES = ("put", "replace", "swap", "delete", "discard")
+_WRITES = ("put", "replace", "swap", "delete", "bury", "discard")
 
 
 class Impaired:

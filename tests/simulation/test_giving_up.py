@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from efface.api import schemas as s
+from efface.base.errors import Refused
 from efface.base.tasks import insist
 from tests.simulation.scenarios import NEVER_S, delay, is_a
 from tests.simulation.test_clean_stops import start, stop
@@ -102,3 +103,17 @@ async def test_an_old_copy_brings_back_no_record_that_has_moved_to_another_shard
     await lose_all_but(world, dropped)
     await world.ask("give_up_shard", id="0")
     assert await found(world, "t") == sorted(names)
+
+
+@bare(shards=1, evict_after_s=60.0)
+async def test_a_repeat_after_the_refill_still_says_what_was_lost(clients):
+    world = clients.world
+    await put(world, "t", "a", "ann")
+    dropped = await drop_one(clients)
+    await put(world, "t", "lost", "bob")
+    await lose_all_but(world, dropped)
+    first = await world.ask("give_up_shard", request=s.GiveUp("once"), id="0")
+    assert await found(world, "t") == ["a"] and not world.etcd.state.snapshots.refills
+    assert (await world.ask("give_up_shard", request=s.GiveUp("once"), id="0")).tenants == first.tenants
+    with pytest.raises(Refused, match=f"given up earlier.*tenants are: {', '.join(first.tenants)}$"):
+        await world.ask("give_up_shard", request=s.GiveUp("again"), id="0")

@@ -1,18 +1,21 @@
 """Servers that speak S3 in their own way: each either works, or is refused before it is given anything to keep."""
 
+import asyncio
 import contextlib
 import hashlib
 import secrets
+from datetime import timedelta
 from unittest.mock import patch
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from efface.bundle.stores import s3
 from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.stores.s3 import BucketStore
 from efface.snapshots.erase import purge
-from tests.snapshots.servers import bucket_of, set_versioning
+from tests.snapshots.servers import SERVERS, bucket_of, set_versioning
 from tests.snapshots.world import World
 
 
@@ -144,6 +147,11 @@ def test_the_endpoint_that_the_library_prefers_is_the_one_checked():
         BucketStore("s3://efface", environment | {"AWS_ENDPOINT_URL_S3": "no url"})
 
 
+async def test_either_name_of_the_endpoint_is_enough(minio):
+    environment = {name.replace("ENDPOINT_URL", "ENDPOINT_URL_S3"): value for name, value in minio.items()}
+    assert await BucketStore("s3://efface", environment).get("absent") is None
+
+
 async def test_a_missing_bucket_does_not_read_as_empty(minio):
     store = BucketStore("s3://never-made/a", minio)
     for read in store.get, store.names:
@@ -161,3 +169,55 @@ async def test_a_bucket_whose_versioning_is_turned_on_later_keeps_no_old_version
     with pytest.raises(ArchiveError, match="versioning"):
         await world.erase("ada")
     assert not await bucket.old_version("a/")
+
+
+async def sizes_in(store, folder):
+    return [found["size"] for found in await store._s3.list(folder).collect_async()]
+
+
+@pytest.mark.parametrize("server", SERVERS)
+def test_no_late_write_brings_deleted_plain_files_back(request, server):
+    async def run(environment):
+        store = BucketStore(f"s3://efface/{secrets.token_hex(4)}", environment)
+        world = await World(True, content=store).open()
+        world.record("first", "u1")
+        world.record("second", "u2")
+        with patch.object(store, "_write", wraps=store._write) as writes:
+            await world.take(1)
+            await world.erase("u1")
+        assert any(await sizes_in(store, folder := world.archive.catalog.archive))
+        await world.retain()
+        for late in writes.call_args_list:
+            with contextlib.suppress(ArchiveError):
+                await store._write(*late.args)
+        assert not any(await sizes_in(store, folder))
+
+    asyncio.run(run(request.getfixturevalue(server)))
+
+
+async def test_nor_does_a_write_whose_sender_failed_before_any_try_had_arrived(minio):
+    async def hold_text(name, data, tag):
+        if b"secret" not in data:
+            return await write(name, data, tag)
+        held.append((name, data, tag))
+        raise ArchiveError("no answer")
+
+    _, store = await new_bucket(minio)
+    world, write, held = await World(True, content=store).open(), store._write, []
+    world.record("first", "u1", text="secret")
+    with patch.object(store, "_write", hold_text), pytest.raises(ArchiveError, match="no answer"):
+        await world.take(1)
+    await world.erase("u1")
+    assert await write(*held[0]) is None
+    assert not any(await sizes_in(store, world.archive.catalog.archive))
+
+
+async def test_a_tombstone_is_unseen_and_is_deleted_once_it_is_old(minio):
+    _, store = await new_bucket(minio)
+    await store.put(name := f"content-0/0-0/1-{'0' * 16}", b"text")
+    await store.bury([name])
+    for life, left in (s3.TOMBSTONE_LIFE, [0]), (timedelta(minutes=-1), []):
+        with patch.object(s3, "TOMBSTONE_LIFE", life):
+            assert (await store.get(name), await store.names("content-0")) == (None, [])
+        await store.bury([])
+        assert await sizes_in(store, "content-0") == left

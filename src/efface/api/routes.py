@@ -343,7 +343,7 @@ SECTIONS: dict[str, list[Route]] = {
         Route("remove_node", "DELETE /v1/cluster/nodes/{id}", "Move a node's replicas away, then retire it",
               (), lambda v, c: v.remove_node(c.grant, c.id), s.Empty, cluster_wide=True),
         Route("give_up_shard", "POST /v1/cluster/shards/{id}/give-up", "Refill a lost shard from the newest snapshot",
-              (), lambda v, c: v.give_up_shard(c.grant, c.id), s.GivenUp, cluster_wide=True),
+              (), lambda v, c: v.give_up_shard(c.grant, c.id, c.request), s.GivenUp, query=s.GiveUp, cluster_wide=True),
         Route("rotate_data_key", "POST /v1/cluster/nodes/{id}/rotate-data-key", "Give a node's replicas a new key",
               (), lambda v, c: v.rotate_data_key(c.grant, c.id), s.Empty, s.Empty, cluster_wide=True),
         Route("recover", "POST /v1/cluster/recover", "Make a lost control store anew from a majority of all nodes",

@@ -1203,6 +1203,12 @@ class Node(Reply):
     data_key: int = 1  # rises each time that it is revoked or rotated, and gets a new one
 
 
+class GiveUp(Request):
+    """`request_id`: any name that all tries of this request share, so that each gets the reply of the first."""
+
+    request_id: Label | None = None
+
+
 class GivenUp(Reply):
     """What is lost with a shard: what `tenants` wrote to it after `snapshot_at`, or all of it if there is no snapshot.
 

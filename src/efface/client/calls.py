@@ -610,7 +610,8 @@ class AsyncClient(OutsideCalls):
 
     async def give_up_shard(self, shard: int) -> schemas.GivenUp:
         """Gives a shard's data up for good, and refills it from the newest snapshot. It must be lost."""
-        return await self._session.call(b"POST", f"/v1/cluster/shards/{shard:d}/give-up", schemas.GivenUp)
+        path = with_query(f"/v1/cluster/shards/{shard:d}/give-up", request_id=secrets.token_hex(16))
+        return await self._session.call(b"POST", path, schemas.GivenUp)
 
     async def remove_node(self, name: str) -> None:
         """Begins to move a node's replicas away. It is then revoked, and stops."""

@@ -15,7 +15,7 @@ from efface.cluster.control.holders import Doubt
 from efface.cluster.control.placement import REPLICAS, Pool
 from efface.cluster.control.refills import is_lost
 from efface.cluster.control.regrouping import have_all_writes
-from efface.cluster.control.snapshots import LOSSES_KEPT, Refill, Snapshot
+from efface.cluster.control.snapshots import LOSSES_KEPT, Snapshot
 from efface.cluster.keys.vault import Vault
 from efface.erasure.ledger import Ledger
 from efface.gate.witness import Announcer
@@ -29,6 +29,7 @@ log = logging.getLogger(__name__)
 
 LOOK_S = 1.0
 PROBE_S = 2.0
+TENANTS_NAMED = 100  # in a refusal
 REGROUP_AFTER_S = 10.0  # nodes that start together may be that far apart, and a regrouping copies the whole shard
 
 
@@ -38,6 +39,7 @@ class GiveUpShard(Call[s.GivenUp]):
     position: int
     shard: int
     by: str
+    request: str
 
 
 class LostShards:
@@ -115,6 +117,9 @@ class LostShards:
     async def _give_up(self, call: GiveUpShard) -> s.GivenUp:
         await self._follower.reach(call.position)
         state, number = self._state, call.shard
+        earlier = state.snapshots.given_up.get(number)
+        if earlier and call.request and call.request == earlier.request:
+            return self._describe(number, earlier.snapshot)
         keyless = await self._keyless(number) if self.has(number) else []
         if not self._health.in_touch or state.snapshots.restoring:
             raise Unavailable("this node cannot tell now which nodes are up")
@@ -124,17 +129,20 @@ class LostShards:
                 raise Refused(409, "too_few_nodes", problem)
             epoch, copies = state.shards[number].epoch, tuple(n for n in self._copies(number) if n not in keyless)
             await self._require_up(sorted({*homes, *copies} - self._health.away_s.keys()))
-            command = c.GiveUp(number, epoch, homes, self._newest_snapshot(number), call.by, copies)
+            command = c.GiveUp(number, epoch, homes, self._newest_snapshot(number), call.by, copies, call.request)
             position = await self._follower.propose(command)
             if state.losses.reloaded_at.get(number) != position:
                 raise Unavailable(f"shard {number} or the snapshots changed meanwhile")
             await self._announcer.announce(position)
             await self._follower.published(position)
-            return self._describe(number, Refill(position, command.snapshot, ()))
+            return self._describe(number, command.snapshot)
         if refill := state.snapshots.refills.get(number):  # a repeat
-            return self._describe(number, refill)
+            return self._describe(number, refill.snapshot)
         up = [name for name in state.shards[number].in_sync if name not in self._down()]
-        raise Refused(409, "replica_up", f"shard {number} is not lost: it has a replica up, on {', '.join(up)}")
+        problem = f"shard {number} is not lost: it has a replica up, on {', '.join(up)}"
+        if earlier:
+            problem += f". {_reminder(self._describe(number, earlier.snapshot))}"
+        raise Refused(409, "replica_up", problem)
 
     async def _require_up(self, nodes: list[str]) -> None:
         """The refill waits for each, and one that has just died does not count as away yet."""
@@ -185,17 +193,25 @@ class LostShards:
         ready = {name: one for name, one in self._state.snapshots.by_id.items() if one.state == "ready"}
         return max(ready, key=rank, default="")
 
-    def _describe(self, number: int, refill: Refill) -> s.GivenUp:
-        state, snapshot = self._state, self._state.snapshots.by_id.get(refill.snapshot)
+    def _describe(self, number: int, source: str) -> s.GivenUp:
+        state, snapshot = self._state, self._state.snapshots.by_id.get(source)
         held = {key: tenant for key, tenant in state.tenants.items() if number in tenant.shards}
         names = {key: self._env.sealer.open_name(tenant.sealed_name) for key, tenant in held.items() if not tenant.gone}
         names.pop(self._env.digests.tenant(PROBE_TENANT), None)
         return s.GivenUp(
             shard=number,
-            snapshot=refill.snapshot or None,
+            snapshot=source or None,
             snapshot_at=rfc3339(snapshot.at_ms) if snapshot else None,
             tenants=sorted(names.values()),
             moved_tenants=sorted(name for key, name in names.items() if snapshot and key in snapshot.ranges),
             nodes=[name for name in state.shards[number].holders if name in self._down()],
             open_erasures=sum(len(batch.kinds) for key in held for batch in self._ledger.tally.open.get(key, ())),
         )
+
+
+def _reminder(given: s.GivenUp) -> str:
+    """For an operator who runs the command again, and never saw its first answer."""
+    since = f" since {given.snapshot_at or f'the snapshot {given.snapshot}'}" if given.snapshot else ""
+    names, more = ", ".join(given.tenants[:TENANTS_NAMED]) or "none", len(given.tenants) - TENANTS_NAMED
+    rest = f" and {more:,} more" if more > 0 else ""
+    return f"It was given up earlier, and may have lost the writes{since}. Its tenants are: {names}{rest}"

@@ -86,6 +86,8 @@ class Operating(Front):
 
     async def rotate_keys(self, grant: s.Grant, request: s.NewKeys) -> s.Empty:
         known, key = self.state.admissions, request.authority.public_key
+        if known.authority and key in known.authority.earlier_keys:  # as by a late try of an earlier rotation
+            raise Refused(409, "retired_key", "this signing key has been replaced since, and cannot be used again")
         keys = {name: admission.public_key for name, admission in known.by_node.items()}
         keys[self.env.node] = public_key_of(self.env.config.node_signing_key)
         for name, node in self.state.nodes.items():
@@ -106,10 +108,12 @@ class Operating(Front):
         if objection := joining.objection(self.state, member, replaces):
             raise objection
 
-    async def give_up_shard(self, grant: s.Grant, shard: str) -> s.GivenUp:
+    async def give_up_shard(self, grant: s.Grant, shard: str, request: s.GiveUp) -> s.GivenUp:
         if shard not in map(str, range(len(self.state.shards))):
             raise Refused(404, "unknown_shard", f"the shards are numbered 0 to {len(self.state.shards) - 1}")
-        return await self.ask_coordinator(GiveUpShard(self.state.position, int(shard), grant.id))
+        return await self.ask_coordinator(
+            GiveUpShard(self.state.position, int(shard), grant.id, request.request_id or "")
+        )
 
     async def remove_node(self, grant: s.Grant, name: str) -> s.Empty:
         if (node := self.state.nodes.get(name)) is None:

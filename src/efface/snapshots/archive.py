@@ -183,7 +183,7 @@ class Archive:
                 del self.catalog.manifests[shard]
             await self.commit()
         await self.site.bundle.delete(change.dropped_keys)
-        await self.site.content.delete(change.dropped_content)
+        await self.site.delete_content(change.dropped_content)
 
     async def sweep(self, shards: Iterable[int]) -> None:
         """Deletes what earlier turns left unfinished, given all the shards. Changes go on meanwhile."""
@@ -203,5 +203,5 @@ class Archive:
 
         await for_each(shards, note)
         for store, folder in (*((bundle, folder) for folder in KEY_FOLDERS), (content, archive)):
-            found = await own_names(store, folder)
-            await store.delete([name for name in found if name not in used and turn.follows(name)])
+            litter = [name for name in await own_names(store, folder) if name not in used and turn.follows(name)]
+            await (self.site.delete_content if folder == archive else store.delete)(litter)

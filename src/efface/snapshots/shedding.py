@@ -68,7 +68,7 @@ class Shedding:
         keys = [name for name in (*keys, *manifests) if name in unshown or (name not in needed and is_earlier(name))]
         if content or keys:
             log.warning("a place of the snapshots is full, so %d needless files are deleted", len(content) + len(keys))
-            await site.content.delete(content)
+            await site.delete_content(content)
             await site.bundle.delete(keys)
 
     def _situation(self) -> object:

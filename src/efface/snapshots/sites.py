@@ -73,6 +73,10 @@ class Site:
         if self.holds_plain:
             await self.content.require_no_history(folder)
 
+    async def delete_content(self, names: list[str]) -> None:
+        """A sealed file that a late write brings back opens with no key."""
+        await (self.content.bury if self.holds_plain else self.content.delete)(names)
+
     def new_marker(self) -> str:
         return f"{MARKERS}/{self.cluster}-{secrets.token_hex(8)}"
 

@@ -94,6 +94,10 @@ class FolderStore:
 
         await self._run(unlink)
 
+    async def bury(self, names: list[str]) -> None:
+        """A claim stops a late writer."""
+        await self.delete(names)
+
     async def discard(self, names: list[str]) -> None:
         drafts = self._own_drafts()
 

@@ -6,6 +6,7 @@ from typing import NamedTuple, Protocol
 from efface.base.errors import Unavailable
 
 OWN_NAME = re.compile(r"(entries|keys|log|manifests|content-[0-9a-f]+/[0-9]+-[0-9a-f]+)/[0-9]+(\.[0-9]+)?-[0-9a-f]{16}")
+RESERVED = b"efface-reserved-1\n"
 
 
 class ArchiveError(Unavailable):
@@ -65,6 +66,9 @@ class ObjectStore(Protocol):
     async def delete(self, names: list[str]) -> None:
         """Ignores those that do not exist."""
 
+    async def bury(self, names: list[str]) -> None:
+        """Deletes content files so that no write of them that is still on its way can bring them back."""
+
     async def discard(self, names: list[str]) -> None:
         """A deletion by the writer that holds the claim. In a folder the next claim stops it, however late it comes."""
 
@@ -78,6 +82,21 @@ class ObjectStore(Protocol):
 async def own_names(store: ObjectStore, folder: str) -> list[str]:
     """Those under a folder that efface has written. It never copies or deletes any other."""
     return list(filter(OWN_NAME.fullmatch, await store.names(folder)))
+
+
+def takes_any_writer(store: ObjectStore) -> bool:
+    """In a folder a claim shuts earlier writers out. In a bucket they must be waited for."""
+    return "://" in store.place
+
+
+async def reserve(store: ObjectStore, name: str) -> str | None:
+    """Before a new plain file, so that a bucket has one to bury even if the text is held up. Gives its tag, if any."""
+    if not takes_any_writer(store):
+        return None
+    await store.put(name, RESERVED)
+    if (stored := await fetch(store, name)).data != RESERVED:
+        raise Conflict(store.place)
+    return stored.tag
 
 
 async def fetch(store: ObjectStore, name: str) -> Stored:

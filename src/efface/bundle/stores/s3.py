@@ -1,6 +1,9 @@
 """An object store in an S3-compatible bucket. Conditional writes shut out earlier writers.
 
 The endpoint and credentials are only ever the ones given: no metadata service or default host is tried.
+
+A condition does not stop a write that arrives after its object was deleted: "absent" holds again, and MinIO takes any
+tag then. So a file that is buried leaves a tombstone, an empty object that is neither listed nor read.
 """
 
 import asyncio
@@ -8,16 +11,18 @@ import contextlib
 import re
 import secrets
 from collections.abc import Iterator, Mapping
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 
 from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
 from obstore.store import S3Store
 
-from efface.bundle.stores.objects import ArchiveError, Conflict, Full, Stored
+from efface.bundle.stores.objects import OWN_NAME, ArchiveError, Conflict, Full, Stored
 from efface.bundle.stores.versions import Bucket
 
 TRIES = 4
 PAUSE_S = 0.05  # doubles with each try
+PARALLEL_WRITES = 16
+TOMBSTONE_LIFE = timedelta(days=1)  # far beyond the 15 minutes for which S3 accepts a request's signature
 
 _REQUIRED = ("AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
 _FULL = re.compile("QuotaExceeded|StorageFull|Insufficient ?Storage")  # in a server's refusal
@@ -27,10 +32,10 @@ _FALSE_TAG = f'"{0:032}"'
 class BucketStore:
     def __init__(self, url: str, environment: Mapping[str, str]) -> None:
         self.place = url
-        if missing := [name for name in _REQUIRED if not environment.get(name)]:
-            raise ArchiveError(f"{url} needs {', '.join(missing)} in the environment")
         # The library reads the first by itself and lets it win, so it is the one to check.
-        endpoint = environment.get("AWS_ENDPOINT_URL_S3") or environment["AWS_ENDPOINT_URL"]
+        endpoint = environment.get("AWS_ENDPOINT_URL_S3") or environment.get("AWS_ENDPOINT_URL", "")
+        if missing := [name for name in _REQUIRED if not {**environment, "AWS_ENDPOINT_URL": endpoint}.get(name)]:
+            raise ArchiveError(f"{url} needs {', '.join(missing)} in the environment")
         if not re.fullmatch(r"https?://[A-Za-z0-9.:\[\]_-]+(/[A-Za-z0-9./_-]*)?", endpoint):
             raise ArchiveError("AWS_ENDPOINT_URL and AWS_ENDPOINT_URL_S3 must be a URL such as https://HOST:PORT")
         name, _, prefix = url.removeprefix("s3://").partition("/")
@@ -54,6 +59,7 @@ class BucketStore:
                 client_options={"allow_http": endpoint.startswith("http://"), "timeout": timedelta(seconds=120)},
                 retry_config={"max_retries": 3, "retry_timeout": timedelta(seconds=30)},
             )
+        self._expired: set[str] = set()  # tombstones, which the next burial deletes
         self._probing = asyncio.Lock()
         self._is_probed = False
         self._strips_quotes = False  # some servers refuse a tag in the quotes that they gave it
@@ -67,6 +73,10 @@ class BucketStore:
         return self
 
     async def get(self, name: str) -> Stored | None:
+        stored = await self._get(name)
+        return None if stored and _is_tombstone(name, len(stored.data)) else stored
+
+    async def _get(self, name: str) -> Stored | None:
         with self._translated():
             try:
                 result = await self._s3.get_async(name)
@@ -95,12 +105,34 @@ class BucketStore:
 
     async def names(self, folder: str) -> list[str]:
         with self._translated():
-            return [found["path"] for found in await self._s3.list(folder).collect_async()]
+            listed = await self._s3.list(folder).collect_async()
+        names, oldest = [], datetime.now(UTC) - TOMBSTONE_LIFE
+        for found in listed:
+            if not _is_tombstone(found["path"], found["size"]):
+                names.append(found["path"])
+            elif found["last_modified"] < oldest:
+                self._expired.add(found["path"])
+        return names
 
     async def delete(self, names: list[str]) -> None:
         if names:
             with self._translated():
                 await self._s3.delete_async(names)
+
+    async def bury(self, names: list[str]) -> None:
+        expired, self._expired = self._expired, set()
+        await self.delete(sorted(expired))
+        try:
+            await self._leave_tombstones(names)
+        except Full:
+            await self.delete(names)
+            with contextlib.suppress(Full):  # or no erasure would complete in a full bucket
+                await self._leave_tombstones(names)
+
+    async def _leave_tombstones(self, names: list[str]) -> None:
+        with self._translated():
+            for at in range(0, len(names), PARALLEL_WRITES):
+                await asyncio.gather(*(self._s3.put_async(name, b"") for name in names[at : at + PARALLEL_WRITES]))
 
     async def discard(self, names: list[str]) -> None:
         await self.delete(names)
@@ -125,7 +157,7 @@ class BucketStore:
                     return written
             except ArchiveError as error:
                 failure = error
-            stored = await self.get(name)
+            stored = await self._get(name)
             if stored and stored.data == data:
                 return stored.tag
             if (stored and stored.tag.strip('"')) != (tag and tag.strip('"')):
@@ -183,3 +215,7 @@ class BucketStore:
         except (BaseError, OSError, ValueError) as error:
             kind = Full if _FULL.search(str(error)) else ArchiveError
             raise kind(f"cannot use {self.place}: {str(error).splitlines()[0]}") from error
+
+
+def _is_tombstone(name: str, size: int) -> bool:
+    return not size and bool(OWN_NAME.fullmatch(name))

@@ -13,7 +13,7 @@ from efface.cluster.control.fields import StateFields
 from efface.cluster.control.holders import Doubt
 from efface.cluster.control.model import merged_from, without
 from efface.cluster.control.regrouping import STRIKES_ALL_SINCE, have_all_writes
-from efface.cluster.control.snapshots import Refill
+from efface.cluster.control.snapshots import GivingUp, Refill
 
 
 def is_emptied(state: StateFields, number: int) -> bool:
@@ -53,6 +53,10 @@ def give_up(state: StateFields, command: c.GiveUp) -> None:
         return
     state.shards[command.shard] = shard.begun_again(state.next_term(), nodes, command.nodes)
     snapshots.refills[command.shard] = Refill(state.position, command.snapshot, nodes)
+    earlier = snapshots.given_up.get(command.shard)  # the cluster itself may begin a refill again
+    snapshots.given_up[command.shard] = GivingUp(
+        command.request or (earlier.request if earlier else ""), command.snapshot
+    )
     state.reload([command.shard])
 
 

@@ -72,6 +72,13 @@ class Refill(Struct):
     is_loaded: bool = False  # and lacks only the records that have moved to it since the snapshot
 
 
+class GivingUp(Struct):
+    """What a repeat of the operator's call is told, also once the refill has ended."""
+
+    request: str
+    snapshot: str
+
+
 class Snapshots(Struct):
     by_id: dict[str, Snapshot] = {}  # oldest first
     taken: int = 0
@@ -92,6 +99,7 @@ class Snapshots(Struct):
     inherited: tuple[str, ...] | None = None  # the markers that were abandoned as of the latest restore
     moves: dict[str, ArchiveMove] = {}  # oldest first
     refills: dict[int, Refill] = {}  # by shard
+    given_up: dict[int, GivingUp] = {}  # the latest of each shard since the last restore
 
     def __post_init__(self) -> None:
         """Works out what a checkpoint of an earlier release lacks."""
@@ -306,7 +314,7 @@ class Snapshots(Struct):
         self.inherited = tuple(self.abandoned)
         self._leave(_places_in(settings, PLACE_KEYS), self.abandoned)  # the restore may have been given copies
         self.marker, self.trouble, self.is_drill = command.marker, "", self.is_drill or command.drill
-        self.restored_at, self.restoring, self.refills = position, command.snapshot, {}
+        self.restored_at, self.restoring, self.refills, self.given_up = position, command.snapshot, {}, {}
 
 
 def _places_in(settings: Mapping[str, object], names: Iterable[str]) -> dict[str, str]:

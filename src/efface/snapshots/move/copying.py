@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
-from efface.bundle.stores.objects import ArchiveError, ObjectStore
+from efface.bundle.stores.objects import ArchiveError, ObjectStore, reserve
 from efface.cluster.control.follower import StateFollower
 from efface.snapshots import calls
 from efface.snapshots.dispatch import AWAIT_S
@@ -15,7 +15,7 @@ from efface.snapshots.sites import for_each
 T = TypeVar("T")
 
 
-async def copy(source: ObjectStore, target: ObjectStore, names: Iterable[str]) -> list[str]:
+async def copy(source: ObjectStore, target: ObjectStore, names: Iterable[str], are_plain: bool = False) -> list[str]:
     """Returns those that the source has. The target must be claimed, and may hold an old or unfinished copy."""
 
     async def copy_one(name: str) -> str | None:
@@ -24,7 +24,8 @@ async def copy(source: ObjectStore, target: ObjectStore, names: Iterable[str]) -
             return None
         if old is None or old.data != stored.data:
             await target.require_room(len(stored.data))
-            await target.replace(name, stored.data, old.tag if old else None)
+            tag = old.tag if old else await reserve(target, name) if are_plain else None
+            await target.replace(name, stored.data, tag)
         return name
 
     return [name for name in await for_each(names, copy_one) if name]
@@ -38,17 +39,19 @@ class Copies:
         self._running: set[asyncio.Task[Any]] = set()
         self._env.net.handle(calls.AwaitCopies, self._await_own)
 
-    async def copy(self, source: ObjectStore, target: ObjectStore, names: Iterable[str]) -> list[str]:
+    async def copy(
+        self, source: ObjectStore, target: ObjectStore, names: Iterable[str], are_plain: bool = False
+    ) -> list[str]:
         """If it is cancelled, the files that are on their way still arrive, and no more are begun."""
         await self._ended()
         is_wanted = True
         try:
-            return await self._to_its_end(copy(source, target, (name for name in names if is_wanted)))
+            return await self._to_its_end(copy(source, target, (name for name in names if is_wanted), are_plain))
         finally:
             is_wanted = False
 
-    async def discard(self, store: ObjectStore, names: list[str]) -> None:
-        await self._to_its_end(store.discard(names))
+    async def discard(self, store: ObjectStore, names: list[str], buries: bool) -> None:
+        await self._to_its_end(store.bury(names) if buries else store.discard(names))
 
     def _to_its_end(self, work: Coroutine[Any, Any, T]) -> asyncio.Future[T]:
         self._running.add(task := asyncio.create_task(work))

@@ -19,7 +19,7 @@ from typing import NoReturn
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
 from efface.bundle import succession
-from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, TakenOver, own_names
+from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, TakenOver, own_names, takes_any_writer
 from efface.bundle.tail import PARTS, Bundle, Tail
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
@@ -152,7 +152,7 @@ class ArchiveMover:
                 await self._copies.await_all()  # as the files come back under the same names
                 await store.claim()  # which also stops a node that was revoked while it cleared a folder
         if archive and target.content is not source.content:
-            if has_plain and any(map(_takes_any_writer, (source.content, target.content))):
+            if has_plain and any(map(takes_any_writer, (source.content, target.content))):
                 await self._copies.await_all()  # now, while erasures go on
             await verify.own_files(replace(source, plain=has_plain), archive.catalog.archive)
         await self._require_tail(source, target)
@@ -254,15 +254,16 @@ class ArchiveMover:
         await target.claim()
         names, present = set(await own_names(source, folder)), set(await own_names(target, folder))
         await self._require_stage(move, "frozen")
-        await self._copies.copy(source, target, sorted(names - (self._copied & present)))
-        await target.delete(sorted(present - names))
+        are_plain = folder not in KEY_FOLDERS and self._sites.at().holds_plain
+        await self._copies.copy(source, target, sorted(names - (self._copied & present)), are_plain)
+        await (target.bury if are_plain else target.delete)(sorted(present - names))
 
-    async def _discard(self, move: ArchiveMove, store: ObjectStore, names: list[str]) -> None:
-        if _takes_any_writer(store) and not await store.get(CLEARED):
+    async def _discard(self, move: ArchiveMove, store: ObjectStore, names: list[str], are_plain: bool = False) -> None:
+        if takes_any_writer(store) and not await store.get(CLEARED):
             with contextlib.suppress(Conflict):
                 await store.swap(CLEARED, b"efface-cleared-1\n", None)
         await self._require_stage(move, "clearing")
-        await self._copies.discard(store, names)
+        await self._copies.discard(store, names, buries=are_plain and takes_any_writer(store))
 
     async def _require_stage(self, move: ArchiveMove, stage: c.MoveStage) -> None:
         """Between a claim or a read and what is done by it, since this node may have been paused before."""
@@ -328,7 +329,7 @@ class ArchiveMover:
         here, left = self._sites.at(), self._sites.at(move.left)
         if left.content is not here.content:
             has_plain = (await self._sealed_files(archive))[1]
-            if has_plain and any(map(_takes_any_writer, (left.content, here.content))):
+            if has_plain and any(map(takes_any_writer, (left.content, here.content))):
                 await self._copies.await_all()
             # An erasure reaches sealed files wherever they are.
             with contextlib.suppress(*() if has_plain else [Unavailable]):
@@ -356,21 +357,16 @@ class ArchiveMover:
         await _require_marker(store := left.content, marker)
         await store.claim()
         for shard in range(len(self._state.shards)) if was_in_force else ():
-            if _takes_any_writer(store):
+            if takes_any_writer(store):
                 await await_writers(self._follower, archive, shard)
             await store.claim_part(f"shard-{shard}")  # which removes the drafts of writers that crashed
         # These go first. While they are there, a restore takes the place for whole and a missing file for damage.
         await self._discard(move, store, [self._snapshots.marker, heartbeats.name_of(archive.site.cluster)])
-        await self._discard(move, store, await own_names(store, archive.catalog.archive))
+        await self._discard(move, store, await own_names(store, archive.catalog.archive), left.plain)
         if was_in_force:  # no later verification looks there
             await verify.own_files(left, archive.catalog.archive)
         await _require_no_history(store, archive.catalog.archive)
         await _require_marker(store, marker)
-
-
-def _takes_any_writer(store: ObjectStore) -> bool:
-    """In a folder a claim shuts earlier writers out. In a bucket they must be waited for."""
-    return "://" in store.place
 
 
 @contextlib.asynccontextmanager
@@ -386,7 +382,7 @@ async def _if_it_answers() -> AsyncIterator[None]:
 
 async def _require_uncleared(store: ObjectStore) -> None:
     """A deletion may outlive its sender, nothing in a bucket stops it, and the files come back under the same names."""
-    if _takes_any_writer(store) and await store.get(CLEARED):
+    if takes_any_writer(store) and await store.get(CLEARED):
         raise ArchiveError(
             f"an earlier move has cleared {store.place}, and a late deletion could still arrive; give another prefix"
         )

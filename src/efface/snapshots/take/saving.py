@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
 from efface.base.items import Item, Kind, artifact_detail
-from efface.bundle.stores.objects import ArchiveError
+from efface.bundle.stores.objects import ArchiveError, reserve
 from efface.engine.catalog import seqno_in
 from efface.engine.slice import size_of
 from efface.snapshots.bundle import LAST, KeyFile, View
@@ -219,7 +219,10 @@ class _Step:
         site, name = self._site, self._section.turn.new_name(self._section.folder_of(self._tenant))
         file, data = await site.offload(lambda: content.pack(name, items, site.plain))
         await site.content.require_room(len(data))
-        await site.content.put(file.name, data)
+        if site.plain and (tag := await reserve(site.content, file.name)):
+            await site.content.replace(file.name, data, tag)
+        else:
+            await site.content.put(file.name, data)
         self.files.append(file)
         self._section.items_saved += len(items)
         self._progress.rows[file.name] = pack_rows(np.ones(file.tree.rows, np.bool_))

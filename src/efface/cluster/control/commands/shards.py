@@ -43,6 +43,7 @@ class GiveUp(Base):
     snapshot: str  # empty if there is none
     by: str
     copies: tuple[str, ...] = ()  # holders that are up, whose copies are kept and merged
+    request: str = ""  # what all tries of the operator's call share
 
 
 class Regroup(Base):
