@@ -7,4 +7,4 @@
   asks for awaited records until they are back, deleted or erased (`shard/jobs/awaiting.py`). A stand-in record on the record's own shard would have needed no asking, but every
   write, move and merge would have had to know it. Nightly summaries await nothing, or the record would end in two of them.
 - **Tests.** `tests/simulation/test_redacted_parents.py`.
-- **Cost.** `ArtifactDetail` has a new last field. While a record is awaited, the primary asks every two seconds, or less often if there are many.
+- **Cost.** `ArtifactDetail` has a new last field. While a record is awaited, the primary looks at up to 32 such artifacts a second.

@@ -229,7 +229,8 @@ class _Tally:
     """Counts records, each with the chunks, phrases and jobs of its last version."""
 
     def __init__(self, slice_: Slice) -> None:
-        self._slice, self._last = slice_, dict[bytes, bytes]()  # keys, by record
+        self._heads, self._lost_with = slice_.catalog.heads, slice_.lost_with
+        self._last: dict[bytes, bytes] = {}  # keys, by record
         self._chunks = self._phrases = self._jobs = 0
 
     @property
@@ -237,7 +238,7 @@ class _Tally:
         return [len(self._last), self._chunks, self._phrases, self._jobs]
 
     def add(self, head: Head) -> None:
-        if (key := self._last.get(record := _record_of(head.key))) and (other := self._slice.catalog.heads.get(key)):
+        if (key := self._last.get(record := _record_of(head.key))) and (other := self._heads.get(key)):
             if (not other.purged, other.version) >= (not head.purged, head.version):
                 return
             self._count(other, -1)
@@ -245,7 +246,7 @@ class _Tally:
         self._count(head, 1)
 
     def _count(self, head: Head, sign: int) -> None:
-        phrases, jobs = self._slice.lost_with.get(head.key, (0, 0))
+        phrases, jobs = self._lost_with.get(head.key, (0, 0))
         self._chunks += sign * head.chunks
         self._phrases += sign * phrases
         self._jobs += sign * jobs

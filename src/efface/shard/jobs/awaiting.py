@@ -4,9 +4,9 @@ The artifact's shard asks, since the record's own knows nothing of it until then
 """
 
 import asyncio
-from typing import NoReturn
+from collections import deque
 
-from efface.base.tasks import attempt, now_s, paced
+from efface.base.errors import Unavailable
 from efface.shard.jobs import changes, deleting, states
 from efface.shard.jobs.fates import Fate, Fates
 from efface.shard.jobs.reparenting import reparent
@@ -14,24 +14,26 @@ from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.parents import awaited_by
 
-LOOK_S = 2.0
-REST = 50  # times as long as the last look has taken, since the records may never come
+ARTIFACTS_A_TURN = 32  # the records may never come, so the work is bounded
 
 
-async def run(primary: Primary) -> NoReturn:
-    while True:
-        began_s = now_s()
-        for slice_ in [each for each in primary.replica.slices() if each.catalog.awaiting]:
-            if primary.is_writable:
-                await attempt(_look(primary, slice_.tenant, list(slice_.catalog.awaiting)))
-        await asyncio.sleep(LOOK_S + min(REST * (now_s() - began_s), primary.env.settings.refresh_after_s / 2))
+class Awaiting:
+    """Goes round and round the artifacts that await a record."""
 
+    def __init__(self, primary: Primary) -> None:
+        self._primary, self._due = primary, deque[tuple[bytes, bytes]]()
 
-async def _look(primary: Primary, tenant: bytes, artifacts: list[bytes]) -> None:
-    async for [key] in paced(artifacts, 1):
-        if await _has_news(primary, tenant, key):
-            await deleting.delete_parentless(primary, tenant, primary.slice(tenant).catalog.descendants(key))
-            await changes.change_all(primary, tenant, [key], states.to_refresh)
+    async def look_at_some(self) -> None:
+        primary, due = self._primary, self._due
+        if not due:
+            due.extend((each.tenant, key) for each in primary.replica.slices() for key in each.catalog.awaiting)
+        for _ in range(min(len(due), ARTIFACTS_A_TURN)):
+            tenant, key = due.popleft()
+            await primary.writable()
+            if primary.replica.find(tenant) and await _has_news(primary, tenant, key):
+                await deleting.delete_parentless(primary, tenant, primary.slice(tenant).catalog.descendants(key))
+                await changes.change_all(primary, tenant, [key], states.to_refresh)
+            await asyncio.sleep(0)
 
 
 async def _has_news(primary: Primary, tenant: bytes, artifact: bytes) -> bool:
@@ -48,7 +50,9 @@ async def _has_news(primary: Primary, tenant: bytes, artifact: bytes) -> bool:
     fates = Fates(primary.slice(tenant), artifact)
     keys = filter(None, map(fates.records[Fate.LIVING].get, awaited_by(fates.item)))
     remote = await RemoteParents(primary, tenant).describe(keys)
-    if remote.unreachable or not is_idle():
+    if remote.unreachable:
+        raise Unavailable("a shard with an awaited record cannot be reached")
+    if not is_idle():
         return False
     fates = Fates(primary.slice(tenant), artifact, remote.absent)
     return not fates.records[Fate.AWAITED].keys() >= set(awaited_by(fates.item))

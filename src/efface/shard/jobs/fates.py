@@ -60,11 +60,12 @@ class Fates:
 
     def of_artifact(self) -> Fate:
         """One that stays is LIVING, even if it cannot be built now."""
-        catalog, head, body = self._slice.catalog, self.item.head, body_of(self.item)
+        slice_, head, body = self._slice, self.item.head, body_of(self.item)
+        catalog = slice_.catalog
         is_erased = catalog.is_dead(head) or bool(self.records[Fate.ERASED])
         parents = list(filter(None, (catalog.heads.get(key) for key, _ in artifact_detail(body.detail).artifacts)))
         if self.kept_records() or any(catalog.has_future(parent.key) for parent in parents):
-            return Fate.ERASED if is_erased and self._slice.names_erased_person(body) else Fate.LIVING
+            return Fate.ERASED if is_erased and slice_.names_erased_person(body) else Fate.LIVING
         if self.records[Fate.DELETED] or any(parent.deleted for parent in parents):
             return Fate.DELETED
         return Fate.ERASED if is_erased or not head.chunks else Fate.LIVING

@@ -17,10 +17,11 @@ from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
 from efface.base.items import Item, artifact_detail, record_detail
-from efface.base.tasks import attempt_all, paced, paced_by
+from efface.base.tasks import attempt, attempt_all, paced, paced_by
 from efface.engine.catalog import REFRESHED_KEY, Catalog
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
 from efface.shard.jobs import calls, changes, deleting, states
+from efface.shard.jobs.awaiting import Awaiting
 from efface.shard.jobs.leases import Jobs
 from efface.shard.jobs.watermarks import raise_watermark, watermark_of
 from efface.shard.replication.primary import Primary
@@ -39,7 +40,7 @@ ARTIFACTS_A_STEP = 8
 
 async def run_refresh(primary: Primary) -> NoReturn:
     """Reports twice in `refresh_after_s`, which leaves half of it to the workers, and at the start of a term."""
-    env, last_period = primary.env, None
+    env, last_period, awaiting = primary.env, None, Awaiting(primary)
     due: dict[bytes, None] = {}
     while True:
         if (period := env.wall_ms() // max(500 * env.settings.refresh_after_s, 1)) != last_period:
@@ -50,6 +51,7 @@ async def run_refresh(primary: Primary) -> NoReturn:
             for tenant, is_done in zip(tenants, await attempt_all(map(partial(report, primary), tenants)), strict=True):
                 if is_done:
                     del due[tenant]
+        await attempt(awaiting.look_at_some())
         await asyncio.sleep(CHECK_S)
 
 

@@ -12,7 +12,7 @@ from efface.base.parts import encoded_size
 from efface.base.rota import Rota
 from efface.base.tasks import attempt, every, now_s, together
 from efface.cluster.control import commands as c
-from efface.shard.jobs import awaiting, backlog, blocked, builtin, calls, census, inputs, nightly, reembedding, refresh
+from efface.shard.jobs import backlog, blocked, builtin, calls, census, inputs, nightly, reembedding, refresh
 from efface.shard.jobs.leases import Jobs
 from efface.shard.jobs.leasing import Ask, Leasing
 from efface.shard.jobs.results import Results
@@ -71,7 +71,6 @@ class JobService:
                 waking=jobs.blocked.run,
                 noting=jobs.workers.log_embedders,
                 refreshing=lambda: refresh.run_refresh(primary),
-                awaiting=lambda: awaiting.run(primary),
                 working=lambda: builtin.run(jobs),
                 reembedding=lambda: reembedding.report_ends(primary),
                 nightly=lambda: nightly.run_nightly(primary),
