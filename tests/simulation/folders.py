@@ -25,6 +25,17 @@ async def refusal_of(shop, *backups: Backup, **consent) -> str:
     raise AssertionError("the restore was not refused")
 
 
+async def back_up_stopped(shop, node: str) -> Backup:
+    """As the manual says: the node is stopped, copied and started."""
+    process, service = (machine := shop.world.machines[node]).services[0]
+    await shop.world.loop.start(process, service.hand_over())
+    machine.kill()
+    backup = only(Backup(shop.world), node)
+    machine.start()
+    await shop.settle()
+    return backup
+
+
 def only(backup: Backup, *nodes: str) -> Backup:
     part = Backup()
     part.images = {node: backup.images[node] for node in nodes}

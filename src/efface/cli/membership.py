@@ -116,6 +116,8 @@ def give_up(folder: Path, shard: int, yes: bool) -> None:
     say("Send their writes again.")
     for tenant in given.tenants:
         say(f"  {printable(tenant)}")
+    if given.snapshot:
+        say("Look at `efface status` once it serves: if the snapshot proves damaged, that gives an earlier time.")
     if given.nodes:
         say(
             f"The keys of {', '.join(given.nodes)} are destroyed once they have been away for evict_after_s. "

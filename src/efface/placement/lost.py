@@ -13,9 +13,8 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.holders import Doubt
 from efface.cluster.control.placement import REPLICAS, Pool
-from efface.cluster.control.refills import is_lost
+from efface.cluster.control.refills import best_snapshot, is_lost
 from efface.cluster.control.regrouping import have_all_writes
-from efface.cluster.control.snapshots import LOSSES_KEPT, Snapshot
 from efface.cluster.keys.vault import Vault
 from efface.erasure.ledger import Ledger
 from efface.gate.witness import Announcer
@@ -72,6 +71,10 @@ class LostShards:
                 for n, refill in state.snapshots.refills.items()
                 if is_lost(state, n, gone)
             )
+            if not state.snapshots.restoring:
+                await attempt_all(
+                    self._merge_without(n, gone) for n in state.losses.reloading if is_lost(state, n, gone)
+                )
             await self._end_refills_from_nothing()
 
     async def _refill_without(self, number: int, snapshot: str, gone: Collection[str]) -> None:
@@ -83,6 +86,19 @@ class LostShards:
             snapshot = snapshot if state.snapshots.is_ready(snapshot) else ""
             command = c.GiveUp(number, shard.epoch, homes, snapshot, "cluster", copies)
             await self._follower.propose(command, c.Uncompared(number, left + shard.unmerged))
+
+    async def _merge_without(self, number: int, gone: Collection[str]) -> None:
+        """A restored shard takes no write before its first merge. So any member that has lost nothing has all of it."""
+        state, shard = self._state, self._state.shards[number]
+        if state.losses.reloaded_at[number] != state.snapshots.restored_at:
+            return
+        members = [name for name in shard.members if name not in gone]
+        spares = [name for name in self._homes() if name not in members][: max(state.min_disks - len(members), 0)]
+        nodes = tuple(filter(None, await attempt_all(self._probe(number, name) for name in members + spares)))
+        doubted = state.shards[number].doubted(Doubt.LACKING)
+        if len(nodes) >= state.min_disks and any(name in members and name not in doubted for name in nodes):
+            primary = min(nodes, key=lambda name: name == shard.primary)  # another, since a merge lasts for its term
+            await self._follower.propose(c.Configure(number, shard.epoch, primary, nodes, (), nodes))
 
     async def _end_refills_from_nothing(self) -> None:
         """Their snapshot has been abandoned since, and with no archive nobody would load it."""
@@ -129,7 +145,7 @@ class LostShards:
                 raise Refused(409, "too_few_nodes", problem)
             epoch, copies = state.shards[number].epoch, tuple(n for n in self._copies(number) if n not in keyless)
             await self._require_up(sorted({*homes, *copies} - self._health.away_s.keys()))
-            command = c.GiveUp(number, epoch, homes, self._newest_snapshot(number), call.by, copies, call.request)
+            command = c.GiveUp(number, epoch, homes, best_snapshot(state, number), call.by, copies, call.request)
             position = await self._follower.propose(command)
             if state.losses.reloaded_at.get(number) != position:
                 raise Unavailable(f"shard {number} or the snapshots changed meanwhile")
@@ -175,23 +191,6 @@ class LostShards:
         while len(homes) < REPLICAS and (best := pool.best(homes)):
             homes.append(best)
         return tuple(member.name for member in homes)
-
-    def _newest_snapshot(self, shard: int) -> str:
-        """One with damage to the shard's tenants would lose them more quietly than an older one that has none.
-
-        One that a restore has rolled back is taken only in place of nothing.
-        """
-
-        def rank(name: str) -> tuple[bool, bool, int]:
-            snapshot = ready[name]
-            return snapshot.number not in self._state.snapshots.rolled_back, is_whole(snapshot), snapshot.number
-
-        def is_whole(snapshot: Snapshot) -> bool:
-            tenants = [self._state.tenants.get(loss.tenant) for loss in snapshot.damage.values()]
-            return len(tenants) < LOSSES_KEPT and all(tenant and shard not in tenant.shards for tenant in tenants)
-
-        ready = {name: one for name, one in self._state.snapshots.by_id.items() if one.state == "ready"}
-        return max(ready, key=rank, default="")
 
     def _describe(self, number: int, source: str) -> s.GivenUp:
         state, snapshot = self._state, self._state.snapshots.by_id.get(source)

@@ -1,6 +1,7 @@
 """A store process's part in snapshots: it hands items out through the gate, and takes them back through the door."""
 
 import asyncio
+from operator import attrgetter
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Head, Item
@@ -15,6 +16,9 @@ from efface.snapshots.restore.headroom import Headroom
 
 SEQNOS_A_PAGE = 200_000
 SCAN_HEADS = 4096
+
+# A give-up and a restore from folders change these under the same seqno.
+_identity = attrgetter("seqno", "kind", "number", "subjects", "sources")
 
 
 class SnapshotService:
@@ -66,7 +70,7 @@ def _is_current(slice_: Slice, item: Item) -> bool:
     head = slice_.catalog.heads.get(item.head.key)
     if head is None or item.head.purged or slice_.catalog.is_dead(head):
         return False
-    return (head.seqno, head.kind) == (item.head.seqno, item.head.kind)  # `as_owned` changes only the kind
+    return _identity(head) == _identity(item.head)
 
 
 def _page_end(first_bucket: int, items: int) -> int:

@@ -1,10 +1,15 @@
 """What `efface status` and the metrics say about the backups. It needs no leader, so no fault of one can silence it."""
 
+from collections.abc import Iterator
+
 from efface.base.ages import Age
 from efface.base.config.places import unshared_places
 from efface.cluster.control.follower import StateFollower
+from efface.proof.documents import rfc3339
 from efface.snapshots.election import Election
 from efface.snapshots.take import schedule
+
+FALLBACK_SHOWN_MS = 24 * 3600 * 1000
 
 
 class Outlook:
@@ -29,6 +34,12 @@ class Outlook:
     def _damaged(self) -> list[str]:
         return [name for name, snapshot in self._snapshots.by_id.items() if snapshot.damage]
 
+    def _fallbacks(self) -> Iterator[str]:
+        for shard, one in self._state.losses.fallbacks.items():
+            if self._env.wall_ms() < one.found_ms + FALLBACK_SHOWN_MS:
+                writes = f"its writes since {rfc3339(one.whole_at_ms)}" if one.whole_at_ms else "all its writes"
+                yield f"shard {shard} was given up, and its snapshot was damaged: send {writes} again"
+
     def _problems(self) -> dict[str, str]:
         election, has_archive = self._election, self._snapshots.marker
         return {
@@ -52,6 +63,7 @@ class Outlook:
             "snapshots_out_of_sight": election.blindness if snapshots.marker and not election.unseen else "",
             "snapshot_failed": failure and f"the last snapshot failed: {failure}",
             "snapshots_damaged": damaged and f"damaged snapshots: {damaged}; see `efface snapshot list`",
+            "refill_damaged": "; ".join(self._fallbacks()),
             "drill": (
                 "this cluster is a drill: an export of another's data, which no erasure there reaches and no"
                 " certificate covers. Destroy it afterwards"

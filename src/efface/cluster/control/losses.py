@@ -15,6 +15,13 @@ class TrustedStart(Struct, array_like=True):
     proven_through: int  # all erasures up to this position were proven by then
 
 
+class Fallback(Struct, array_like=True):
+    """A shard that was given up has lost more than the operator was told, since its snapshot was damaged."""
+
+    found_ms: int
+    whole_at_ms: int  # the time of the older snapshot that it got too, or 0
+
+
 class Losses(Struct):
     latest_at: int = 0  # a position
     trusted_at: int = 0  # the same, of the last start on the operator's word, or `rescue` since
@@ -28,6 +35,7 @@ class Losses(Struct):
     regrouping: dict[int, None] = {}  # the same, since a `Regroup`
     depleted: dict[int, None] = {}  # those with too few trusted replicas ever since a holder was revoked
     subjects_logged_at: int = 0  # the position of the last `LogSubjects`, from version 4 on
+    fallbacks: dict[int, Fallback] = {}  # the last of each shard
 
     def went_back_at(self, shard: int) -> int:
         """The last position at which all of the shard's replicas may have gone back to older records, or 0."""

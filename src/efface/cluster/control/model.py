@@ -210,12 +210,15 @@ class Tenant(Struct, array_like=True, gc=False):
     has_old_meta: bool = False  # it had an erasure before the cluster left release 0.2.0 (engine/old_meta.py)
 
     def shard_of(self, record: bytes) -> int:
-        return self.owners[bisect_right(self.starts, slot_of(record)) - 1]
+        return self.owner_of(slot_of(record))
+
+    def owner_of(self, slot: int) -> int:
+        return self.owners[bisect_right(self.starts, slot) - 1]
 
     @property
     def has_flipped(self) -> bool:
         """Whether the range that is being moved belongs to its target already."""
-        return self.move is not None and self.owners[bisect_right(self.starts, self.move.first) - 1] == self.move.target
+        return self.move is not None and self.owner_of(self.move.first) == self.move.target
 
     def host_of(self, move: Move) -> int:
         """The shard that may hold the records of the move that is under way, and does not own them."""

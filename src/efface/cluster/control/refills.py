@@ -3,7 +3,8 @@
 A shard that is given up begins again on the nodes that are up. Whatever they hold of it passes the door again, and so
 does the newest snapshot. Only then does any take a role, and all are merged. Records that have moved to it since
 the snapshot are in other shards' files, and come last, through its primary. It serves once it has them. Its former
-holders stay custodians until they are revoked.
+holders stay custodians until they are revoked. If the snapshot turns out to be damaged, all of this is done again with
+the one before it, and with what has been loaded.
 """
 
 from collections.abc import Container
@@ -11,9 +12,10 @@ from collections.abc import Container
 from efface.cluster.control import commands as c
 from efface.cluster.control.fields import StateFields
 from efface.cluster.control.holders import Doubt
+from efface.cluster.control.losses import Fallback
 from efface.cluster.control.model import merged_from, without
 from efface.cluster.control.regrouping import STRIKES_ALL_SINCE, have_all_writes
-from efface.cluster.control.snapshots import GivingUp, Refill
+from efface.cluster.control.snapshots import LOSSES_KEPT, OUTDATED, GivingUp, Refill, Snapshot
 
 
 def is_emptied(state: StateFields, number: int) -> bool:
@@ -44,6 +46,35 @@ def is_lost(state: StateFields, number: int, away: Container[str]) -> bool:
     return any(name in away and state.usable(name) for name in merged_from(shard, state.min_disks))
 
 
+def best_snapshot(state: StateFields, shard: int) -> str:
+    """One with damage to the shard's tenants would lose them more quietly than an older one that has none.
+
+    One that a restore has rolled back is taken only in place of nothing.
+    """
+
+    def rank(name: str) -> tuple[bool, bool, int]:
+        snapshot = known.by_id[name]
+        return snapshot.number not in known.rolled_back, _is_whole_for(state, snapshot, shard), snapshot.number
+
+    known = state.snapshots
+    return max(filter(known.is_ready, known.by_id), key=rank, default="")
+
+
+def fallback(state: StateFields, shard: int, loaded: Snapshot) -> str | None:
+    """None if the shard has got all of this snapshot. Otherwise the one before it, or "" if there is none."""
+    known = state.snapshots
+    if loaded.damage.keys() <= {OUTDATED} or _is_whole_for(state, loaded, shard):
+        return None
+    undone = known.rolled_back + loaded.rolled_back
+    older = (name for name, one in known.by_id.items() if one.number < loaded.number and one.number not in undone)
+    return max(filter(known.is_ready, older), key=lambda name: known.by_id[name].number, default="")
+
+
+def _is_whole_for(state: StateFields, snapshot: Snapshot, shard: int) -> bool:
+    tenants = [state.tenants.get(loss.tenant) for loss in snapshot.damage.values()]
+    return len(tenants) < LOSSES_KEPT and all(tenant and shard not in tenant.shards for tenant in tenants)
+
+
 def give_up(state: StateFields, command: c.GiveUp) -> None:
     shard, snapshots = state.shards[command.shard], state.snapshots
     nodes = tuple(dict.fromkeys(command.nodes + command.copies))
@@ -58,6 +89,9 @@ def give_up(state: StateFields, command: c.GiveUp) -> None:
         command.request or (earlier.request if earlier else ""), command.snapshot
     )
     state.reload([command.shard])
+    if command.damage_found_ms:
+        older = snapshots.by_id.get(command.snapshot)
+        state.losses.fallbacks[command.shard] = Fallback(command.damage_found_ms, older.at_ms if older else 0)
 
 
 def advance(state: StateFields, command: c.Emptied | c.Refilled) -> None:

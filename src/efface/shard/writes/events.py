@@ -45,6 +45,7 @@ class Stamp(NamedTuple):
 
 
 UNORDERED = Stamp(-1, Rank.WRITE)  # of all that comes before a record's first revision
+NEVER = Stamp(-1, -1)  # of a part that no event has set or removed
 
 
 class Event(Struct, frozen=True, gc=False):
@@ -91,7 +92,7 @@ class Floor(NamedTuple):
 # `barred`: it is from before the last redaction, and so adds no subject either. `redacted`: the record needs a new key.
 Verdict = Literal["stored", "stale", "barred", "unknown", "redacted", "not_redacted"]
 
-_ABSENT = Record()
+_ABSENT = Record(rest=NEVER)
 
 
 def apply(

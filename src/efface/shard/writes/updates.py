@@ -67,7 +67,7 @@ class Reviser:
         self._now_ms = slice_.context.env.wall_ms()
 
     def updated(self, old: Item, draft: Item, version: int) -> Item:
-        record = _over(old, draft, version, self._may_have_descendants, self._now_ms)
+        record = over(old, draft, version, self._may_have_descendants, self._now_ms)
         is_as_deleted = old.head.deleted and draft.head.deleted and body_of(old).revision == body_of(draft).revision
         if is_as_deleted and version != old.head.version:
             return record  # it has only gained subjects, which does not show that its deletion still stands
@@ -88,7 +88,7 @@ class Reviser:
         return _after_loss(None, record, self._lost_at)
 
 
-def _over(old: Item, draft: Item, version: int, may_have_descendants: bool, now_ms: int = 0) -> Item:
+def over(old: Item, draft: Item, version: int, may_have_descendants: bool, now_ms: int = 0) -> Item:
     """The draft with the old record's subjects, and its vectors for text that stays. A repeat has the old version."""
     before, after = body_of(old), body_of(draft)
     was, now = record_detail(before.detail), record_detail(after.detail)

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.state import ClusterState
@@ -13,7 +14,7 @@ from efface.snapshots.folders.keys import Keys
 
 @dataclass
 class Copy:
-    """It is *whole* if it has every write that was acknowledged before it was made."""
+    """It is *whole* if it has every write that was acknowledged before it was made, or before its node was stopped."""
 
     folder: Folder
     shard: int
@@ -30,6 +31,17 @@ class Copy:
     def name(self) -> str:
         return f"shard {self.shard} in {self.folder.path}"
 
+    @cached_property
+    def state(self) -> ClusterState:
+        """The last that it has kept up with. A node that is stopped leaves its shards with all their writes so far."""
+        last, node = self.folder.state, self.folder.node
+        shard = last.shards[self.shard] if self.shard < len(last.shards) else None
+        return self.folder.state_at_stop if shard and node in shard.holders and node not in shard.members else last
+
+    @cached_property
+    def whole_at_ms(self) -> int:
+        return self.folder.logged_at_ms(self.state.position)
+
     @property
     def flaw(self) -> str:
         """Empty if it is whole."""
@@ -42,13 +54,13 @@ def find_copies(folders: Sequence[Folder], keys: Keys, state: ClusterState, log:
     sound = {(shard, folder.node) for folder in folders for shard in range(len(folder.state.shards))}
     sound -= {(copy.shard, copy.folder.node) for copy in copies if copy.damage}
     for copy in copies:
-        own = copy.folder.state
+        own = copy.state
         shard = own.shards[copy.shard] if copy.shard < len(own.shards) else None
         owed = [node for node in shard.unmerged if node in shard.holders and own.usable(node)] if shard else []
         if absent := [node for node in owed if node != copy.folder.node and (copy.shard, node) not in sound]:
             copy.doubt = f"it had yet to get the writes that only {', '.join(absent)} may have"
         copy.doubt = _doubt(copy, state) or copy.doubt
-        is_same_history = copy.folder.log and copy.folder.log.tip().link == log.link(own.position)
+        is_same_history = copy.folder.log and copy.folder.log.tip().link == log.link(copy.folder.state.position)
         if is_same_history and not (copy.flaw or owed or copy.folder.was_doubted):
             copy.testifies, copy.term = True, own.shards[copy.shard].term
     return copies
@@ -87,7 +99,7 @@ def _read(folder: Folder, incarnation: str, shard: int, keys: Keys, state: Clust
 
 
 def _doubt(copy: Copy, today: ClusterState) -> str:
-    node, own = copy.folder.node, copy.folder.state
+    node, own = copy.folder.node, copy.state
     if node not in own.nodes:
         return "its folder has no log that says whether it was in sync"
     is_current = copy.incarnation == _incarnation(copy.folder, copy.shard)
@@ -95,10 +107,10 @@ def _doubt(copy: Copy, today: ClusterState) -> str:
         return "it was not in sync"
     # The log may be behind the files after a power cut, and lack the word that the replica was deleted.
     may_differ = copy.folder.was_doubted or node not in today.shards[copy.shard].holders
-    if may_differ and not copy.tenants and copy.shard in shards_in_use(own):
+    if may_differ and not copy.tenants and copy.shard in _shards_in_use(own):
         return "it is empty, and the shard may have come to that node later, or have left it"
     return ""
 
 
-def shards_in_use(state: ClusterState) -> set[int]:
+def _shards_in_use(state: ClusterState) -> set[int]:
     return {shard for tenant in state.tenants.values() if not tenant.gone for shard in tenant.shards}

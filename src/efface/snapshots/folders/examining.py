@@ -8,7 +8,8 @@ from efface.base.config.settings import ConfigError
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.state import ClusterState
-from efface.snapshots.folders.copies import Copy, find_copies, shards_in_use
+from efface.snapshots.folders.copies import Copy, find_copies
+from efface.snapshots.folders.coverage import covered_until
 from efface.snapshots.folders.inputs import BUNDLE, SNAPSHOTS, Folder, Inputs
 from efface.snapshots.folders.keys import Keys
 from efface.snapshots.restore.remains import Remains
@@ -22,21 +23,20 @@ class Examination:
     whole_at_ms: int  # the other shards have every write that was acknowledged before this; 0 if that is not known
 
 
-def examine(inputs: Inputs, remains: Remains, log: LocalLog) -> Examination:
-    """Raises ConfigError. `log` is the one that `remains` has replayed."""
+def examine(inputs: Inputs, remains: Remains, log: LocalLog, base: str) -> Examination:
+    """Raises ConfigError. `log` is the one that `remains` has replayed, and `base` any snapshot with all its files."""
     state = remains.state
     _require_one_history(inputs.folders, remains, log)
     _require_every_node(inputs, state)
     keys = Keys(inputs.folders, log.entries(0))
     copies = find_copies(inputs.folders, keys, state, log)
-    given_up = _require_every_shard(inputs, state, copies)
+    snapshot = state.snapshots.by_id.get(base)
+    times = covered_until(state, copies, snapshot if snapshot and not snapshot.damage else None)
+    lost = sorted(shard for shard, at_ms in times.items() if at_ms is None)
+    _require_given_up(inputs, state, copies, lost)
     _require_logged_subjects(copies, state, log)
-    whole = [copy for copy in copies if not copy.flaw]
-    times = (
-        max(copy.folder.logged_at_ms for copy in whole if copy.shard == shard)
-        for shard in shards_in_use(state).difference(given_up)
-    )
-    return Examination(copies, given_up, keys.are_in_use, min(times, default=0))
+    whole_at_ms = min((at_ms for at_ms in times.values() if at_ms is not None), default=0)
+    return Examination(copies, lost, keys.are_in_use, whole_at_ms)
 
 
 def _require_one_history(folders: Sequence[Folder], remains: Remains, log: LocalLog) -> None:
@@ -65,19 +65,17 @@ def _require_every_node(inputs: Inputs, state: ClusterState) -> None:
         )
 
 
-def _require_every_shard(inputs: Inputs, state: ClusterState, copies: Sequence[Copy]) -> list[int]:
-    """Returns the shards that are given up."""
+def _require_given_up(inputs: Inputs, state: ClusterState, copies: Sequence[Copy], lost: list[int]) -> None:
     if unknown := sorted(set(inputs.given_up) - set(range(len(state.shards)))):
         raise ConfigError(f"--give-up: the shards are 0 to {len(state.shards) - 1}, and {unknown[0]} is none of them")
-    lost = sorted(shards_in_use(state) - {copy.shard for copy in copies if not copy.flaw})
     if refused := [shard for shard in lost if shard not in inputs.given_up]:
-        flaws = [f"\n  {copy.name}: {copy.flaw}" for copy in copies if copy.shard in refused]
+        moved = "records have moved to the shard since, and no folder has a whole copy of them from before that"
+        flaws = [f"\n  {copy.name}: {copy.flaw or moved}" for copy in copies if copy.shard in refused]
         raise ConfigError(
             f"no folder has a whole copy of shard {', '.join(map(str, refused))}, so acknowledged writes may be"
             " missing. Give more folders, or keep what these and the newest snapshot have with"
             f" {' '.join(f'--give-up {shard}' for shard in refused)}{''.join(flaws)}"
         )
-    return lost
 
 
 def _require_logged_subjects(copies: Sequence[Copy], state: ClusterState, log: LocalLog) -> None:
@@ -91,7 +89,7 @@ def _require_logged_subjects(copies: Sequence[Copy], state: ClusterState, log: L
         ran_through = 0 if state.upgrade.has_logged_subjects else entry.position
     known_through = defaultdict[int, int](int)
     for copy in (copy for copy in copies if not copy.flaw):
-        known_through[copy.shard] = max(known_through[copy.shard], copy.folder.state.position)
+        known_through[copy.shard] = max(known_through[copy.shard], copy.state.position)
     for folder, tenant in ((copy.folder, tenant) for copy in copies for tenant in copy.tenants):
         through = max(folder.state.position, min(known_through[shard] for shard in state.tenants[tenant].shards))
         if through < max(erased_at.get(tenant, 0), ran_through):

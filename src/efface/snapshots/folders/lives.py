@@ -58,6 +58,10 @@ class Lives:
             return False
         return _is_lossless(source, newer_source) or any(self._has_had(each, head, source) for each in self._witnesses)
 
+    def may_be_lost(self, head: Head, source: Source, later: Source) -> bool:
+        """Whether the cluster may have gone on without this version, so that a later one lacks its events."""
+        return not (_is_lossless(source, later) or any(self._has_had(each, head, source) for each in self._witnesses))
+
     def _can_end(self, head: Head, source: Source) -> bool:
         """No marker is forgotten once it is erased or redacted, or while a snapshot has its record."""
         may_end = not head.purged and bool(head.number) and source.lost_at is not None

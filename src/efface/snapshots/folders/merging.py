@@ -1,11 +1,12 @@
 """Chooses, for each key of one tenant, the item that the restored cluster gets, and the shard that gets it.
 
 Within a shard the highest seqno wins, as between replicas. Between shards, and between the two sides of a loss such as
-a `give-up`, only a record's versions can be compared.
+a `give-up`, only a record's versions can be compared. One that has changed on both sides is united (forks.py).
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -13,16 +14,19 @@ from msgspec.structs import replace
 from efface.base.digests import united
 from efface.base.items import Head, Item, Kind, record_detail
 from efface.cluster.control.model import Tenant
-from efface.engine.catalog import TERM_SHIFT
+from efface.engine.catalog import TERM_SHIFT, VERSIONS_A_TERM
 from efface.engine.lineage.sources import retaining
+from efface.snapshots.folders.forks import unite
 from efface.snapshots.folders.lives import Lives
+from efface.snapshots.folders.renumbering import numbers_in, renumber
 from efface.snapshots.folders.sources import Source
 
 
 class Choice(NamedTuple):
-    outline: Item  # its head as it will be saved. Only an artifact has a body here, and that has no chunks
+    outline: Item  # its head as it will be saved. An artifact has a body here, with no chunks
     source: Source
     is_cut: bool = False  # a record that holds half of a write, whose subjects may never have been committed
+    is_united: bool = False  # a record that no source has as it is, so its outline has all of its body
 
     @property
     def head(self) -> Head:
@@ -47,11 +51,11 @@ async def merge(tenant: Tenant, sources: Sequence[Source], lives: Lives, fresh: 
         """Whether it was deleted and forgotten before the other got its id."""
         return not one.is_cut and lives.is_former_life(one.head, one.source, other.head, other.source)
 
-    histories = defaultdict[tuple[int, int | None], _History](_History)
+    histories = _Histories(_History)
     for source in sorted(sources, key=lambda source: -source.term):
         if source.shard in tenant.shards:
             lives.note(source, await histories[source.shard, source.lost_at].read(source))
-    chosen, newest = {shard: Choices() for shard in tenant.shards}, Choices()
+    chosen, versions = {shard: Choices() for shard in tenant.shards}, defaultdict[bytes, list[Choice]](list)
     first = chosen[tenant.shards[0]] if tenant.shards else Choices()
     for (shard, _), history in histories.items():
         history.leave_out(lambda found: lives.has_ended(found.head, found.source))
@@ -66,8 +70,13 @@ async def merge(tenant: Tenant, sources: Sequence[Source], lives: Lives, fresh: 
             at_owner = histories.get((owner := tenant.shard_of(key), lost_at))
             if shard != owner and key in history.handed_on and at_owner and key in at_owner.records:
                 continue  # the owner got its last committed version, and this may be a later one that failed
-            if key not in newest or _precedence(newest[key], owner) < _precedence(found, owner):
-                newest[key] = found
+            versions[key].append(found)
+    newest, forks = _newest(tenant, versions, lives)
+    former = {shard: _cited(its, forks, histories, shard) for shard, its in chosen.items() if forks}
+    cited = {head.key for heads in former.values() for head in heads}
+    async for item in unite(forks, cited, (next(fresh) >> TERM_SHIFT) * VERSIONS_A_TERM + 1, tenant.model_at):
+        whole = Item(replace(item.head, seqno=next(fresh)), item.body)
+        newest[item.head.key] = Choice(whole, newest[item.head.key].source, is_united=True)
     for key, record in newest.items():
         if record.source.shard != (owner := tenant.shard_of(key)):
             number = next(fresh)
@@ -77,7 +86,43 @@ async def merge(tenant: Tenant, sources: Sequence[Source], lives: Lives, fresh: 
             is_remote = key in its and shard != owner and tenant.keeps_remote_record(shard, key)
             if is_remote and not came_before(remote := its.pop(key), record):
                 its[key] = _following(remote, record.head) if remote.head.number else remote
+    for shard, heads in former.items():
+        _renumber(chosen[shard], heads)
     return chosen
+
+
+def _newest(
+    tenant: Tenant, versions: dict[bytes, list[Choice]], lives: Lives
+) -> tuple[Choices, dict[bytes, list[Source]]]:
+    """And for each record of which an earlier version may have been lost, the sources of the newest and of those."""
+    newest, forks = Choices(), {}
+    for key, each in versions.items():
+        latest, *earlier = sorted(each, key=partial(_precedence, owner=tenant.shard_of(key)), reverse=True)
+        newest[key], living = latest, (one for one in earlier if not (one.head.purged or latest.head.purged))
+        older = (one for one in living if one.head.version < latest.head.version)
+        if lost := [one.source for one in older if lives.may_be_lost(one.head, one.source, latest.source)]:
+            forks[key] = [latest.source, *lost]
+    return newest, forks
+
+
+def _cited(chosen: Choices, keys: Collection[bytes], histories: "_Histories", shard: int) -> list[Head]:
+    """The heads that these keys have had in the shard under other numbers, by which some artifact names them."""
+    used = numbers_in(_artifacts(chosen)) - {chosen[key].head.number for key in keys if key in chosen}
+    own = (history.items for (its_shard, _), history in histories.items() if its_shard == shard)
+    heads = (items[key].head for items in own for key in keys if key in items)
+    return [head for head in heads if head.number in used and not head.purged]
+
+
+def _renumber(chosen: Choices, former: Sequence[Head]) -> None:
+    """Only where each erasure that would have reached the artifacts still does."""
+    pairs = ((old, chosen[old.key].head) for old in former if old.key in chosen)
+    sound = {old.number: new.number for old, new in pairs if united(new.subjects, old.subjects) == new.subjects}
+    for artifact in renumber(_artifacts(chosen), sound) if sound else ():
+        chosen[artifact.head.key] = chosen[artifact.head.key]._replace(outline=artifact)
+
+
+def _artifacts(chosen: Choices) -> list[Item]:
+    return [one.outline for one in chosen.values() if one.head.kind is Kind.ARTIFACT]
 
 
 def _precedence(record: Choice, owner: int) -> tuple[int, bool, bool, int]:
@@ -124,6 +169,9 @@ class _History:
         for choices in self.items, self.records:
             for key in [key for key, found in choices.items() if has_ended(found)]:
                 del choices[key]
+
+
+_Histories = defaultdict[tuple[int, int | None], _History]  # by shard and `lost_at`
 
 
 def _is_cut(item: Item) -> bool:

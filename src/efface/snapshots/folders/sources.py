@@ -44,7 +44,7 @@ class InFolder:
     def __init__(self, copy: Copy, tenant: bytes) -> None:
         self.shard, self.term, self._copy, self._store = copy.shard, copy.term, copy, copy.files.open(tenant, copy.key)
         self.lost_at = self.last_loss_at = copy.folder.lost_at
-        self.is_whole, self._tenant = copy.testifies, copy.folder.state.tenants.get(tenant)
+        self.is_whole, self._tenant = copy.testifies, copy.state.tenants.get(tenant)
 
     def owns(self, record: bytes) -> bool:
         return bool(self._tenant and self._tenant.shards and self._tenant.writer_of(record) == self.shard)

@@ -10,7 +10,7 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import attempt_all, now_s, together
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
-from efface.cluster.control import ranges
+from efface.cluster.control import ranges, refills
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import without
 from efface.cluster.control.snapshots import Refill
@@ -89,6 +89,13 @@ class Loader:
             if not refill.is_loaded:
                 await self._follower.propose(c.Refilled(number, refill.position, lacks_moved=True))
             await self._load_moved(number, refill)
+        shard, loaded = self._state.shards[number], self._state.snapshots.by_id[refill.snapshot]
+        if (older := refills.fallback(self._state, number, loaded)) is not None:
+            again = c.GiveUp(
+                number, shard.epoch, shard.wanted, older, "cluster", shard.members, damage_found_ms=self._env.wall_ms()
+            )
+            await self._follower.propose(again, c.Uncompared(number, shard.unmerged))
+            raise Unavailable(f"shard {number} begins again, since its snapshot is damaged")
         await self._follower.propose(c.Refilled(number, refill.position))
 
     def _moved_to(self, number: int, refill: Refill) -> list[tuple[bytes, int]]:

@@ -135,7 +135,8 @@ def _not_rolled_back(state: ClusterState, restorable: dict[str, bool]) -> dict[s
 def _examined(source: Source, found: Survey) -> Survey:
     if not source.folders:
         return found
-    return replace(found, folders=examine(source.folders, found.remains, LocalLog(found.log)))
+    base = found.snapshot if found.restorable.get(found.snapshot) else ""
+    return replace(found, folders=examine(source.folders, found.remains, LocalLog(found.log), base))
 
 
 def _gathering(found: Survey) -> Gathering | None:

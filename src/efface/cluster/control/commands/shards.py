@@ -44,6 +44,7 @@ class GiveUp(Base):
     by: str
     copies: tuple[str, ...] = ()  # holders that are up, whose copies are kept and merged
     request: str = ""  # what all tries of the operator's call share
+    damage_found_ms: int = 0  # if it follows a refill whose snapshot was damaged: when
 
 
 class Regroup(Base):

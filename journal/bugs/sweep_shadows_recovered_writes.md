@@ -1,0 +1,21 @@
+# An event after a give-up hid the lost write that a folder still had
+
+**Found by** a tester (a model), with the script `sweep_shadows_recovered_writes`.
+
+**How it showed.** A sweep registered a lost record, which created it empty. A restore with folders from both sides kept
+the empty one. A late event or a patch did the same, and the lost record's artifacts stayed lost.
+
+**Cause.** The merge took the highest version whole, and any change after a give-up has a higher one. The record also
+had a new number, which the old artifacts did not name.
+
+**Fix.** `folders/forks.py` unites the two sides part by part, by the stamps that order a record's events, and unites
+their subjects. A part that no event has set has a stamp of its own, so that a registration differs from an empty write.
+`folders/renumbering.py` gives the artifacts the record's new number. Giving the record its old number was tried first,
+and the model test showed that both can be in use. Stamps cannot tell whether an event with no revision came before the
+give-up or after it, so such a part of the later side stays. So does a record that release 0.2.0 or earlier has
+registered, which is stored as an empty write.
+
+**Test.** tests/simulation/test_folder_forks.py, and `test_a_restore_has_all_that_its_inputs_held`.
+
+**Cost.** A record that only registrations or upserts have set stores about 20 bytes more. A restore reads records that
+changed on both sides once more, and keeps the united ones in memory.

@@ -1,0 +1,69 @@
+"""Unites the versions that a record has on the two sides of a loss, as if the cluster had had the events of both."""
+
+from collections import defaultdict
+from collections.abc import AsyncIterator, Mapping, Sequence
+from functools import reduce
+
+from msgspec.structs import replace
+
+from efface.base.digests import united
+from efface.base.items import Item, record_detail
+from efface.base.tasks import paced
+from efface.shard.writes.drafts import record_in, whole_draft
+from efface.shard.writes.events import UNORDERED, Record, Stamp
+from efface.shard.writes.updates import body_of, over, with_detail
+from efface.snapshots.folders.sources import Source
+
+STEP_KEYS = 20_000  # whose bodies are in memory at once
+
+
+async def unite(
+    forks: Mapping[bytes, Sequence[Source]], cited: set[bytes], version: int, model: int
+) -> AsyncIterator[Item]:
+    """Each key's sources come latest first. A record that gains nothing is left out, unless it is `cited`."""
+    async for keys in paced(list(forks), STEP_KEYS):
+        wanted = defaultdict[Source, list[bytes]](list)
+        for key in keys:
+            for source in forks[key]:
+                wanted[source].append(key)
+        items = {(source, item.head.key): item for source, some in wanted.items() async for item in source.fetch(some)}
+        for key in keys:
+            sides = [items[source, key] for source in forks[key]]
+            records = [record_in(side, (), None, model) for side in sides]
+            record = reduce(joined, records)
+            if key in cited or (record.values, record.revision) != (records[0].values, records[0].revision):
+                yield _as_item(record, sides, version)
+
+
+def joined(later: Record, lost: Record) -> Record:
+    """Each part has the value with the higher stamp. The subjects are left to the caller."""
+    values, stamps, rest = {}, {}, max(_placed(later.rest, lost.rest), lost.rest)
+    for part in dict.fromkeys([*later.values, *later.stamps, *lost.values, *lost.stamps]):
+        ours, theirs = _placed(later.stamp_of(part), lost.stamp_of(part)), lost.stamp_of(part)
+        if part in (winner := later if ours >= theirs else lost).values:
+            values[part] = winner.values[part]
+        if (stamp := max(ours, theirs)) != rest:
+            stamps[part] = stamp
+    written = max(_placed(later.written, lost.written) if later.written.tick else later.written, lost.written)
+    by_stamp = sorted([*lost.named.items(), *later.named.items()], key=lambda each: each[1][1])
+    named = {name: its for name, its in by_stamp if its[1] > written}
+    revision = max((each.revision for each in (later, lost) if each.revision is not None), default=None)
+    return Record(values, {}, revision, stamps, rest, written, named, later.redaction or lost.redaction)
+
+
+def _placed(later: Stamp, lost: Stamp) -> Stamp:
+    """An event with no revision comes after all that the record has had, and so also after what it had lost."""
+    has_no_revision = later.tick or later == UNORDERED
+    return (
+        Stamp(lost.revision, max(lost.rank, later.rank), lost.tick + 1) if has_no_revision and later < lost else later
+    )
+
+
+def _as_item(record: Record, sides: Sequence[Item], version: int) -> Item:
+    """It counts as edited, since each side's artifacts were made without the other's events."""
+    latest, details = sides[0], [record_detail(body_of(side).detail) for side in sides]
+    record = replace(record, subjects={name: b"" for detail in details for name in detail.subjects})
+    subjects = reduce(united, (side.head.subjects for side in sides))
+    draft = whole_draft(record, latest.head.key, body_of(latest).id, subjects, latest)
+    item = over(latest, draft, version, True, max(detail.deleted_ms for detail in details))
+    return with_detail(item, rewritten=version, unreported=True)

@@ -1,0 +1,76 @@
+"""Folders from both sides of a give-up leave a record as if the cluster had had the events of both."""
+
+from functools import partial
+
+import pytest
+
+from efface.api import schemas as s
+from tests.set_up import need
+from tests.simulation.bundling import Backup
+from tests.simulation.folders import but, remains_on_disks, restore_folders
+from tests.simulation.plain import record
+from tests.simulation.scripted import reach, simulated
+from tests.simulation.test_after_give_ups import lose_and_give_up
+from tests.simulation.test_following import deletion, note
+
+
+async def lose(shop, *writes):
+    """Returns what restores the cluster from the folders that have them and from the later ones."""
+    await shop.store(record("kept", "other"))
+    await shop.snapshot()
+    for write in writes:
+        await shop.store(await write() if callable(write) else write)
+    before, lost = Backup(shop.world), shop.shards[0].members
+    await lose_and_give_up(shop)
+    return lambda: restore_folders(shop, before, but(Backup(shop.world), *lost))
+
+
+async def month(shop) -> s.Artifact:
+    week = await shop.ask("get_artifact", id="week")
+    return s.Artifact("month", "note", [s.Parent(artifact="week", version=week.version)], text="made")
+
+
+@pytest.mark.parametrize("revision", [None, 5])
+@simulated(nodes=7)
+async def test_a_registration_hides_neither_a_lost_record_nor_what_was_made_of_it(shop, revision):
+    lost = record("r", "secret", who="ann", revision=revision)
+    restore = await lose(shop, lost, note("week", "made", "r"), partial(month, shop))
+    await shop.store(s.Record("r", ["bob"], revision=revision, register=True))
+    await shop.store(note("later", "made", "r"))
+    await restore()
+    assert await shop.found("secret made") == ["later", "month", "r", "week"]
+    assert sorted((await shop.ask("get_record", id="r")).subjects) == ["ann", "bob"]
+    await shop.certificate(await shop.erase("ann"))
+    assert not await shop.found("secret made") and not remains_on_disks(shop, "secret")
+
+
+@simulated(nodes=7)
+async def test_a_lost_write_outranks_later_events_only_if_they_have_lower_revisions(shop):
+    names = ["late", "newer", "unordered", "deleted", "patched"]
+    await shop.store(*(record(name, "first", revision=1) for name in names))
+    gone = s.Record("gone", deleted=True, revision=5)
+    restore = await lose(shop, *(record(name, "lost", revision=5) for name in names), gone)
+    await shop.store(
+        record("late", "second", revision=3),
+        record("gone", "second", revision=3),
+        record("newer", "second", revision=7),
+        record("unordered", "second"),
+        deletion("deleted"),
+        s.Record("patched", patch=True, meta={"state": "closed"}, revision=7),
+    )
+    await restore()
+    assert (await shop.found("lost"), await shop.found("first second")) == (["late", "patched"], ["newer", "unordered"])
+    patched = await shop.ask("get_record", id="patched")
+    assert (patched.meta, patched.revision) == ({"state": "closed"}, 7)
+
+
+@simulated(nodes=7)
+async def test_a_rebuild_from_an_earlier_snapshot_keeps_an_artifact_that_came_back(shop):
+    restore = await lose(shop, record("r", "text"), note("week", "some", "r"), partial(month, shop))
+    await shop.store(note("week", "some", "kept"))
+    snapshot = await shop.snapshot()
+    await restore()
+    need(await shop.text("month"), "the artifact to come back")
+    await shop.ask("rebuild", id=snapshot)
+    await reach("the rebuild to end", lambda: not shop.world.etcd.state.snapshots.rebuilding)
+    assert await shop.text("month") == "made"
