@@ -11,6 +11,7 @@ from efface.placement.plan import changes
 from efface.shard.replication import primary
 from efface.shard.replication.follower import Follower
 from tests.simulation.plain import record
+from tests.simulation.scenarios import NEVER_S, delay, is_a
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_slow_members import known_slow
 
@@ -141,3 +142,33 @@ def test_a_tick_that_comes_as_a_term_ends_does_not_crash_the_store(monkeypatch):
     ticks = []
     monkeypatch.setattr(primary, "every", with_a_late_tick)
     script()
+
+
+@simulated(nodes=7)
+async def test_a_learner_and_a_spare_make_a_shard_whole_that_has_been_short_since_a_revocation(shop):
+    (first, slow, third), world = await fill(shop), shop.world
+    secret, uncopied = world.etcd.state.nodes[third].secret, set(world.machines) - {first, slow}
+
+    def is_held(_, to, call):
+        node = world.etcd.state.nodes[third]
+        return is_a(call, "Buckets") and to.node in uncopied and (node.revoked_at or node.secret != secret)
+
+    def swap_disks(*names):
+        for machine in map(world.machines.get, names):
+            machine.kill(power=True)
+            machine.swap_disk()
+            machine.start()
+
+    delay(shop.clients, NEVER_S, is_held)
+    swap_disks(third)
+    await reach("its return under a new key", lambda: third in shop.shards[0].joining)
+    with known_slow(slow):
+        await reach("a spare", lambda: len(shop.shards[0].joining) >= 2)
+        uncopied.remove(third)
+        await reach("a learner", lambda: set(shop.shards[0].trusted) == {first, third})
+        await shop.store(record("late", "text"))
+        swap_disks(first, third)
+    world.wires.taps.clear()
+    await asyncio.sleep(5)
+    assert await within(60, lambda: shop.shards[0].trusted), world.etcd.state.losses.write_sets
+    assert len(await shop.found("text")) == 41

@@ -15,6 +15,7 @@ from efface.cluster.control.model import Nodes, Shard, without
 DISKS = 3  # where a write needs fewer, no replica is dropped that would leave too few trusted ones
 SINCE = 3  # the version; checkpoints of earlier ones have no sets, and a replay must give the same
 STRIKES_ALL_SINCE = 4  # the version from which every loss strikes the node, and every writer is listed again
+REVOCATIONS_SINCE = 5  # the version from which the sets also begin when a replica is revoked, or dropped as a suspect
 
 
 def note_members(state: StateFields, number: int, before: Shard) -> None:
@@ -24,14 +25,20 @@ def note_members(state: StateFields, number: int, before: Shard) -> None:
         state.losses.regrouping.pop(number, None)
     if len(shard.trusted) >= state.min_disks:
         state.losses.depleted.pop(number, None)
+    loses_suspect = state.version >= REVOCATIONS_SINCE and _loses_suspect(before, shard)
     if len(shard.trusted) >= DISKS or state.min_disks < DISKS or state.version < SINCE:
         write_sets.pop(number, None)
-    elif number in write_sets or len(before.trusted) >= DISKS:
+    elif number in write_sets or len(before.trusted) >= DISKS or loses_suspect:
         # One that was struck may have stayed a member, and taken more writes.
-        is_relisted = number in write_sets and state.version >= STRIKES_ALL_SINCE
+        is_relisted = loses_suspect or (number in write_sets and state.version >= STRIKES_ALL_SINCE)
         writers = (tuple(sorted(each.writers)) for each in [before] * is_relisted + [shard])
         sets = write_sets.get(number, [before.trusted])
         write_sets[number] = _distinct(state, sets + [nodes for nodes in writers if len(nodes) >= DISKS])
+
+
+def _loses_suspect(before: Shard, after: Shard) -> bool:
+    """Until now each write has gone to enough replicas in sync, though too few of them are trusted."""
+    return 0 < len(before.trusted) < DISKS and len(after.in_sync) < DISKS <= len(before.in_sync)
 
 
 def _distinct(state: StateFields, sets: list[Nodes]) -> list[Nodes]:

@@ -50,11 +50,13 @@ def revoke_replicas(state: StateFields, command: c.RevokeReplicas) -> None:
 
 def _take_out(state: StateFields, node: Node) -> None:
     name, term = node.member.name, state.next_term()
-    regrouping.note_revoked(state, name, [number for number in range(len(state.shards)) if number not in node.kept])
     for number, shard in enumerate(state.shards):
         if name in shard.members and number not in node.kept:
             primary = without(shard.trusted, name)[0] if shard.primary == name else shard.primary
             state.shards[number] = shard.dropping(name, term, primary)
+            if state.version >= regrouping.REVOCATIONS_SINCE:
+                regrouping.note_members(state, number, shard)
+    regrouping.note_revoked(state, name, [number for number in range(len(state.shards)) if number not in node.kept])
     spared = set(map(node.secret_of, node.kept))
     dealt = [secret for secret in state.dealings if state.living(secret)] + list(state.open_dealings)
     for secret in dict.fromkeys([*dealt, node.secret]):
