@@ -85,10 +85,11 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     stamps: bytes = b""  # the order of its parts, unless one event has set them all (shard/writes/drafts.py)
 
 
-class RemoteDetail(Struct, array_like=True, frozen=True, gc=False):
+class RemoteDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
     """Left out while it has nothing to say."""
 
-    rewritten: int
+    rewritten: int = 0
+    unreported: bool = False  # as in its record, until this shard has queued the artifacts
 
 
 class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):

@@ -16,7 +16,7 @@ from typing import Literal, NoReturn
 from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
-from efface.base.items import Item, artifact_detail, record_detail
+from efface.base.items import Head, Item, Kind, artifact_detail, encode_detail, record_detail
 from efface.base.tasks import attempt, attempt_all, paced, paced_by
 from efface.engine.catalog import REFRESHED_KEY, Catalog
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
@@ -30,7 +30,7 @@ from efface.shard.spread.citers import ask_each, citers
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.artifacts import sum_of
 from efface.shard.writes.parents import parents_of
-from efface.shard.writes.updates import body_of, revised, rewritten_in
+from efface.shard.writes.updates import body_of, edit_in, revised, rewritten_in
 
 CHECK_S = 1.0
 RECORDS_A_CALL = 4096
@@ -124,6 +124,7 @@ async def queue_refresh(jobs: Jobs, call: calls.QueueRefresh) -> None:
     catalog = primary.slice(call.tenant).catalog
     records = list(filter(catalog.heads.__contains__, call.records))
     await _describe(primary, call.tenant, records)
+    remote = [head for head in map(catalog.heads.get, records) if head and head.kind is Kind.REMOTE_RECORD]
     bereft = _descendants(catalog, catalog.deleted_among(records))
     if not await deleting.delete_parentless(primary, call.tenant, bereft):
         raise Unavailable("a shard with a record that has been deleted cannot be reached")
@@ -140,6 +141,23 @@ async def queue_refresh(jobs: Jobs, call: calls.QueueRefresh) -> None:
     due = [key for key in in_order if key in outdated and states.can_refresh(catalog, key)]
     await changes.change_all(primary, call.tenant, due, states.to_refresh, request=call.request)
     await primary.committed()  # what an earlier call has queued, too
+    await _clear_marks(primary, call.tenant, remote)
+
+
+async def _clear_marks(primary: Primary, tenant: bytes, remote_records: list[Head]) -> None:
+    """Of those that have not changed since. Only a restore from folders reads these marks."""
+    async for heads in paced(remote_records, STEP_ITEMS):
+        await primary.writable()
+        slice_ = primary.slice(tenant)
+        living = (head for head in heads if head.number and slice_.catalog.alive(head.key))
+        items = (slice_.stored(head.key) for head in living if slice_.catalog.heads[head.key].seqno == head.seqno)
+        if marked := [item for item in items if edit_in(item).unreported]:
+            changes.store(primary, slice_, map(_unmarked, marked))
+            await primary.committed()
+
+
+def _unmarked(remote: Item) -> Item:
+    return Item(remote.head, replace(body_of(remote), detail=encode_detail(replace(edit_in(remote), unreported=False))))
 
 
 def _descendants(catalog: Catalog, records: list[bytes]) -> Iterable[bytes]:

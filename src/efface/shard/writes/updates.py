@@ -27,6 +27,8 @@ from efface.engine.slice import Slice
 from efface.engine.waiting import LARGE_WRITE
 from efface.shard.writes.events import with_kept_vectors
 
+NO_EDIT = RemoteDetail()
+
 
 def body_of(item: Item) -> Body:
     if item.body is None:
@@ -166,13 +168,19 @@ def _detail_of(item: Item) -> RecordDetail | ArtifactDetail:
 
 def remote_body(record: Item) -> Body:
     """Of the remote record that stands for it."""
-    rewritten = rewritten_in(record)
-    return Body(body_of(record).id, "", [], encode_detail(RemoteDetail(rewritten)) if rewritten else b"")
+    edit = edit_in(record)
+    return Body(body_of(record).id, "", [], b"" if edit == NO_EDIT else encode_detail(edit))
+
+
+def edit_in(item: Item) -> RemoteDetail:
+    """What a record or a remote record says of the last change of its text."""
+    detail = body_of(item).detail
+    if item.head.kind is Kind.RECORD:
+        own = record_detail(detail)
+        return RemoteDetail(own.rewritten, own.unreported)
+    return source_detail(detail) if detail else NO_EDIT
 
 
 def rewritten_in(item: Item) -> int:
     """The version in which a record, or the one that a source stands for, last had text changed or dropped."""
-    detail = body_of(item).detail
-    if item.head.kind is Kind.RECORD:
-        return record_detail(detail).rewritten
-    return source_detail(detail).rewritten if detail else 0
+    return edit_in(item).rewritten

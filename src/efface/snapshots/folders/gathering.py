@@ -22,6 +22,7 @@ from efface.snapshots.folders.examining import Examination
 from efface.snapshots.folders.lives import Lives
 from efface.snapshots.folders.merging import merge
 from efface.snapshots.folders.past import Past
+from efface.snapshots.folders.reports import vouch
 from efface.snapshots.folders.screening import MergedSlice
 from efface.snapshots.folders.sources import InFolder, InSnapshot, Source
 from efface.snapshots.restore.checking import Findings
@@ -39,6 +40,7 @@ class Gathering:
         self._copies, self._remains, self._state = examined.copies, remains, remains.state
         self._snapshot = self._state.snapshots.by_id[base] if base else None
         self._base = self._snapshot.number if self._snapshot else 0
+        self._restored_at = remains.state.position + len(unlogged) + 1
         self._past = Past(LocalLog(log), Tombstones(log))
         self._restored = _as_restored(remains.state, LocalLog(log), unlogged)
         self._door, self._digests = Door(self._restored, Tombstones(log)), Digests(remains.site.credentials.audit_key)
@@ -102,7 +104,9 @@ class Gathering:
             if base := self._snapshot:
                 sources += [InSnapshot(section, key, base, state) for section in earlier if key in section.slices]
             own = Counter[str]()
-            for shard, chosen in (await merge(tenant, sources, Lives(self._past, key), fresh)).items():
+            by_shard = await merge(tenant, sources, Lives(self._past, key), fresh)
+            vouch(tenant, by_shard, state.losses, self._restored_at, fresh)
+            for shard, chosen in by_shard.items():
                 merged = MergedSlice(self._restored, self._door, self._digests, key, shard, chosen)
                 await merged.screen()
                 own += merged.counts()

@@ -12,10 +12,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from efface.base.digests import united
-from efface.base.items import Head, Item, Kind, record_detail
+from efface.base.items import Head, Item, Kind, RemoteDetail, record_detail
 from efface.cluster.control.model import Tenant
 from efface.engine.catalog import TERM_SHIFT, VERSIONS_A_TERM
 from efface.engine.lineage.sources import retaining
+from efface.shard.writes.updates import NO_EDIT, edit_in
 from efface.snapshots.folders.forks import unite
 from efface.snapshots.folders.lives import Lives
 from efface.snapshots.folders.renumbering import numbers_in, renumber
@@ -26,7 +27,8 @@ class Choice(NamedTuple):
     outline: Item  # its head as it will be saved. An artifact has a body here, with no chunks
     source: Source
     is_cut: bool = False  # a record that holds half of a write, whose subjects may never have been committed
-    is_united: bool = False  # a record that no source has as it is, so its outline has all of its body
+    edit: RemoteDetail = NO_EDIT
+    is_new: bool = False  # an item that no source has as it is, so its outline has all of its body
 
     @property
     def head(self) -> Head:
@@ -76,7 +78,7 @@ async def merge(tenant: Tenant, sources: Sequence[Source], lives: Lives, fresh: 
     cited = {head.key for heads in former.values() for head in heads}
     async for item in unite(forks, cited, (next(fresh) >> TERM_SHIFT) * VERSIONS_A_TERM + 1, tenant.model_at):
         whole = Item(replace(item.head, seqno=next(fresh)), item.body)
-        newest[item.head.key] = Choice(whole, newest[item.head.key].source, is_united=True)
+        newest[item.head.key] = Choice(whole, newest[item.head.key].source, is_new=True)
     for key, record in newest.items():
         if record.source.shard != (owner := tenant.shard_of(key)):
             number = next(fresh)
@@ -160,7 +162,7 @@ class _History:
                 if head.kind is Kind.REMOTE_RECORD:
                     self.handed_on.add(head.key)
             if head.seqno >> TERM_SHIFT >= term or head.seqno <= self._held.get(head.key, 0):
-                _offer(self.items, found := Choice(_outline(item), source, _is_cut(item)))
+                _offer(self.items, found := Choice(_outline(item), source, _is_cut(item), _edit(item)))
                 if head.kind is Kind.RECORD:
                     _offer(self.records, found)
         return heads
@@ -179,6 +181,10 @@ def _is_cut(item: Item) -> bool:
         return False
     detail = record_detail(item.body.detail)
     return bool(detail.pending or detail.begun)
+
+
+def _edit(item: Item) -> RemoteDetail:
+    return edit_in(item) if item.body and item.head.kind in (Kind.RECORD, Kind.REMOTE_RECORD) else NO_EDIT
 
 
 def _offer(best: Choices, found: Choice) -> None:

@@ -74,7 +74,7 @@ class MergedSlice:
     async def items(self, keys: list[bytes]) -> AsyncIterator[list[Item]]:
         by_source = defaultdict[Source, list[bytes]](list)
         for choice in filter(None, map(self._chosen.get, keys)):
-            if choice.is_united and not choice.head.purged:
+            if choice.is_new and not choice.head.purged:
                 yield [choice.outline]
             elif not choice.head.purged:
                 by_source[choice.source].append(choice.head.key)
