@@ -9,7 +9,6 @@ from efface.base.items import ArtifactDetail, Item, encode_detail
 from efface.engine import catalog, door
 from efface.engine.lineage.graph import LineageGraph
 from efface.engine.purge import purge
-from efface.engine.slice import Slice
 from efface.engine.verify import find_leftovers, verify_from
 from efface.snapshots.format.content import to_rebuild
 from tests.engine import rig as rigs
@@ -83,7 +82,7 @@ async def test_verification_finds_her_in_each_field_that_a_faulty_purge_keeps(ri
     rig.slice.admit([Item(replace(hers.head, subjects=ada), hers.body), record(2, "bob"), Item(made.head, body)])
     if has_notes:
         assert await find_leftovers(verify_from(rig.slice), b"") == {}
-    monkeypatch.setattr(Slice, "names_erased_person", lambda *_: False)
+    monkeypatch.setattr(door.Door, "is_any_erased", lambda *_: False)
     monkeypatch.setattr(door, "outline_of", lambda body: replace(body, chunks=[]))
     monkeypatch.setattr(catalog, "artifact_detail", lambda _: replace(detail, meta=b""))
     monkeypatch.setattr(rigs, "digest", lambda _: ada)
