@@ -2,14 +2,17 @@
 
 import secrets
 import time
+from unittest import mock
 
 import pytest
 from click.testing import CliRunner
 
 from efface.cli.main import main
 from efface.client import Client, Target
+from efface.outside import Purger
 from efface.outside.conformance import FIELDS, entry
 from tests.http.live import PATIENCE_S
+from tests.snapshots.living import until
 
 LINEAGE = "--tenant-field", "tenant", "--record", "ticket", "--subject", "people", "--revision", "revision"
 
@@ -52,6 +55,18 @@ class Journeys:
         monkeypatch.chdir(tmp_path)
         with Client(cluster.client_toml) as client:
             yield Operator(cluster, client)
+
+    def test_each_batch_of_tasks_is_read_and_checked_on_new_connections(self, operator, rig, where):
+        rig.put({"a": entry("a", tenant=operator.name)})
+        operator.add(*where, *LINEAGE, "--yes")
+        store = mock.Mock(wraps=(real := rig.open(FIELDS)), fields=FIELDS, threads=1, fingerprint=real.fingerprint)
+        (purger := Purger(operator.client, operator.name, store)).run_once()
+        operator.client.erase(operator.name, "ann")
+        until(lambda: operator.client.custodian(operator.name).tasks)
+        store.reset_mock()
+        assert purger.run_once().tasks
+        calls = [name for name, *_ in store.method_calls]
+        assert calls[:2] == ["reconnect", "epoch"] and calls[-3:] == ["reconnect", "load_note", "epoch"]
 
     def test_from_existing_rows_to_certificates(self, operator, rig, where):
         def row(ticket, person, tenant=operator.name):

@@ -16,7 +16,7 @@ import time
 import urllib.request
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import psycopg
 import pytest
@@ -31,11 +31,58 @@ NOBODY = 65534
 AS_USER = {"user": NOBODY, "group": NOBODY, "extra_groups": []} if os.geteuid() == 0 else {}
 
 
+class Process:
+    def __init__(
+        self,
+        command: list,
+        folder: Path,
+        answers: Callable[[], object],
+        stop: int = signal.SIGKILL,
+        **variables: object,
+    ) -> None:
+        self._command, self._folder, self._answers, self._stop = command, folder, answers, stop
+        self._environment = {"PATH": os.defpath, "HOME": str(folder)} | {
+            name: str(value) for name, value in variables.items()
+        }
+
+    def start(self) -> Self:
+        with open(log := self._folder / "output", "ab") as output:
+            self.running = subprocess.Popen(
+                self._command,
+                cwd=self._folder,
+                env=self._environment,
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+                **AS_USER,
+            )
+        with contextlib.ExitStack() as unless_started:
+            unless_started.callback(self.kill)
+            deadline_s = time.monotonic() + START_S
+            while self.running.poll() is None and time.monotonic() < deadline_s:
+                with contextlib.suppress(OSError, psycopg.Error, valkey.ValkeyError):
+                    self._answers()
+                    unless_started.pop_all()
+                    return self
+                time.sleep(0.1)
+        raise RuntimeError(f"{self._command[0]} did not start:\n{log.read_text()}")
+
+    def kill(self, *_: object) -> None:
+        self.running.send_signal(self._stop)
+        self.running.wait()
+
+    __enter__, __exit__ = start, kill
+
+
 class Server(NamedTuple):
     url: str
     folder: Path
     prefix: Path
-    pid: int
+    process: Process
+
+    @property
+    def pid(self) -> int:
+        return self.process.running.pid
 
 
 def prefix_of(kind: str) -> Path:
@@ -72,31 +119,6 @@ def _place() -> Iterator[tuple[Path, int]]:
 
 
 @contextlib.contextmanager
-def _serving(
-    command: list, folder: Path, answers: Callable[[], object], stop: int = signal.SIGKILL, **variables: object
-) -> Iterator[int]:
-    environment = {"PATH": os.defpath, "HOME": str(folder)} | {name: str(value) for name, value in variables.items()}
-    with open(folder / "output", "wb") as output:
-        server = subprocess.Popen(
-            command, cwd=folder, env=environment, stdin=subprocess.DEVNULL, stdout=output, stderr=output, **AS_USER
-        )
-    try:
-        deadline_s = time.monotonic() + START_S
-        while True:
-            try:
-                answers()
-                break
-            except (OSError, psycopg.Error, valkey.ValkeyError):
-                if server.poll() is not None or time.monotonic() > deadline_s:
-                    raise RuntimeError(f"{command[0]} did not start:\n{(folder / 'output').read_text()}") from None
-                time.sleep(0.1)
-        yield server.pid
-    finally:
-        server.send_signal(stop)
-        server.wait()
-
-
-@contextlib.contextmanager
 def postgres(*settings: str) -> Iterator[Server]:
     prefix = prefix_of("postgres")
     with _place() as (folder, port):
@@ -105,18 +127,18 @@ def postgres(*settings: str) -> Iterator[Server]:
         command = [prefix / "bin/postgres", "-Ddata", f"--port={port}", "--listen_addresses=127.0.0.1"]
         command += ["--unix_socket_directories=", "--dynamic_shared_memory_type=mmap", *(settings or ["--fsync=off"])]
         url = f"postgresql://app@127.0.0.1:{port}/postgres"
-        with _serving(command, folder, lambda: psycopg.connect(url).close(), signal.SIGQUIT) as pid:
-            yield Server(url, folder / "data", prefix, pid)
+        with Process(command, folder, lambda: psycopg.connect(url).close(), signal.SIGQUIT) as process:
+            yield Server(url, folder / "data", prefix, process)
 
 
 @contextlib.contextmanager
-def valkey_server() -> Iterator[Server]:
+def valkey_server(*settings: str) -> Iterator[Server]:
     prefix = prefix_of("valkey")
     with _place() as (folder, port):
-        command = [prefix / "bin/valkey-server", "--port", str(port), "--bind", "127.0.0.1", "--save", ""]
+        command = [prefix / "bin/valkey-server", "--port", str(port), "--bind", "127.0.0.1", "--save", "", *settings]
         url = f"valkey://127.0.0.1:{port}"
-        with valkey.Valkey.from_url(url) as client, _serving(command, folder, client.ping) as pid:
-            yield Server(url, folder, prefix, pid)
+        with valkey.Valkey.from_url(url) as client, Process(command, folder, client.ping) as process:
+            yield Server(url, folder, prefix, process)
 
 
 @contextlib.contextmanager
@@ -147,15 +169,15 @@ def opensearch() -> Iterator[Server]:
             f"http://127.0.0.1:{port}",
         )
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with _serving(
+        with Process(
             command,
             folder,
             lambda: direct.open(f"{url}/_cluster/health?wait_for_status=yellow", timeout=60).close(),
             OPENSEARCH_JAVA_HOME=prefix / "lib/jvm",
             OPENSEARCH_JAVA_OPTS="-Xms768m -Xmx768m -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2",
             OPENSEARCH_TMPDIR=folder / "tmp",
-        ) as pid:
-            yield Server(url, folder, prefix, pid)
+        ) as process:
+            yield Server(url, folder, prefix, process)
 
 
 @contextlib.contextmanager

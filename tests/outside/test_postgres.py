@@ -1,6 +1,8 @@
 """The adapter for PostgreSQL, on a real server with pgvector."""
 
+import os
 import secrets
+import signal
 import subprocess
 import sys
 import time
@@ -196,6 +198,49 @@ def test_a_trigger_that_has_gone_is_made_again_and_one_that_is_disabled_bars_not
         rig.put({"a": entry("a", key(7))})
     database[1].execute("ALTER TABLE chunks DISABLE TRIGGER USER")
     assert not store.bar(frozenset())
+
+
+def test_no_setting_outlasts_a_call_and_none_is_needed_from_an_earlier_one(database, rig):
+    url, db, role = *database, f"r{secrets.token_hex(4)}"
+    rig.open(FIELDS).prepare()
+    db.execute(f"CREATE ROLE {role} LOGIN; GRANT SELECT ON chunks TO {role}")
+    with closing(postgres.PostgresTable(url.replace("app@", f"{role}@"), "chunks", FIELDS)) as store:
+        store.reclaim()
+        [pooled] = store._idle
+        assert not pooled.execute("SELECT name FROM pg_settings WHERE source = 'session'").fetchall()
+        db.execute("ALTER TABLE chunks ENABLE ROW LEVEL SECURITY")
+        with pytest.raises(StoreError, match="row-level security"):
+            store.page(None)
+
+
+def test_a_frozen_server_fails_the_call_and_the_next_one_connects_anew(rig, monkeypatch):
+    (store := rig.open(FIELDS)).prepare()
+    os.kill(backend := store._idle[0].info.backend_pid, signal.SIGSTOP)
+    try:
+        with monkeypatch.context() as patched, pytest.raises(StoreError):
+            patched.setattr(postgres, "READ_S", 0.1)
+            store.page(None)
+    finally:
+        os.kill(backend, signal.SIGCONT)
+    assert store.page(None).rows == []
+
+
+def test_a_standby_is_neither_dialled_nor_believed():
+    with (
+        servers.postgres() as own,
+        closing(postgres.PostgresTable(own.url, "t", Fields(tenant="t", sources="s"))) as store,
+    ):
+        with psycopg.connect(own.url) as db:
+            db.execute("CREATE TABLE t (s jsonb PRIMARY KEY, efface_keys text[])")
+        own.process.kill()
+        (own.folder / "standby.signal").touch()
+        (own.folder / "standby.signal").chmod(0o666)
+        own.process.start()
+        with pytest.raises(StoreError, match="read-only"):
+            store.page(None)
+        store._url = own.url  # as a pooler that hides which server answers
+        with pytest.raises(StoreError, match="a standby has answered"):
+            store.page(None)
 
 
 def test_a_table_that_gains_an_heir_is_refused(database, rig):
