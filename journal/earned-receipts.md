@@ -32,3 +32,5 @@ That removed each adapter's query for keys, PostgreSQL's two indexes, the sweep'
 
 Each batch of tasks takes two reads of the whole store, and a registration and a gate check of each row of its tenants. A task that arrives during a read waits for the next.
 An interrupted sweep begins again, though it stores no key twice. Each start checks all rows. The ledger keeps 16 bytes for each erased record and custodian.
+
+With 100,000 rows of one tenant in PostgreSQL, four to a record, two erasures took 4.3 and 5.0 s from the request to the certificate. That was on three nodes of a busy machine, and the old purger was not timed beside it.

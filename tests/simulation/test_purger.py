@@ -61,6 +61,17 @@ async def test_a_row_that_was_filled_from_another_record_does_not_go_for_its_old
 
 
 @simulated()
+async def test_a_row_keeps_the_key_of_a_record_that_it_does_not_name_and_then_holds_its_erasure_up(shop):
+    await (app := await adopted(shop)).publish("row", source(), source("b", "bob"))
+    app.write("row", [source("b", "bob")], app.rows["row"]["keys"])
+    assert not (await app.purger.run_once(check=True)).labelled
+    erasure = await shop.erase("ann")
+    await tasks_of(app)
+    assert "does not name" in (await app.purger.run_once()).fault
+    assert await is_held(shop, erasure) and app.rows and not await app.shown()
+
+
+@simulated()
 async def test_a_row_with_no_revision_outlives_the_loss_of_its_redacted_record(shop):
     app, snapshot = await adopted(shop), await shop.snapshot()
     [redacted] = (await shop.put(record("r", "less", who="ann", revision=3, redact=True))).results

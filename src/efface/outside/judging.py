@@ -24,6 +24,7 @@ _REDACTED, _DOUBTED = "stale", "conflict"
 
 _UNDATED = "its record has been redacted, and it has no revision or key to show whether it is from before that"
 _TIED = "it has a redaction's own revision and a key from before that, so it may hold the old text; publish it again"
+_UNNAMED = "it also has the key of an erased record that it does not name; publish it again or delete it"
 _LOST = "its record is redacted and since deleted or lost, and it has no revision; publish it again or delete it"
 _BROUGHT_BACK = "its record was deleted before the cluster lost data; send the record or its deletion again"
 
@@ -127,8 +128,15 @@ class Judge:
         ]
         results = await self._united_results([record for _, record in probes])
         tied = {id_ for (id_, _), result in zip(probes, results, strict=True) if _status_of(result) == _REDACTED}
-        judged.faults |= dict.fromkeys(sorted(tied), _TIED)
-        judged.relabelled += [replace(row, keys=keys) for row, keys, _ in rekeyed if row.id not in tied]
+        for row, keys, fresh in rekeyed:
+            further = set() if fresh else set(map(verdicts.get, set(row.keys).difference(keys)))
+            if row.id in tied or "erased" in further:
+                judged.faults[row.id] = _TIED if fresh else _UNNAMED
+            elif "allowed" in further:  # it may have been published from more records than it names
+                kept = [key for key in row.keys if verdicts.get(key, "allowed") == "allowed" or key in keys]
+                (judged.unchanged if kept == row.keys else judged.relabelled).append(replace(row, keys=kept))
+            else:
+                judged.relabelled.append(replace(row, keys=keys))
 
     async def _is_tenant_erased(self) -> bool:
         """Only then is text that is no key refused for good."""
