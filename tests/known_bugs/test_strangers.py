@@ -1,15 +1,25 @@
 """Who is not, or no longer, part of the cluster is taken for part of it."""
 
 import contextlib
+import hashlib
 import http.server
 import threading
 
+from click.testing import CliRunner
+from msgspec.structs import replace
+
+from efface.api import schemas as s
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt
+from efface.cli.main import main
 from efface.client import Client, Refused, Unavailable
+from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Follow
+from efface.cluster.keys.keeper import GetShare
 from efface.node.local import LocalCluster
 from tests.known_bugs.marks import known_bug
+from tests.known_bugs.test_tokens_and_trail import is_accepted
+from tests.set_up import need
 from tests.simulation.scripted import reach, simulated, within
 
 
@@ -43,3 +53,39 @@ def test_a_client_gives_no_token_to_another_program_on_a_stopped_nodes_port(tmp_
                 client.cluster()
             other.shutdown()
     assert not any(tokens)
+
+
+@known_bug("removed_node_appends_to_outside_etcd")
+@simulated(nodes=4, etcd_endpoints=["http://127.0.0.1:2379"])
+async def test_a_token_that_a_removed_node_appends_to_an_outside_etcd_is_not_taken(shop):
+    etcd, token = shop.world.etcd, s.IssuedToken("tok-removed", "of the removed node")
+    await shop.ask("remove_node", id="n4")
+    await reach("n4 to be withdrawn", lambda: "n4" in etcd.state.admissions.withdrawn)
+    tip, added = (
+        etcd.entries.tip,
+        c.AddToken(token.id, hashlib.sha256(token.token.encode()).digest(), "admin", None, "admin"),
+    )
+    last = c.decode(etcd.entries.raw[-1])
+    raw = c.encode(replace(last, position=tip.position + 1, previous=tip.link, commands=[added], proposals=()))
+    etcd.entries.swap(tip, raw, c.link_of(raw))
+    assert not await within(10, lambda: is_accepted(shop, token, "whoami"))
+
+
+@known_bug("any_member_gets_key_shares")
+@simulated()
+async def test_a_member_is_given_no_share_of_another_nodes_key(shop):
+    [dealing] = [each for name, each in shop.world.etcd.state.dealings.items() if "n1" in name]
+    wanted = GetShare(dealing.share_hashes[dealing.keepers.index("n3")])
+    other = shop.world.machines["n2"].ends[Address("n2", "coordinator")]
+    assert not await attempt(other.call(Address("n3", "coordinator"), wanted, 1.0))
+
+
+@known_bug("recovery_by_url_checks_no_node")
+def test_a_recovery_by_url_answers_no_node_that_the_operator_has_not_named(cluster, client, tmp_path):
+    """A drill at that URL may have passed on the real cluster's challenge."""
+    need((key := cluster.folder / "recovery.key").exists(), "the recovery key")
+    arguments = ["token", "recover", str(tmp_path), "--key", str(key), "--url", cluster.urls[0]]
+    if is_answered := not CliRunner().invoke(main, arguments, catch_exceptions=False).exit_code:
+        with Client(tmp_path / "client.toml") as recovered:
+            client.revoke_token(recovered.whoami().id)
+    assert not is_answered

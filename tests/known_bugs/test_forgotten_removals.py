@@ -1,0 +1,87 @@
+"""The cluster loses the fact that something was deleted or erased, and takes it back."""
+
+import asyncio
+
+from efface.api import schemas as s
+from efface.base.errors import Refused
+from tests.known_bugs.marks import known_bug
+from tests.set_up import need
+from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
+from tests.simulation.test_following import deletion
+
+
+@known_bug("give_up_frees_erased_id")
+@simulated(nodes=7, shards=2)
+async def test_a_give_up_does_not_free_the_id_of_an_erased_record(shop):
+    for each in (shops := [shop, shop.other("other")]):
+        await each.store(record("b", "text"))
+    shop = min(shops, key=lambda each: len({*each.shards[0].members} & {*each.world.etcd.state.control}))
+    await shop.snapshot()
+    await shop.store(record("a", "canary", who="ada"))
+    holders = [shop.world.machines[name] for name in shop.shards[0].members]
+    for machine in holders:
+        machine.kill()
+    erasure = await shop.erase("ada")
+    await shop.give_up_first_shard()
+    for machine in holders:
+        machine.start()
+    await shop.certificate(erasure)
+    await shop.settle()
+    await shop.put(record("a", "canary", who="agent"))
+    assert not await shop.found("canary")
+
+
+@known_bug("new_language_takes_erased_back")
+@simulated(nodes=1)
+async def test_a_person_stays_erased_when_her_tenant_changes_its_language(shop):
+    await shop.store(hers := record("a", "canary", who="ada"), his := record("b", "refunded"))
+    await shop.certificate(await shop.erase("ada"))
+    try:
+        await shop.ask("put_tenant", s.TenantSettings(language="english"))
+    except Refused:  # the manual then says to move the records to a new tenant
+        await (shop := shop.other("in-english")).ask("put_tenant", s.TenantSettings(language="english"))
+        await shop.store(his)
+    await shop.put(hers)
+    assert not await shop.found("canary")
+
+
+@known_bug("restore_undoes_deletion")
+@simulated()
+async def test_a_restore_brings_no_deleted_record_back(shop):
+    await shop.store(record("a", "canary"), record("b", "text"))
+    taken = await shop.snapshot()
+    await shop.store(deletion("a"))
+    await asyncio.sleep(6)
+    await shop.restore(taken)
+    await shop.settle()
+    need(await shop.has_text("b", "text"), "the snapshot to be loaded")
+    assert await shop.text("a") is None
+
+
+@known_bug("wrong_clock_forgets_deletions")
+@simulated()
+async def test_a_clock_that_was_ahead_lets_no_late_event_undo_a_deletion(shop):
+    await shop.store(late := record("a", "canary", revision=1))
+    await shop.store(deletion("a", revision=2))
+    primary = shop.world.machines[shop.shards[0].primary]
+    primary.skew_ms = 8 * 24 * 3600 * 1000
+    await asyncio.sleep(10)
+    primary.skew_ms = 0
+    await shop.put(late)
+    assert await shop.text("a") is None
+
+
+@known_bug("preview_misses_row_in_snapshot")
+@simulated(deleted_keep_s=1.0)
+async def test_a_preview_finds_a_deleted_person_whose_row_is_still_in_a_snapshots_file(shop):
+    await shop.store(record("a", "canary", who="ada"), *(record(f"r{number}", "text") for number in range(20)))
+    older = await shop.snapshot()
+    await shop.store(deletion("a"))
+    await asyncio.sleep(4)
+    await shop.snapshot()
+    await shop.ask("delete_snapshot", id=older)
+    await asyncio.sleep(30)
+    of_ada, of_nobody = (await shop.ask("preview", s.Preview([s.Target("ada"), s.Target("nobody")]))).results
+    removed = (await shop.certificate(await shop.erase("ada")))["removed"]
+    assert of_ada != of_nobody or not removed["snapshot_items"]

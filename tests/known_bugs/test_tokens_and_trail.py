@@ -1,0 +1,82 @@
+"""A token is misjudged, or the audit trail misses what it did."""
+
+import asyncio
+import hashlib
+
+from msgspec.structs import replace
+
+from efface.api import schemas as s
+from efface.base.errors import Refused, Unavailable
+from efface.base.net.rpc import Address
+from efface.server.noting import FLOOD
+from tests.known_bugs.marks import known_bug
+from tests.set_up import need
+from tests.simulation import world
+from tests.simulation.archive import SlowStore
+from tests.simulation.bundling import bundle_away
+from tests.simulation.plain import record
+from tests.simulation.scripted import reach, simulated
+from tests.simulation.test_eviction import cut_off
+from tests.simulation.test_tokens import ask_as, trail
+
+
+async def is_accepted(shop, token, call, node="n1"):
+    try:
+        await ask_as(shop.clients, token, call, node=node)
+    except (Refused, Unavailable):
+        return False
+    return True
+
+
+@known_bug("cut_off_node_takes_revoked_token")
+@simulated()
+async def test_a_cut_off_node_that_sees_an_abandoned_bundle_takes_no_revoked_token(shop):
+    token, majority = await shop.ask("create_token", s.NewToken("admin")), shop.through("n1")
+    need(await is_accepted(shop, token, "cluster", "n3"), "n3 to know the token")
+    cut_off(shop, "n3")
+    shop.world.stores["/new"] = SlowStore("/new", shop.world.random)
+    with bundle_away(shop.world, "n1", "n2"):
+        await majority.ask("move_snapshots", s.Places(None, "/new", abandon=True))
+        await reach("the move to end", lambda: not shop.world.etcd.state.snapshots.moving)
+        await majority.ask("revoke_token", id=token.id)
+        assert not await is_accepted(shop, token, "cluster", "n3")
+
+
+@known_bug("restored_admin_token_counts_as_revoked")
+@simulated()
+async def test_a_restored_clusters_admin_token_works_without_a_majority_after_an_earlier_rotation(shop, monkeypatch):
+    rotated, restored = await shop.ask("create_token", s.NewToken("admin")), s.IssuedToken("", "of the restore")
+    monkeypatch.setattr(world, "TOKEN", rotated.token.encode())
+    await shop.ask("revoke_token", id="admin")
+    await shop.store(record("r", "text"))
+    taken = await shop.snapshot()
+    shop.world.config = replace(shop.world.config, admin_token_hash=hashlib.sha256(restored.token.encode()).digest())
+    await shop.restore(taken)
+    await shop.settle()
+    alone, *others = shop.world.machines
+    need(await is_accepted(shop, restored, "cluster", alone), "the new token to work with a majority")
+    shop.lose(*others)
+    await asyncio.sleep(6)
+    assert await is_accepted(shop, restored, "cluster", alone)
+
+
+async def look_ups(shop):
+    return [detail for _, action, _, detail in await trail(shop.clients) if action == "look_up"]
+
+
+@known_bug("search_by_subject_is_not_audited")
+@simulated(nodes=1)
+async def test_a_search_by_subject_is_in_the_audit_trail(shop):
+    await shop.store(record("r", "text", who="ada"))
+    need((await shop.ask("search", s.Search(text="text", filter=s.Filter(subject="ada")))).hits, "a hit")
+    assert await look_ups(shop)
+
+
+@known_bug("kill_loses_counts_of_look_ups")
+@simulated(nodes=1)
+async def test_the_audit_trail_counts_a_flood_of_look_ups_though_its_process_is_killed(shop):
+    await shop.store(record("r", "text", who="ada"))
+    for _ in range(calls := FLOOD + 10):
+        await shop.ask("preview", s.Preview([s.Target("ada")]))
+    shop.world.machines["n1"].kill_process(Address("n1", "serve", 0))
+    assert sum(int(line.split()[-4]) for line in await look_ups(shop)) >= calls
