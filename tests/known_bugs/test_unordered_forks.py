@@ -1,0 +1,17 @@
+"""What a restore from both sides of a give-up cannot put in order."""
+
+from efface.api import schemas as s
+from tests.known_bugs.marks import known_bug
+from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
+from tests.simulation.test_folder_forks import lose
+
+
+@known_bug("patch_shadows_unordered_write")
+@simulated(nodes=7)
+async def test_a_patch_after_a_give_up_hides_no_lost_edit_that_had_no_revision(shop):
+    await shop.store(record("r", "first"))
+    restore = await lose(shop, record("r", "edited"))
+    await shop.store(s.Record("r", patch=True, meta={"state": "closed"}))
+    await restore()
+    assert await shop.text("r") == "edited"
