@@ -25,7 +25,7 @@ That removed each adapter's query for keys, PostgreSQL's two indexes, the sweep'
 | The serial alone as the sign of a restore. | A restore of one table leaves the note, and one that comes between reading and writing the note is overwritten. Each adapter also gives an epoch: the table's files, the server's run, the indexes' histories. |
 | Delete a row that has a redaction's own revision and the retired key, or give it the new key. | An application that updates its row and then sends the redaction needs the second. A source that redacts without raising its revision needs the first. The row cannot tell which, so the erasure waits. |
 | A new meaning for `unknown` after a loss. | Purgers in other languages delete on it. The doubtful case got `conflict`, on which they do not. |
-| Label OpenSearch documents by a partial update. | It raises `_version`, and nothing shows whether the application counts those itself. A write with `external_gte` cannot also name a `_seq_no`, so the document is read just before, and one that the write has revived is deleted again. |
+| Label OpenSearch documents by a partial update. | It raises `_version`, and nothing shows whether the application counts those itself. A request with `external_gte` cannot also name a `_seq_no`, and a read just before it [let it undo writes](bugs/label_undoes_same_version_write.md). So a pipeline sets the version. |
 | Wait for older snapshots before a receipt, so that PostgreSQL's trigger sees the barred keys. | A long `pg_dump` would hold every erasure. The trigger instead tries to insert the keys and rolls that back, since a unique index sees past snapshots. |
 
 ## What it costs

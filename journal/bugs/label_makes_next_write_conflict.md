@@ -9,7 +9,7 @@ Found by a tester (a model), with the script `label_makes_next_write_conflict`.
 **Fix.** The document is written back at its own version. In PostgreSQL, a label likewise skips the table's triggers, or
 is rolled back if one changes the row.
 
-**Test.** `test_a_label_changes_neither_the_version_nor_the_spelling_of_a_document`,
+**Test.** `test_a_label_changes_neither_the_version_nor_a_digit_of_a_document`,
 `test_a_label_lets_no_trigger_change_another_column`.
 
 **Cost.** A label carries the whole document both ways, and a final pipeline is refused.

@@ -1,6 +1,8 @@
 """The adapter for OpenSearch, on a real server."""
 
+import json
 from contextlib import closing
+from decimal import Decimal
 
 import pytest
 from msgspec.structs import replace
@@ -111,15 +113,18 @@ def test_a_multi_field_and_a_closed_index_are_refused(server, db, own):
         rows_of(own)
 
 
-def test_a_label_changes_neither_the_version_nor_the_spelling_of_a_document(db, own):
-    source = b'{"ticket":"a","price":1.10,"big":1e400,"text":"\\u00e9\\n"'
+def test_a_label_changes_neither_the_version_nor_a_digit_of_a_document(db, own):
+    source = b'{"ticket":"a","price":1.10,"big":1e400,"text":"\\u00e9\\n","label":{"z":null,"a":[],"m":{}}'
+    source += b',"more":[{"n":[-0.0,0.00,1e-05,0.12345678901234567890123,123456789012345678901234567890]}]'
     db.ingest.put_pipeline(id="count", body={"processors": [{"append": {"field": "passes", "value": 1}}]})
     db.indices.create(index="own", body={"mappings": {"dynamic": False}})
     db.index(index="own", id="a", body=source + b"\n}", params={"version": 7, "version_type": "external"})
     db.indices.put_settings(index="own", body={"default_pipeline": "count"})
     assert label_all(own) == 1
     stored = db.transport.get_connection().perform_request("GET", "/own/_source/a")[2]
-    assert stored == f'{source.decode()},"efface_keys":["{key(1)}"]}}'
+    expected = f'{source.decode()},"efface_keys":["{key(1)}"]}}'
+    decode = json.JSONDecoder(parse_float=lambda literal: Decimal(literal).as_tuple()).decode
+    assert decode(stored) == decode(expected) and '{"z":null,"a":[],"m":{}}' in stored
     db.index(index="own", id="a", body={}, params={"version": 8, "version_type": "external"})
 
 
@@ -160,3 +165,108 @@ def test_a_settled_deletion_is_on_disk_and_hidden_from_searches(db, rig):
     assert db.count(index=rigs.INDEX)["count"] == 0
     for [shard] in db.indices.stats(params={"level": "shards"})["indices"][rigs.INDEX]["shards"].values():
         assert int(shard["commit"]["user_data"]["local_checkpoint"]) == shard["seq_no"]["max_seq_no"]
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_label_undoes_no_write_at_the_same_version(db, own, monkeypatch, is_deleted):
+    same, bulk = {"index": "own", "id": "a", "version": 5, "version_type": "external_gte"}, OpenSearch.bulk
+    db.index(body=entry("old"), **same)
+    own.prepare()
+
+    def overtaken(*arguments, **options):
+        monkeypatch.undo()
+        db.delete(**same) if is_deleted else db.index(body=entry("new"), **same)
+        return bulk(*arguments, **options)
+
+    monkeypatch.setattr(OpenSearch, "bulk", overtaken)
+    assert label_all(own) == 0
+    assert [row.sources[0]["id"] for row in rows_of(own)] == ([] if is_deleted else ["new"])
+
+
+def test_a_label_creates_its_pipeline_if_that_is_missing(db, own):
+    db.index(index="own", body=entry("a"))
+    own.prepare()
+    db.ingest.delete_pipeline(id="efface-label")
+    assert label_all(own) == 1
+
+
+def of_tenant(server, index, tenant):
+    return closing(OpenSearchIndex(server.url, index, replace(FIELDS, tenant=tenant, tenant_field=None)))
+
+
+@pytest.mark.parametrize("wide", ["own1*", "o*n1*", "own1,own10", "both"])
+def test_names_that_share_an_index_are_rivals_in_either_order(server, db, wide):
+    for index in "own1", "own10", "own2":
+        db.index(index=index, body=entry("a"))
+    db.indices.put_alias(index="own1*", name="both")
+    with of_tenant(server, wide, "a") as a, of_tenant(server, "own10", "b") as b, of_tenant(server, "own2", "c") as c:
+        for first, second in (a, b), (b, a):
+            first.prepare()
+            assert [each.rival_among({"first": first.fingerprint}) for each in (second, c)] == ["first", None]
+
+
+def test_an_alias_that_gains_another_tenants_index_is_refused(server, db):
+    for index in "own1", "own2":
+        db.index(index=index, body=entry("a"))
+    db.indices.put_alias(index="own1", name="grows")
+    with of_tenant(server, "grows", "a") as growing, of_tenant(server, "own2", "b") as other:
+        assert len(rows_of(growing)) == len(rows_of(other)) == 1
+        db.indices.put_alias(index="own2", name="grows")
+        with pytest.raises(StoreError, match="own2 under other tenants"):
+            rows_of(growing)
+        assert len(rows_of(other)) == 1
+
+
+@pytest.mark.parametrize("block", ["read_only", "read_only_allow_delete"])
+def test_a_read_only_index_stops_no_work_in_the_others(db, own, block):
+    for index in "own9", "own10":
+        db.index(index=index, body=entry(index))
+    db.indices.put_settings(index="own9", body={f"blocks.{block}": True})
+    try:
+        own.prepare()
+        own.save_note("note")
+        assert (own.load_note(), len(rows_of(own))) == ("note", 2)
+        with pytest.raises(RowError, match="block"):
+            label_all(own)
+    finally:
+        db.indices.put_settings(index="own9", body={f"index.blocks.{block}": False})
+
+
+def test_a_constant_tenant_is_also_that_of_a_document_that_leaves_it_out(db, own):
+    constant = {"type": "constant_keyword", "value": "acme"}
+    db.indices.create(index="own", body={"mappings": {"properties": {"tenant": constant}}})
+    for document in entry("a"), {"ticket": "b"}:
+        db.index(index="own", body=document)
+    assert [row.tenant for row in rows_of(own)] == ["acme"] * 2
+
+
+def test_pages_fit_a_small_result_window(db, own):
+    db.indices.create(index="own", body={"settings": {"max_result_window": 100}})
+    db.bulk(index="own", body=[line for number in range(250) for line in ({"index": {}}, entry(f"t{number}"))])
+    assert len(rows_of(own)) == 250
+    db.indices.put_settings(index="own", body={"max_result_window": 1})
+    with pytest.raises(StoreError, match="max_result_window"):
+        own.check()
+
+
+def test_fields_inside_a_flat_object_are_read_and_a_wrong_one_is_named(server, db):
+    fields = Fields(tenant="t", record="about.ticket", subjects=("about.people",), keys="about.keys")
+    db.indices.create(index="own", body={"mappings": {"properties": {"about": {"type": "flat_object"}}}})
+    db.index(index="own", body={"about": entry("a")})
+    with closing(OpenSearchIndex(server.url, "own", fields)) as store:
+        store.prepare()
+        label_all(store)
+        assert [(row.sources[0]["id"], row.keys) for row in rows_of(store)] == [("a", [key(1)])]
+    with pytest.raises(StoreError, match="typo"):
+        OpenSearchIndex(server.url, "own", replace(fields, subjects=("about.typo",))).check()
+
+
+@pytest.mark.parametrize(
+    ("field", "is_blind"),
+    [(None, True), ({"type": "keyword", "normalizer": "lowercase"}, True), ({"type": "keyword"}, False)],
+)
+def test_a_field_of_text_or_with_a_normalizer_ignores_case(db, own, field, is_blind):
+    properties = dict.fromkeys(["tenant", "ticket", "people"], field) if field else {}
+    db.indices.create(index="own", body={"mappings": {"properties": properties}})
+    db.index(index="own", body=entry("a"))
+    assert own.ignores_case() == is_blind

@@ -1,11 +1,14 @@
 """The adapter for Valkey, on a real server."""
 
+from contextlib import closing
+
 import pytest
 import valkey
 from msgspec.structs import replace
 
-from efface.outside import StoreError
+from efface.outside import RowError, StoreError
 from efface.outside.conformance import FIELDS, Conformance, entry, key
+from efface.outside.valkey import ValkeyCache
 from tests.outside import rigs, servers
 from tests.outside.journeys import LINEAGE, Journeys
 
@@ -30,6 +33,23 @@ class TestJourneys(Journeys):
     @pytest.fixture
     def where(self, server):
         return "--valkey", server.url, "--prefix", rigs.PREFIX
+
+    @pytest.mark.parametrize(
+        ("first", "second", "is_wiped"), [("1", "10", True), ("10", "1", False), ("10", "1", True)]
+    )
+    def test_a_prefix_that_overlaps_another_tenants_is_refused(self, operator, server, first, second, is_wiped):
+        def add(end, code):
+            name, fields = operator.name + end.strip(":"), ("--record", "ticket", "--subject", "people")
+            where = "--valkey", server.url, "--prefix", operator.name + end
+            return operator("add", name, "--tenant", name, *where, *fields, "--yes", code=code)
+
+        add(first, 0)
+        if is_wiped:
+            with valkey.Valkey.from_url(server.url) as db:
+                db.flushall()
+                db.hset(f"{operator.name}10:a", mapping={"ticket": "a", "people": "ann"})
+        assert "under other tenants" in add(second, 2)
+        add("2", 0)
 
     def test_a_server_that_has_lost_everything_is_told_the_erased_keys_again(self, operator, server, rig, where):
         operator.add(*where, *LINEAGE, "--yes")
@@ -78,3 +98,64 @@ def test_a_settled_deletion_is_in_the_snapshot_that_a_start_would_load(server, r
     (store := rig.open(FIELDS)).delete([row for rows in store.pages() for row in rows])
     store.settle()
     assert b"secret" not in (server.folder / "dump.rdb").read_bytes()
+
+
+def test_a_user_without_info_puts_but_not_into_a_set_from_before_a_restart():
+    with (
+        servers.valkey_server("--user", "app", "on", ">pw", "~*", "+@all", "-@dangerous") as server,
+        closing(ValkeyCache(server.url, "a:", FIELDS)) as purgers,
+        closing(ValkeyCache(server.url.replace("//", "//app:pw@"), "a:", FIELDS)) as apps,
+        valkey.Valkey.from_url(server.url) as db,
+    ):
+        for _ in range(2):
+            with pytest.raises(StoreError, match="may have forgotten"):
+                apps.put("a", entry("a"), [key(2)])
+            finish = purgers.renew_bars()
+            with pytest.raises(StoreError, match="may have forgotten"):
+                apps.put("a", entry("a"), [key(2)])
+            purgers.bar(frozenset([key(1)]))
+            finish()
+            assert [apps.put("a", entry("a"), [key(number)]) for number in (1, 2)] == [False, True]
+            db.save()
+            server.process.kill()
+            server.process.start()
+        purgers.renew_bars()()
+        db.script_flush()
+        assert purgers.lacks_bars()
+
+
+def test_a_full_server_is_purged_and_bars_keys():
+    with servers.valkey_server() as server, rigs.cache_rig(server) as rig, valkey.Valkey.from_url(server.url) as db:
+        rig.put({"a": entry("a")})
+        db.config_set("maxmemory", 1)
+        finish = (store := rig.open(FIELDS)).renew_bars()
+        assert store.bar(frozenset([key(1)]))
+        finish()
+        [row] = [row for rows in store.pages() for row in rows]
+        with pytest.raises(RowError, match="maxmemory"):
+            store.label([replace(row, keys=[key(2)])])
+        assert store.delete([row]) == 1
+        store.save_note("note")
+        store.settle()
+        assert (store.load_note(), store.lacks_bars(), store.put("a", entry("a"), [key(1)])) == ("note", False, False)
+
+
+def test_an_append_only_file_that_is_never_synced_is_rewritten():
+    with servers.valkey_server("--appendonly", "yes", "--appendfsync", "no") as server, rigs.cache_rig(server) as rig:
+        rig.put({"a": entry("secret")})
+        (store := rig.open(FIELDS)).delete([row for rows in store.pages() for row in rows])
+        store.settle()
+        files = [path.read_bytes() for path in (server.folder / "appendonlydir").iterdir()]
+        assert files and b"secret" not in b"".join(files)
+
+
+@pytest.mark.parametrize(
+    "settings", [("--rename-command", "BGSAVE", ""), ("--user", "default", "on", "nopass", "~*", "+@all", "-bgsave")]
+)
+def test_a_server_whose_snapshot_cannot_be_replaced_is_refused(settings):
+    with servers.valkey_server(*settings) as server, rigs.cache_rig(server) as rig:
+        rig.open(FIELDS).check()
+        with valkey.Valkey.from_url(server.url) as db:
+            db.save()
+        with pytest.raises(StoreError, match="without BGSAVE"):
+            rig.open(FIELDS).check()

@@ -130,7 +130,7 @@ def add(
 def _require_own_store(client: Client, name: str, store: Store, earlier: _File | None, replace: bool) -> None:
     """A custodian stands for one store, and the custodians of one store agree on which tenant each row is of."""
     given, stores = Fingerprint.parse(store.fingerprint), {each.name: each.store for each in client.custodians()}
-    if (known := stores.pop(name, None)) == "" and earlier:
+    if (known := stores.pop(name, None)) == "" and earlier and not replace:
         with _opened(earlier.store) as former:
             known = former.fingerprint
     if known is not None and Fingerprint.parse(known)[:2] != given[:2] and not replace:
@@ -139,13 +139,12 @@ def _require_own_store(client: Client, name: str, store: Store, earlier: _File |
             f"the custodian {name} exists, and is not known to have this store with this --tenant or --tenant-field",
             "Each store needs a custodian of its own. If all of this one's rows are now here, add --replace.",
         )
-    for other, its in zip(stores, map(Fingerprint.parse, stores.values()), strict=True):
-        if its.address == given.address and its.tenancy != given.tenancy:
-            raise Stop(
-                Exit.BAD_INPUT,
-                f"the custodian {other} has this store under other tenants, so each would delete the other's rows",
-                "A store with several tenants needs the --tenant-field that names each row's.",
-            )
+    if other := store.rival_among(stores):
+        raise Stop(
+            Exit.BAD_INPUT,
+            f"the custodian {other} has rows of this store under other tenants, so each would delete the other's rows",
+            "Give each a part that the other's prefix, pattern or alias does not reach, or use a --tenant-field.",
+        )
 
 
 def _describe(tenants: tuple[str, ...], given: dict[str, Any]) -> _Described | None:

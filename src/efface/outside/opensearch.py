@@ -5,37 +5,52 @@ A document that is written meanwhile moves to the end of its shard, and so is ne
 """
 
 import json
-import time
+import secrets
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import suppress
+from decimal import Decimal
 from functools import partial
 from typing import Any
 
 import msgspec
-from opensearchpy import AuthorizationException, OpenSearch, OpenSearchException
+from opensearchpy import AuthorizationException, OpenSearch, OpenSearchException, RequestError
 
-from efface.outside.store import Fields, Page, Row, RowError, Store, StoreError, failing_as
+from efface.outside.store import Fields, Fingerprint, Page, Row, RowError, Store, StoreError, failing_as
 
 PAGE_ROWS = 2000
 LABELS_A_CALL = 100  # since each carries its whole document
-LABEL_S = 10.0  # from reading a document to writing it back; well below the 60 s for which a deletion's version is kept
+LEAST_WINDOW = 100
+PIPELINE = "efface-label"
 TIMEOUT_S = 60
 
 _failing = failing_as("OpenSearch", OpenSearchException)
 
-_ID_TYPES = "keyword", "text", "match_only_text", "wildcard", "ip", "byte", "short", "integer", "long", "unsigned_long"
+_TEXT_TYPES = "text", "match_only_text"
+_WHOLE_TYPES = "byte", "short", "integer", "long", "unsigned_long"
+_ID_TYPES = "keyword", "constant_keyword", "wildcard", "ip", *_TEXT_TYPES, *_WHOLE_TYPES
 _LIST_TYPES = "object", "nested", "flat_object"
+_CLAIMS = "efface_claims"  # in `_meta`: each name under which a purger reads the index, with its tenancy's digest
 
-
-class _Fetched(msgspec.Struct):
-    seq_no: int | None = msgspec.field(default=None, name="_seq_no")
-    primary_term: int | None = msgspec.field(default=None, name="_primary_term")
-    version: int = msgspec.field(default=0, name="_version")
-    source: msgspec.Raw = msgspec.field(default=msgspec.Raw(), name="_source")
-
-
-class _AllFetched(msgspec.Struct):
-    docs: list[_Fetched]
+# A request may name a `_seq_no` to compare or a version to keep, but not both. So the version is set by a pipeline.
+# That would round long numbers, so they travel as text behind a mark. Under that mark, objects list their order.
+_KEEP_VERSION = """
+def restored(def value, String mark) {
+    if (value instanceof Map) {
+        Map ordered = new LinkedHashMap();
+        for (def name : value.remove(mark) ?: []) { ordered[name] = null; }
+        for (def name : value.keySet()) { ordered[name] = restored(value[name], mark); }
+        return ordered;
+    } else if (value instanceof List) {
+        for (int at = 0; at < value.size(); at++) { value[at] = restored(value[at], mark); }
+    } else if (value instanceof String && value.startsWith(mark)) {
+        return new BigDecimal(value.substring(mark.length()));
+    }
+    return value;
+}
+def label = ctx.remove('label');
+ctx.putAll(restored(label.source, label.mark));
+ctx._version = label.version;
+ctx._version_type = 'external_gte';
+"""
 
 
 class OpenSearchIndex(Store):
@@ -48,25 +63,71 @@ class OpenSearchIndex(Store):
         with failing_as("OpenSearch", ValueError):
             self._connect = partial(OpenSearch, url, timeout=options.pop("timeout", TIMEOUT_S), **options)
             self._db = self._connect()
-        self.address = repr([*map(self._db.transport.hosts[0].get, ("host", "port", "url_prefix")), index])
+        self.address = self._address_of(index)
+        self._constants: dict[str, dict[str, Any]] = {}  # by index, the values that its documents may leave out
+
+    def _address_of(self, index: str) -> str:
+        return repr([*map(self._db.transport.hosts[0].get, ("host", "port", "url_prefix")), index])
+
+    @_failing
+    def overlapping(self) -> list[str]:
+        """A new index has no claims yet, so the likely patterns are named too."""
+        names = set[str]()
+        for index, about in self._indexes().items():
+            for name in filter(None, [index, about.get("data_stream"), *about["aliases"]]):
+                names.update([name], (f"{name[:end]}*" for end in range(len(name) + 1)))
+            names.update(_meta_of(about).get(_CLAIMS, ()))
+        return list(map(self._address_of, names))
 
     @_failing
     def check(self) -> None:
         """A new index with dynamic mappings has no fields yet, so one index that has a field is enough."""
         self._shards(indexes := self._indexes())
         known = {name for about in indexes.values() for name, _ in _mapped(about["mappings"])}
-        if missing := [name for name in self.fields.lineage if name not in known]:
-            raise StoreError(f"OpenSearch: the index {self._index} has no field {missing[0]!r}")
+        for name in self.fields.lineage:
+            is_flat = any(_is_flat(name, about["mappings"]) for about in indexes.values())
+            if not (name in known or (is_flat and self._may_have(name))):
+                raise StoreError(f"OpenSearch: the index {self._index} has no field {name!r}")
+
+    def _may_have(self, name: str) -> bool:
+        """For a field of which only the documents can tell."""
+        self._db.indices.refresh(index=self._index)
+        count = partial(self._db.count, index=self._index)
+        return bool(count(body={"query": {"exists": {"field": name}}})["count"] or not count()["count"])
 
     @_failing
     def prepare(self) -> None:
         self.check()
-        self._map_keys(self._indexes())
+        self._put_pipeline()
+        self._take_over(self._indexes())
 
-    def _map_keys(self, indexes: dict[str, Any]) -> None:
+    def _put_pipeline(self) -> None:
+        try:
+            self._db.ingest.put_pipeline(id=PIPELINE, body={"processors": [{"script": {"source": _KEEP_VERSION}}]})
+        except (AuthorizationException, RequestError) as error:
+            raise RowError(
+                f"OpenSearch: storing keys needs the ingest pipeline {PIPELINE}, with an inline script; run"
+                f" `efface custodian add` as a user who may create it ({error})"
+            ) from error
+
+    def _take_over(self, indexes: dict[str, Any]) -> None:
+        """Maps the keys, and leaves only claims that agree with its own."""
         for index, about in indexes.items():
-            if self.fields.keys not in dict(_mapped(about["mappings"])):
-                self._db.indices.put_mapping(index=index, body={"properties": {self.fields.keys: {"type": "keyword"}}})
+            mappings, meta, body = about["mappings"], _meta_of(about), dict[str, Any]()
+            if self.fields.keys not in dict(_mapped(mappings)) and not _is_flat(self.fields.keys, mappings):
+                body["properties"] = {self.fields.keys: {"type": "keyword"}}
+            names = {self._index, *meta.get(_CLAIMS, {}).keys() - self._rivals(about)}
+            if (claims := dict.fromkeys(names, self._tenancy)) != meta.get(_CLAIMS):
+                body["_meta"] = meta | {_CLAIMS: claims}
+            if body and _is_writable(about):
+                self._db.indices.put_mapping(index=index, body=body)
+
+    @property
+    def _tenancy(self) -> str:
+        return Fingerprint.parse(self.fingerprint).tenancy
+
+    def _rivals(self, about: dict[str, Any]) -> list[str]:
+        return [name for name, tenancy in _meta_of(about).get(_CLAIMS, {}).items() if tenancy != self._tenancy]
 
     def _indexes(self) -> dict[str, Any]:
         """Each one's mappings and settings, once they are known to be safe."""
@@ -77,9 +138,12 @@ class OpenSearchIndex(Store):
         for index, about in indexes.items():
             if objection := next(_objections(self.fields, about["mappings"], about["settings"]), None):
                 raise StoreError(f"OpenSearch: in the index {index}, {objection}")
+            mapped = _mapped(about["mappings"])
+            self._constants[index] = {name: field["value"] for name, field in mapped if "value" in field}
         return indexes
 
-    def _shards(self, indexes: dict[str, Any]) -> list[tuple[str, int]]:
+    def _shards(self, indexes: dict[str, Any]) -> list[tuple[str, int, int]]:
+        """Each one's index and number, and the size of its pages."""
         found = self._db.search_shards(index=self._index)
         if any("filter" in about for about in found["indices"].values()):
             raise StoreError(
@@ -88,17 +152,20 @@ class OpenSearchIndex(Store):
             )
         if closed := sorted(indexes.keys() - found["indices"].keys()):
             raise StoreError(f"OpenSearch: the index {closed[0]} is closed; open or delete it")
-        return sorted((first["index"], first["shard"]) for first, *_ in found["shards"])
+        sizes = {index: min(PAGE_ROWS, _window(about["settings"])) for index, about in indexes.items()}
+        if found["indices"].keys() - sizes.keys():
+            raise StoreError(f"OpenSearch: {self._index} has just gained an index")
+        return sorted((first["index"], first["shard"], sizes[first["index"]]) for first, *_ in found["shards"])
 
     @_failing
     def page(self, cursor: str | None) -> Page:
         """The cursor lists the shards that are left, and ends with the `_seq_no` at which the first goes on."""
         shards, start = json.loads(cursor) if cursor else (self._begin(), 0)
-        index, shard = shards[0]
+        index, shard, size = shards[0]
         body = {
             "query": {"range": {"_seq_no": {"gte": start}}},
             "sort": ["_seq_no"],
-            "size": PAGE_ROWS,
+            "size": size,
             "_source": self._names,
             "seq_no_primary_term": True,
             "track_total_hits": False,
@@ -110,16 +177,21 @@ class OpenSearchIndex(Store):
         }
         hits = _whole(self._db.search(index=index, body=body, params=params))["hits"]["hits"]
         following = shards[1:], 0
-        if len(hits) == PAGE_ROWS:  # after a shrink, a document of each former shard has the same number
+        if len(hits) == size:  # after a shrink, a document of each former shard has the same number
             following = shards, hits[-1]["_seq_no"]
             hits = [hit for hit in hits if hit["_seq_no"] < following[1]]
         return Page(list(map(self._row, hits)), json.dumps(following) if following[0] else None)
 
-    def _begin(self) -> list[tuple[str, int]]:
+    def _begin(self) -> list[tuple[str, int, int]]:
         """Makes every write so far visible to searches, and lists the shards."""
         shards = self._shards(indexes := self._indexes())
-        with suppress(AuthorizationException):  # an index that is read-only objects to each of its labels too
-            self._map_keys(indexes)
+        for index, about in indexes.items():
+            if rivals := self._rivals(about):
+                raise StoreError(
+                    f"OpenSearch: the custodian of {rivals[0]} has the index {index} under other tenants; take it out"
+                    f" of {self._index}, or run `efface custodian add` again if that custodian no longer has it"
+                )
+        self._take_over(indexes)
         _whole(self._db.indices.refresh(index=self._index))
         return shards
 
@@ -128,7 +200,10 @@ class OpenSearchIndex(Store):
             {"routing": hit["_routing"]} if "_routing" in hit else {}
         )
         version = {"if_seq_no": hit["_seq_no"], "if_primary_term": hit["_primary_term"]}
+        if hit["_index"] not in self._constants:
+            self._indexes()
         values = {name: _value_at(hit["_source"], name) for name in self._names}
+        values |= self._constants.get(hit["_index"], {})
         return self.fields.row("/".join(place.values()), (place, version), values)
 
     @_failing
@@ -143,29 +218,21 @@ class OpenSearchIndex(Store):
         return sum(self._label(rows[at : at + LABELS_A_CALL]) for at in range(0, len(rows), LABELS_A_CALL))
 
     def _label(self, rows: Sequence[Row]) -> int:
-        """Writes each document back at the version that it has, since the application may be the one that counts those.
-
-        A data stream takes no such write, and has no such versions.
-        """
-        began_s, asked = time.monotonic(), msgspec.json.encode({"docs": [row.stamp[0] for row in rows]})
-        # Past the client's own decoding, which would respell the documents' numbers.
+        """Writes each document back at its own version, since the application may be the one that counts those."""
+        asked, mark = msgspec.json.encode({"docs": [row.stamp[0] for row in rows]}), secrets.token_urlsafe(9)
+        # Past the client's own decoding, which would round the documents' numbers.
         reply = self._db.transport.get_connection().perform_request("POST", "/_mget", {"preference": "_primary"}, asked)
-        actions, lines = list[dict[str, Any]](), list[Any]()
-        for row, now in zip(rows, msgspec.json.decode(reply[2], type=_AllFetched).docs, strict=True):
+        lines = list[Any]()
+        for row, now in zip(rows, _marked(reply[2], mark)["docs"], strict=True):
             place, version = row.stamp
-            if (now.seq_no, now.primary_term) == (version["if_seq_no"], version["if_primary_term"]):
-                is_in_stream = place["_index"].startswith(".ds-")
-                actions.append(
-                    place | (version if is_in_stream else {"version": now.version, "version_type": "external_gte"})
-                )
-                source = msgspec.json.format(_with_value(now.source, self.fields.keys, row.keys), indent=-1)
-                lines += {"index": actions[-1] | {"pipeline": "_none"}}, source.decode()
-        if not actions or time.monotonic() > began_s + LABEL_S:
-            return 0
-        results = self._bulk(lines)
-        # A deletion with `external_gte` may have kept the version too.
-        if revived := [action for action, result in zip(actions, results, strict=True) if result["status"] == 201]:
-            _changed(self._bulk([{"delete": action} for action in revived]))
+            if (now.get("_seq_no"), now.get("_primary_term")) == (version["if_seq_no"], version["if_primary_term"]):
+                source = _with_value(now["_source"], self.fields.keys, row.keys)
+                label = {"source": source, "version": now["_version"], "mark": mark}
+                lines += {"index": place | version | {"pipeline": PIPELINE}}, json.dumps({"label": label})
+        results = self._bulk(lines) if lines else []
+        if any(f"[{PIPELINE}] does not exist" in str(result.get("error")) for result in results):
+            self._put_pipeline()
+            results = self._bulk(lines)
         return _changed(results)
 
     @_failing
@@ -195,12 +262,12 @@ class OpenSearchIndex(Store):
     @_failing
     def ignores_case(self) -> bool:
         mapped = (dict(_mapped(about["mappings"])) for about in self._indexes().values())
-        return any("normalizer" in each.get(self.fields.tenant_field or "", ()) for each in mapped)
+        return any(_is_case_blind(each.get(self.fields.tenant_field or "", {})) for each in mapped)
 
     def _meta(self) -> tuple[str, dict[str, Any]]:
-        """Of the last index, which is the least likely to be read-only."""
-        index, found = max(self._indexes().items())
-        return index, found["mappings"].get("_meta", {})
+        """Of the last index that is not read-only."""
+        index, about = max(self._indexes().items(), key=lambda each: (_is_writable(each[1]), each[0]))
+        return index, _meta_of(about)
 
     @_failing
     def load_note(self) -> str | None:
@@ -213,6 +280,30 @@ class OpenSearchIndex(Store):
 
     def close(self) -> None:
         self._db.close()
+
+
+def _meta_of(about: dict[str, Any]) -> dict[str, Any]:
+    return dict(about["mappings"].get("_meta", {}))
+
+
+def _is_writable(about: dict[str, Any]) -> bool:
+    """As to its mappings."""
+    blocks = "index.blocks.read_only", "index.blocks.read_only_allow_delete"
+    return "true" not in map(about["settings"].get, blocks)
+
+
+def _window(settings: dict[str, Any]) -> int:
+    return int(settings.get("index.max_result_window", 10_000))
+
+
+def _is_case_blind(field: dict[str, Any]) -> bool:
+    """Whether a query of it, or of one of its multi-fields, may ignore letter case."""
+    forms = field, *field.get("fields", {}).values()
+    return any("normalizer" in form or form.get("type") in _TEXT_TYPES for form in forms)
+
+
+def _is_flat(name: str, mappings: dict[str, Any]) -> bool:
+    return any(field["type"] == "flat_object" and name.startswith(f"{path}.") for path, field in _mapped(mappings))
 
 
 def _mapped(mapping: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, dict[str, Any]]]:
@@ -232,6 +323,8 @@ def _objections(fields: Fields, mappings: dict[str, Any], settings: dict[str, An
         yield "`_source` is not the whole document, so storing its keys would lose the rest; reindex with a whole one"
     if settings.get("index.final_pipeline", "_none") != "_none":
         yield "`index.final_pipeline` would change each document that gets its keys; make it the default pipeline"
+    if _window(settings) < LEAST_WINDOW:
+        yield f"`index.max_result_window` is too low to read it in pages; raise it to {LEAST_WINDOW} or more"
     copied = {
         target: name
         for name, field in mapped.items()
@@ -250,9 +343,15 @@ def _objections(fields: Fields, mappings: dict[str, Any], settings: dict[str, An
 
 def _changed(results: list[dict[str, Any]]) -> int:
     """A document that has gone or changed is no failure. One that is malformed or blocked is that row's."""
-    _require_no_error([result for result in results if result["status"] not in (400, 403, 404, 409)])
-    _require_no_error([result for result in results if result["status"] in (400, 403)], RowError)
+    failed = [result for result in results if "error" in result and result["status"] not in (404, 409)]
+    _require_no_error([result for result in failed if not _is_rows_own(result)])
+    _require_no_error(failed, RowError)
     return sum(result["status"] == 200 for result in results)
+
+
+def _is_rows_own(result: dict[str, Any]) -> bool:
+    status = result["status"]
+    return status in (400, 403) or (status, result["error"]["type"]) == (429, "cluster_block_exception")
 
 
 def _whole(reply: dict[str, Any]) -> dict[str, Any]:
@@ -281,9 +380,23 @@ def _value_at(source: Any, path: str) -> Any:
     return [value for each in found for value in (each if isinstance(each, list) else [each])]
 
 
-def _with_value(source: msgspec.Raw | bytes, path: str, value: Any) -> bytes:
-    """A JSON object with this value at the path, and all others spelled as they were."""
-    members, (name, _, rest) = msgspec.json.decode(source, type=dict[str, msgspec.Raw]), path.partition(".")
-    if rest and path not in members and (inner := bytes(members.get(name, b"{}"))).startswith(b"{"):
-        return msgspec.json.encode(members | {name: msgspec.Raw(_with_value(inner, rest, value))})
-    return msgspec.json.encode(members | {path: value})
+def _marked(text: str, mark: str) -> Any:
+    """Decodes JSON into the form that the pipeline restores."""
+
+    def decimal(literal: str) -> str | float:
+        """A BigDecimal has no negative zero, and would make a whole number of `1.5e1`."""
+        exact, double = Decimal(literal), float(literal)
+        is_double = exact == double and (exact.as_tuple().exponent == 0 or (not exact and exact.is_signed()))
+        return double if is_double else mark + literal
+
+    def whole(literal: str) -> str | int:
+        return number if (number := int(literal)).bit_length() < 64 else mark + literal
+
+    return json.loads(text, parse_float=decimal, parse_int=whole, object_hook=lambda each: each | {mark: list(each)})
+
+
+def _with_value(source: dict[str, Any], path: str, value: Any) -> dict[str, Any]:
+    name, _, rest = path.partition(".")
+    if rest and path not in source and isinstance(inner := source.get(name, {}), dict):
+        return source | {name: _with_value(inner, rest, value)}
+    return source | {path: value}

@@ -2,7 +2,7 @@
 
 import hashlib
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any, NamedTuple
 
@@ -178,6 +178,19 @@ class Store(ABC):
 
     @abstractmethod
     def close(self) -> None: ...
+
+    def overlapping(self) -> Iterable[str]:
+        """The addresses under which another custodian may have some of these rows."""
+        return ()
+
+    def rival_among(self, fingerprints: Mapping[str, str]) -> str | None:
+        """The name of one that shares rows with this store, and takes them for other tenants'."""
+        own, parsed = Fingerprint.parse(self.fingerprint), map(Fingerprint.parse, fingerprints.values())
+        names = {
+            its.address: name for name, its in zip(fingerprints, parsed, strict=True) if its.tenancy != own.tenancy
+        }
+        shared = map(_digest, self.overlapping() if names else ())
+        return names.get(own.address) or next(filter(None, map(names.get, shared)), None)
 
     def prepare(self) -> None:
         """Adds what the store needs to hold keys. It is safe to repeat."""

@@ -1,20 +1,22 @@
 """The hashes under one prefix in a Valkey or Redis server that is used as a cache. It needs the extra `valkey`.
 
 A cache may evict or lose any key. So the set of erased keys holds a mark that it is whole in this run of the server,
-and `put` stores nothing without that mark.
+and `put` stores nothing without that mark. A user who may not ask which run it is calls a script that only the purger
+loads, and that neither a restarted server nor a replica has.
 """
 
+import hashlib
 import json
 import re
 import secrets
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Any
 
 import valkey
 
-from efface.outside.store import Fields, Page, Row, Store, StoreError, failing_as, tenant_key
+from efface.outside.store import Fields, Page, Row, RowError, Store, StoreError, failing_as, tenant_key
 
 PAGE_ROWS = 1000
 TIMEOUT_S = 30
@@ -49,20 +51,48 @@ _RUN = """
 local run = redis.call('INFO', 'server'):match('run_id:(%x+)') .. redis.call('INFO', 'replication'):match('master_replid:(%x+)')
 """  # noqa: E501
 _IS_WHOLE = _RUN + "return redis.call('SISMEMBER', KEYS[1], run)"
-_BEGIN_RENEWAL = _RUN + "redis.call('SADD', KEYS[1], run .. ARGV[1])"
-_END_RENEWAL = _RUN + "if redis.call('SREM', KEYS[1], run .. ARGV[1]) == 1 then redis.call('SADD', KEYS[1], run) end"
+# A full server lets a script go on once it has begun with a removal. So these four work there too.
+_BAR = "redis.call('SREM', KEYS[1], '') for _, key in ipairs(ARGV) do redis.call('SADD', KEYS[1], key) end"
+_SAVE_NOTE = """
+local note = ARGV[1] or redis.call('GET', KEYS[1]) or ''
+redis.call('DEL', KEYS[1])
+redis.call('SET', KEYS[1], note)
+"""
+_BEGIN_RENEWAL = _RUN + """
+redis.call('SREM', KEYS[1], redis.call('SISMEMBER', KEYS[1], run) == 0 and 'whole' or '')
+redis.call('SADD', KEYS[1], run .. ARGV[1])
+"""  # fmt: skip
+_END_RENEWAL = _RUN + """
+if redis.call('SREM', KEYS[1], run .. ARGV[1]) == 1 then redis.call('SADD', KEYS[1], run, 'whole') end
+"""  # fmt: skip
 # ARGV[1] lists the tenant's key, and then the entry's own.
-_PUT = _RUN + """
+_FORGOTTEN, _NO_INFO = -1, -2
+_PUT_IF_MARKED = f"""
 local keys = cjson.decode(ARGV[1])
 for _, key in ipairs(keys) do
     if redis.call('SISMEMBER', KEYS[2], key) == 1 then return 0 end
 end
-if #keys > 1 and redis.call('SISMEMBER', KEYS[2], run) == 0 then return -1 end
+if #keys > 1 then
+    local is_known, member = pcall(mark)
+    if not is_known then return {_NO_INFO} end
+    if redis.call('SISMEMBER', KEYS[2], member) == 0 then return {_FORGOTTEN} end
+end
 redis.call('DEL', KEYS[1])
 redis.call('HSET', KEYS[1], unpack(ARGV, 3))
 if ARGV[2] ~= '0' then redis.call('PEXPIRE', KEYS[1], ARGV[2]) end
 return 1
-"""  # fmt: skip
+"""
+_PUT = f"local function mark() {_RUN} return run end {_PUT_IF_MARKED}"
+_PUT_WITHOUT_INFO = f"local function mark() return 'whole' end {_PUT_IF_MARKED}"
+_MAY_CALL = """
+if not redis.acl_check_cmd then return true end
+local exists, is_allowed = pcall(redis.acl_check_cmd, ARGV[1])
+return exists and is_allowed
+"""
+# The commands that write all data to disk, with the field of INFO that says how each has ended.
+_SAVES = {"BGSAVE": "rdb_last_bgsave_status", "BGREWRITEAOF": "aof_last_bgrewrite_status"}
+_SAVING = "rdb_bgsave_in_progress", "aof_rewrite_in_progress", "aof_rewrite_scheduled"
+_NOTE, _ERASED = "efface:note:", "efface:erased:"
 
 
 class ValkeyCache(Store):
@@ -74,9 +104,24 @@ class ValkeyCache(Store):
         with failing_as("Valkey", ValueError):
             self._db: Any = valkey.Valkey.from_url(url, socket_timeout=TIMEOUT_S, socket_connect_timeout=TIMEOUT_S)
         self.fields, self._prefix, self._names = fields, prefix, [*fields.lineage, fields.keys]
-        self._note, self._erased = f"efface:note:{prefix}", f"efface:erased:{prefix}"
+        self._note, self._erased = _NOTE + prefix, _ERASED + prefix
         named = {"port": 6379, "db": 0} | self._db.connection_pool.connection_kwargs
-        self.address = repr([*map(named.get, ("path", "host", "port", "db")), prefix])
+        self._database = list(map(named.get, ("path", "host", "port", "db")))
+        self.address = self._address_of(prefix)
+        self._own_put = f"{_PUT_WITHOUT_INFO} -- {[named['db'], prefix]!a}"
+        self._own_put_id = hashlib.sha1(self._own_put.encode(), usedforsecurity=False).hexdigest()
+
+    def _address_of(self, prefix: str) -> str:
+        return repr([*self._database, prefix])
+
+    def overlapping(self) -> Iterator[str]:
+        """Each shorter prefix, and each longer one that has a note or an entry."""
+        yield from (self._address_of(self._prefix[:end]) for end in range(len(self._prefix)))
+        with failing_as("Valkey", valkey.ValkeyError):
+            for start in _NOTE, "":
+                for found in self._db.scan_iter(_pattern_of(start + self._prefix), PAGE_ROWS):
+                    name = found.decode(errors="surrogateescape").removeprefix(start)
+                    yield from (self._address_of(name[: end + 1]) for end in range(len(self._prefix), len(name)))
 
     @_failing
     def put(self, name: str, entry: Mapping[str, Any], keys: Sequence[str], ttl_s: float | None = None) -> bool:
@@ -91,7 +136,11 @@ class ValkeyCache(Store):
         ttl_ms = 0 if ttl_s is None else max(1, round(1000 * ttl_s))
         tenant = self.fields.tenant or entry[self.fields.tenant_field or ""]
         own = json.dumps([tenant_key(tenant.decode() if isinstance(tenant, bytes) else str(tenant)), *keys])
-        if (stored := self._db.eval(_PUT, 2, self._prefix + name, self._erased, own, ttl_ms, *flat)) < 0:
+        arguments = 2, self._prefix + name, self._erased, own, ttl_ms, *flat
+        if (stored := self._db.eval(_PUT, *arguments)) == _NO_INFO:
+            with suppress(valkey.exceptions.NoScriptError):
+                stored = self._db.evalsha(self._own_put_id, *arguments)
+        if stored < 0:
             raise StoreError("Valkey: the server may have forgotten which keys are erased; its purger must run first")
         return bool(stored)
 
@@ -99,6 +148,7 @@ class ValkeyCache(Store):
     def check(self) -> None:
         """A cache has no schema, so the fields are looked for in its first entries."""
         self._server()
+        self._needed_save(self._db.info())
         cursor, names = self._scan(0)
         while cursor and not names:
             cursor, names = self._scan(cursor)
@@ -115,9 +165,8 @@ class ValkeyCache(Store):
         return str(about["run_id"])
 
     def _scan(self, cursor: int) -> tuple[int, list[bytes]]:
-        pattern = re.sub(r"[\\*?\[\]]", r"\\\g<0>", self._prefix) + "*"
-        cursor, names = self._db.scan(cursor, pattern, PAGE_ROWS)
-        return cursor, [name for name in names if not name.startswith((b"efface:note:", b"efface:erased:"))]
+        cursor, names = self._db.scan(cursor, _pattern_of(self._prefix), PAGE_ROWS)
+        return cursor, [name for name in names if not name.startswith((_NOTE.encode(), _ERASED.encode()))]
 
     def _read(self, names: Sequence[bytes]) -> list[Any]:
         return list(self._db.eval(_READ_EACH, len(names), *names, json.dumps(self._names)))
@@ -166,34 +215,29 @@ class ValkeyCache(Store):
     @_failing
     def _change(self, rows: Sequence[Row], keys: list[str]) -> int:
         pairs = [each for row, its in zip(rows, keys, strict=True) for each in (row.stamp, its)]
-        return int(self._db.eval(_CHANGE_EACH, len(rows), *_names_of(rows), json.dumps(self._names), *pairs))
+        try:
+            return int(self._db.eval(_CHANGE_EACH, len(rows), *_names_of(rows), json.dumps(self._names), *pairs))
+        except valkey.exceptions.OutOfMemoryError as error:  # it still deletes
+            raise RowError("Valkey: the server has reached its `maxmemory`") from error
 
     @_failing
     def bar(self, keys: frozenset[str]) -> bool:
         """It binds those who write with `put`."""
         if keys:
-            try:
-                self._db.sadd(self._erased, *keys)
-            except valkey.exceptions.OutOfMemoryError:  # a full server still deletes
-                self._db.srem(self._erased, self.epoch())
-                return False
+            self._db.eval(_BAR, 1, self._erased, *keys)
         return True
 
     @_failing
     def lacks_bars(self) -> bool:
-        return not self._db.eval(_IS_WHOLE, 1, self._erased)
+        return not (self._db.eval(_IS_WHOLE, 1, self._erased) and all(self._db.script_exists(self._own_put_id)))
 
+    @_failing
     def renew_bars(self) -> Callable[[], object]:
         """The set is whole if it has neither gone nor gone back between the two calls."""
-        nonce = secrets.token_hex(8)
-
-        @_failing
-        def run(script: str) -> None:
-            with suppress(valkey.exceptions.OutOfMemoryError):
-                self._db.eval(script, 1, self._erased, nonce)
-
-        run(_BEGIN_RENEWAL)
-        return lambda: run(_END_RENEWAL)
+        arguments = 1, self._erased, secrets.token_hex(8)
+        with self._db.pipeline(transaction=False) as pipeline:  # one connection, so no restart comes between the two
+            pipeline.eval(_BEGIN_RENEWAL, *arguments).script_load(self._own_put).execute()
+        return _failing(lambda: self._db.eval(_END_RENEWAL, *arguments))
 
     @_failing
     def epoch(self) -> str:
@@ -203,30 +247,44 @@ class ValkeyCache(Store):
     def settle(self) -> None:
         """A failover takes a replica. A start loads the append-only file, or without that any snapshot."""
         about, wait_ms = self._db.info(), 500 * TIMEOUT_S
+        save = self._needed_save(about)
         with self._db.pipeline(transaction=False) as pipeline:  # each wait is for its own connection's last write
-            pipeline.append(self._note, "").wait(about["connected_slaves"], wait_ms)
-            if about["aof_enabled"]:
+            pipeline.eval(_SAVE_NOTE, 1, self._note).wait(about["connected_slaves"], wait_ms)
+            if about["aof_enabled"] and not save:
                 pipeline.waitaof(1, 0, wait_ms)
             _, replicas, *synced = pipeline.execute()
-        if replicas < about["connected_slaves"] or not all(files for files, _ in synced):
-            raise StoreError("Valkey: a replica or the append-only file has yet to get the deletions")
-        if not about["aof_enabled"] and self._may_have_snapshot(about):
-            self._await_snapshot()  # one that is under way may have begun before the deletions
-            self._db.bgsave(schedule=False)
-            if self._await_snapshot() != "ok":
-                raise StoreError("Valkey: the server cannot save a snapshot, so a restart would undo the deletions")
+        if replicas < about["connected_slaves"]:
+            raise StoreError("Valkey: a replica has yet to get the deletions")
+        if not all(files for files, _ in synced):
+            raise StoreError("Valkey: the append-only file is not synced yet; if `appendfsync` is no, make it everysec")
+        if save:
+            self._await_saves()  # one that is under way may have begun before the deletions
+            self._db.execute_command(save)
+            if self._await_saves()[_SAVES[save]] != "ok":
+                raise StoreError(f"Valkey: {save} has failed, so a restart would undo the deletions")
 
-    def _may_have_snapshot(self, about: Mapping[str, Any]) -> bool:
-        """A server that is too old to count them may have one."""
-        return bool(about.get("rdb_saves", 1) or about.get("rdb_last_load_keys_loaded", 1))
+    def _needed_save(self, about: Mapping[str, Any]) -> str | None:
+        """The command without which a deletion would not last. It raises if that is not to be had."""
+        save = None
+        if about["aof_enabled"]:
+            with suppress(valkey.ResponseError):  # managed servers have no CONFIG
+                save = "BGREWRITEAOF" if self._db.config_get("appendfsync").get("appendfsync") == "no" else None
+        elif about.get("rdb_saves", 1) or about.get("rdb_last_load_keys_loaded", 1):  # an old server counts neither
+            save = "BGSAVE"
+        if save and not self._db.eval(_MAY_CALL, 0, save):
+            raise StoreError(
+                f"Valkey: without {save}, a crash would undo the deletions; allow that command, or set"
+                " `appendonly yes` and `appendfsync everysec`"
+            )
+        return save
 
-    def _await_snapshot(self) -> str:
+    def _await_saves(self) -> Any:
         deadline_s = time.monotonic() + SAVE_S
-        while (about := self._db.info("persistence"))["rdb_bgsave_in_progress"]:
+        while any(map((about := self._db.info("persistence")).get, _SAVING)):
             if time.monotonic() > deadline_s:
-                raise StoreError("Valkey: the server has yet to finish a snapshot")
+                raise StoreError("Valkey: the server has yet to finish saving its data")
             time.sleep(LOOK_S)
-        return str(about["rdb_last_bgsave_status"])
+        return about
 
     @_failing
     def load_note(self) -> str | None:
@@ -234,13 +292,17 @@ class ValkeyCache(Store):
 
     @_failing
     def save_note(self, note: str) -> None:
-        self._db.set(self._note, note)
+        self._db.eval(_SAVE_NOTE, 1, self._note, note)
 
     def reconnect(self) -> None:
         self._db.connection_pool.disconnect(inuse_connections=False)
 
     def close(self) -> None:
         self._db.close()
+
+
+def _pattern_of(prefix: str) -> str:
+    return re.sub(r"[\\*?\[\]]", r"\\\g<0>", prefix) + "*"
 
 
 def _names_of(rows: Sequence[Row]) -> list[bytes]:
