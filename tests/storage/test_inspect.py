@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from efface.base.disk import Disk, RealDisk
-from efface.base.items import Head, Item, Kind
+from efface.base.items import ArtifactDetail, Head, Item, Kind, encode_detail
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.inspect import Findings, inspect
@@ -80,7 +80,8 @@ async def test_artifacts_with_a_purged_unknown_or_unreadable_source() -> None:
 async def test_an_artifact_that_waits_for_its_rebuild_is_no_leftover() -> None:
     segment_store, _ = reopen(disk := MemoryDisk())
     built = summary("waiting", [1, 2])
-    waiting = Item(replace(built.head, job="summary", purged=True), replace(built.body, chunks=[]))
+    outline = replace(built.body, chunks=[], detail=encode_detail(ArtifactDetail("summary", None, [])))
+    waiting = Item(replace(built.head, job="summary", purged=True), outline)
     segment_store.put([record(1), purged(record(2)), waiting])
     assert (await inspect(disk, FOLDER, PLAIN, digest(2), audit=False)).clean
 
