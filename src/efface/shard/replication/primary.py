@@ -633,7 +633,7 @@ class Primary:
         """A write has counted on the disks that took their place, so none may come back and pass for whole."""
         shard = self.replica.shard
         if nodes := tuple(n for n, holder in shard.replicas.items() if n not in shard.trusted and holder.may_return):
-            await self.follower.published(await self.follower.propose(c.Outdated(self.replica.number, nodes)))
+            await self.follower.published(await self.propose(c.Outdated(self.replica.number, nodes)))
             self.check()
 
 
