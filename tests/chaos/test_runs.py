@@ -5,10 +5,16 @@ import signal
 import subprocess
 import sys
 import time
+from collections import Counter
+from unittest.mock import Mock, patch
+
+import pytest
 
 from efface.chaos import run, sweep
 from efface.chaos.history import History
-from efface.chaos.judge import has_done_enough, judge
+from efface.chaos.judge import judge, lacks_only_luck
+from efface.chaos.nemesis import Nemesis
+from efface.chaos.wire import PATIENCE_S
 from efface.client import Client
 from efface.node.local import LocalCluster
 
@@ -19,13 +25,14 @@ def chaos(*options):
     return json.loads(done.stdout.splitlines()[-1])
 
 
-def load_until(cluster, complete_erasures, *options, may_end=lambda: True):
+def load_until(cluster, complete_erasures, *options, needs_more=lambda: False):
     """Ends the load when it has done that much, however long a busy machine takes. Returns the summary."""
     command = [sys.executable, "-m", "efface", "chaos", f"--cluster={cluster.client_toml}", "--seconds=9999", *options]
     with Client(cluster.client_toml) as client, subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         while client.count_erasures(state="complete") < complete_erasures and process.poll() is None:
             time.sleep(0.1)
-        while process.poll() is None and not may_end():
+        deadline = time.monotonic() + PATIENCE_S
+        while process.poll() is None and time.monotonic() < deadline and needs_more():
             time.sleep(0.5)
         process.send_signal(signal.SIGTERM)
         output = process.communicate()[0]
@@ -41,16 +48,24 @@ def test_the_promises_hold_under_faults():
     assert summary["evidence"]["live records on disk"] > 0
 
 
-def test_a_run_that_would_be_too_idle_goes_on_under_faults_until_it_is_not():
-    summary = chaos("--seconds=1", "--seed=1", "--rate=600", "--fault=spread", "--set=workers=1", "--set=stores=1")
-    assert summary["passed"] and summary["faults"] > 0
+@pytest.mark.parametrize(("erasures", "rounds"), [(100, 2), (9, 0)])
+async def test_faults_go_on_for_a_run_that_was_unlucky_and_not_for_one_that_was_slow(erasures, rounds):
+    busy = {"erasures": erasures, "records kept": 100, "late writes": 100}
+    evidence = [Counter(busy | {"summaries rebuilt": count}) for count in (2, 5, 6)]
+    harmer = Nemesis(Mock(nodes=[]), Mock(), Mock(), Mock(), 1, print)
+    with (
+        patch.multiple("efface.chaos.judge", History=Mock(), read_facts=Mock(), _evidence=Mock(side_effect=evidence)),
+        patch.object(harmer, "_round") as harm,
+    ):
+        await harmer.run(["kill"], 1, lambda: lacks_only_luck(None))
+    assert harm.await_count == rounds
 
 
 def test_a_running_cluster_is_loaded_over_tls_and_judged_again_later(tmp_path):
     settings = {"tls": True, "purge_interval_s": 1, "builtin_workers": False, "workers": 1, "stores": 1}
     path = tmp_path / "history"
     with LocalCluster(tmp_path / "cluster", **settings) as cluster:
-        first = load_until(cluster, 150, "--rate=1000", f"--history={path}", may_end=lambda: has_done_enough(path))
+        first = load_until(cluster, 150, "--rate=1000", f"--history={path}", needs_more=lambda: lacks_only_luck(path))
     assert first["passed"]
     assert chaos("--judge", path) == first
 

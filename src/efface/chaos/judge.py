@@ -77,6 +77,7 @@ _LEAST_OF_THE_FULL_LOAD = {
     "addresses erased": 1,
     "uses of revoked tokens": 1,
 }
+_SIGNS_OF_PROGRESS = "erasures", "records kept", "late writes"
 _EXAMPLES = 5
 _MAX_PROCESSES = 8
 
@@ -211,14 +212,18 @@ def too_idle(facts: Facts, verdict: Verdict) -> Iterator[str]:
         yield "no fault was injected"
 
 
-def has_done_enough(path: Path) -> bool:
-    """Whether a load that still runs may end. It takes twice the least evidence, since its last erasures undo some."""
+def lacks_only_luck(path: Path) -> bool:
+    """Whether a running load has been busy enough, and yet lacks evidence that comes by chance.
+
+    It takes twice the least of that, since the last erasures undo some.
+    """
     try:
         evidence = _evidence(read_facts(History(path)))
     except BadHistory:  # a block is just being written
-        return False
+        return True
     least = LEAST_EVIDENCE | _LEAST_OF_THE_FULL_LOAD
-    return all(count >= 2 * least.get(what, 0) for what, count in evidence.items())
+    is_busy = all(evidence[what] >= least[what] for what in _SIGNS_OF_PROGRESS)
+    return is_busy and any(count < 2 * least.get(what, 0) for what, count in evidence.items())
 
 
 # The judging processes are forked, and find the facts here instead of having them pickled.

@@ -63,13 +63,13 @@ class Nemesis:
         self._drawn: set[str] = set()
         self._scanned_at = time.monotonic()
 
-    async def run(self, names: list[str], seconds: float, may_end: Callable[[], bool]) -> None:
-        """For that long, and then until it may end, or has run out of patience."""
+    async def run(self, names: list[str], seconds: float, needs_more: Callable[[], bool]) -> None:
+        """For that long, and then while the run needs more, within its patience."""
         started, long_s = time.monotonic(), 0.0
         watching = asyncio.create_task(self._watch_for_exits())
         await asyncio.sleep(2)
         while (began := time.monotonic()) < started + seconds + PATIENCE_S:
-            if (share := (began - started) / seconds) >= 1 and await asyncio.to_thread(may_end):
+            if (share := (began - started) / seconds) >= 1 and not await asyncio.to_thread(needs_more):
                 break
             due = [name for name in names if self._is_due(name, share)]
             brief = [name for name in due if not FAULTS[name].alone]

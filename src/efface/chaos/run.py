@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives import serialization
 from efface.base.errors import Unavailable
 from efface.chaos import history, nemesis
 from efface.chaos.history import Recorder, Setup
-from efface.chaos.judge import has_done_enough
+from efface.chaos.judge import lacks_only_luck
 from efface.chaos.lab import Lab
 from efface.chaos.load import Load
 from efface.chaos.sweep import sweep, wait_until
@@ -85,7 +85,7 @@ def on_own_cluster(plan: Plan, lab: Lab, faults: list[str], say: Callable[[str],
         with contextlib.closing(Nodes(target, recorder, random.Random(plan.seed))) as nodes:
             harmer = nemesis.Nemesis(lab, load, nodes, recorder, plan.seed, say)
             usable = [name for name in faults if name not in left_out]
-            await harmer.run(usable, plan.seconds, lambda: has_done_enough(plan.history))
+            await harmer.run(usable, plan.seconds, lambda: lacks_only_luck(plan.history))
             return harmer
 
     with contextlib.closing(Recorder(plan.history)) as recorder:
