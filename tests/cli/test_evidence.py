@@ -64,3 +64,18 @@ def test_one_file_proves_a_case_of_500_people(efface, client, cluster, tenant):
     assert "MINE" not in efface("verify", "renamed.json", *key)
     efface("erasure", "certificate", "--reference", "no such case", "-o", "none.json", code=Exit.FAILED)
     assert not Path("none.json").exists()
+
+
+def test_find_says_what_a_records_id_does_not_find(efface, client, tenant):
+    client.put_records(tenant, [Record("T-1001", ["ada"])])
+    client.erase(tenant, "ada")
+    said = efface("erasure", "find", tenant, "T-1001", "--records")
+    assert "went with its person" in said and "A redaction is in" in said
+
+
+def test_show_names_what_was_abandoned(efface, client, tenant):
+    client.put_records(tenant, [Record("T-1001", ["ada"])])
+    client.put_custodian(store := f"db-{tenant[-8:]}", [tenant])
+    client.retire_custodian(store, abandon=True)
+    [ada] = client.erase(tenant, "ada").wait()
+    assert f"{store} (abandoned" in efface("erasure", "show", ada.id)

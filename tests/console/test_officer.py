@@ -146,3 +146,37 @@ def test_a_phone_shows_every_cell_and_whole_ids(page, cluster, api, tenant):
     assert len(boxes) == 7 and all(box["x"] + box["width"] <= 390 for box in boxes)
     assert boxes[0]["height"] < 60
     assert page.evaluate("[...document.querySelectorAll('html, .scroll')].every((e) => e.scrollWidth <= e.clientWidth)")
+
+
+def test_only_targets_that_can_be_erased_are_offered(page, cluster):
+    sign_in(page, cluster.token, "New erasure")
+    assert page.get_by_label("Target").locator("option").all_inner_texts() == ["Person", "Record", "Whole tenant"]
+
+
+def test_a_separator_is_dropped_after_an_address_and_pointed_out_after_another_id(page, cluster, tenant):
+    sign_in(page, cluster.token, "New erasure")
+    preview(page, tenant, f"{INES};\nInes <{INES}> , \nomar;")
+    expect(page.locator("td .name")).to_have_text(["omar;", INES, f"Ines <{INES}>"])
+    expect(page.get_by_text("no match")).to_have_text(["no match: note the ; at its end"])
+    page.get_by_label("Ids").fill(f"{INES};\na@x.org; b@x.org;")
+    page.get_by_role("button", name="Preview").click()
+    expect(page.get_by_text("Line 2 may name several people")).to_be_visible()
+
+
+def test_ordinary_ids_are_shown_as_written_and_can_still_be_told_apart(page, cluster, tenant):
+    persian, vietnamese = "\u0639\u0644\u06cc\u200c\u0631\u0636\u0627", "Nguye\u0302\u0303n"
+    sign_in(page, cluster.token, "New erasure")
+    preview(page, tenant, f"{persian}\n{vietnamese}\nom\u200car")
+    shown = [persian, persian.replace("\u200c", "[U+200C]"), vietnamese, "Nguye[U+0302][U+0303]n", "om[U+200C]ar"]
+    assert page.locator("td .name").all_text_contents() == shown
+
+
+def test_a_page_that_gets_404_does_not_ask_again(page, cluster):
+    asked, unknown = [], "0" * 32
+    page.on("request", lambda request: unknown in request.url and asked.append(request))
+    sign_in(page, cluster.token, "Erasures")
+    page.evaluate("hash => location.hash = hash", f"#erasure?id={unknown}")
+    expect(page.get_by_text("There is no erasure with this id")).to_be_visible()
+    for _ in range(3):  # the node's health is asked for at the same pace
+        page.wait_for_event("request", lambda request: request.url.endswith("/readyz"))
+    assert len(asked) == 1

@@ -5,6 +5,8 @@ import uuid
 from playwright.sync_api import expect
 
 from efface.client import Client
+from efface.outside import Fields, Purger
+from efface.outside.memory import MemoryStore
 from tests.console.test_console import sign_in
 from tests.snapshots.living import until
 
@@ -22,3 +24,33 @@ def test_a_store_is_waited_for_and_then_shown_with_its_level(page, cluster, tena
         client.custodian_receipts(name, [{"token": task.token, "remaining": 0}])
         expect(page.get_by_role("row", name=f"{name} attested logical")).to_contain_text("write-ahead logs")
         client.retire_custodian(name)
+
+
+def test_beside_a_purger_neither_its_store_nor_an_abandoned_one_is_called_verified(page, cluster, api, tenant):
+    purged, given_up = (f"db-{uuid.uuid4().hex[:8]}" for _ in range(2))
+    rows = {who: {"ticket": f"of {who}", "person": who} for who in ("ann", "bob")}
+    with Client(cluster.client_toml) as client:
+        for name in purged, given_up:
+            client.put_custodian(name, [tenant])
+        purger = Purger(client, purged, MemoryStore(rows, Fields(tenant=tenant, record="ticket", subjects=("person",))))
+        until(lambda: purger.run_once() and not client.custodian(purged).owes_sweep)
+        [erasure] = client.erase(tenant, "ann").ids
+        client.retire_custodian(given_up, abandon=True)
+        until(lambda: purger.run_once() and client.erasure(erasure).state == "complete")
+        client.retire_custodian(purged)
+    assert list(rows) == ["bob"]
+    sign_in(page, api.ok("POST", "/v1/tokens", {"role": "audit", "tenant": tenant})["token"])
+    assert f"not checked: {given_up}" in page.get_by_role("row", name=erasure[:12]).text_content()
+    page.get_by_role("link", name=erasure[:12]).click()
+    expect(page.get_by_role("alert").filter(has_text=f"could not check {given_up}.")).to_be_visible()
+    expect(page.get_by_role("alert").filter(has_text=f"The deletion from {purged} was reported")).to_be_visible()
+    expect(page.get_by_text("Every copy is verified gone")).to_have_count(0)
+
+
+def test_the_clusters_page_names_a_custodian_that_holds_up_erasures(page, cluster, api):
+    """A node warns only after a minute, so its warning is added to the real reply."""
+    status = api.ok("GET", "/v1/cluster") | {"healthy": True, "warnings": ["the custodian db holds up erasures"]}
+    page.route("**/v1/cluster", lambda route: route.fulfill(json=status))
+    sign_in(page, cluster.token, "Cluster")
+    expect(page.get_by_text("the custodian db holds up erasures")).to_be_visible()
+    expect(page.get_by_text("Healthy:")).to_have_count(0)

@@ -17,3 +17,16 @@ def test_a_redaction_is_named_in_the_list_on_its_page_and_in_its_report(page, ap
     with page.expect_download() as download:
         page.get_by_role("button", name="Download report").click()
     assert "All earlier versions of one record" in download.value.path().read_text()
+
+
+def test_find_says_that_it_covers_neither_redactions_nor_records_that_went_with_a_person(page, api, tenant):
+    records = [{"id": id, "subjects": [who], "revision": 1} for id, who in (("t1", "ann"), ("t2", "bob"))]
+    for some in records, [records[0] | {"revision": 2, "redact": True}]:
+        api.ok("POST", path(tenant, "records"), {"records": some})
+    api.ok("POST", path(tenant, "erasures"), {"targets": [{"subject": "bob"}]})
+    sign_in(page, api.ok("POST", "/v1/tokens", {"role": "audit", "tenant": tenant})["token"], "Find")
+    page.get_by_label("Target").select_option("record")
+    page.get_by_label("Ids").fill("t1\nt2")
+    page.get_by_role("button", name="Find erasures").click()
+    expect(page.get_by_text("none by this id")).to_have_count(2)
+    expect(page.get_by_text("went with its person")).to_contain_text("A redaction is listed under Erasures")

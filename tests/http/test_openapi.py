@@ -11,7 +11,7 @@ from hypothesis import HealthCheck, Phase, given, settings
 from schemathesis import GenerationMode
 from schemathesis.specs.openapi import checks
 
-from efface.api.routes import ROUTES
+from efface.api.routes import ANY_ROLE, ROUTES
 from efface.node.local import LocalCluster
 from efface.server.http.openapi import describe
 from tests.http.live import PATIENCE_S, Caller
@@ -89,7 +89,7 @@ def test_the_manual_lists_every_endpoint_with_its_roles():
 
     def roles(route):
         if route.roles and "admin" in route.roles:
-            return "any" if "metrics" in route.roles else "all but metrics"
+            return "all but " + ", ".join(role for role in (*ANY_ROLE, "custodian") if role not in route.roles)
         return "no token" if route.roles is None else ", ".join(route.roles)
 
     assert listed == {route.line: roles(route) or "admin" for route in ROUTES}

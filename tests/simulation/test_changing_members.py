@@ -159,6 +159,7 @@ async def test_without_encryption_a_dead_node_that_is_replaced_holds_up_no_erasu
     (await shop.admit(replaces="n3")).start()
     for each in erasure, await shop.erase("ben"):
         assert {outcome for name, outcome in await shop.outcomes(each) if name == "n3"} == {"abandoned"}
+        assert (await shop.status_after(0, each)).abandoned == ["n3"]
     assert ("n3", "abandoned") in await shop.outcomes(await shop.erase("later"))
 
 

@@ -925,7 +925,9 @@ class Erasure(Reply):
     Once it is complete, `found` says whether it removed anything, and `records` how many distinct records. Earlier
     releases counted only copies, so `records` is null for what they removed.
 
-    With `at_least` it may have removed more. If nothing at all could be counted, `found` is then null."""
+    With `at_least` it may have removed more. If nothing at all could be counted, `found` is then null.
+
+    `abandoned` names the nodes, archives and outside stores that its certificate lists as unchecked."""
 
     id: str
     state: State
@@ -943,6 +945,7 @@ class Erasure(Reply):
     records: int | None = None
     at_least: bool = False
     outside: list[OutsideStore] | UnsetType = UNSET
+    abandoned: list[str] | UnsetType = UNSET
 
 
 class Remains(Reply, omit_defaults=True):

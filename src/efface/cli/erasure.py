@@ -19,6 +19,10 @@ from efface.client import Client
 
 erasure_argument = click.argument("erasure_id", type=ID, metavar="ID")
 OUTPUT = click.Path(dir_okay=False, path_type=Path)
+NOT_FOUND_BY_ID = (
+    "This finds only records that were erased by their own id. For one that went with its person, find the person."
+    " A redaction is in `efface erasure list`, under the id that its write returned."
+)
 
 
 @click.group()
@@ -61,7 +65,8 @@ def list_erasures(client: Client, limit: int | None, as_json: bool, **wanted: An
 def find(client: Client, tenant: str, ids: tuple[str, ...], records: bool, as_json: bool) -> None:
     """Find the erasure of each person, without erasing anyone.
 
-    A person who went with the whole tenant has the tenant's erasure.
+    A person who went with the whole tenant has the tenant's erasure. A record's id finds neither its redactions nor
+    the erasure of a person that took it.
     """
     found = client.find_erasures(tenant, *(Target(record=name) if records else name for name in ids))
     if as_json:
@@ -74,6 +79,8 @@ def find(client: Client, tenant: str, ids: tuple[str, ...], records: bool, as_js
     click.echo(table(["ID", "ERASURE", "TARGET", "STATE", "REMOVED", "BLOCKED AT", "REFERENCE"], rows))
     if missing := sum(each is None for each in found):
         remark(f"No erasure in the tenant {tenant} names {counted(missing, 'id')}.")
+        if records:
+            remark(NOT_FOUND_BY_ID)
 
 
 @erasure.command()
@@ -96,6 +103,8 @@ def show(client: Client, erasure_id: str, as_json: bool) -> None:
         ("Due at", found.due_at),
         ("Time left", _time_left(found)),
     ]
+    if found.abandoned:
+        facts.insert(1, ("Not checked", f"{', '.join(found.abandoned)} (abandoned, and may still hold the data)"))
     click.echo(table(["Erasure", found.id], facts))
     say()
     click.echo(table(["AT", "STATE"], [(step.at, step.state) for step in found.timeline]))

@@ -65,6 +65,14 @@ class Row(NamedTuple):
         return counts_by_kind(msgspec.msgpack.decode(self.removed) if self.removed else [])
 
 
+class Holders(NamedTuple):
+    """The same for all erasures of a batch."""
+
+    awaited: list[s.Waiting]
+    outside: list[s.OutsideStore]
+    abandoned: list[str]
+
+
 AWAITS_KEY = "has yet to rotate the key of a disk that was swapped under an earlier release"
 _COLUMNS = ", ".join(Row._fields).replace("batch,", "id,")
 
@@ -176,7 +184,7 @@ class StatusQueries:
 
     def _get(self, call: calls.GetErasure) -> s.Erasure:
         row = self._find(call.erasure, call.tenant)
-        return self._describe(row, self._waiting_on(row))
+        return self._describe(row, self._holders(row))
 
     async def _find_each(self, call: calls.FindErasures) -> list[s.Erasure | None]:
         """The earlier of a target's own erasure and its tenant's, so that no later request changes the answer."""
@@ -190,7 +198,7 @@ class StatusQueries:
         described = iter(page)
         return [None if row is None else next(described) for row in rows]
 
-    def _describe(self, row: Row, waiting_on: list[s.Waiting]) -> s.Erasure:
+    def _describe(self, row: Row, holders: Holders) -> s.Erasure:
         times = (row.blocked_ms, row.purging_ms, row.verifying_ms, row.complete_ms)
         later = self._db.execute("SELECT later_reference FROM repeats WHERE erasure = ? ORDER BY rowid", (row.number,))
         first, is_complete = (row.reference or "").strip(), row.state == COMPLETE
@@ -205,20 +213,25 @@ class StatusQueries:
             due_at=rfc3339(row.blocked_ms + DUE_MS),
             completed_at=None if row.complete_ms is None else rfc3339(row.complete_ms),
             timeline=[s.Step(state, rfc3339(at)) for state, at in zip(STATES, times, strict=True) if at is not None],
-            waiting_on=waiting_on,
+            waiting_on=holders.awaited,
             references=[first] * bool(first) + [str(reference) for (reference,) in later],
             found=self._found(row),
             records=row.records or (0 if is_complete and not row.counts["records"] else None),
             at_least=bool(row.at_least),
-            outside=self._outside_stores(row) or UNSET,
+            outside=holders.outside or UNSET,
+            abandoned=holders.abandoned or UNSET,
         )
 
     def _proof(self, row: Row) -> tuple[list[int], list[Custodian]]:
         return decode_proof(self._ledger.book.proofs.get(row.proof or 0) or b"")
 
-    def _outside_stores(self, row: Row) -> list[s.OutsideStore]:
-        listed = self._proof(row)[1] if row.proof and self._state.outside.changes else ()
-        return [s.OutsideStore(one.name, one.outcome, one.level or None) for one in listed if one.kind == OUTSIDE]
+    def _holders(self, row: Row) -> Holders:
+        listed = self._proof(row)[1] if row.proof else ()
+        return Holders(
+            self._waiting_on(row),
+            [s.OutsideStore(one.name, one.outcome, one.level or None) for one in listed if one.kind == OUTSIDE],
+            sorted({one.name for one in listed if one.outcome == "abandoned"}),
+        )
 
     def _waiting_on(self, row: Row) -> list[s.Waiting]:
         if row.state == COMPLETE:
@@ -326,12 +339,12 @@ class StatusQueries:
 
     async def _page(self, rows: list[Row]) -> list[s.Erasure]:
         page, size = list[s.Erasure](), 0
-        waiting: dict[int, list[s.Waiting]] = {}  # by batch, for its erasures all wait for the same
+        holders: dict[tuple[int, int], Holders] = {}  # by batch and state, since a batch may move on between rows
         async for some in paced(rows, ROWS_A_STEP):
             for row in some:
-                if row.batch not in waiting:
-                    waiting[row.batch] = self._waiting_on(row)
-                erasure = self._describe(row, waiting[row.batch])
+                if (key := (row.batch, row.state)) not in holders:
+                    holders[key] = self._holders(row)
+                erasure = self._describe(row, holders[key])
                 if (size := size + encoded_size(erasure)) > LIST_BYTES and page:
                     return page
                 page.append(erasure)

@@ -3,6 +3,7 @@
 import { inPlainWords } from "./words.js";
 
 const TOKEN = "efface-token";
+const FILTER = "efface-filter";
 const POLL_MS = 2000;
 const PATIENCE_MS = 60_000;
 export const POLL_PATIENCE_MS = 10_000;
@@ -12,7 +13,14 @@ export const session = {
     return sessionStorage.getItem(TOKEN);
   },
   begin: (token) => sessionStorage.setItem(TOKEN, token),
-  end: () => sessionStorage.removeItem(TOKEN),
+  end: () => sessionStorage.clear(),
+  /** That of the list of erasures, or null for one that must not be stored. */
+  get filter() {
+    return JSON.parse(sessionStorage.getItem(FILTER) ?? "{}");
+  },
+  set filter(filter) {
+    sessionStorage.setItem(FILTER, JSON.stringify(filter));
+  },
 };
 
 async function send(path, patienceMs, options = {}) {
@@ -45,7 +53,7 @@ export function save(blob, filename) {
   setTimeout(() => URL.revokeObjectURL(url), PATIENCE_MS);
 }
 
-/** Runs `step` now, then again while the page is shown, until it returns true or `signal` aborts. */
+/** Runs `step` now, then again while the page is shown, until it returns true, gets 404 or `signal` aborts. */
 export async function poll(signal, step, onError) {
   for (let first = true; !signal.aborted; first = false) {
     try {
@@ -54,6 +62,7 @@ export async function poll(signal, step, onError) {
       if (done === true) return;
     } catch (error) {
       onError(error);
+      if (error.status === 404) return;
     }
     await new Promise((resolve) => setTimeout(resolve, POLL_MS));
   }

@@ -18,10 +18,12 @@ function jobsCard({ recipes, partial }) {
   );
 }
 
+const listCard = (title, lines) => lines.length > 0 && card(title, el("ul", {}, lines.map((line) => el("li", {}, line))));
+
 export function clusterPage({ grant, signal, watch }) {
   const [region, jobs] = [el("div"), el("div")];
   watch(async () => {
-    const { nodes, shards, healthy, problems } = await get("/v1/cluster").catch((error) => {
+    const { nodes, shards, healthy, problems, warnings = [] } = await get("/v1/cluster").catch((error) => {
       refresh(region, notice("warn", "The cluster's health is not known."));
       throw error;
     });
@@ -34,12 +36,15 @@ export function clusterPage({ grant, signal, watch }) {
       node.zone || "–",
       node.control ? "yes" : "no",
     ]);
+    const inSync = `${count(shards, "shard")}, each with all its replicas in sync.`;
+    const sound = warnings.length
+      ? notice("warn", `Needs attention: ${count(warnings.length, "warning")}. The cluster has ${inSync}`)
+      : notice("good", `Healthy: ${inSync}`);
     refresh(
       region,
-      healthy
-        ? notice("good", `Healthy: ${count(shards, "shard")}, each with all its replicas in sync.`)
-        : notice(serves ? "warn" : "bad", `Not healthy. ${erasures} What has been erased stays hidden.`),
-      problems.length > 0 && card("Problems", el("ul", {}, problems.map((problem) => el("li", {}, problem)))),
+      healthy ? sound : notice(serves ? "warn" : "bad", `Not healthy. ${erasures} What has been erased stays hidden.`),
+      listCard("Problems", problems),
+      listCard("Warnings", warnings),
       card("Nodes", table(["Name", "State", "Address", "Zone", "Control node"], rows)),
     );
   });

@@ -2,18 +2,18 @@
 
 import { post, tenantPath } from "./api.js";
 import { action, answering, badge, card, el, field, fill, input, name, notice, select, table, tenantInput, working } from "./dom.js";
-import { filterErasures } from "./erasures.js";
-import { idList, markedList } from "./lists.js";
+import { followErasures } from "./erasures.js";
+import { idList, idName, markedList } from "./lists.js";
 import { marked, sharedRecords, summariesNotice } from "./losses.js";
 import { remains } from "./remains.js";
 import { byLine, label, targetsIn } from "./targets.js";
-import { NO_MATCH, TARGETS, count, number, spelledOut } from "./words.js";
+import { ERASABLE, NO_MATCH, count, number } from "./words.js";
 
 const ROWS_SHOWN = 200;
 const GUARD_MS = 1000;
 
 export function erasePage({ grant, kept, reportLate }) {
-  const kinds = Object.entries(TARGETS).filter(([kind]) => kind !== "everything" || grant.role === "admin");
+  const kinds = Object.entries(ERASABLE).filter(([kind]) => kind !== "everything" || grant.role === "admin");
   let draft = kept.erase ?? {}; // what the form holds, and the answer once that is `done`
   const tenant = tenantInput(grant, { required: true, value: draft.tenant });
   const kind = select("kind", Object.fromEntries(kinds), draft.kind);
@@ -85,6 +85,7 @@ const isMiss = (reach) => !reach.erased && !reach.records && !reach.deleted_reco
 function remark(id, reach) {
   if (reach.found === false) return badge("already blocked, no match", "warn");
   if (reach.erased) return badge(reach.found ? "already blocked, had records" : "already blocked", "plain");
+  if (isMiss(reach) && /[,;]$/.test(id)) return badge(`no match: note the ${id.at(-1)} at its end`, "warn");
   if (isMiss(reach)) return badge(id === id.trim() ? "no match" : "no match: note its spaces", "warn");
   return [
     reach.deleted_records > 0 && badge(count(reach.deleted_records, "deleted record"), "plain"),
@@ -101,7 +102,7 @@ function preview(targets, { results, total, unknown_tenant }) {
     .sort(([, a], [, b]) => isMiss(b) - isMiss(a))
     .slice(0, shown)
     .map(([id, reach]) => [
-      name(spelledOut(id)),
+      idName(id),
       ...[reach.records, reach.chunks, reach.artifacts, reach.other_subjects].map(number),
       remark(id, reach),
     ]);
@@ -212,7 +213,7 @@ function confirmation(request, { results, unknown_tenant }, near, { controls, ou
 
 function blocked({ tenant, reference }, erasures, missed, unsent, kept) {
   const ids = [...new Set(erasures.map((erasure) => erasure.id))];
-  const to = ids.length > 1 ? { href: "#erasures", onclick: () => filterErasures(kept, { tenant, reference }) } : { href: `#erasure?id=${ids[0]}` };
+  const to = ids.length > 1 ? { href: "#erasures", onclick: () => followErasures(kept, { tenant, reference }) } : { href: `#erasure?id=${ids[0]}` };
   const follow = el("a", to, ids.length > 1 && !reference ? "See all of this tenant's erasures" : "Follow the purge");
   const found = missed.length < erasures.length;
   const effect = found ? "no search or read returns the data any more" : "whatever arrives later is refused";

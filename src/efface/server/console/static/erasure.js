@@ -15,6 +15,7 @@ export function erasurePage({ parameters: { id = "" }, watch }) {
     const left = complete && erasure.target === "subject" && (await get(`${path}/remains`).catch((error) => error));
     refresh(
       region,
+      caveats(erasure),
       erasure.target === "redaction" && el("p", {}, "A redaction erases the earlier versions of a record, and leaves the later ones."),
       erasure.found === false && notice("warn", `Nothing was found, so nothing was erased. ${NO_MATCH}`),
       el("div", { class: "columns" }, card("Request", facts(erasure)), card("Timeline", timeline(erasure))),
@@ -23,9 +24,19 @@ export function erasurePage({ parameters: { id = "" }, watch }) {
       left instanceof Error && notice("warn", `Other records could not be searched for the address. ${left.message}`),
       left.mentions_count + left.named_artifacts_count > 0 && card("What is left", remains(left)),
     );
-    return complete && !(left instanceof Error);
+    return complete && (!(left instanceof Error) || left.status === 404);
   });
   return [region];
+}
+
+/** What the cluster did not see for itself, as at the top of the report. */
+function caveats({ abandoned = [], outside = [] }) {
+  const attested = outside.filter((store) => store.outcome === "attested").map((store) => store.name);
+  return [
+    abandoned.length > 0 &&
+      notice("warn", `The cluster could not check ${abandoned.join(", ")}. What an operator has abandoned may still hold the data.`),
+    attested.length > 0 && notice("plain", `The deletion from ${attested.join(", ")} was reported, and not inspected by the cluster.`),
+  ].filter(Boolean);
 }
 
 function facts(erasure) {
@@ -44,12 +55,14 @@ function facts(erasure) {
 
 function timeline(erasure) {
   const reached = Object.keys(STATES).indexOf(erasure.state);
+  const isVerified = erasure.state === "complete" && !caveats(erasure).length;
+  const partly = !isVerified && { complete: "The copies that the cluster could check are gone, and the certificate is ready." };
   const step = ([state, meaning], index) => {
     const at = erasure.timeline.find((step) => step.state === state)?.at;
     const attributes = { class: index <= reached && "reached", "aria-current": index === reached && "step" };
     return el("li", attributes, el("strong", {}, state), at && el("time", {}, time(at)), el("small", {}, meaning));
   };
-  return el("ol", { class: "timeline" }, Object.entries(STATES).map(step));
+  return el("ol", { class: "timeline" }, Object.entries({ ...STATES, ...partly }).map(step));
 }
 
 function waiting({ waiting_on }) {

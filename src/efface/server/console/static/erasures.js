@@ -1,17 +1,29 @@
 // The list of erasures, one page at a time, under the progress of all that match its tenant and reference.
 
-import { POLL_PATIENCE_MS, post, save } from "./api.js";
+import { POLL_PATIENCE_MS, post, save, session } from "./api.js";
 import { action, badge, card, el, field, fill, input, name, notice, refresh, select, table, tenantInput, working } from "./dom.js";
 import { pageButton } from "./lists.js";
 import { STATES, TARGETS, count, number, outcome, time, timeLeft } from "./words.js";
 
 const PAGE_SIZE = 25;
 const LATEST_DAY = "9999-12-30";
+const FORGOTTEN = "The reload cleared your filter, so this counts all erasures.";
+
+const listOf = (filter) => ({ filter: Object.fromEntries(Object.entries(filter).filter(([, value]) => value)), cursors: [null] });
 
 /** The filter is kept in memory and sent in a body, since anyone may type a person's id into it. */
-export function filterErasures(kept, filter) {
-  kept.erasures = { filter: Object.fromEntries(Object.entries(filter).filter(([, value]) => value)), cursors: [null] };
+function filterErasures(kept, filter) {
+  kept.erasures = listOf(filter);
+  session.filter = Object.keys(kept.erasures.filter).length ? null : {};
 }
+
+/** The cluster has accepted a batch's tenant and reference, and keeps them for good, so they may outlast a reload. */
+export function followErasures(kept, { tenant, reference }) {
+  kept.erasures = listOf({ tenant, reference });
+  session.filter = kept.erasures.filter;
+}
+
+export const listAfterReload = () => ({ ...listOf(session.filter ?? {}), forgotten: !session.filter });
 
 function lookUp({ first, last, ...query }) {
   const until = last && new Date(Date.parse(last) + 24 * 3600 * 1000).toISOString();
@@ -55,12 +67,12 @@ export function erasuresPage({ grant, kept, watch }) {
     const totals = {};
     for (const state of Object.keys(STATES).reverse()) totals[state] = await total(state);
     const all = await total();
-    if (filter === kept.erasures?.filter) refresh(progress, progressBar(totals, all));
+    if (filter === kept.erasures?.filter) refresh(progress, kept.erasures.forgotten && notice("warn", FORGOTTEN), progressBar(totals, all));
   }
 
   const showBoth = () => Promise.all([showList(), showProgress()]);
 
-  const showProof = () => fill(proof, kept.erasures.filter.reference && caseFile(kept.erasures.filter));
+  const showProof = () => fill(proof, kept.erasures.filter.reference && caseFile(grant, kept.erasures.filter));
 
   function apply(filter) {
     filterErasures(kept, filter);
@@ -97,9 +109,10 @@ function filters(grant, { tenant, reference, state, first, last }, apply) {
 }
 
 /** The certificates of every erasure under the reference, whatever else the filter says, as `efface verify` takes them. */
-function caseFile({ tenant, reference }) {
+function caseFile(grant, { tenant: filtered, reference }) {
   const trouble = el("div");
-  const onclick = action(trouble, async () => {
+  const scope = (tenant) => ["the case ", name(reference), tenant ? [" in the tenant ", name(tenant)] : " in every tenant"];
+  async function saveCase(tenant) {
     fill(trouble, working("Fetching the certificates…"));
     const pages = [];
     const unfinished = (error) => Promise.reject(error.status === 409 ? new Error("Some erasures of this case are not complete yet.") : error);
@@ -108,9 +121,17 @@ function caseFile({ tenant, reference }) {
     const certificates = pages.flatMap((page) => page.certificates);
     if (!certificates.length) throw new Error("No erasure has this reference.");
     save(new Blob([JSON.stringify({ ...pages.at(-1), certificates })], { type: "application/json" }), "certificates.json");
-    fill(trouble, notice("good", `Saved all ${count(certificates.length, "certificate")} of this case in one file.`));
-  });
-  return card("Proof", el("p", {}, el("button", { onclick }, "Download this case's certificates")), trouble);
+    const saved = certificates.length > 1 ? `all ${number(certificates.length)} certificates` : "the one certificate";
+    fill(trouble, notice("good", `Saved ${saved} of `, scope(tenant), "."));
+  }
+  const button = (tenant, ...label) => el("button", { onclick: action(trouble, () => saveCase(tenant)) }, label);
+  const whole = button(grant.tenant, "Download the certificates of ", name(reference));
+  return card(
+    "Proof",
+    el("p", {}, "One file holds ", scope(grant.tenant), ", whatever else the list is narrowed to."),
+    el("div", { class: "row" }, whole, grant.tenant === null && filtered && button(filtered, "Download only this tenant's")),
+    trouble,
+  );
 }
 
 export const erasureLink = ({ id }) => el("a", { id: `row-${id}`, class: "code", href: `#erasure?id=${id}` }, id.slice(0, 12));
@@ -134,7 +155,7 @@ function rows(erasures) {
     ["Erasure", "State", "Tenant", "Target", "Removed", "Reference", "Blocked", "Time"],
     erasures.map((erasure) => [
       erasureLink(erasure),
-      badge(erasure.state),
+      el("span", {}, badge(erasure.state), erasure.abandoned?.map((holder) => [" ", badge(`not checked: ${holder}`, "warn")])),
       name(erasure.tenant),
       TARGETS[erasure.target],
       erasure.found === false ? badge(outcome(erasure), "warn") : outcome(erasure),

@@ -3,8 +3,13 @@
 import { post, tenantPath } from "./api.js";
 import { answering, badge, card, el, field, fill, input, name, notice, select, table, tenantInput } from "./dom.js";
 import { erasureLink } from "./erasures.js";
+import { idName } from "./lists.js";
 import { byLine, label, targetsIn } from "./targets.js";
-import { TARGETS, count, number, outcome, spelledOut, time } from "./words.js";
+import { TARGETS, count, number, outcome, time } from "./words.js";
+
+const NOT_COVERED =
+  "Find covers only records that were erased by their own id. For one that went with its person, find the person. " +
+  "A redaction is listed under Erasures, with the id that its write returned.";
 
 export const findErasures = (tenant, targets) => post(tenantPath(tenant, "erasures/find"), { targets });
 
@@ -40,6 +45,7 @@ export function findPage({ grant, kept }) {
 
 function answer(targets, { erasures, unknown_tenant }) {
   const found = erasures.filter(Boolean).length;
+  const ofRecords = "record" in targets[0];
   const cells = (erasure) => [
     erasureLink(erasure),
     badge(erasure.state),
@@ -48,12 +54,13 @@ function answer(targets, { erasures, unknown_tenant }) {
     time(erasure.blocked_at),
   ];
   const rows = erasures
-    .map((erasure, index) => [erasure, name(spelledOut(label(targets[index])))])
+    .map((erasure, index) => [erasure, idName(label(targets[index]))])
     .sort(([a], [b]) => Boolean(a) - Boolean(b))
-    .map(([erasure, id]) => [id, ...(erasure ? cells(erasure) : [badge("none", "warn"), "", "", "", ""])]);
+    .map(([erasure, id]) => [id, ...(erasure ? cells(erasure) : [badge(ofRecords ? "none by this id" : "none", "warn"), "", "", "", ""])]);
   return card(
     `${number(found)} of ${count(targets.length, "target")} ${found === 1 ? "has" : "have"} an erasure`,
     unknown_tenant && notice("warn", "This tenant is not known to have held data. Check its name."),
+    ofRecords && found < targets.length && notice("warn", NOT_COVERED),
     table(["Target", "Erasure", "State", "Removed", "Reference", "Blocked"], rows),
   );
 }

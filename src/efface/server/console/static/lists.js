@@ -1,10 +1,16 @@
 // Lists of ids, each shown whole, a page at a time.
 
 import { el, name, refresh } from "./dom.js";
-import { number, spelledOut } from "./words.js";
+import { asWritten, number, spelledOut } from "./words.js";
 
 const PAGE_SIZE = 10;
 let made = 0;
+
+/** An id as people read it, over its exact spelling if another id could look the same. */
+export function idName(id) {
+  const [written, exact] = [asWritten(id), spelledOut(id)];
+  return written === exact ? name(written) : el("span", {}, name(written), el("br"), el("small", {}, name(exact)));
+}
 
 /** It stays in the Tab order when it is off, so that the keyboard keeps its place on the last page. */
 export const pageButton = (id, label, enabled, move) =>
@@ -21,7 +27,7 @@ export function markedList(title, rows, total = rows.length) {
     const listed = total > rows.length ? `, of which ${number(rows.length)} are listed` : "";
     refresh(
       region,
-      el("ul", { class: "ids" }, shown.map(([id, mark]) => el("li", {}, name(spelledOut(id)), mark?.()))),
+      el("ul", { class: "ids" }, shown.map(([id, mark]) => el("li", {}, idName(id), mark?.()))),
       total > shown.length &&
         el(
           "div",

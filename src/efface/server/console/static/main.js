@@ -5,7 +5,7 @@ import { clusterPage } from "./cluster.js";
 import { action, badge, card, el, field, fill, input, name, notice, refresh } from "./dom.js";
 import { erasePage } from "./erase.js";
 import { erasurePage } from "./erasure.js";
-import { erasuresPage } from "./erasures.js";
+import { erasuresPage, listAfterReload } from "./erasures.js";
 import { findPage } from "./find.js";
 import { watchHealth } from "./health.js";
 import { lineagePage } from "./lineage.js";
@@ -26,7 +26,7 @@ const PAGES = {
 
 const [main, nav, account, late] = ["main", "nav", "#account", "#late"].map((selector) => document.querySelector(selector));
 let grant = null;
-let kept = {}; // what the pages remember, until the user signs out
+let kept = { erasures: listAfterReload() }; // what the pages remember, until the user signs out
 let shown = new AbortController();
 
 function open(title) {

@@ -1,7 +1,8 @@
 // Draws a lineage: the target, its records, what was made from them, and all their copies. Each dot is one of them.
 
-import { el, name } from "./dom.js";
-import { TARGETS, count, number, spelledOut } from "./words.js";
+import { el } from "./dom.js";
+import { idName } from "./lists.js";
+import { TARGETS, count, number } from "./words.js";
 
 const DOTS = 60;
 
@@ -13,7 +14,7 @@ export function picture(target, totals) {
     count(totals.copies, "stored copy", "stored copies"),
   ];
   const stages = [
-    box("target", TARGETS[target.kind], name(spelledOut(target.id))),
+    box("target", TARGETS[target.kind], idName(target.id)),
     box("records", titles[0], dots(totals.records, totals.shared_records, "warn", "shared")),
     [
       box("chunks", titles[1], dots(totals.chunks)),

@@ -7,15 +7,25 @@ export const STATES = {
   complete: "Every copy is verified gone, and the certificate is ready.",
 };
 
-export const TARGETS = { subject: "Person", record: "Record", everything: "Whole tenant", redaction: "Redaction" };
+/** What an erasure can be asked for. A redaction comes of a write. */
+export const ERASABLE = { subject: "Person", record: "Record", everything: "Whole tenant" };
+
+export const TARGETS = { ...ERASABLE, redaction: "Redaction" };
 
 export const NO_MATCH = "The id may be mistyped, or its records were deleted or may have gone with someone else's erasure.";
 
+const UNSEEN = /^\s|\s$|[^\S ]|[\p{C}\p{Default_Ignorable_Code_Point}\u0300-\u036f]/gu;
+// A letter's accent, or a joiner in a word of a script with no letter case, such as Persian or Sinhala.
+const ORDINARY = /^(?:[\p{L}\p{M}][\u0300-\u034e]|[\p{Lo}\p{M}][\u200c\u200d][\p{Lo}\p{M}])/u;
+
+const escaped = (character) => (character === " " ? "␣" : `[U+${character.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}]`);
+
 /** Shows what tells two ids apart that look the same: spaces at the ends, invisible characters and loose accents. */
-export const spelledOut = (id) =>
-  id.replace(/^\s|\s$|[^\S ]|[\p{C}\p{Default_Ignorable_Code_Point}\u0300-\u036f]/gu, (character) =>
-    character === " " ? "␣" : `[U+${character.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}]`,
-  );
+export const spelledOut = (id) => id.replace(UNSEEN, escaped);
+
+/** Like spelledOut, but leaves what belongs to the ordinary writing of a word. */
+export const asWritten = (id) =>
+  id.replace(UNSEEN, (character, at) => (at > 0 && ORDINARY.test(id.slice(at - 1, at + 2)) ? character : escaped(character)));
 
 export const outcome = ({ target, found, records, at_least: atLeast }) => {
   if (found === null) return atLeast ? "unknown" : "–";
