@@ -9,7 +9,8 @@ Patterns and aliases of OpenSearch could overlap likewise.
 
 **Fix.** An adapter lists the addresses that would share rows with it, and `add` compares those too. For Valkey they are
 the shorter prefixes, and the longer ones that have a note or an entry. In OpenSearch each purger leaves a claim in the
-`_meta` of its indexes, and each read checks those, since an alias can change later.
+`_meta` of its indexes, and each read checks those, since an alias can change later. Valkey has
+such claims in one hash, for custodians that an earlier release added.
 
 **Test.** `test_a_prefix_that_overlaps_another_tenants_is_refused`,
 `test_names_that_share_an_index_are_rivals_in_either_order`,

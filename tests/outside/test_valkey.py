@@ -159,3 +159,15 @@ def test_a_server_whose_snapshot_cannot_be_replaced_is_refused(settings):
             db.save()
         with pytest.raises(StoreError, match="without BGSAVE"):
             rig.open(FIELDS).check()
+
+
+def test_a_prefix_that_reaches_another_tenants_is_not_read_until_it_is_added_again(server, rig):
+    def of_tenant(tenant):
+        return closing(ValkeyCache(server.url, tenant, replace(FIELDS, tenant=tenant, tenant_field=None)))
+
+    with of_tenant("t1") as wide, of_tenant("t10") as narrow:
+        assert not any(wide.pages()) and not any(narrow.pages())
+        with pytest.raises(StoreError, match="'t10' under other tenants"):
+            wide.page(None)
+        wide.prepare()
+        assert not any(wide.pages())

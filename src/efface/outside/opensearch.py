@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 from opensearchpy import AuthorizationException, OpenSearch, OpenSearchException, RequestError
 
-from efface.outside.store import Fields, Fingerprint, Page, Row, RowError, Store, StoreError, failing_as
+from efface.outside.store import Fields, Page, Row, RowError, Store, StoreError, failing_as
 
 PAGE_ROWS = 2000
 LABELS_A_CALL = 100  # since each carries its whole document
@@ -117,17 +117,13 @@ class OpenSearchIndex(Store):
             if self.fields.keys not in dict(_mapped(mappings)) and not _is_flat(self.fields.keys, mappings):
                 body["properties"] = {self.fields.keys: {"type": "keyword"}}
             names = {self._index, *meta.get(_CLAIMS, {}).keys() - self._rivals(about)}
-            if (claims := dict.fromkeys(names, self._tenancy)) != meta.get(_CLAIMS):
+            if (claims := dict.fromkeys(names, self.tenancy)) != meta.get(_CLAIMS):
                 body["_meta"] = meta | {_CLAIMS: claims}
             if body and _is_writable(about):
                 self._db.indices.put_mapping(index=index, body=body)
 
-    @property
-    def _tenancy(self) -> str:
-        return Fingerprint.parse(self.fingerprint).tenancy
-
     def _rivals(self, about: dict[str, Any]) -> list[str]:
-        return [name for name, tenancy in _meta_of(about).get(_CLAIMS, {}).items() if tenancy != self._tenancy]
+        return [name for name, tenancy in _meta_of(about).get(_CLAIMS, {}).items() if tenancy != self.tenancy]
 
     def _indexes(self) -> dict[str, Any]:
         """Each one's mappings and settings, once they are known to be safe."""

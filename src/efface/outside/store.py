@@ -141,7 +141,12 @@ class Store(ABC):
         """The cluster takes a custodian's receipts for only one."""
         fields = self.fields
         named = _digest(fields.record, sorted(set(fields.subjects)), fields.revision, fields.sources, fields.keys)
-        return ".".join(Fingerprint(_digest(self.address), _digest(fields.tenant, fields.tenant_field), named))
+        return ".".join(Fingerprint(_digest(self.address), self.tenancy, named))
+
+    @property
+    def tenancy(self) -> str:
+        """Custodians that share rows must have the same."""
+        return _digest(self.fields.tenant, self.fields.tenant_field)
 
     @abstractmethod
     def check(self) -> None:

@@ -51,8 +51,9 @@ _RUN = """
 local run = redis.call('INFO', 'server'):match('run_id:(%x+)') .. redis.call('INFO', 'replication'):match('master_replid:(%x+)')
 """  # noqa: E501
 _IS_WHOLE = _RUN + "return redis.call('SISMEMBER', KEYS[1], run)"
-# A full server lets a script go on once it has begun with a removal. So these four work there too.
+# A full server lets a script go on once it has begun with a removal. So these work there too.
 _BAR = "redis.call('SREM', KEYS[1], '') for _, key in ipairs(ARGV) do redis.call('SADD', KEYS[1], key) end"
+_CLAIM = "redis.call('HDEL', KEYS[1], unpack(ARGV, 2)) redis.call('HSET', KEYS[1], ARGV[2], ARGV[1])"
 _SAVE_NOTE = """
 local note = ARGV[1] or redis.call('GET', KEYS[1]) or ''
 redis.call('DEL', KEYS[1])
@@ -93,6 +94,7 @@ return exists and is_allowed
 _SAVES = {"BGSAVE": "rdb_last_bgsave_status", "BGREWRITEAOF": "aof_last_bgrewrite_status"}
 _SAVING = "rdb_bgsave_in_progress", "aof_rewrite_in_progress", "aof_rewrite_scheduled"
 _NOTE, _ERASED = "efface:note:", "efface:erased:"
+_CLAIMS = b"efface:claims"  # each prefix that a purger reads, with its tenancy's digest
 
 
 class ValkeyCache(Store):
@@ -157,6 +159,24 @@ class ValkeyCache(Store):
             if all(values[at] is None for values in entries):
                 raise StoreError(f"Valkey: none of the first entries under {self._prefix!r} has the field {field!r}")
 
+    @_failing
+    def prepare(self) -> None:
+        self.check()
+        self._claim(may_oust=True)
+
+    def _claim(self, *, may_oust: bool = False) -> None:
+        """For custodians that `efface custodian add` has not compared, such as an earlier release's."""
+        with suppress(valkey.exceptions.NoPermissionError):  # the user may be kept to the keys of one prefix
+            claims = {prefix.decode(): tenancy.decode() for prefix, tenancy in self._db.hgetall(_CLAIMS).items()}
+            rivals = [each for each in claims if each.startswith(self._prefix) and claims[each] != self.tenancy]
+            if rivals and not may_oust:
+                raise StoreError(
+                    f"Valkey: a custodian has the entries under {rivals[0]!r} under other tenants; run `efface"
+                    " custodian add` again, with a prefix that does not reach them unless that one no longer has them"
+                )
+            if rivals or self._prefix not in claims:
+                self._db.eval(_CLAIM, 1, _CLAIMS, self.tenancy, self._prefix, *rivals)
+
     def _server(self) -> str:
         """The id of this run of the server, for which alone a cursor of SCAN means something."""
         about = self._db.info()
@@ -166,7 +186,8 @@ class ValkeyCache(Store):
 
     def _scan(self, cursor: int) -> tuple[int, list[bytes]]:
         cursor, names = self._db.scan(cursor, _pattern_of(self._prefix), PAGE_ROWS)
-        return cursor, [name for name in names if not name.startswith((_NOTE.encode(), _ERASED.encode()))]
+        own = _NOTE.encode(), _ERASED.encode()
+        return cursor, [name for name in names if name != _CLAIMS and not name.startswith(own)]
 
     def _read(self, names: Sequence[bytes]) -> list[Any]:
         return list(self._db.eval(_READ_EACH, len(names), *names, json.dumps(self._names)))
@@ -174,7 +195,10 @@ class ValkeyCache(Store):
     @_failing
     def page(self, cursor: str | None) -> Page:
         """After a restart or a failover of the server, the scan begins again."""
-        server, _, place = (cursor or f"{self._server()} 0").partition(" ")
+        if cursor is None:
+            cursor = f"{self._server()} 0"
+            self._claim()
+        server, _, place = cursor.partition(" ")
         following, names = self._scan(int(place))
         rows = self._rows(names)
         if (now := self._server()) != server:
