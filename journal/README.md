@@ -18,6 +18,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [One order for a record's events](event-order.md)
 - [Redaction](redaction.md)
 - [Cleaning the `meta` that 0.2.0 kept through erasures](old-meta.md)
+- [Whom an artifact's name stands for](artifact-names.md)
 - [Erasing from stores outside the cluster](outside-stores.md)
 - [What a purger must prove before it deletes or signs](earned-receipts.md)
 - [Tokens and the audit trail](audit-trail.md)

@@ -82,7 +82,7 @@ async def test_verification_finds_her_in_each_field_that_a_faulty_purge_keeps(ri
     rig.slice.admit([Item(replace(hers.head, subjects=ada), hers.body), record(2, "bob"), Item(made.head, body)])
     if has_notes:
         assert await find_leftovers(verify_from(rig.slice), b"") == {}
-    monkeypatch.setattr(door.Door, "is_any_erased", lambda *_: False)
+    monkeypatch.setattr(door.Door, "erased_people", lambda *_: set())
     monkeypatch.setattr(door, "outline_of", lambda body: replace(body, chunks=[]))
     monkeypatch.setattr(catalog, "artifact_detail", lambda _: replace(detail, meta=b""))
     monkeypatch.setattr(rigs, "digest", lambda _: ada)

@@ -120,7 +120,7 @@ async def test_a_restore_keeps_it_and_the_language_but_not_one_that_names_somebo
 
 @pytest.mark.parametrize("encrypt", [True, False])
 @pytest.mark.parametrize("is_reposted", [True, False])
-@pytest.mark.parametrize("saved_as", ["built", "queued", "folders"])
+@pytest.mark.parametrize("saved_as", ["built", "queued", "stub", "folders"])
 def test_no_snapshot_or_stub_keeps_meta_that_names_the_erased_person(saved_as, is_reposted, encrypt):
     @simulated(encrypt=encrypt)
     async def run(shop):
@@ -128,10 +128,12 @@ def test_no_snapshot_or_stub_keeps_meta_that_names_the_erased_person(saved_as, i
         digest = summary("digest", ["hers", "his", "third"], None if saved_as == "queued" else "kept")
         await shop.put(replace(digest, meta=ABOUT_ADA))
         await shop.store(with_meta("plain", ["hers", "his"], META))
+        if saved_as == "stub":
+            await shop.certificate(await shop.erase("of third"))
         if saved_as == "folders":
             await restore_folders(shop, Backup(shop.world))
         snapshot = await shop.snapshot()
-        assert CANARY in await words_in_snapshots(shop.world)
+        assert (CANARY in await words_in_snapshots(shop.world)) == (saved_as != "stub")  # any erasure takes `meta`
         if is_reposted:
             await shop.store(with_meta("digest", ["hers", "his"], META))
         await shop.certificate(await shop.erase(ADA))
@@ -146,7 +148,7 @@ def test_no_snapshot_or_stub_keeps_meta_that_names_the_erased_person(saved_as, i
 
 @pytest.mark.parametrize("encrypt", [True, False])
 @pytest.mark.parametrize("parents_now", [["hers", "his"], ["his"]])
-@pytest.mark.parametrize("saved_as", ["built", "queued", "rolled up", "folders"])
+@pytest.mark.parametrize("saved_as", ["built", "queued", "stub", "rolled up", "folders"])
 def test_no_snapshot_keeps_earlier_meta_that_tells_of_her_only_by_name(saved_as, parents_now, encrypt):
     @simulated(encrypt=encrypt)
     async def run(shop):
@@ -156,10 +158,12 @@ def test_no_snapshot_keeps_earlier_meta_that_tells_of_her_only_by_name(saved_as,
         if saved_as == "rolled up":
             digest = replace(digest, parents=[s.Parent(artifact="plain", version=version)])
         await shop.store(replace(digest, meta={"customer": f"Ada {CANARY}"}))
+        if saved_as == "stub":
+            await shop.certificate(await shop.erase("of third"))
         if saved_as == "folders":
             await restore_folders(shop, Backup(shop.world))
         snapshot = await shop.snapshot()
-        assert CANARY in await words_in_snapshots(shop.world)
+        assert (CANARY in await words_in_snapshots(shop.world)) == (saved_as != "stub")  # any erasure takes `meta`
         await shop.store(with_meta("digest", parents_now, META))
         await shop.certificate(await shop.erase("u17"))
         assert not remains_on_disks(shop, CANARY)

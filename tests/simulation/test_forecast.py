@@ -103,3 +103,12 @@ async def test_no_step_reads_all_of_a_persons_artifacts(clients):
         assert (reaches.total.lost_artifacts, len(reaches.lost_artifacts)) == (count, 1000)
     assert steps[1] < 2 * steps[0], steps
     await plain.ask("erase", s.Erase([s.Target(everything=True)]))
+
+
+@scenario(nodes=1, builtin_workers=False)
+async def test_a_tenants_preview_counts_its_markers(clients):
+    plain = Plain(clients)
+    await plain.store(ticket("a", "ada"), ticket("b", "ben"), ticket("c", "cy"))
+    await plain.store(s.Record("a", deleted=True))
+    reaches = await plain.ask("preview", s.Preview([s.Target(everything=True)]))
+    assert [(each.records, each.deleted_records) for each in (reaches.total, *reaches.results)] == [(2, 1)] * 2

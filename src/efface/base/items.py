@@ -9,6 +9,8 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from efface.base.digests import unpack
+
 EMBED = "embed"
 SET_ASIDE = "\0"  # before the recipe of a job that has failed too often, and is no longer offered
 
@@ -108,6 +110,7 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
     ancestors_since: int = 0  # if not 0, its lineage has every living record of its versions from this one on
     awaited: bytes = b""  # encoded numbers of the parent records that its last build lacked (shard/jobs/awaiting.py)
     is_meta_sound: bool = False  # its last build kept `meta`, and was not one of release 0.2.0 (engine/old_meta.py)
+    namesakes: bytes = b""  # the digests of the people after whom it is named (engine/namesakes.py)
 
 
 encode_detail = msgspec.msgpack.Encoder().encode
@@ -125,6 +128,10 @@ def outline_of(artifact: Body) -> Body:
 def names_of(artifact: Body) -> tuple[str, str, str]:
     """Its id, kind and recipe: all of its outline that a client has written."""
     return artifact.id, artifact.label, artifact_detail(artifact.detail).recipe
+
+
+def namesakes_of(artifact: Body) -> list[bytes]:
+    return list(unpack(artifact_detail(artifact.detail).namesakes))
 
 
 def has_words(artifact: Item) -> bool:

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Sequence
 from itertools import chain, filterfalse, zip_longest
 
 from efface.base.digests import unpack
-from efface.base.items import Kind, RecordDetail, record_detail
+from efface.base.items import Kind, RecordDetail, namesakes_of, record_detail
 from efface.engine.catalog import Catalog
 from efface.engine.door import Door
 from efface.engine.index.writer import SliceIndex
@@ -31,7 +31,7 @@ class Contents:
     ) -> None:
         self._catalog, self._lineage, self._index, self._opened = catalog, catalog.lineage, index, opened
         self._door, self._traces, self._read = door, traces, read
-        self._named = Edges[bytes]()  # from people to the purged artifacts that name them and await a rebuild
+        self._named = Edges[bytes]()  # from people to the artifacts that go with them for their names
         self.phrases, self.untagged, self.unconfirmed = Phrases(), Untagged(), Unconfirmed()
         self.lost_with: dict[bytes, tuple[int, int]] = {}  # the phrases and jobs of each hidden record with any
         self.lost_artifacts: set[bytes] = set()  # the hidden ones that still have content
@@ -97,8 +97,10 @@ class Contents:
             elif body and head.purged and head.kind is Kind.ARTIFACT:
                 self._named.link(key, people := self._traces.people_named(body))
                 # An earlier release or a damaged snapshot may have left it so, whatever its lineage shows.
-                if key in catalog.with_meta or self._door.is_any_erased(people):
+                if key in catalog.with_meta or self._door.erased_people(people):
                     refused[key] = None
+            elif body and head.kind is Kind.ARTIFACT and (people := namesakes_of(body)):
+                self._named.link(key, people)
         for size, numbers in to_embed.items():
             catalog.waiting.note_write(numbers, loading, size)
         # Their children may have no parent left now. Only after the whole batch, which may hold a child's next version.
@@ -120,8 +122,8 @@ class Contents:
         self._index.add(list(shown.values()), framed)
         return killed
 
-    def outlines_naming(self, people: bytes) -> list[bytes]:
-        """The lineage of one that awaits its rebuild may be cut, so an erasure finds it by its names too."""
+    def named_after(self, people: bytes) -> list[bytes]:
+        """The artifacts that go with these people, even if their lineage no longer leads to them."""
         named = self._named.children
         return sorted({key for person in unpack(people) for key in named.get(person, ())}) if named else []
 

@@ -11,7 +11,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from efface.base.digests import united, unpack
-from efface.base.items import Body, Head, Item, Kind, artifact_detail, outline_of
+from efface.base.items import Body, Head, Item, Kind, artifact_detail, namesakes_of, outline_of
 from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.redactions import Redaction
 from efface.cluster.control.state import ClusterState
@@ -37,8 +37,8 @@ class Surroundings(Protocol):
     def has_future(self, artifact: bytes) -> bool:
         """Whether the item is alive, will be rebuilt or has yet to come."""
 
-    def names_erased_person(self, artifact: Body) -> bool:
-        """Whether its id, kind or recipe does."""
+    def names_erased_person(self, head: Head, body: Body) -> bool:
+        """Whether an artifact's id, kind or recipe does."""
 
     def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
         """As `Door.redacted`."""
@@ -51,6 +51,7 @@ class Door:
     - A covered record comes out as a stub with the same seqno, so replicas agree wherever the tombstone met them.
     - An artifact with a dead ancestor comes out with no content. So a slice enters a batch's records and parents before
       it shows the door their children.
+    - An artifact that is named after an erased ancestor, even a former one, comes out as a stub.
     - It refuses nothing and changes nothing itself: what is not covered comes out as the same object.
     """
 
@@ -108,8 +109,8 @@ class Door:
         dead = dict(zip(heads.keys_at(rows[is_dead]), numbers[is_dead].tolist(), strict=True))
         return {dead[key]: last for key, last in self.redactions(tenant, dead).items()}
 
-    def is_any_erased(self, people: list[bytes]) -> bool:
-        return bool(people and self.logged.among(people, self._state.position))
+    def erased_people(self, people: list[bytes]) -> set[bytes]:
+        return self.logged.among(people, self._state.position) if people else set()
 
     def is_named(self, key: bytes) -> bool:
         """Whether a redaction has given this key to its record."""
@@ -164,9 +165,14 @@ class Door:
             items = [_with_subjects(item, gained.get(item.head.key, b"")) for item in items]
         records = [item.head for item in items if item.head.kind is not Kind.ARTIFACT and not item.head.purged]
         erased = self.tombstones(inside.tenant, records) if records else set()
+        if self._state.tenants[inside.tenant].erased_at:
+            items = [artifact_stub(inside, item) if self._has_erased_namesake(item) else item for item in items]
         if not erased and not inside.dead_numbers:
             return list(items)
         return [self._screen(inside, item, erased) for item in items]
+
+    def _has_erased_namesake(self, item: Item) -> bool:
+        return bool(item.head.kind is Kind.ARTIFACT and item.body and self.erased_people(namesakes_of(item.body)))
 
     def _screen(self, inside: Surroundings, item: Item, erased: set[bytes]) -> Item:
         head = item.head
@@ -207,7 +213,9 @@ def artifact_stub(inside: Surroundings, item: Item) -> Item:
 def can_rebuild(inside: Surroundings, artifact: Item, has_future: Callable[[bytes], bool]) -> bool:
     """A rebuild needs a recipe and a parent. It keeps the artifact's names, which must not tell who was erased."""
     body = artifact.body
-    if body is None or not (detail := artifact_detail(body.detail)).recipe or inside.names_erased_person(body):
+    if body is None or not (detail := artifact_detail(body.detail)).recipe:
+        return False
+    if inside.names_erased_person(artifact.head, body):
         return False
     records = parent_numbers(artifact)
     if not inside.dead_numbers.issuperset(records) or any(has_future(key) for key, _ in detail.artifacts):

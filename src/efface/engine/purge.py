@@ -30,6 +30,7 @@ async def purge_locked(slice_: Slice, forgotten: Set[bytes] = frozenset()) -> No
     with slice_.closing_on_failure():
         await slice_.hide_rest()
         slice_.last_reach = None  # it says whose the records were
+        await _stub_artifacts(slice_)
         async for keys in paced(list(slice_.catalog.naming_stubs) if forgotten else (), STEP_ITEMS):
             forget(slice_, keys, forgotten)
         await _write_stubs(slice_, forgotten)
@@ -55,6 +56,15 @@ def _without(stub: Item, subjects: Set[bytes]) -> Item:
     if subjects.isdisjoint(named := list(unpack(stub.head.subjects))):
         return stub
     return Item(replace(stub.head, subjects=b"".join(each for each in named if each not in subjects)), stub.body)
+
+
+async def _stub_artifacts(slice_: Slice) -> None:
+    """While their records still say whose they were, which decides on one that is named after her (namesakes.py)."""
+    hidden = slice_.catalog.hidden
+    async for keys in paced(filter(slice_.catalog.artifact_keys.__contains__, list(hidden)), STUBS_A_STEP):
+        if not slice_.closed:
+            await slice_.segment_store.warm(keys, with_frames=True)
+        await _append_stubs(slice_, filter(hidden.__contains__, keys), frozenset())
 
 
 async def _write_stubs(slice_: Slice, forgotten: Set[bytes]) -> None:

@@ -30,6 +30,7 @@ from efface.engine.index.framing import is_needed_at_start, parser_of
 from efface.engine.index.writer import IndexHeap
 from efface.engine.lineage.encoding import Numbers
 from efface.engine.lineage.sources import cited_in, key_of
+from efface.engine.namesakes import Namesakes
 from efface.engine.opened import Opened, OpenedBudget
 from efface.engine.parsing import Frames
 from efface.engine.renewal import renewed
@@ -168,6 +169,7 @@ class Slice:
         self.opened = Opened(context.opened, lambda: len(waiting.by_key) > 1)
         self._contents = contents = Contents(self.catalog, self.index, self.opened, context.door, self.traces, located)
         self.phrases, self.untagged, self.unconfirmed = contents.phrases, contents.untagged, contents.unconfirmed
+        self.namesakes, self.named_after = Namesakes(self.catalog, self.traces), contents.named_after
         self.lost_with, self.lost_artifacts = contents.lost_with, contents.lost_artifacts
         self.dead_numbers, self.has_future = self.catalog.dead_numbers, self.catalog.has_future
         self.lineage = self.catalog.lineage
@@ -454,7 +456,7 @@ class Slice:
             rows = heads.covering(tombstones)[1]
             keys = list(dict.fromkeys(heads.keys_at(rows[~heads.dead_at(rows)]))) if len(rows) else []
             self._unhidden += keys[:-HIDDEN_AT_ONCE]
-            artifacts = self._hide(keys[-HIDDEN_AT_ONCE:] + self._contents.outlines_naming(tombstones))
+            artifacts = self._hide(keys[-HIDDEN_AT_ONCE:] + self.named_after(tombstones))
             self.context.on_change(self)
         except Exception as error:
             raise self._fail(error) from error
@@ -589,10 +591,10 @@ class Slice:
         )
 
     def holds_erased_address(self, id_: str, meta: bytes = b"") -> bool:
-        return self.context.door.is_any_erased(self.traces.contacts(id_, meta))
+        return bool(self.context.door.erased_people(self.traces.contacts(id_, meta)))
 
-    def names_erased_person(self, artifact: Body) -> bool:
-        return self.context.door.is_any_erased(self.traces.people_named(artifact))
+    def names_erased_person(self, head: Head, body: Body) -> bool:
+        return self.namesakes.include_any(head, body, self.context.door.erased_people)
 
     def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
         return self.context.door.redacted(self.tenant, self.catalog.heads, numbers)

@@ -4,13 +4,12 @@ A mention's tag is made from the digest of an address or a number, so a report c
 longer knows either (journal/spellings.md).
 """
 
-import re
 from collections.abc import Callable, Iterator
 
 import msgspec
 
 from efface.base.digests import Digests
-from efface.base.items import Body, Head, Kind, RecordDetail, names_of, record_detail
+from efface.base.items import Body, Head, Kind, RecordDetail, names_of, namesakes_of, record_detail
 from efface.base.mail import base64_bodies, says_base64
 from efface.base.mentions import addresses_in, count_at_signs, readings_of
 from efface.base.near import forms_of, is_plain, sought_in_text
@@ -23,9 +22,6 @@ from efface.engine.storage.frames import meta_of
 MOST_MARKS, MOST_READINGS = 1 << 16, 1 << 17
 _MARKS_A_NUMBER = 4
 UNPARSED = tag(b"unparsed", b"")
-_PATH_MARK, _WORD = re.compile(r"[/:=#|]"), re.compile(r"[^\W_]+")
-_LETTER, _DIGIT = re.compile(r"[^\W\d_]"), re.compile(r"\d")
-_WORDS_A_CODE = 6  # as in a UUID with a prefix
 
 
 def near_tag(form: str) -> bytes:
@@ -101,7 +97,7 @@ class Traces:
         self.has_near |= bool(near)
         if (sought := sought_in_text(subject, forms)) == subject:  # the index has it under its own digest
             return near
-        return [*near, *map(subject_tag, [self._digest(sought)] if sought else self.addresses(subject))]
+        return [*near, *map(subject_tag, [self.digest(sought)] if sought else self.addresses(subject))]
 
     def _mention_tags(self, texts: list[str], id_: str = "") -> list[bytes]:
         whole, digests = " | ".join([id_, *texts]), dict[str, bytes]()
@@ -113,7 +109,7 @@ class Traces:
             """As `self.mentions`. Most items have no address, and their chunks often repeat a number."""
             own = self.addresses(text) if addresses else []
             for number in sorted(_numbers(text)):
-                own.append(digests.get(number) or digests.setdefault(number, self._digest(number)))
+                own.append(digests.get(number) or digests.setdefault(number, self.digest(number)))
             return own
 
         found = self.mentions(id_, is_id=True) if addresses else mentions(id_)
@@ -130,7 +126,7 @@ class Traces:
 
     def mentions(self, text: str, *, is_id: bool = False) -> list[bytes]:
         """The digests of its addresses, and of its numbers' keys."""
-        return [*self.addresses(text, is_id=is_id), *map(self._digest, sorted(_numbers(text)))]
+        return [*self.addresses(text, is_id=is_id), *map(self.digest, sorted(_numbers(text)))]
 
     def contacts(self, id_: str, meta: bytes = b"") -> list[bytes]:
         """The digests of the addresses and international phone numbers in an artifact's id and `meta`, which can mean
@@ -138,43 +134,34 @@ class Traces:
         texts = [*_strings_in(msgspec.json.decode(meta), str)] if meta else []
         phones = sorted(number for number in _numbers(" | ".join([id_, *texts])) if number.startswith("+"))
         addresses = [*self.addresses(id_, is_id=True), *self.addresses(" | ".join(texts))]
-        return [*addresses, *map(self._digest, phones + texts)]
+        return [*addresses, *map(self.digest, phones + texts)]
 
     def people_named(self, artifact: Body) -> list[bytes]:
-        """The digests of the subjects for whom its id, kind or recipe may stand."""
-        names = names_of(artifact)
-        written = [artifact.id, *(each for name in names for each in _ids_in(name))]
-        ids = dict.fromkeys([*written, *map(lower_case, written)])
-        contacts = (digest for name in names for digest in self.contacts(name))
-        return [*contacts, *map(self._digest, filter(_LETTER.search, ids))]  # a bare number may mean anything
+        """Its stored namesakes, and the addresses and numbers in its id, kind and recipe. This needs no lineage."""
+        people = namesakes_of(artifact)
+        is_namesake = set(people).__contains__
+        for name in names_of(artifact):
+            if contacts := self.contacts(name):
+                parts = self.parts_of_longer(name, is_namesake)
+                people += (contact for contact in contacts if contact not in parts)
+        return list(dict.fromkeys(people))
 
     def parts_of_longer(self, id_: str, is_somebodys: Callable[[bytes], bool]) -> set[bytes]:
         """Those of an id's `contacts` that are only a part of somebody's address, as in `mary.ada@x.org`."""
         found = {each for written in addresses_in(id_, is_id=True) for each in (written, lower_case(written))}
-        known = [lower_case(address) for address in found if is_somebodys(self._digest(address))]
+        known = [lower_case(address) for address in found if is_somebodys(self.digest(address))]
         inside = (part for part in found for whole in known if lower_case(part) in whole != lower_case(part))
-        return set(map(self._digest, inside)) if count_at_signs(id_) == 1 else set()
+        return set(map(self.digest, inside)) if count_at_signs(id_) == 1 else set()
 
     def addresses(self, text: str, *, is_id: bool = False) -> list[bytes]:
         """The digest that each address has as a subject: folded, or as it is written in an `exact` tenant."""
         found = sorted(addresses_in(text, is_id=is_id)) if count_at_signs(text) else ()
         return list(
-            map(self._digest, dict.fromkeys(each for written in found for each in (written, lower_case(written))))
+            map(self.digest, dict.fromkeys(each for written in found for each in (written, lower_case(written))))
         )
 
-    def _digest(self, subject: str) -> bytes:
+    def digest(self, subject: str) -> bytes:
         return self._digests.of(self._tenant, "subject", subject)
-
-
-def _ids_in(name: str) -> Iterator[str]:
-    """The later parts of a path, as in `profile/ada`, and codes with a digit, as in `profile-u17`.
-
-    Any other word is passed over, or the erasure of a user called "summary" would take every summary for good.
-    """
-    yield from map(str.strip, _PATH_MARK.split(name)[1:])
-    words = list(_WORD.finditer(name)) if _DIGIT.search(name) else []
-    for at, first in enumerate(words):
-        yield from filter(_DIGIT.search, (name[first.start() : last.end()] for last in words[at : at + _WORDS_A_CODE]))
 
 
 def _numbers(text: str) -> set[str]:

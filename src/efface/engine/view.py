@@ -140,8 +140,8 @@ class View(PeerView):
         item = self._slice.stored(artifact)
         return Item(item.head, Body(body.id, body.label, [], body.detail)) if (body := item.body) else None
 
-    def names_erased_person(self, artifact: Body) -> bool:
-        return self._slice.names_erased_person(artifact)
+    def named_after(self, people: bytes) -> list[bytes]:
+        return self._slice.named_after(people)
 
     def stored_bytes(self, key: bytes) -> int:
         return self._slice.stored_bytes(key)

@@ -331,7 +331,7 @@ def _count(
                     is_shared = is_shared or head.purged or head.subjects not in (b"", target)
                     tally.add(head)
     reached |= catalog.lineage.reached(numbers) if numbers else set()
-    built = reached & slice_.lost_artifacts
+    built = reached.union(slice_.named_after(target)) & slice_.lost_artifacts
     queued = tuple(filter(catalog.recipes.__contains__, built))
     yield _Count(asked.position, [*tally.counts, len(built), 0, 0], is_shared, queued)
 

@@ -7,13 +7,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from efface.base.items import Body
+from efface.base.items import Body, Head
 from efface.base.tasks import paced, paced_by
 from efface.cluster.control.redactions import Redaction
 from efface.engine.catalog import Catalog, DeadNumbers
+from efface.engine.door import can_rebuild
 from efface.engine.lineage.edges import Edges, with_descendants
 from efface.engine.lineage.encoding import Numbers, decode
 from efface.engine.lineage.sources import Ref, key_of, parent_numbers, unpack
+from efface.engine.namesakes import Namesakes
 from efface.engine.rebuilds import FindUndeleted, Survivors, will_rebuild
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS
 from efface.engine.traces import Traces
@@ -21,10 +23,11 @@ from efface.engine.view import View
 
 TARGETS_A_STEP = 8
 KEYS_A_STEP = 1024
+_NO_NUMBERS: Numbers = np.empty(0, np.uint64)
 
 
 class Lost(NamedTuple):
-    """The living artifacts that would not be rebuilt. Those that are `shared` were also made from records that stay."""
+    """The artifacts that would go for good. Those that are `shared` were also made from records that stay."""
 
     artifacts: set[bytes]
     shared: set[bytes]
@@ -47,8 +50,8 @@ class _Afterwards:
 
     def __init__(self, view: View, targets: set[bytes], taken: Numbers) -> None:
         self.tenant, self.shard, self._view, self._targets = view.tenant, view.shard, view, targets
-        self._traces = Traces(view.context.env.digests, view.tenant)
-        self.dead_numbers: DeadNumbers = _DeadAfterwards(view.catalog, taken)
+        self._namesakes = Namesakes(view.catalog, Traces(view.context.env.digests, view.tenant))
+        self.dead_numbers = _DeadAfterwards(view.catalog, taken) if len(taken) else view.catalog.dead_numbers
         self.lineage = view.catalog.lineage
         self.gone = set[bytes]()
 
@@ -62,16 +65,19 @@ class _Afterwards:
         heads = {number: catalog.heads.get(last.key) for number, last in found.items()}
         return {n: found[n] for n, head in heads.items() if not (head and self.dead_numbers.issuperset([head.number]))}
 
-    def names_erased_person(self, artifact: Body) -> bool:
-        is_target = not self._targets.isdisjoint(self._traces.people_named(artifact))
-        return is_target or self._view.names_erased_person(artifact)
+    def names_erased_person(self, head: Head, body: Body) -> bool:
+        return self._namesakes.include_any(head, body, self._erased_among)
+
+    def _erased_among(self, people: list[bytes]) -> set[bytes]:
+        return self._targets.intersection(people) | self._view.context.door.erased_people(people)
 
 
 async def lost_with(view: View, targets: set[bytes], find_undeleted: FindUndeleted) -> Lost:
     """If all the targets are erased together."""
     catalog, lost = view.catalog, set[bytes]()
-    taken, reached = list[Numbers](), set[bytes]()
+    taken, reached = [_NO_NUMBERS], set[bytes]()
     async for some in paced(targets if catalog.artifact_keys else (), TARGETS_A_STEP):
+        reached.update(view.named_after(b"".join(some)))
         async for keys in paced(catalog.heads.covered(b"".join(some), False), KEYS_A_STEP):
             numbers = catalog.living(keys)[1]
             taken.append(numbers[numbers != 0])
@@ -79,7 +85,7 @@ async def lost_with(view: View, targets: set[bytes], find_undeleted: FindUndelet
     if not reached:
         return Lost(set(), set())
     reached |= _awaiting_rebuilds_below(catalog, reached)
-    afterwards = _Afterwards(view, targets, np.concatenate(taken))
+    now, afterwards = _Afterwards(view, set(), _NO_NUMBERS), _Afterwards(view, targets, np.concatenate(taken))
     survivors = Survivors(catalog, afterwards, find_undeleted)
     in_order = filter(catalog.artifact_keys.__contains__, await _parents_first(catalog, reached))
     async for keys in paced_by(in_order, STEP_BYTES, lambda key: STEP_BYTES // STEP_ITEMS + view.stored_bytes(key)):
@@ -88,8 +94,10 @@ async def lost_with(view: View, targets: set[bytes], find_undeleted: FindUndelet
         for artifact, keeps_record in zip(artifacts, kept, strict=True):
             if not will_rebuild(afterwards, artifact, afterwards.has_future, keeps_record):
                 afterwards.gone.add(artifact.head.key)
-                if not catalog.is_dead(artifact.head):
+                if not catalog.is_dead(artifact.head) or can_rebuild(now, artifact, now.has_future):
                     lost.add(artifact.head.key)
+                else:  # an earlier erasure has taken it, and it only awaits its purge
+                    now.gone.add(artifact.head.key)
     return Lost(lost, await _with_surviving_ancestor(view, lost, survivors))
 
 

@@ -33,7 +33,7 @@ def _own_record(view: View, key: bytes) -> bool:
     return (head := _own_or_deleted(view, key)) is not None and not head.deleted
 
 
-async def _reach(view: View, target: bytes) -> AsyncIterator[tuple[list[Head], list[bytes]]]:
+async def _reach(view: View, target: bytes, lost: set[bytes]) -> AsyncIterator[tuple[list[Head], list[bytes]]]:
     """Step by step, the records, markers and artifacts that a digest reaches. An artifact may come more than once."""
     catalog, tenant = view.catalog, view.context.state.tenants[view.tenant]
     covered = filter(None, map(catalog.heads.get, catalog.heads.covered(target, False)))
@@ -45,7 +45,9 @@ async def _reach(view: View, target: bytes) -> AsyncIterator[tuple[list[Head], l
         is_artifact, numbers = heads[0].kind is Kind.ARTIFACT, [head.number for head in heads]
         reached = catalog.descendants(target) if is_artifact else catalog.lineage.reached(numbers)
         async for keys in paced(list(reached), HEADS_A_STEP):
-            yield [], [key for key in keys if _is_alive(view, key)]
+            yield [], [key for key in keys if key in lost or _is_alive(view, key)]
+    async for keys in paced(view.named_after(target), HEADS_A_STEP):
+        yield [], [key for key in keys if key in lost]
 
 
 def _is_alive(view: View, key: bytes) -> bool:
@@ -61,13 +63,14 @@ async def list_reached(view: View, call: calls.ListReached) -> list[calls.Reache
     [target] = view.current_keys([call.target])
     keys, rows, last, targets = list[bytes](), list[calls.ReachedItem](), call.after, {target}
     lost, shared = await lost_with(view, targets, OtherShards(view.context, view.tenant).undeleted)
-    async for records, artifacts in _reach(view, target):
+    async for records, artifacts in _reach(view, target, lost):
         shared.update(head.key for head in records if _is_shared(head, targets))
         for key in filter(call.after.__lt__, [head.key for head in records if not head.deleted] + artifacts):
             heapq.heappush(keys, key)
     async for some in paced((heapq.heappop(keys) for _ in range(len(keys))), HEADS_A_STEP):
         for key in some:
-            if key > last and _is_alive(view, key):  # an erasure may come between two steps
+            # An erasure may come between two steps.
+            if key > last and (_is_alive(view, key) or (key in lost and key in view.catalog.recipes)):
                 is_artifact, last = key in view.catalog.artifact_keys, key
                 rows.append(calls.ReachedItem(key, is_artifact, view.get_id(key), key in shared, key in lost))
                 if len(rows) == call.limit:
@@ -109,7 +112,7 @@ async def preview(view: View, call: calls.Preview) -> calls.Previewed:
         for question, reached in some:
             await tally.add(view, question.target, reached)
     if (everything := view.context.env.digests.of(view.tenant, "everything")) in tally.targets:
-        whole = _whole(view)
+        whole = await _whole(view)
         pairs = zip(call.questions, answer.each, strict=True)
         each = [whole if question.target == everything else its for question, its in pairs]
         return calls.Previewed(each, whole, tally.groups)
@@ -135,7 +138,7 @@ class _Tally:
 
     def __init__(self, targets: set[bytes], lost: Lost) -> None:
         self.targets, self.lost, self.shared = targets, lost, set[bytes]()
-        self.records, self.chunks, self.artifacts = set[bytes](), 0, set[bytes]()
+        self.records, self.chunks, self.artifacts = set[bytes](), 0, set(lost.artifacts)
         self.deleted: set[bytes] = set()
         self.groups: list[bytes] = []
         self.listed = ListedSize()
@@ -143,7 +146,7 @@ class _Tally:
 
     async def add(self, view: View, target: bytes, reached: calls.Reached) -> None:
         artifacts, others, shared = set[bytes](), set[bytes](), set[bytes]()
-        async for covered, made in _reach(view, target):
+        async for covered, made in _reach(view, target, self.lost.artifacts):
             heads = [head for head in covered if not head.deleted]
             reached.deleted += len(covered) - len(heads)
             self.deleted.update(head.key for head in covered if head.deleted)
@@ -179,11 +182,14 @@ class _Tally:
         return len(self.groups) - 1
 
 
-def _whole(view: View) -> calls.Reached:
+async def _whole(view: View) -> calls.Reached:
     catalog = view.catalog
     guests = [head.chunks for head in map(catalog.readable, view.guests()) if head]
     records, chunks = catalog.records - len(guests), catalog.chunks - sum(guests)
-    return calls.Reached(records, chunks, catalog.artifacts, lost=catalog.artifacts)
+    whole = calls.Reached(records, chunks, catalog.artifacts, lost=catalog.artifacts)
+    async for keys in paced(list(catalog.markers), HEADS_A_STEP):
+        whole.deleted += sum(_own_or_deleted(view, key) is not None for key in keys)
+    return whole
 
 
 async def _add_what_stays(view: View, call: calls.Preview, each: list[calls.Reached], tally: _Tally) -> tuple[int, int]:

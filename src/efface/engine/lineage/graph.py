@@ -13,6 +13,8 @@ from itertools import filterfalse
 from sys import getsizeof
 from typing import NamedTuple
 
+import numpy as np
+
 from efface.base.items import Head
 from efface.engine.lineage.ancestry import Ancestry
 from efface.engine.lineage.edges import Edges, generations, with_descendants
@@ -142,6 +144,18 @@ class LineageGraph:
                     seen.add(ref)
                     queue.append(held[ref])
         return Verdict(*map(any, zip(*verdicts, strict=True)))
+
+    def descends(self, artifact: Head, numbers: Numbers) -> bool:
+        """Whether any of these records would reach it if it were entered."""
+        current, *retained = unpack(artifact.sources)
+        held, queue = {lineage.ref(artifact.key): lineage for lineage in retained}, [current]
+        cited = set[Ref]()
+        while queue:
+            if np.isin(decode((lineage := queue.pop()).records), numbers).any():
+                return True
+            cited.update(refs := lineage.cited())
+            queue += (held.pop(ref) for ref in refs if ref in held)
+        return bool(cited and cited & with_descendants(self._citations, self._ancestry.reached(numbers)))
 
     def _judge_records(self, numbers: Numbers) -> Verdict:
         alive, dead = self._heads.tally(numbers)

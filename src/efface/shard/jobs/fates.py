@@ -65,7 +65,7 @@ class Fates:
         is_erased = catalog.is_dead(head) or bool(self.records[Fate.ERASED])
         parents = list(filter(None, (catalog.heads.get(key) for key, _ in artifact_detail(body.detail).artifacts)))
         if self.kept_records() or any(catalog.has_future(parent.key) for parent in parents):
-            return Fate.ERASED if is_erased and slice_.names_erased_person(body) else Fate.LIVING
+            return Fate.ERASED if is_erased and slice_.names_erased_person(head, body) else Fate.LIVING
         if self.records[Fate.DELETED] or any(parent.deleted for parent in parents):
             return Fate.DELETED
         return Fate.ERASED if is_erased or not head.chunks else Fate.LIVING

@@ -211,7 +211,11 @@ def _repeats(old: Item, new: Item) -> bool:
     before, after = body_of(old), body_of(new)
     was, now = artifact_detail(before.detail), artifact_detail(after.detail)
     unmarked = replace(without_job(was), read=now.read, records=None, ancestors_since=0, is_meta_sound=False)
-    if (declared_records(old), before.label, unmarked) != (declared_records(new), after.label, now):
+    if (declared_records(old), before.label, unmarked) != (
+        declared_records(new),
+        after.label,
+        replace(now, namesakes=was.namesakes),
+    ):
         return False
     # A vector that a job has added since makes no difference, nor does content if the post only asks for a build.
     return not after.chunks or any(after.chunks[0] in (chunk, replace(chunk, vector=None)) for chunk in before.chunks)
@@ -233,8 +237,9 @@ def derive(
     versions, numbers = as_read or slice_.catalog.living(draft.records)
     artifacts = list(dict.fromkeys(draft.artifacts))
     records, declared, since = encode(numbers), None, 0
-    if as_read and draft.meta:
+    if as_read and draft.key in heads:
         old = old or slice_.stored(draft.key)
+    if as_read and old and draft.meta:
         # A post with no content has kept the version of the content that it replaced.
         since = artifact_detail(body_of(old).detail).ancestors_since or old.head.version + (not old.head.chunks)
         if len(former := former_ancestors(slice_, old, numbers, [key for key, _ in artifacts])):
@@ -253,6 +258,7 @@ def derive(
         meta=draft.meta,
         ancestors_since=since,
         is_meta_sound=bool(since),
+        namesakes=artifact_detail(old.body.detail).namesakes if as_read and old and old.body else b"",
     )
     version = heads[draft.key].version if draft.key in heads else 0
     chunks: list[Chunk] = [draft.content] if draft.content else []
@@ -268,7 +274,9 @@ def derive(
         chunks=len(chunks),
         job="" if chunks else draft.recipe,
     )
-    return Item(head, Body(draft.id, draft.label, chunks, encode_detail(detail)))
+    body = Body(draft.id, draft.label, chunks, encode_detail(detail))
+    namesakes = b"".join(slice_.namesakes.of(head, body))
+    return Item(head, replace(body, detail=encode_detail(replace(detail, namesakes=namesakes))))
 
 
 def sum_of(versions: Numbers) -> int:

@@ -6,13 +6,14 @@ from collections.abc import AsyncIterator
 from msgspec.structs import replace
 
 from efface.base.digests import Digests
-from efface.base.items import Body, Item, Kind, record_detail
+from efface.base.items import Body, Head, Item, Kind, record_detail
 from efface.base.tasks import paced
 from efface.cluster.control.redactions import Redaction
 from efface.cluster.control.state import ClusterState
 from efface.engine.catalog import Catalog
 from efface.engine.door import Door, artifact_stub, record_stub
 from efface.engine.lineage.encoding import Numbers
+from efface.engine.namesakes import Namesakes
 from efface.engine.traces import Traces
 from efface.shard.refilling import as_owned
 from efface.snapshots.folders.merging import Choices
@@ -34,8 +35,8 @@ class MergedSlice:
         self.dead_numbers, self.has_future = self._catalog.dead_numbers, self._catalog.has_future
         self.lineage = self._catalog.lineage
 
-    def names_erased_person(self, artifact: Body) -> bool:
-        return bool(self._door.logged.among(self._traces.people_named(artifact), self._position))
+    def names_erased_person(self, head: Head, body: Body) -> bool:
+        return Namesakes(self._catalog, self._traces).include_any(head, body, self._door.erased_people)
 
     def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
         return self._door.redacted(self.tenant, self._catalog.heads, numbers)

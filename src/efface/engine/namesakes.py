@@ -1,0 +1,85 @@
+"""Finds the people after whom an artifact is named. journal/artifact-names.md has the reasons for the rule.
+
+A part of its id, kind or recipe stands for a person only if the artifact descends from a record of hers. Each post and
+build stores whom it found, since a rebuild cuts the lineage and a purge takes the subjects off the records.
+"""
+
+import re
+from collections.abc import Callable, Collection, Iterator
+from typing import NamedTuple
+
+from efface.base.items import Body, Head, names_of, namesakes_of
+from efface.base.spellings import lower_case
+from efface.engine.catalog import Catalog
+from efface.engine.traces import Traces
+
+_PATH_MARK, _MARK = re.compile(r"[/:=#|]"), re.compile(r"[\W_]")
+_LETTER, _DIGIT = re.compile(r"[^\W\d_]"), re.compile(r"\d")
+_PIECES_AN_ID = 10  # unless it ends the name. Every run of a long name would hold up the loop
+
+
+class _Part(NamedTuple):
+    name: str
+    start: int
+    end: int
+
+    def is_inside(self, other: "_Part") -> bool:
+        return self != other and self.name == other.name and other.start <= self.start and self.end <= other.end
+
+
+class Namesakes:
+    def __init__(self, catalog: Catalog, traces: Traces) -> None:
+        self._catalog, self._traces = catalog, traces
+
+    def of(self, head: Head, body: Body) -> list[bytes]:
+        """Those that it has stored, and those that its lineage shows now."""
+        return self._among(head, body, self._guesses(body))
+
+    def include_any(self, head: Head, body: Body, erased_among: Callable[[list[bytes]], Collection[bytes]]) -> bool:
+        """Whether it must not be rebuilt, since one of them is erased, or an address or number in its names."""
+        if erased_among(self._traces.people_named(body)):
+            return True
+        erased = erased_among(list(guesses := self._guesses(body)))
+        return bool(erased) and any(person in erased for person in self._among(head, body, guesses))
+
+    def _guesses(self, body: Body) -> dict[bytes, list[_Part]]:
+        """By digest. A bare number may mean anything."""
+        found: dict[bytes, list[_Part]] = {}
+        for part in {_Part(body.id, 0, len(body.id))}.union(*map(_possible_ids, names_of(body))):
+            if _LETTER.search(text := part.name[part.start : part.end].strip()):
+                for spelling in {text, lower_case(text)}:
+                    found.setdefault(self._traces.digest(spelling), []).append(part)
+        return found
+
+    def _among(self, head: Head, body: Body, guesses: dict[bytes, list[_Part]]) -> list[bytes]:
+        heads, found = self._catalog.heads, set(namesakes_of(body))
+        people = list({*guesses, *self._traces.people_named(body)} - found)
+        places, rows = heads.covering(b"".join(people))
+        known = {people[place]: rows[places == place] for place in set(places.tolist())}
+        for name in names_of(body):
+            for address in self._traces.parts_of_longer(name, known.__contains__):
+                known.pop(address, None)
+        taken = [part for person in (*known, *found) for part in guesses.get(person, ())]
+        for person, hers in known.items():
+            parts = guesses.get(person)
+            is_anothers = parts and all(any(map(part.is_inside, taken)) for part in parts)  # `cus-1` in `cus-1-2`
+            if not is_anothers and self._catalog.lineage.descends(head, heads.numbers_at(hers)):
+                found.add(person)
+        return sorted(found)
+
+
+def _possible_ids(name: str) -> Iterator[_Part]:
+    """Later parts of a path, as in `profile/ada`, and codes with a digit, as in `profile-u17`.
+
+    Any other word is passed over, or the erasure of a user called "summary" would take all her summaries for good.
+    """
+    yield from (part for part in _runs(name, _PATH_MARK) if part.start)
+    if _DIGIT.search(name):
+        yield from (part for part in _runs(name, _MARK) if _DIGIT.search(*part))
+
+
+def _runs(name: str, mark: re.Pattern[str]) -> Iterator[_Part]:
+    """Of the pieces between the marks, since an id may hold such marks itself."""
+    cuts = [-1, *(found.start() for found in mark.finditer(name)), len(name)]
+    for at, cut in enumerate(cuts[:-1], 1):
+        yield from (_Part(name, cut + 1, end) for end in {*cuts[at : at + _PIECES_AN_ID], len(name)})
