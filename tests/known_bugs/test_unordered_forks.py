@@ -15,3 +15,12 @@ async def test_a_patch_after_a_give_up_hides_no_lost_edit_that_had_no_revision(s
     await shop.store(s.Record("r", patch=True, meta={"state": "closed"}))
     await restore()
     assert await shop.text("r") == "edited"
+
+
+@known_bug("old_registration_shadows_lost_write")
+@simulated(nodes=7)
+async def test_a_registration_by_an_earlier_release_hides_no_lost_record(shop):
+    restore = await lose(shop, record("r", "lost", who="ann"))
+    await shop.store(s.Record("r", ["ann"]))  # release 0.2.0 stored a registration as this empty write
+    await restore()
+    assert await shop.text("r") == "lost"
