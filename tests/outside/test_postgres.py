@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+import uuid
 from contextlib import closing
 from operator import itemgetter
 from pathlib import Path
@@ -14,6 +15,7 @@ import psycopg
 import pytest
 from msgspec.structs import replace
 
+from efface.client import Target
 from efface.outside import Fields, Purger, RowError, StoreError, postgres, tenant_key
 from efface.outside.conformance import FIELDS, Conformance, entry, key
 from tests.http.live import PATIENCE_S
@@ -100,6 +102,17 @@ class TestJourneys(Journeys):
         (purger := Purger(operator.client, operator.name, rig.open(FIELDS))).run_once()
         database[1].execute("DROP TABLE chunks; ALTER TABLE backup RENAME TO chunks")
         assert purger.run_once().deleted == 1
+
+    @pytest.mark.parametrize("target", ["record", "subject"])
+    def test_an_id_that_is_erased_in_a_case_that_the_table_ignores_is_a_fault(self, operator, database, where, target):
+        db, ids = database[1], {"record": str(uuid.uuid4()).upper(), "subject": "ann"}
+        db.execute("CREATE EXTENSION citext; CREATE TABLE chunks (ticket uuid PRIMARY KEY, people citext[])")
+        operator.add(*where, *LINEAGE[2:6], "--yes")
+        db.execute("INSERT INTO chunks VALUES (%s, '{Ann}'), (gen_random_uuid(), '{Bob}')", [ids["record"]])
+        operator.client.erase(operator.name, Target(**{target: ids[target]}), allow_unknown_tenant=True)
+        printed = operator("run", operator.name, "--once", code=5)
+        assert "1 of the rows" in printed and "letter case" in printed
+        operator("remove", operator.name, "--yes", "--abandon")
 
     def test_a_delete_that_the_table_ignores_is_not_confirmed(self, operator, database, rig, where):
         rig.put({"a": entry("a", tenant=operator.name)})
@@ -241,6 +254,78 @@ def test_a_standby_is_neither_dialled_nor_believed():
         store._url = own.url  # as a pooler that hides which server answers
         with pytest.raises(StoreError, match="a standby has answered"):
             store.page(None)
+
+
+def test_pages_follow_a_primary_key_whose_operators_are_off_the_search_path(database, rig):
+    database[1].execute("CREATE SCHEMA x; CREATE EXTENSION citext SCHEMA x")
+    database[1].execute("ALTER TABLE chunks ALTER name TYPE x.citext")
+    rig.open(FIELDS).prepare()
+    rig.put(rows := {name: entry(name) for name in ("Z", *(f"a{number}" for number in range(rig.page_rows)))})
+    assert tickets_in(rig) == sorted(rows)
+
+
+def test_the_fingerprint_is_of_the_table_that_the_name_leads_to(database, rig):
+    def fingerprint(path, table):
+        with closing(postgres.PostgresTable(f"{database[0]}?options=-csearch_path%3D{path}", table, FIELDS)) as store:
+            return store.fingerprint
+
+    database[1].execute("CREATE SCHEMA us; CREATE TABLE us.chunks (LIKE chunks INCLUDING ALL)")
+    assert fingerprint("public", "chunks") != fingerprint("us", "chunks") == fingerprint("public", "us.chunks")
+
+
+def test_a_change_of_another_column_stops_neither_a_label_nor_a_deletion(database, rig):
+    (store := rig.open(FIELDS)).prepare()
+    rig.put({name: entry(name) for name in "ab"})
+    first, second = store.page(None).rows
+    database[1].execute("UPDATE chunks SET body = 'seen once more'")
+    assert store.label([replace(first, keys=[key(1)])]) == store.delete([second]) == 1
+
+
+def test_a_role_that_cannot_replace_an_earlier_trigger_goes_on_and_says_that_it_bars_nothing(database, rig):
+    url, db, role = *database, f"r{secrets.token_hex(4)}"
+    rig.open(FIELDS).prepare()
+    db.execute("UPDATE pg_proc SET prosrc = prosrc || ' ' WHERE starts_with(proname, 'efface_refuse')")
+    db.execute(f"CREATE ROLE {role} LOGIN; GRANT SELECT, INSERT ON ALL TABLES IN SCHEMA public TO {role}")
+    with closing(postgres.PostgresTable(url.replace("app@", f"{role}@"), "chunks", FIELDS)) as store:
+        assert not store.bar(frozenset([key(7)]))
+    with pytest.raises(psycopg.errors.CheckViolation):
+        rig.put({"a": entry("a", key(7))})
+
+
+@pytest.mark.parametrize("kind", ["STORED", "VIRTUAL"])
+def test_a_generated_tenant_is_barred_or_the_table_says_that_it_is_not(database, rig, kind):
+    database[1].execute(f"ALTER TABLE chunks ADD made text GENERATED ALWAYS AS (tenant || '!') {kind}")
+    (store := rig.open(replace(FIELDS, tenant_field="made"))).prepare()
+    assert store.bar(frozenset([tenant_key("gone!")])) and store.can_be_bypassed == (kind == "VIRTUAL")
+    rig.put({"a": entry("a", key(1))})
+    if not store.can_be_bypassed:
+        with pytest.raises(psycopg.errors.CheckViolation):
+            rig.put({"b": entry("b", key(2), tenant="gone")})
+
+
+def test_a_renamed_tenant_column_stops_only_the_writes_of_erased_keys(database, rig):
+    (store := rig.open(FIELDS)).prepare()
+    store.bar(frozenset([key(7)]))
+    database[1].execute("ALTER TABLE chunks RENAME tenant TO other")
+    rig.put({"a": {"efface_keys": [key(1)]}})
+    with pytest.raises(psycopg.errors.CheckViolation):
+        rig.put({"b": {"efface_keys": [key(7)]}})
+
+
+def test_a_revision_may_be_a_whole_number_in_double_precision(database, rig):
+    database[1].execute("ALTER TABLE chunks ALTER revision TYPE float8")
+    (store := rig.open(FIELDS)).prepare()
+    rig.put({"a": entry("a") | {"revision": 2**53 - 1}})
+    assert store.page(None).rows[0].sources[0]["revision"] == 2**53 - 1
+
+
+def test_a_tenants_collation_may_ignore_case(database, rig):
+    assert not (store := rig.open(FIELDS)).ignores_case()
+    database[1].execute("""
+        CREATE COLLATION blind (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+        ALTER TABLE chunks ALTER tenant TYPE text COLLATE blind
+    """)
+    assert store.ignores_case()
 
 
 def test_a_table_that_gains_an_heir_is_refused(database, rig):

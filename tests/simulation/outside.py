@@ -36,6 +36,7 @@ class SimulatedClient(AsyncClient):
     def __init__(self, world: World) -> None:
         self._world, self._session, self._writer = world, self, Writer(self)
         self._writer._forgotten_at = float("inf")  # it reads the real clock
+        self._clock = world.loop.time
 
     async def call(self, method: bytes, path: str, reply: Any, body: bytes = b"", **_: object) -> Any:
         match = _ROUTER.find(method, path.encode())
@@ -126,9 +127,9 @@ class OutsideLoad(Application):
                 await asyncio.sleep(delay_s)
                 self.write(row, records, keys)
             return
-        if await self.publish(row, *records, meanwhile=lambda: asyncio.sleep(delay_s)):
+        if await attempt(self.publish(row, *records, meanwhile=lambda: asyncio.sleep(delay_s))):
             self._published.add(row)
-        self._excused.discard(row)  # not for a publisher that cannot reach the gate, which is as good as dead
+        self._excused.discard(row)
 
     async def _doom(self) -> None:
         if (ticket := self._random.choice(self._tickets[-4:])).erasure:

@@ -52,12 +52,69 @@ async def test_a_retired_key_condemns_no_row_that_may_be_newer_than_the_redactio
     assert await app.shown() == {"tied", "newer"}
 
 
+@pytest.mark.parametrize("is_checked_first", [False, True])
 @simulated()
-async def test_a_row_that_was_filled_from_another_record_does_not_go_for_its_old_key(shop):
+async def test_a_row_that_now_names_another_record_neither_goes_for_its_old_key_nor_loses_it(shop, is_checked_first):
     await (app := await adopted(shop)).publish("row", source())
     app.write("row", [source("b", "bob")], app.rows["row"]["keys"])
-    await purged(shop, app, await shop.erase("ann"))
+    if is_checked_first:
+        await app.purger.run_once(check=True)
+    erasure = await shop.erase("ann")
+    await tasks_of(app)
+    assert "does not name" in (await app.purger.run_once()).fault
+    assert await is_held(shop, erasure) and app.rows and not await app.shown()
+    await app.publish("row", source("b", "bob"))
+    await purged(shop, app, erasure)
     assert await app.shown() == {"row"}
+
+
+@simulated()
+async def test_a_row_that_has_lost_its_subject_goes_only_with_its_record(shop):
+    app = await adopted(shop)
+    for who in "ann", "bob":
+        await app.publish(who, source(who, who))
+        app.rows[who]["sources"][0]["subjects"] = []
+    app.rows["new"] = {"sources": [{"id": "new", "subjects": []}], "keys": []}
+    await shop.erase("ann")
+    await tasks_of(app)
+    report = await app.purger.run_once()
+    assert (set(app.rows), report.faults, report.fault) == ({"bob", "new"}, 2, "bob: it names no subject")
+    assert not await app.client.get_record(shop.name, "new")
+
+
+@pytest.mark.parametrize("events", [["deletion"], ["deletion", "write"], ["write", "deletion"]])
+@simulated()
+async def test_a_row_from_before_a_deletion_goes_though_the_record_lives_again(shop, events):
+    app = await adopted(shop)
+    sent = {"deletion": s.Record("r", deleted=True, revision=2), "write": record("r", "new", who="ann", revision=3)}
+    for event in events:
+        await shop.put(sent[event])
+    app.write("new", [source(revision=3)], [])
+    app.write("old", [source(revision=1)], [])
+    await app.purger.run_once(check=True)
+    assert set(app.rows) == await app.shown() == {"new"}
+
+
+@simulated()
+async def test_a_publisher_of_a_patch_deletes_the_row_of_a_record_that_is_deleted_meanwhile(shop):
+    app, patch = await adopted(shop), s.Record("r", patch=True, meta={"a": 1}, revision=2)
+    await shop.store(record("r", "text", who="ann", revision=1))
+    assert not await app.publish("row", patch, meanwhile=lambda: shop.store(s.Record("r", deleted=True, revision=3)))
+    assert not app.rows
+
+
+@pytest.mark.parametrize(("outage_s", "left"), [(50, []), (70, ["row"])])
+@simulated()
+async def test_a_late_publisher_waits_a_minute_for_the_cluster(shop, outage_s, left):
+    app = await adopted(shop)
+
+    async def meanwhile():
+        await purged(shop, app, await shop.erase("ann"))
+        app.client.call = AsyncMock(side_effect=Unavailable)
+        shop.world.loop.call_later(outage_s, delattr, app.client, "call")
+
+    assert not await attempt(app.publish("row", source(), meanwhile=meanwhile))
+    assert list(app.rows) == left
 
 
 @simulated()
@@ -89,7 +146,9 @@ async def test_a_deletion_that_a_loss_has_brought_back_condemns_only_older_rows(
     snapshot = await shop.snapshot()
     await shop.store(*(record(name, "back", who="ann") for name in revisions))
     for name, revision in revisions.items():
-        assert await app.publish(name, source(name, revision=revision))
+        assert await app.publish(name, source(name, revision=revision)) == (name != "older")
+    assert await app.publish("older", source("older", revision=None))
+    app.rows["older"]["sources"][0]["revision"] = revisions["older"]
     if loss == "restore":
         await go_back(shop, snapshot)
     else:

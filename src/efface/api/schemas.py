@@ -196,7 +196,8 @@ class Record(Request):
     `redact`: erase all earlier versions, their subjects included. It needs a `revision`, and gets `stale` with no
     `erasure` if a higher one has replaced or deleted the text, or another redaction has the same.
 
-    `register`: only add the subjects, and create the record empty if it is absent."""
+    `register`: only add the subjects, and create the record empty if it is absent. With `patch` it stores nothing,
+    and gets `conflict` unless it is refused for another cause."""
 
     id: Id
     subjects: Annotated[list[Id], Meta(max_length=limits.SUBJECTS_IN_ALL)] = []
@@ -217,7 +218,7 @@ class Record(Request):
         if self.register:
             _check_none_of(
                 "register", chunks=self.chunks, suggest=self.suggest, meta=self.meta, deleted=self.deleted,
-                patch=self.patch, redact=self.redact, merge=self.merge, if_related=self.if_related,
+                redact=self.redact, merge=self.merge, if_related=self.if_related,
                 if_version=self.if_version is not None,
             )  # fmt: skip
         if self.upsert and not (self.patch and self.subjects):

@@ -7,7 +7,7 @@ and that is then written for somebody else, would have the key of the first pers
 from collections.abc import Sequence
 from contextlib import suppress
 
-from efface.base.digests import DIGEST_BYTES
+from efface.base.digests import DIGEST_BYTES, PREFIX_BYTES
 
 BIRTH_BYTES = 4
 KEY_BYTES = DIGEST_BYTES + BIRTH_BYTES
@@ -21,6 +21,11 @@ def packed_birth(position: int) -> bytes:
 
 def key_text(item_key: bytes, birth: bytes) -> str:
     return (item_key + birth).hex()
+
+
+def record_of(key: str) -> str:
+    """What all keys of one record share, across its redactions and losses."""
+    return key[: 2 * PREFIX_BYTES]
 
 
 def pack_keys(texts: Sequence[str]) -> bytes:

@@ -1,9 +1,10 @@
 """The calls about outside stores, and the two helpers through which an application writes and reads rows."""
 
+import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from inspect import isawaitable
 from itertools import islice
-from typing import Any, TypeVar, cast
+from typing import Any, Literal, TypeVar, cast
 
 import msgspec
 
@@ -20,8 +21,10 @@ from efface.client.writing import Writer
 
 T = TypeVar("T")
 Records = Iterable[Record | Mapping[str, Any]]
+_Fate = Literal["allowed", "condemned", "hidden"]
 
 MOST_FETCHED = 10_000
+VERDICT_S = 60.0  # for how long a publisher asks what has become of a row that it has written
 
 
 async def _result(value: T | Awaitable[T]) -> T:
@@ -43,6 +46,7 @@ class OutsideCalls:
 
     _session: Session
     _writer: Writer
+    _clock = staticmethod(time.monotonic)
 
     async def publish(
         self, tenant: str, records: Records, *, write: Callable[[list[str]], object], delete: Callable[[], object]
@@ -51,8 +55,8 @@ class OutsideCalls:
 
         It writes or registers the records, calls `write` with their keys, and asks the gate. `write` must commit.
         It calls `delete` if a record has meanwhile been erased, deleted or redacted, and returns False. If it cannot
-        tell, it raises Unavailable, and leaves the rows to the gate and the purger. A redaction that has not happened
-        raises NotRedacted.
+        tell within a minute, it raises Unavailable, and leaves the rows to the gate and the purger. A redaction that
+        has not happened raises NotRedacted.
         """
         records = list(records)
         results = await self._write(tenant, (redactions := Redactions()).noting(records))
@@ -66,23 +70,42 @@ class OutsideCalls:
                 409, "no_custodian", "the tenant has no custodian, so its records have no keys; add one first"
             )
         await _result(write(keys))
-        if all((verdicts := await self.gate(tenant, keys)).allow):
-            return True
-        if not verdicts.erased and not await self._has_gone(tenant, records):
+        if (fate := await self._await_fate(tenant, records, keys)) == "hidden":
             raise Unavailable("the row is written, but the gate does not allow its keys yet; publish it again")
-        await _result(delete())
-        return False
+        if fate == "condemned":
+            await _result(delete())
+        return fate == "allowed"
 
-    async def _has_gone(self, tenant: str, records: Records) -> bool:
-        """The gate refuses a deleted record's key and a lost one's alike."""
+    async def _await_fate(self, tenant: str, records: Records, keys: list[str]) -> _Fate:
+        """It outlasts `retry_s`, since the row may have come after the last look for an erasure's certificate."""
+        deadline_s, rounds = self._clock() + VERDICT_S, 0
+        while True:
+            try:
+                return await self._fate(tenant, records, keys)
+            except Unavailable:
+                if self._clock() >= deadline_s:
+                    raise
+            await self._session.pause(rounds := rounds + 1)
+
+    async def _fate(self, tenant: str, records: Records, keys: list[str]) -> _Fate:
+        """The gate refuses a deleted record's key and a lost one's alike, so the records are asked about too."""
+        try:
+            verdicts = await self.gate(tenant, keys)
+        except Unavailable:
+            verdicts = o.Verdicts([False], [], partial=True)
+        if verdicts.erased or all(verdicts.allow):
+            return "condemned" if verdicts.erased else "allowed"
         given = (msgspec.structs.asdict(each) if isinstance(each, Record) else each for each in records)
-        named = [
-            {"id": each["id"], "subjects": each["subjects"], "revision": each.get("revision")}
+        asked = [
+            {"id": each["id"], "subjects": each.get("subjects", []), "revision": each.get("revision"), "patch": True}
             for each in given
-            if each.get("subjects")
         ]
-        results = await self.register(tenant, named)
-        return any(o.condemns(result.status, each["revision"]) for result, each in zip(results, named, strict=True))
+        statuses = [result.status for result in await self.register(tenant, asked)]
+        if any(map(o.condemns, statuses, (each["revision"] for each in asked))):
+            return "condemned"
+        if verdicts.partial and "stale" in statuses:
+            raise Unavailable("the row is written, but the gate cannot say if it is redacted; publish it again")
+        return "hidden"
 
     async def allowed(
         self,

@@ -154,4 +154,5 @@ class Conformance:
         store = rig.unreachable(FIELDS)
         assert _error_of(store.check) and _error_of(store.load_note) and _error_of(lambda: store.page(None))
         assert _error_of(lambda: store.reread([row])) and _error_of(lambda: store.delete([row]))
-        assert _error_of(store.settle) and store.fingerprint != rig.open(FIELDS).fingerprint
+        assert _error_of(store.settle)
+        assert _error_of(lambda: store.fingerprint) or store.fingerprint != rig.open(FIELDS).fingerprint

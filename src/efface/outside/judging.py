@@ -2,10 +2,12 @@
 
 A row goes only if an erasure covers it, or a deletion or redaction outranks it. The cluster says which, in its answer
 to a registration of what the row itself names. The row's keys may be out of date, so they serve only to date a row
-that has no revision.
+that has no revision. But a row keeps the key of a living or erased record that it does not name, since it may still
+hold that one's text.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from typing import Literal
 
 import msgspec
@@ -16,6 +18,7 @@ from efface.api import limits
 from efface.api.outside import condemns
 from efface.api.schemas import Id, Record, Version, WriteResult, check_size
 from efface.base.errors import Refused, Unavailable
+from efface.base.row_keys import record_of
 from efface.client import AsyncClient
 from efface.outside.store import Row
 
@@ -24,7 +27,8 @@ _REDACTED, _DOUBTED = "stale", "conflict"
 
 _UNDATED = "its record has been redacted, and it has no revision or key to show whether it is from before that"
 _TIED = "it has a redaction's own revision and a key from before that, so it may hold the old text; publish it again"
-_UNNAMED = "it also has the key of an erased record that it does not name; publish it again or delete it"
+_RESPELLED = "the store ignores the letter case of its ids, and one of them is erased in another; mend it or delete it"
+_UNNAMED = "it has the key of an erased record that it does not name; publish it again or delete it"
 _LOST = "its record is redacted and since deleted or lost, and it has no revision; publish it again or delete it"
 _BROUGHT_BACK = "its record was deleted before the cluster lost data; send the record or its deletion again"
 
@@ -64,6 +68,17 @@ def _united(records: list[Record]) -> Record:
     return replace(records[0], subjects=list(dict.fromkeys(subject for each in records for subject in each.subjects)))
 
 
+def _respelled(source: _Source, caseless: tuple[str, ...]) -> Iterator[_Source]:
+    for spell in str.lower, str.upper:
+        id_, *subjects = (spell(each) if each in caseless else each for each in (source.id, *source.subjects))
+        if (id_, *subjects) != (source.id, *source.subjects):
+            yield _Source(id_, tuple(subjects))
+
+
+def _group_of(record: Record) -> tuple[str, int | None, bool]:
+    return record.id, record.revision, record.patch
+
+
 class Judge:
     """For the rows of one tenant."""
 
@@ -75,17 +90,22 @@ class Judge:
         sourced = [(row, sources) for row in rows if (sources := self._sources(row, records, judged))]
         results = dict(zip(records, await self._united_results(list(records.values())), strict=True))
         undated, rekeyed = list[Row](), list[tuple[Row, list[str], list[Record]]]()
+        doubted = await self._erased_in_another_case(sourced)
         for row, sources in sourced:
             keys = [_key_of(results[source]) for source in sources]
-            if all(keys) and keys == row.keys:
+            if all(keys) and keys == row.keys and row.id not in doubted:
                 judged.unchanged.append(row)
                 continue
             statuses = [_status_of(results[source]) for source in sources]
-            if all(keys):
+            if all(keys) and row.id not in doubted:
                 fresh = [records[source] for source, key in zip(sources, keys, strict=True) if key not in row.keys]
                 rekeyed.append((row, keys, fresh))
             elif any(map(condemns, statuses, (source.revision for source in sources))):
                 judged.doomed.append(row)
+            elif row.id in doubted:
+                judged.faults[row.id] = _RESPELLED
+            elif not all(source.subjects for source in sources):
+                judged.faults[row.id] = "it names no subject"
             elif others := [status for status in statuses if status not in ("stored", _REDACTED, _DOUBTED)]:
                 judged.faults[row.id] = others[0]
             elif _REDACTED in statuses:
@@ -105,6 +125,17 @@ class Judge:
         verdicts = await self._gate((key for row in rows for key in row.keys), with_erased=False)
         refused = {key for key, verdict in verdicts.items() if verdict != "allowed"}
         return [row for row in rows if not refused.isdisjoint(row.keys)]
+
+    async def _erased_in_another_case(self, sourced: list[tuple[Row, list[_Source]]]) -> set[str]:
+        """The rows' ids. The cluster has only digests of what is erased, so it is asked about the usual spellings."""
+        caseless = ((row, source) for row, sources in sourced if row.caseless for source in sources)
+        others = [(row.id, other) for row, source in caseless for other in _respelled(source, row.caseless)]
+        questions = dict[_Source, Record]()
+        for _, other in others:
+            with suppress(ValueError):  # it has grown too long to be anybody's id
+                questions[other] = Record(other.id, list(other.subjects), register=True, patch=True)
+        statuses = dict(zip(questions, map(_status_of, await self._results(list(questions.values()))), strict=True))
+        return {id_ for id_, other in others if statuses.get(other) in ("erased", "has_erased_subject")}
 
     async def _date_by_keys(self, rows: list[Row], judged: Judged) -> None:
         """These have a redacted record and no revision. The key that the redaction retired is from before it."""
@@ -129,14 +160,17 @@ class Judge:
         results = await self._united_results([record for _, record in probes])
         tied = {id_ for (id_, _), result in zip(probes, results, strict=True) if _status_of(result) == _REDACTED}
         for row, keys, fresh in rekeyed:
-            further = set() if fresh else set(map(verdicts.get, set(row.keys).difference(keys)))
-            if row.id in tied or "erased" in further:
-                judged.faults[row.id] = _TIED if fresh else _UNNAMED
-            elif "allowed" in further:  # it may have been published from more records than it names
-                kept = [key for key in row.keys if verdicts.get(key, "allowed") == "allowed" or key in keys]
-                (judged.unchanged if kept == row.keys else judged.relabelled).append(replace(row, keys=kept))
+            named = set(map(record_of, keys)) if fresh else ()
+            further = [key for key in row.keys if key not in keys and record_of(key) not in named]
+            living = [key for key in further if verdicts[key] == "allowed"]
+            if "erased" in map(verdicts.get, further):
+                judged.faults[row.id] = _UNNAMED
+            elif row.id in tied:
+                judged.faults[row.id] = _TIED
+            elif living and {*keys, *living} == set(row.keys):
+                judged.unchanged.append(row)
             else:
-                judged.relabelled.append(replace(row, keys=keys))
+                judged.relabelled.append(replace(row, keys=keys + living))
 
     async def _is_tenant_erased(self) -> bool:
         """Only then is text that is no key refused for good."""
@@ -161,10 +195,9 @@ class Judge:
                 raise ValueError("it names no tenant")
             check_size("its tenant's name", self.tenant, limits.ID_BYTES)
             for source in sources:
-                if not source.subjects:
-                    raise ValueError("it names no subject")
                 if source not in records:
-                    records[source] = Record(source.id, list(source.subjects), revision=source.revision, register=True)
+                    who = list(source.subjects)
+                    records[source] = Record(source.id, who, revision=source.revision, register=True, patch=not who)
         except (ValueError, msgspec.ValidationError) as error:
             judged.faults[row.id] = str(error)
             return []
@@ -177,15 +210,15 @@ class Judge:
         """
         if len({record.id for record in records}) == len(records):
             return await self._results(records)
-        alike: dict[tuple[str, int | None], list[Record]] = {}
+        alike: dict[tuple[str, int | None, bool], list[Record]] = {}
         for record in records:
-            alike.setdefault((record.id, record.revision), []).append(record)
+            alike.setdefault(_group_of(record), []).append(record)
         results = dict(zip(alike, await self._results(list(map(_united, alike.values()))), strict=True))
         outcomes = {
             source: iter(await self._results(own) if len(own) > 1 and not _key_of(results[source]) else ())
             for source, own in alike.items()
         }
-        return [next(outcomes[each.id, each.revision], results[each.id, each.revision]) for each in records]
+        return [next(outcomes[group], results[group]) for group in map(_group_of, records)]
 
     async def _results(self, records: list[Record]) -> list[WriteResult | str]:
         """A record that makes the cluster refuse its whole batch is found by halving, and gets the reason."""

@@ -40,7 +40,7 @@ SET LOCAL extra_float_digits = 3; SET LOCAL DateStyle = ISO;
 SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') <> 'remote_apply'
 """
 _TO_PRIMARY = "/*NO LOAD BALANCE*/ "  # for Pgpool-II
-_OR_STANDBY = " UNION ALL SELECT NULL, NULL, NULL WHERE pg_is_in_recovery()"  # each query may go to another server
+_OR_STANDBY = " UNION ALL SELECT NULL, NULL WHERE pg_is_in_recovery()"  # each query may go to another server
 # The classes of SQLSTATE that say something about the server, the session or the query, and nothing about a row.
 _NOT_OF_A_ROW = "08", "0A", "25", "28", "3D", "40", "42", "53", "55", "57", "58", "XX"
 # The types whose JSON is the id that an application would send, and how to get that for the others.
@@ -48,7 +48,7 @@ _AS_IDS = dict.fromkeys(
     ("text", "varchar", "name", "citext", "uuid", "int2", "int4", "int8", "inet", "json", "jsonb", "enum"), "{}"
 )
 _AS_IDS |= {f"{kind}[]": "{}" for kind in (*_AS_IDS, "numeric")}
-_AS_IDS |= {"bpchar": "{}::text", "bpchar[]": "{}::text[]", "numeric": "trim_scale({})"}
+_AS_IDS |= {"bpchar": "{}::text", "bpchar[]": "{}::text[]", "numeric": "trim_scale({}::text::numeric)"}
 _TREE = """(
 WITH RECURSIVE tree(part) AS (SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits, tree WHERE inhparent = part)
 TABLE tree
@@ -57,9 +57,11 @@ _TABLE = """
 SELECT c.oid, nspname, relname, relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = to_regclass($1) AND relkind IN ('r', 'p')
 """
-# Each one's name, declared type, place in the primary key, and type beneath all domains.
+# Each one's name, declared type, place in the primary key, how it is generated, whether its collation takes several
+# spellings for one, and its type beneath all domains.
 _COLUMNS = """
-SELECT attname, format_type(atttypid, atttypmod), array_position(conkey, attnum), (
+SELECT attname, format_type(atttypid, atttypmod), array_position(conkey, attnum), attgenerated::text,
+attcollation IN (SELECT oid FROM pg_collation WHERE oid = attcollation AND NOT collisdeterministic), (
     WITH RECURSIVE beneath(type, brackets) AS (
         SELECT atttypid, '' UNION ALL
         SELECT CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END, brackets || CASE typtype WHEN 'd' THEN '' ELSE '[]' END
@@ -71,19 +73,34 @@ SELECT attname, format_type(atttypid, atttypmod), array_position(conkey, attnum)
 FROM pg_attribute LEFT JOIN pg_constraint ON conrelid = attrelid AND contype = 'p'
 WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY 3
 """  # noqa: E501
+# ORDER BY takes a type's own order, but `>` and `=` are looked up by name, and would fall back on those of text.
+_FIND_OPERATORS = """
+SELECT nspname, has_schema_privilege(n.oid, 'USAGE'),
+set_config('search_path', concat_ws(',', nullif(current_setting('search_path'), ''), quote_ident(nspname)), true)
+FROM pg_index JOIN pg_opclass c ON c.oid = ANY (indclass) JOIN pg_amop ON amopfamily = opcfamily
+JOIN pg_operator o ON o.oid = amopopr JOIN pg_namespace n ON n.oid = oprnamespace
+WHERE indrelid = $1 AND indisprimary AND nspname <> 'pg_catalog' GROUP BY n.oid, nspname
+"""
 _SET_UP = """
 ALTER TABLE {table} ADD COLUMN IF NOT EXISTS {keys} text[];
 CREATE TABLE IF NOT EXISTS {notes} (name text PRIMARY KEY, note text NOT NULL);
 CREATE TABLE IF NOT EXISTS {erased} (key text PRIMARY KEY);
 CREATE OR REPLACE FUNCTION {refuse}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS {body};
-CREATE OR REPLACE TRIGGER efface_refuse_erased BEFORE INSERT OR UPDATE OF {keys} ON {table} FOR EACH ROW
+CREATE OR REPLACE TRIGGER efface_refuse_erased {when} INSERT OR UPDATE OF {keys} ON {table} FOR EACH ROW
 WHEN (NEW.{keys} IS NOT NULL AND current_setting('efface.labelling', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION {refuse}()
 """  # noqa: E501
 # A transaction with one snapshot cannot read the keys that were barred since, but the unique index knows them.
+# A renamed column stops no write. It stops the purger until `add` names it, and a sweep follows that.
 _REFUSE = """
-DECLARE
-    own text[] := NEW.{keys} || (SELECT encode(sha256(convert_to({tenant}, 'UTF8')), 'hex') FROM (SELECT NEW.*) t);
+DECLARE -- {when} the write
+    own text[];
 BEGIN
+    BEGIN
+        own := NEW.{keys};
+        own := own || (SELECT encode(sha256(convert_to({tenant}, 'UTF8')), 'hex') FROM (SELECT NEW.*) t);
+    EXCEPTION
+        WHEN undefined_column THEN NULL;
+    END;
     IF current_setting('transaction_isolation') NOT IN ('repeatable read', 'serializable') THEN
         IF NOT EXISTS (SELECT FROM {erased} WHERE key = ANY (own)) THEN
             RETURN NEW;
@@ -112,7 +129,7 @@ _DELETED = f"SELECT sum(pg_stat_get_xact_tuples_deleted(part)) FROM {_TREE} tree
 # A row that another transaction has locked is left for a later try, so that it keeps no other row waiting.
 _UNCHANGED = """(
 SELECT given.value, {old} old FROM jsonb_array_elements($1::jsonb) given, {table} t
-WHERE ({primary}) = ({given}) AND t.xmin::text = given.value->>1 FOR {lock} OF t SKIP LOCKED
+WHERE ({primary}) = ({given}) AND {stamp} = given.value->>1 FOR {lock} OF t SKIP LOCKED
 ) given"""
 _OTHER_CHANGE = "(SELECT min(key) FROM jsonb_each(to_jsonb(t.*)) n WHERE key <> {name} AND n.value <> given.old->key)"
 _EPOCH = f"""
@@ -152,7 +169,7 @@ class _Table(NamedTuple):
     oid: int
     schema: str
     name: str
-    ignores_case: bool  # in its tenants' names
+    caseless: list[str]  # the columns of ids in which it ignores letter case
     parts: dict[str, Composable]  # by their names in the queries
 
 
@@ -186,8 +203,15 @@ class PostgresTable(Store):
         with failing_as("PostgreSQL", psycopg.Error):
             named = {"port": "5432"} | conninfo_to_dict(url)
         self._url = make_conninfo(url, connect_timeout=10, target_session_attrs="read-write")
-        self.address = repr([*map(named.get, ("service", "host", "hostaddr", "port", "dbname")), table])
+        self._server = [*map(named.get, ("service", "host", "hostaddr", "port"))]
         self._idle, self._in_use = deque[psycopg.Connection[Any]](), threading.local()
+
+    @property
+    def fingerprint(self) -> str:
+        """Only the server knows which table a name means for this role."""
+        if not self.address:
+            self.check()
+        return super().fingerprint
 
     @contextmanager
     def _session(self, limit_s: float | None = None, is_one_transaction: bool = True) -> Iterator[None]:
@@ -226,19 +250,28 @@ class PostgresTable(Store):
         columns = db.execute(_TO_PRIMARY + _COLUMNS, [oid]).fetchall()
         types = {column: kind for column, kind, *_ in columns}
         bases = {column: base for column, *_, base in columns}
+        if bases.get(fields.revision) == "float8":
+            bases[fields.revision] = "numeric"
         if missing := [column for column in fields.lineage if column not in types]:
             raise StoreError(
                 f"PostgreSQL: {self._name} has no column {missing[0]!r}; it has {', '.join(sorted(types))}"
             )
         if types.get(fields.keys, "text[]") != "text[]":
             raise StoreError(f"PostgreSQL: the column {fields.keys!r} is {types[fields.keys]}, and keys need text[]")
-        if not (primary := [column for column, _, place, _ in columns if place]):
+        if not (primary := [column for column, _, place, *_ in columns if place]):
             raise StoreError(f"PostgreSQL: {self._name} has no primary key, by which to name a row")
         if unread := [column for column in fields.lineage if bases[column] not in _AS_IDS]:
             raise StoreError(
                 f"PostgreSQL: the column {unread[0]!r} is {types[unread[0]]}, which has no one spelling as an id or a"
                 " revision; name a column of text, uuid or whole numbers, which may be a generated one"
             )
+        for home, is_usable, _ in db.execute(_TO_PRIMARY + _FIND_OPERATORS, [oid]):
+            if not is_usable:
+                raise StoreError(f"PostgreSQL: the role needs USAGE on the schema {home!r}, to compare primary keys")
+        self.address = repr([*self._server, db.info.dbname, schema, name])
+        generated = next((how for column, _, _, how, *_ in columns if column == fields.tenant_field), "")
+        self.can_be_bypassed = generated == "v"  # no trigger can read a virtual column
+        caseless = [column for column, *_, is_blind, base in columns if is_blind or base.startswith(("citext", "uuid"))]
 
         def as_id(column: str) -> Composable:
             return SQL(_AS_IDS[bases[column]]).format(Identifier("t", column))
@@ -249,6 +282,8 @@ class PostgresTable(Store):
         def listed(names: Sequence[str], cast: str = "") -> Composable:
             return SQL(", ").join(Identifier("t", column) + SQL(cast) for column in names)
 
+        read = SQL(", ").join([*map(as_id, fields.lineage), Identifier("t", fields.keys)])
+        stamp = SQL("json_build_array({})::text").format(read)
         parts: dict[str, Composable] = {
             "table": Identifier(schema, name),
             "keys": Identifier(fields.keys),
@@ -258,14 +293,15 @@ class PostgresTable(Store):
             "tenant": Literal(fields.tenant)
             if fields.tenant
             else SQL("to_jsonb({}) #>> ARRAY[]::text[]").format(as_id(fields.tenant_field or "")),
+            # A generated tenant has its value only after the write. Before it, a refused row reaches no file.
+            "when": SQL("AFTER" if generated == "s" else "BEFORE"),
             "primary": listed(primary),
             "cursor": primary_key_in("$1::jsonb"),
             "given": primary_key_in("(given.value->0)"),
-            "row": SQL("jsonb_build_array({})::text, t.xmin::text, json_build_array({})::text").format(
-                listed(primary, "::text"), SQL(", ").join([*map(as_id, fields.lineage), Identifier("t", fields.keys)])
-            ),
+            "stamp": stamp,
+            "row": SQL("jsonb_build_array({})::text, {}").format(listed(primary, "::text"), stamp),
         }
-        return _Table(oid, schema, name, bases.get(fields.tenant_field) == "citext", parts)
+        return _Table(oid, schema, name, [column for column in fields.lineage if column in caseless], parts)
 
     def _run(self, query: str, *values: object, **more: Composable) -> psycopg.Cursor[Any]:
         db, table = self._current()
@@ -295,11 +331,12 @@ class PostgresTable(Store):
 
     def _rows(self, found: psycopg.Cursor[Any]) -> list[Row]:
         fields, names = self.fields, [*self.fields.lineage, self.fields.keys]
-        if (None, None, None) in (rows := found.fetchall()):
+        caseless = [column for column in self._current()[1].caseless if column in (fields.record, *fields.subjects)]
+        if (None, None) in (rows := found.fetchall()):
             raise StoreError("PostgreSQL: a standby has answered, and it may lack rows; give the primary's own address")
         return [
-            fields.row(id_, stamp, dict(zip(names, msgspec.json.decode(values), strict=True)))
-            for id_, stamp, values in rows
+            fields.row(id_, stamp, dict(zip(names, msgspec.json.decode(stamp), strict=True)), caseless)
+            for id_, stamp in rows
         ]
 
     def _with_each(self, query: str, rows: Sequence[Row], **more: Composable) -> psycopg.Cursor[Any]:
@@ -361,8 +398,14 @@ class PostgresTable(Store):
     @_in_session
     def bar(self, keys: frozenset[str]) -> bool:
         """The trigger may be an earlier release's, or have gone in a restore. One that is disabled stays so."""
-        if (is_guarded := self._ask(_IS_GUARDED, self._current()[1].oid, body := self._refusal())) is None:
-            self._run(_SET_UP, body=Literal(body))
+        db, table = self._current()
+        if (is_guarded := self._ask(_IS_GUARDED, table.oid, body := self._refusal())) is None:
+            try:
+                with db.transaction():
+                    self._run(_SET_UP, body=Literal(body))
+            except psycopg.errors.InsufficientPrivilege:
+                log.warning("%s may take erased keys until its owner runs `efface custodian add` again", self._name)
+                is_guarded = False
         self._run("INSERT INTO {erased} SELECT unnest($1::text[]) ON CONFLICT DO NOTHING", sorted(keys))
         return is_guarded is not False
 
@@ -438,7 +481,7 @@ class PostgresTable(Store):
 
     @_in_session
     def ignores_case(self) -> bool:
-        return self._current()[1].ignores_case
+        return self.fields.tenant_field in self._current()[1].caseless
 
     def close(self) -> None:
         with suppress(IndexError):

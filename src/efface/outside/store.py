@@ -35,6 +35,7 @@ class Row(Struct, gc=False):
     tenant: str | None
     sources: Any  # a list with the `id`, `subjects` and `revision` of each record that the row was made from
     keys: list[str]
+    caseless: tuple[str, ...] = ()  # those of its ids that the store would also find in another letter case
 
 
 class Fields(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -69,8 +70,11 @@ class Fields(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
         named = self.tenant_field, self.record, *self.subjects, self.revision, self.sources
         return list(dict.fromkeys(filter(None, named)))
 
-    def row(self, id_: str, stamp: Any, values: Mapping[str, Any]) -> Row:
-        """`values` are by field, as JSON would give them. A whole number counts as its digits."""
+    def row(self, id_: str, stamp: Any, values: Mapping[str, Any], caseless: Sequence[str] = ()) -> Row:
+        """`values` are by field, as JSON would give them. A whole number counts as its digits.
+
+        `caseless` names the fields of records and subjects in which the store ignores letter case.
+        """
         if self.sources:
             sources = values.get(self.sources)
         else:
@@ -79,7 +83,8 @@ class Fields(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
             sources = [{"id": _text(values.get(self.record or "")), "subjects": subjects, "revision": revision}]
         tenant = self.tenant or _text(values.get(self.tenant_field or ""))
         keys = list(map(str, _listed(values.get(self.keys))))
-        return Row(id_, stamp, tenant if isinstance(tenant, str) else None, sources, keys)
+        ids = tuple(each for name in caseless for each in _listed(values.get(name)) if type(each) is str)
+        return Row(id_, stamp, tenant if isinstance(tenant, str) else None, sources, keys, ids)
 
 
 def _text(value: Any) -> Any:

@@ -50,6 +50,7 @@ class Stamps(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True)
     redaction: bytes = b""
     named: dict[str, tuple[bytes, Stamp]] = {}
     hidden: _Content | None = None  # a marker's values
+    deleted: int = 0
 
 
 _decode_stamps = msgspec.msgpack.Decoder(Stamps).decode
@@ -100,7 +101,9 @@ def record_in(stored: Item, sent: Iterable[Item], floor: Floor | None, model: in
     names = set(detail.subjects)
     subjects = {name: digest for item in sent for name, digest in _subjects_in(item).items() if name in names}
     by_part = {part: stamp for stamp, parts in stamps.parts for part in parts}
-    return Record(values, subjects, body.revision, by_part, stamps.rest, stamps.written, stamps.named, redaction)
+    return Record(
+        values, subjects, body.revision, by_part, stamps.rest, stamps.written, stamps.named, redaction, stamps.deleted
+    )
 
 
 def whole_draft(record: Record, key: bytes, name: str, subjects: bytes, stored: Item | None) -> Item:
@@ -121,7 +124,9 @@ def encoded_stamps(record: Record) -> bytes:
         by_stamp.setdefault(stamp, []).append(part)
     is_deleted = LIFE not in record.values
     hidden = _content(record.values) if is_deleted and record.values else None
-    stamps = Stamps(record.rest, record.written, list(by_stamp.items()), record.redaction, record.named, hidden)
+    stamps = Stamps(
+        record.rest, record.written, list(by_stamp.items()), record.redaction, record.named, hidden, record.deleted
+    )
     return b"" if stamps == _implied_stamps(record.revision, is_deleted) else encode_detail(stamps)
 
 
@@ -142,7 +147,7 @@ def _subjects_in(sent: Item) -> dict[str, bytes]:
 def _implied_stamps(revision: int | None, is_deleted: bool) -> Stamps:
     """Those of a record that one write or deletion has set. Every record of an earlier release is read so."""
     stamp = UNORDERED if revision is None else Stamp(revision, Rank.DELETION if is_deleted else Rank.WRITE)
-    return Stamps(stamp, stamp)
+    return Stamps(stamp, stamp, deleted=(revision or 0) * is_deleted)
 
 
 def _values(content: _Content) -> dict[Part, Any]:

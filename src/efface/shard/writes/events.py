@@ -73,6 +73,7 @@ class Record(Struct, frozen=True, gc=False):
     written: Stamp = UNORDERED  # when its text was last set or deleted, here or in an outside store
     named: dict[str, tuple[bytes, Stamp]] = {}  # the subjects of events since then, which a late redaction may keep
     redaction: bytes = b""  # a digest of the last one, if it is known
+    deleted: int = 0  # the highest revision that a deletion has given. Older outside rows go even if it lives again
 
     def stamp_of(self, part: Part) -> Stamp:
         return self.stamps.get(part, self.rest)
@@ -112,6 +113,8 @@ def apply(
             return "not_redacted", record
         record = replace(record, redaction=digest)
     if LIFE not in record.values and _needs_life(stored, event, at):
+        return "unknown", record
+    if event.is_registration and event.revision is not None and event.revision < record.deleted:
         return "unknown", record
     if event.is_registration:
         return "stored", _merged(record, event, UNORDERED if event.revision is None else at)
@@ -205,7 +208,8 @@ def _merged(record: Record, event: Event, at: Stamp) -> Record:
             stamps.pop(part, None)
         else:
             stamps[part] = at
-    after = replace(record, values=values, stamps=stamps, rest=rest)
+    deleted = max(record.deleted, event.revision or 0) if event.rank >= Rank.DELETION else record.deleted
+    after = replace(record, values=values, stamps=stamps, rest=rest, deleted=deleted)
     if at > record.written and (event.is_whole or CHUNKS in event.values or event.is_registration):
         after = replace(after, written=at, named={name: its for name, its in record.named.items() if its[1] > at})
     if not event.is_whole and any(value is None for value in given.values()):

@@ -167,7 +167,7 @@ class Plan:
         if not (known or is_covered or self._is_dry) and self._is_alone(sent):
             return self._create(sent)
         event = event_of(sent)
-        if terms.register and known and not is_covered and self._is_registered(known, event):
+        if terms.register and known and not (is_covered or terms.patch) and self._is_registered(known, event):
             self._registered.append(known)
             return "stored", known.version
         copy, id_digest = self._copy(sent.item, known), self._id_digest(head.key)
@@ -185,6 +185,8 @@ class Plan:
             self.unregistered.append(head)
         if terms.register and refusal == ("unknown", None) and self._may_be_undone(copy, event):
             return "conflict", None
+        if terms.register and terms.patch:  # it only asks
+            return refusal or ("conflict", None)
         if refusal or self._is_dry:
             return refusal or copy.suppose(sent, verdict, after)
         if verdict == "redacted":
