@@ -270,3 +270,4 @@ def test_a_field_of_text_or_with_a_normalizer_ignores_case(db, own, field, is_bl
     db.indices.create(index="own", body={"mappings": {"properties": properties}})
     db.index(index="own", body=entry("a"))
     assert own.ignores_case() == is_blind
+    assert [sorted(row.caseless) for row in rows_of(own)] == [["a", "ann", "bob"] * is_blind]

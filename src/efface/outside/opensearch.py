@@ -65,6 +65,7 @@ class OpenSearchIndex(Store):
             self._db = self._connect()
         self.address = self._address_of(index)
         self._constants: dict[str, dict[str, Any]] = {}  # by index, the values that its documents may leave out
+        self._caseless: dict[str, list[str]] = {}  # by index, the fields of records and subjects that ignore case
 
     def _address_of(self, index: str) -> str:
         return repr([*map(self._db.transport.hosts[0].get, ("host", "port", "url_prefix")), index])
@@ -134,7 +135,8 @@ class OpenSearchIndex(Store):
         for index, about in indexes.items():
             if objection := next(_objections(self.fields, about["mappings"], about["settings"]), None):
                 raise StoreError(f"OpenSearch: in the index {index}, {objection}")
-            mapped = _mapped(about["mappings"])
+            mapped, ids = list(_mapped(about["mappings"])), (self.fields.record, *self.fields.subjects)
+            self._caseless[index] = [name for name, field in mapped if name in ids and _is_case_blind(field)]
             self._constants[index] = {name: field["value"] for name, field in mapped if "value" in field}
         return indexes
 
@@ -200,7 +202,8 @@ class OpenSearchIndex(Store):
             self._indexes()
         values = {name: _value_at(hit["_source"], name) for name in self._names}
         values |= self._constants.get(hit["_index"], {})
-        return self.fields.row("/".join(place.values()), (place, version), values)
+        caseless = self._caseless.get(hit["_index"], [])
+        return self.fields.row("/".join(place.values()), (place, version), values, caseless)
 
     @_failing
     def reread(self, rows: Sequence[Row]) -> list[Row]:
