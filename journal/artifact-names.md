@@ -15,9 +15,7 @@ is only a guess at an id: the recipe `digest-v2` has nothing to do with a user c
 tell nothing that the names do not. The door, the slice's index, the preview and the verifier all read this field.
 
 The door also asks the lineage, for an artifact of an earlier release and for a subject that a record has gained since.
-So a purge writes the artifacts' stubs before the records'. The door removes at least what the slice refuses to keep, or
-the purge would never end.
+So a purge, and a restore from folders, judge the artifacts before they take the subjects off the records. The door
+removes at least what the slice refuses to keep, or the purge would never end.
 
 An address or an international number can mean nothing else. It stops a rebuild whatever the lineage, as in 0.2.0.
-
-**What is left.** Where only the lineage knew the namesake, a restore from a snapshot of before her erasure rebuilds the artifact.

@@ -101,3 +101,14 @@ async def test_an_outline_that_names_an_erased_person_goes_even_if_its_lineage_i
     before = verify_from(rig.slice)
     await purge(rig.slice)
     assert await find_leftovers(before, b"") == {} and not rig.disk.holds(b"ada@")
+
+
+async def test_verification_finds_a_living_artifact_whose_namesake_is_erased(rig, monkeypatch):
+    made, ada = artifact("a", 1), rigs.digest("ada")
+    detail = encode_detail(ArtifactDetail("summary", None, [], namesakes=ada))
+    rig.slice.admit([record(1, "bob"), Item(made.head, replace(made.body, detail=detail))])
+    monkeypatch.setattr(rig.slice, "named_after", lambda _: [])
+    rig.erase("ada")
+    before = verify_from(rig.slice)
+    await purge(rig.slice)
+    assert (await find_leftovers(before, ada))["row"] == 1

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from efface.base.items import ArtifactDetail
 from efface.engine import door
+from efface.engine.namesakes import Namesakes
 from efface.engine.traces import Traces
 from efface.shard.jobs import results
 from efface.shard.writes import artifacts
@@ -30,6 +31,8 @@ async def erase_and_build_as_then(shop, *posts, meta=b""):
     with (
         patch.object(results, "derive", derive_with_meta),
         patch.object(artifacts, "former_ancestors", return_value=[]),
+        patch.object(Namesakes, "of", return_value=[]),
+        patch.object(Namesakes, "include_any", return_value=False),
         patch.object(Traces, "people_named", return_value=[]),
         patch.object(artifacts, "ArtifactDetail", lambda *some, is_meta_sound, **more: ArtifactDetail(*some, **more)),
     ):

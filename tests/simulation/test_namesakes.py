@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from efface.api import schemas as s
 from efface.engine.namesakes import Namesakes
+from tests.simulation.archive import words_in_snapshots
 from tests.simulation.bundling import Backup
 from tests.simulation.folders import remains_on_disks, restore_folders
 from tests.simulation.plain import record, summary
@@ -88,6 +89,7 @@ async def test_her_name_goes_though_a_rebuild_has_left_her_record_out(shop, cut,
     removed = (await erase(shop, who, lost=[name]))["removed"]
     assert (removed["summaries_removed"], removed["summaries_rebuilt"]) == (3, 0)  # a copy on each replica
     assert not remains_on_disks(shop, who)
+    assert who not in await words_in_snapshots(shop.world, unshown=True)
     assert [hit for hit in await shop.found("kept") if not hit.startswith("nightly/")] == ["day", "his", "roll-up"]
     for source in backup, late, early:
         await (restore_folders(shop, backup) if source is backup else shop.restore(source))
@@ -95,15 +97,20 @@ async def test_her_name_goes_though_a_rebuild_has_left_her_record_out(shop, cut,
         assert await shop.text(name) is None and await shop.text("roll-up")
 
 
+@pytest.mark.parametrize("then", ["a failover", "a restore", "a restore from folders"])
 @pytest.mark.parametrize("why", ["an earlier release", "a later subject"])
 @simulated()
-async def test_the_lineage_shows_a_namesake_whom_the_post_did_not_store(shop, why):
+async def test_the_lineage_shows_a_namesake_whom_the_post_did_not_store(shop, why, then):
     await shop.store(record("hers", "secret", who="u17" * (why == "an earlier release")), record("his", "kept"))
     with patch.object(Namesakes, "of", (lambda *_: []) if why == "an earlier release" else Namesakes.of):
         await shop.store(summary("profile/u17", ["hers", "his"], "text"))
     await shop.store(record("hers", "secret", who="u17"))
+    snapshot, backup = then == "a restore" and await shop.snapshot(), Backup(shop.world)
     await erase(shop, "u17", lost=["profile/u17"])
-    await shop.fail_over(0)
+    if then == "a failover":
+        await shop.fail_over(0)
+    else:
+        await (shop.restore(snapshot) if snapshot else restore_folders(shop, backup))
     await shop.serve()
     assert await shop.text("profile/u17") is None
 

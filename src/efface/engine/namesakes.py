@@ -15,7 +15,8 @@ from efface.engine.traces import Traces
 
 _PATH_MARK, _MARK = re.compile(r"[/:=#|]"), re.compile(r"[\W_]")
 _LETTER, _DIGIT = re.compile(r"[^\W\d_]"), re.compile(r"\d")
-_PIECES_AN_ID = 10  # unless it ends the name. Every run of a long name would hold up the loop
+_PIECES_AN_ID = 10  # unless it ends the name
+_RUNS_A_NAME = 512  # so a name with over 50 marks gets shorter runs, or it would hold up the loop
 
 
 class _Part(NamedTuple):
@@ -81,5 +82,6 @@ def _possible_ids(name: str) -> Iterator[_Part]:
 def _runs(name: str, mark: re.Pattern[str]) -> Iterator[_Part]:
     """Of the pieces between the marks, since an id may hold such marks itself."""
     cuts = [-1, *(found.start() for found in mark.finditer(name)), len(name)]
+    most = max(1, min(_PIECES_AN_ID, _RUNS_A_NAME // len(cuts)))
     for at, cut in enumerate(cuts[:-1], 1):
-        yield from (_Part(name, cut + 1, end) for end in {*cuts[at : at + _PIECES_AN_ID], len(name)})
+        yield from (_Part(name, cut + 1, end) for end in {*cuts[at : at + most], len(name)})

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.disk import Disk
 from efface.base.errors import Unavailable
-from efface.base.items import Body
+from efface.base.items import Body, namesakes_of
 from efface.base.tasks import paced
 from efface.engine.keyset import KeySet
 from efface.engine.phrase_inspection import miscounted, supporters, unbalanced
@@ -76,12 +76,13 @@ async def _scan(before: Baseline, tombstones: bytes, bytes_per_s: float | None) 
         upto=upto,
         bytes_per_s=bytes_per_s,
         notes=slice_.segment_store.notes,
+        namesakes_of=namesakes_of,
     )
     # A later scan would not name these dead again, so the notes count only at the end.
     known = slice_.segment_store.notes.take()
     context.env.metrics["efface_verified_bytes_total"] += files.bytes_read
     doubtful = await _doubtful(context.env.disk, files, audit)
-    named = files.named + await _people_named(slice_, files.outlines)
+    named = [*files.named, b"".join(files.namesakes), *await _people_named(slice_, files.outlines)]
     found = {
         "row": len(files.erased) + files.leftovers + await _ever_erased(before, named),
         "corruption": files.corrupt,

@@ -58,10 +58,14 @@ class Findings(Struct):
     dead: list[bytes] = []  # and those of its other items
     named: list[bytes] = []  # in an audit scan, for each file: the keys and subjects of the items that are not stubs
     outlines: list[Body] = []  # of the purged artifacts that await a rebuild, as far as their frames were read
+    namesakes: list[bytes] = []  # of the living artifacts, likewise
 
     @property
     def clean(self) -> bool:
         return not (self.erased or self.leftovers or self.corrupt)
+
+
+_People = Callable[[Body], list[bytes]]
 
 
 async def inspect(
@@ -74,6 +78,7 @@ async def inspect(
     upto: Extent | None = None,
     bytes_per_s: float | None = None,
     notes: Notes | None = None,
+    namesakes_of: _People = lambda _: [],
 ) -> Findings:
     """Looks for all that should not be in a slice's folder. To repair it, load a new SegmentStore and shred.
 
@@ -84,7 +89,7 @@ async def inspect(
     """
 
     async def scan_from(known: Known) -> "_Scan":
-        scan = _Scan(disk, folder, cipher, upto, known)
+        scan = _Scan(disk, folder, cipher, upto, known, namesakes_of)
         steps, is_done = scan.steps(tombstones, audit), False
         while not is_done:
             before = scan.findings.bytes_read
@@ -126,7 +131,10 @@ def _used_slots(front: bytes) -> int:
 
 
 class _Scan:
-    def __init__(self, disk: Disk, folder: str, cipher: Cipher, upto: Extent | None, known: Known) -> None:
+    def __init__(
+        self, disk: Disk, folder: str, cipher: Cipher, upto: Extent | None, known: Known, namesakes_of: _People
+    ) -> None:
+        self._namesakes_of = namesakes_of
         self._disk, self._folder, self._cipher, self._upto = disk, folder, cipher, upto
         self._keys: list[Keys] = [np.empty(0, KEY)]  # of the tables that were read
         self._key_hashes: list[ShortHashes] = [np.empty(0, np.uint32)]
@@ -373,6 +381,8 @@ class _Scan:
             for item in self._check_frames(segment, artifacts[at : at + 1]):
                 if item.head.purged and item.body:
                     self.findings.outlines.append(item.body)
+                elif item.body:
+                    self.findings.namesakes += self._namesakes_of(item.body)
                 is_deferred = item.head.purged and not has_words(item) and not _may_retain(item.head.sources)
                 (self._deferred if is_deferred else found).append((segment, offset, item))
         self._trace(found)

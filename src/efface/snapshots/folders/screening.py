@@ -46,18 +46,18 @@ class MergedSlice:
         artifacts = [key for key, choice in self._chosen.items() if choice.head.kind is Kind.ARTIFACT]
         others = [choice.outline for choice in self._chosen.values() if choice.head.kind is not Kind.ARTIFACT]
         async for outlines in paced(others, STEP_KEYS):
-            screened = self._door.screen(self, outlines)
-            # A stub names the person who was erased only until the log has its id.
-            dead = [item.head.key for item in screened if item.head.purged]
-            logged = self._door.logged.reached(dead, self._position)
-            for item in screened:
-                self._keep(Item(replace(item.head, subjects=b""), None) if item.head.key in logged else item)
+            for item in self._door.screen(self, outlines):
+                self._keep(item)
         for key in artifacts:
             self._catalog.enter(self._chosen[key].outline)
         for key in self._catalog.parents_first(artifacts):
             [item] = self._door.screen(self, [self._chosen[key].outline])
             # No erasure could find one that was made from a record which is lost.
             self._keep(artifact_stub(self, item) if self.lineage.is_incomplete(key) else item)
+        # A stub names the person who was erased only until the log has its id.
+        async for keys in paced(list(self._catalog.naming_stubs), STEP_KEYS):
+            for key in sorted(self._door.logged.reached(keys, self._position)):
+                self._keep(Item(replace(self._chosen[key].head, subjects=b""), None))
 
     def _keep(self, outline: Item) -> None:
         self._catalog.enter(outline)
