@@ -74,3 +74,41 @@ async def test_a_rebuild_from_an_earlier_snapshot_keeps_an_artifact_that_came_ba
     await shop.ask("rebuild", id=snapshot)
     await reach("the rebuild to end", lambda: not shop.world.etcd.state.snapshots.rebuilding)
     assert await shop.text("month") == "made"
+
+
+@simulated(nodes=7)
+async def test_a_lost_write_adds_its_subjects_though_a_later_one_replaces_all_of_it(shop):
+    restore = await lose(shop, record("r", "first", who="ada", revision=5))
+    await shop.store(record("r", "secret", who="bob", revision=6))
+    await shop.store(note("later", "made", "r"))
+    await restore()
+    assert await shop.found("secret made") == ["later", "r"]
+    assert sorted((await shop.ask("get_record", id="r")).subjects) == ["ada", "bob"]
+    await shop.certificate(await shop.erase("ada"))
+    assert not await shop.found("secret made") and not remains_on_disks(shop, "secret")
+
+
+@simulated(nodes=7)
+async def test_a_lost_patch_that_changed_no_value_still_outranks_a_late_event(shop):
+    def patch(revision, **meta):
+        return s.Record("r", patch=True, meta=meta, revision=revision)
+
+    await shop.store(record("r", "text", revision=1), patch(2, state="open"))
+    restore = await lose(shop, patch(5, state="open"))
+    await shop.store(patch(6, team="sales"))
+    await restore()
+    await shop.is_stored(patch(4, state="closed"))
+    assert (await shop.ask("get_record", id="r")).meta == {"state": "open", "team": "sales"}
+
+
+@simulated(nodes=7, shards=2)
+async def test_lost_artifacts_come_back_though_their_records_have_since_moved_as_markers(shop):
+    names = [f"r{number}" for number in range(8)]
+    await shop.store(*(s.Record(name, deleted=True, revision=1) for name in names))
+    records = (record(name, "secret", who="ada", revision=5) for name in names)
+    restore = await lose(shop, *records, *(note(f"of-{name}", "made", name) for name in names))
+    await shop.spread(2)
+    await restore()
+    assert await shop.found("made") == [f"of-{name}" for name in names]
+    await shop.certificate(await shop.erase("ada"))
+    assert not await shop.found("secret made") and not remains_on_disks(shop, "secret")

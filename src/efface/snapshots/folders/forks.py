@@ -31,8 +31,11 @@ async def unite(
             sides = [items[source, key] for source in forks[key]]
             records = [record_in(side, (), None, model) for side in sides]
             record = reduce(joined, records)
-            if key in cited or (record.values, record.revision) != (records[0].values, records[0].revision):
-                yield _as_item(record, sides, version)
+            subjects = reduce(united, (side.head.subjects for side in sides))
+            alone = joined(records[0], records[0])  # in the same form, so that all of the two can be compared
+            is_edited = key in cited or (record.values, record.revision) != (alone.values, alone.revision)
+            if is_edited or (record, subjects) != (alone, sides[0].head.subjects):
+                yield _as_item(record, subjects, sides, version, is_edited)
 
 
 def joined(later: Record, lost: Record) -> Record:
@@ -60,11 +63,10 @@ def _placed(later: Stamp, lost: Stamp) -> Stamp:
     )
 
 
-def _as_item(record: Record, sides: Sequence[Item], version: int) -> Item:
-    """It counts as edited, since each side's artifacts were made without the other's events."""
+def _as_item(record: Record, subjects: bytes, sides: Sequence[Item], version: int, is_edited: bool) -> Item:
+    """If it is edited, each side's artifacts were made without the other's events. Subjects and stamps outdate none."""
     latest, details = sides[0], [record_detail(body_of(side).detail) for side in sides]
     record = replace(record, subjects={name: b"" for detail in details for name in detail.subjects})
-    subjects = reduce(united, (side.head.subjects for side in sides))
     draft = whole_draft(record, latest.head.key, body_of(latest).id, subjects, latest)
-    item = over(latest, draft, version, True, max(detail.deleted_ms for detail in details))
-    return with_detail(item, rewritten=version, unreported=True)
+    item = over(latest, draft, version, is_edited, max(detail.deleted_ms for detail in details))
+    return with_detail(item, rewritten=version if is_edited else details[0].rewritten, unreported=True)

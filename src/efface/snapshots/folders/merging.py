@@ -74,7 +74,9 @@ async def merge(tenant: Tenant, sources: Sequence[Source], lives: Lives, fresh: 
                 continue  # the owner got its last committed version, and this may be a later one that failed
             versions[key].append(found)
     newest, forks = _newest(tenant, versions, lives)
-    former = {shard: _cited(its, forks, histories, shard) for shard, its in chosen.items() if forks}
+    has_losses = bool(forks) or len(histories) > len({shard for shard, _ in histories})
+    used = {shard: numbers_in(_artifacts(its) if has_losses else ()) for shard, its in chosen.items()}
+    former = {shard: _cited(its, forks, histories, shard, used[shard]) for shard, its in chosen.items() if forks}
     cited = {head.key for heads in former.values() for head in heads}
     async for item in unite(forks, cited, (next(fresh) >> TERM_SHIFT) * VERSIONS_A_TERM + 1, tenant.model_at):
         whole = Item(replace(item.head, seqno=next(fresh)), item.body)
@@ -87,6 +89,10 @@ async def merge(tenant: Tenant, sources: Sequence[Source], lives: Lives, fresh: 
         for shard, its in chosen.items():
             is_remote = key in its and shard != owner and tenant.keeps_remote_record(shard, key)
             if is_remote and not came_before(remote := its.pop(key), record):
+                if not (remote.head.number in used[shard] or remote.head.purged):  # a lost revival took another number
+                    lost = (one for one in _named(histories, shard, key, used[shard]) if not came_before(one, record))
+                    if (named := max([remote, *lost], key=lambda one: one.head.version)) is not remote:
+                        remote = named.with_head(replace(named.head, seqno=next(fresh)))
                 its[key] = _following(remote, record.head) if remote.head.number else remote
     for shard, heads in former.items():
         _renumber(chosen[shard], heads)
@@ -107,12 +113,16 @@ def _newest(
     return newest, forks
 
 
-def _cited(chosen: Choices, keys: Collection[bytes], histories: "_Histories", shard: int) -> list[Head]:
+def _cited(chosen: Choices, keys: Collection[bytes], histories: "_Histories", shard: int, used: set[int]) -> list[Head]:
     """The heads that these keys have had in the shard under other numbers, by which some artifact names them."""
-    used = numbers_in(_artifacts(chosen)) - {chosen[key].head.number for key in keys if key in chosen}
-    own = (history.items for (its_shard, _), history in histories.items() if its_shard == shard)
-    heads = (items[key].head for items in own for key in keys if key in items)
-    return [head for head in heads if head.number in used and not head.purged]
+    others = used - {chosen[key].head.number for key in keys if key in chosen}
+    return [one.head for key in keys for one in _named(histories, shard, key, others)]
+
+
+def _named(histories: "_Histories", shard: int, key: bytes, numbers: set[int]) -> list[Choice]:
+    """What the shard has held of a living record under one of these numbers, on any side of a loss."""
+    held = (history.items.get(key) for (its_shard, _), history in histories.items() if its_shard == shard)
+    return [one for one in held if one and one.head.number in numbers and not one.head.purged]
 
 
 def _renumber(chosen: Choices, former: Sequence[Head]) -> None:
