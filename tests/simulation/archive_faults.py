@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 from collections.abc import Iterator
+from unittest.mock import patch
 
 from msgspec.structs import replace
 
@@ -11,6 +12,7 @@ from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
 from efface.base.tasks import insist
 from efface.bundle.stores.objects import ArchiveError
+from efface.snapshots.move.soundness import Soundness
 from tests.fakes.objects import MemoryStore
 from tests.simulation.archive import SlowStore, places_of
 from tests.simulation.machine import Machine
@@ -98,6 +100,11 @@ async def move_to(world: World, request: s.Places) -> s.Operation:
     while (operation := await insist(lambda: world.ask("get_operation", id=name))).state == "running":
         await asyncio.sleep(0.2)
     return operation
+
+
+def unchecked_abandonment() -> contextlib.AbstractContextManager[object]:
+    """Even sound places are abandoned, as if they came back just after the leader had looked at them."""
+    return patch.object(Soundness, "can_move", return_value=False)
 
 
 def adopt_places(world: World) -> None:

@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 
 import pytest
+from msgspec.structs import replace
 
 from efface.api import schemas as s
 from efface.cluster.control.snapshots import MOVES_KEPT
 from tests.set_up import need
 from tests.simulation.archive import SlowStore, places_of
-from tests.simulation.archive_faults import adopt_places, impaired, move, move_to, unmounted
+from tests.simulation.archive_faults import adopt_places, impaired, move, move_to, unchecked_abandonment, unmounted
 from tests.simulation.bundling import Backup
 from tests.simulation.folders import refusal_of, restore_folders
 from tests.simulation.plain import record
@@ -80,8 +81,9 @@ async def test_a_bundle_whose_writes_hang_is_abandoned_within_seconds(shop):
 @simulated()
 async def test_a_restored_cluster_takes_snapshots_in_a_bundle_that_was_abandoned_before_the_restore(shop):
     async def abandon_for(bundle):
-        await shop.ask("move_snapshots", s.Places(None, bundle, abandon=True))
-        await reach("the move to end", lambda: not world.etcd.state.snapshots.moving)
+        with unchecked_abandonment():
+            await shop.ask("move_snapshots", s.Places(None, bundle, abandon=True))
+            await reach("the move to end", lambda: not world.etcd.state.snapshots.moving)
 
     world, first = shop.world, shop.bundle.place
     await shop.store(record("b", "text"))
@@ -102,8 +104,9 @@ async def test_a_restored_cluster_takes_snapshots_in_a_bundle_that_was_abandoned
 @simulated()
 async def test_a_restored_cluster_moves_back_to_a_bundle_that_was_abandoned_before_the_restore(shop, was_away):
     async def move_bundle(bundle, abandon):
-        operation = (await shop.ask("move_snapshots", s.Places(None, bundle, abandon=abandon))).operation
-        await reach("the move to end", lambda: not world.etcd.state.snapshots.moving)
+        with unchecked_abandonment():
+            operation = (await shop.ask("move_snapshots", s.Places(None, bundle, abandon=abandon))).operation
+            await reach("the move to end", lambda: not world.etcd.state.snapshots.moving)
         assert not world.etcd.state.snapshots.moves[operation].failure
 
     world, first = shop.world, shop.bundle.place
@@ -189,3 +192,34 @@ async def test_the_bundles_that_follow_it_restore_folders(shop, places):
     adopt_places(shop.world)
     await restore_folders(shop, Backup(shop.world))
     assert await shop.has_text("b", "text")
+
+
+@simulated()
+async def test_a_bundle_that_was_abandoned_for_a_new_disk_at_its_path_restores_no_folders(shop):
+    world = shop.world
+    await move_to(world, s.Places(None, "/first"))
+    adopt_places(world)
+    await shop.store(record("a", "secret", who="ada"))
+    backup = Backup(world)
+    with unmounted(world, "/first"):
+        await move_to(world, s.Places(None, "/first", abandon=True))
+        await shop.certificate(await shop.erase("ada"))
+    assert "was abandoned" in await refusal_of(shop, backup)
+
+
+@pytest.mark.parametrize("how", ["moved later", "lost later", "lost with it"])
+@simulated()
+async def test_the_next_place_of_the_snapshots_knows_of_an_abandoned_bundle_too(shop, how):
+    world = shop.world
+    await move_to(world, s.Places("/content", "/first"))
+    await shop.store(record("a", "secret", who="ada"))
+    backup = Backup(world)
+    with unmounted(world, "/first"):
+        if "later" in how:
+            await move_to(world, s.Places(None, "/second", abandon=True))
+        with unmounted(world, *["/content"] * ("lost" in how)):
+            await move_to(world, s.Places("/next", None if "later" in how else "/second", abandon="lost" in how))
+        await shop.certificate(await shop.erase("ada"))
+    adopt_places(world)
+    world.config = replace(world.config, settings=replace(world.config.settings, bundle_path="/first"))
+    assert "took its place, which was /second" in await refusal_of(shop, backup)

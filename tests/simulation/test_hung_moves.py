@@ -6,7 +6,7 @@ import pytest
 
 from efface.api import schemas as s
 from tests.simulation.archive import SlowStore
-from tests.simulation.archive_faults import impaired
+from tests.simulation.archive_faults import impaired, unchecked_abandonment
 from tests.simulation.loop import current
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
@@ -49,7 +49,8 @@ async def test_no_switch_waits_for_a_leader_whose_mount_of_a_place_in_force_hang
     if kind != "with no snapshot":
         await shop.snapshot()
     place = (shop.archive if kind == "abandoning" else shop.bundle).place
-    leader = await leader_at(shop, "switching", bundle_path="/new", abandon=kind == "abandoning")
+    with unchecked_abandonment():
+        leader = await leader_at(shop, "switching", bundle_path="/new", abandon=kind == "abandoning")
     with impaired(leader, place, hangs=True):
         assert await within(60, lambda: not known(shop.world).moving)
         assert (await shop.status_after(30, await shop.erase("ada"))).state == "complete"
@@ -71,10 +72,25 @@ async def test_no_erasure_waits_for_a_leader_whose_mount_hangs_as_it_begins_to_a
     await shop.snapshot()
     leader = await leader_at(shop, "ended", snapshot_dir="/new")
     shop.world.stores["/other"] = SlowStore("/other", shop.world.random)
-    with impaired(leader, "/other" if hung == "the new bundle" else "/new", hangs=True):
+    hanging = "/other" if hung == "the new bundle" else "/new"
+    with unchecked_abandonment(), impaired(leader, hanging, hangs=True):
         await shop.ask("move_snapshots", s.Places(None, "/other", abandon=True))
         status = await shop.status_after(90, await shop.erase("ada"))
         assert status.state == "complete" and not known(shop.world).moving
+
+
+@pytest.mark.parametrize("hanging", ["/other", "/new"])
+@simulated()
+async def test_nor_for_one_whose_mount_hangs_as_it_spares_a_sound_place(shop, hanging):
+    await shop.store(record("a", "text", who="ada"), record("b", "text"))
+    taken = await shop.snapshot()
+    leader = await leader_at(shop, "ended", snapshot_dir="/new")
+    shop.world.stores["/other"] = SlowStore("/other", shop.world.random)
+    with impaired(leader, hanging, hangs=True):
+        await shop.ask("move_snapshots", s.Places(None, "/other", abandon=True))
+        assert (await shop.status_after(90, await shop.erase("ada"))).state == "complete"
+        await within(90, lambda: not known(shop.world).moving)
+        assert known(shop.world).is_ready(taken)
 
 
 class SlowBucket(SlowStore):
@@ -101,6 +117,8 @@ async def test_both_places_are_abandoned_for_buckets_that_are_only_slow(shop):
     await shop.store(record("a", "text", who="ada"))
     await shop.snapshot()
     world.stores |= {place: SlowBucket(place, world.random) for place in places}
+    for store in shop.archive, shop.bundle:
+        store.objects.clear()
     operation = (await shop.ask("move_snapshots", s.Places(*places, abandon=True))).operation
     await reach("the move to end", lambda: not known(world).moving)
     assert not known(world).moves[operation].failure

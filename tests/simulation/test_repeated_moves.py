@@ -7,7 +7,7 @@ import pytest
 from efface.api import schemas as s
 from tests.set_up import need
 from tests.simulation.archive import SlowStore, places_of
-from tests.simulation.archive_faults import move_to, unmounted
+from tests.simulation.archive_faults import adopt_places, move_to, unmounted
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated
 
@@ -88,3 +88,32 @@ async def test_a_move_to_a_dead_place_is_not_done_by_being_abandoned(shop):
         assert (await move_to(shop.world, s.Places(None, "/second", abandon=True))).state == "failed"
     assert places_of(shop.world)[1] == "/first" and shop.world.etcd.state.snapshots.is_ready(taken)
     assert ("snapshots", "abandoned") in await shop.outcomes(await shop.erase("ada"))
+
+
+@simulated()
+async def test_the_snapshots_move_on_if_the_command_is_run_again_after_it_could_not_use_the_place(shop):
+    world, request = shop.world, s.Places("/content", "/second", abandon=True)
+    taken = await stick_at_clearing(shop, fails=False)
+    world.stores["/content"] = store = SlowStore("/content", world.random)
+    store.trouble = 1.0
+    need((await move_to(world, request)).state == "failed", "a failure")
+    store.trouble = 0.0
+    assert (await move_to(world, request)).state == "done"
+    assert places_of(world)[0] == "/content" and world.etcd.state.snapshots.is_ready(taken)
+    adopt_places(world)
+    await shop.restore(taken)
+    await reach("the restored cluster", lambda: shop.has_text("a", "text"))
+
+
+@pytest.mark.parametrize("place", ["/content", "/other"])
+@pytest.mark.parametrize("node", ["n1", "n2", "n3"])
+@simulated()
+async def test_no_snapshot_is_given_up_for_the_empty_mount_point_of_one_node(shop, node, place):
+    world = shop.world
+    await move_to(world, s.Places("/content"))
+    await shop.store(record("a", "text"))
+    taken = await shop.snapshot()
+    world.machines[node].mounts["/content"] = SlowStore("/content", world.random)
+    await move_to(world, s.Places(place, abandon=True))
+    del world.machines[node].mounts["/content"]
+    assert world.etcd.state.snapshots.is_ready(taken)

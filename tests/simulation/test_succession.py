@@ -19,7 +19,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import DATABASE, LocalLog
 from efface.snapshots.bundle import HEAD
 from tests.simulation.archive import SlowStore, places_of, words_in_snapshots
-from tests.simulation.archive_faults import adopt_places, move, unmounted
+from tests.simulation.archive_faults import adopt_places, move, unchecked_abandonment, unmounted
 from tests.simulation.bundling import bundle_store, bundled
 from tests.simulation.instants import Instants
 from tests.simulation.restoring import destroy, restore, restore_and_wait, run_command, take_snapshot
@@ -203,17 +203,18 @@ async def test_a_move_to_a_place_with_no_room_for_the_log_fails_and_holds_up_no_
 
 @scenario()
 async def test_a_move_that_abandons_cannot_be_cancelled_once_it_has_touched_the_old_bundle(clients):
-    world, old = clients.world, bundle_store(clients.world)
-    await write(clients)
-    await take_snapshot(clients)
-    add_places(world, SlowLog("/second", world.random))
-    started = await clients.read("move_snapshots", request=s.Places(None, "/second", True))
-    await soon(lambda: any(name.startswith("abandoned/") for name in old.objects))
-    await asyncio.sleep(0.1)
-    assert await clients.read("move_snapshots", request=s.Places(None, "/second", True)) == started
-    with pytest.raises(Refused, match="too far"):
-        await world.ask("cancel_operation", id=started.operation)
-    assert (await moved(clients, started.operation)).state == "done"
+    with unchecked_abandonment():
+        world, old = clients.world, bundle_store(clients.world)
+        await write(clients)
+        await take_snapshot(clients)
+        add_places(world, SlowLog("/second", world.random))
+        started = await clients.read("move_snapshots", request=s.Places(None, "/second", True))
+        await soon(lambda: any(name.startswith("abandoned/") for name in old.objects))
+        await asyncio.sleep(0.1)
+        assert await clients.read("move_snapshots", request=s.Places(None, "/second", True)) == started
+        with pytest.raises(Refused, match="too far"):
+            await world.ask("cancel_operation", id=started.operation)
+        assert (await moved(clients, started.operation)).state == "done"
 
 
 @until_lost()

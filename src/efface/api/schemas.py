@@ -1086,7 +1086,7 @@ class Snapshots(Reply):
 
 
 class Places(Request):
-    """Each is an absolute folder or `s3://BUCKET/PREFIX`. `abandon`: the old ones are destroyed, with all snapshots.
+    """Each is an absolute folder or `s3://BUCKET/PREFIX`. `abandon` gives up all snapshots if an old one is destroyed.
 
     `request_id`: any name that all tries of this request share, so that only the first begins a move."""
 

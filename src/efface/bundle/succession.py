@@ -90,16 +90,17 @@ async def note_abandonment(place: Bundle, note: Tail) -> None:
 
 
 async def successor_of(bundle: Bundle, tail: Tail, stores: Iterable[ObjectStore]) -> str:
-    """The place for which it was abandoned, if one of these says so. One that is in force again outgrows the note."""
+    """The place for which it was abandoned, if one of these says so. One that is in force again outgrows the note.
+
+    The successor is behind the note too while it is empty, or has just been moved. Its path alone does not show that
+    it is the successor, since the old disk can be mounted there.
+    """
     for store in stores:
         note = await bundle.at(store).read(ABANDONMENT)
-        if (
-            note
-            and note.origin == tail.origin
-            and note.position > tail.position
-            and note.moved_to != bundle.store.place
-        ):
-            return note.moved_to
+        if note and note.origin == tail.origin and note.position > tail.position:
+            is_successor = note.moved_to == bundle.store.place and tail.position in (0, note.position - 1)
+            if not is_successor:
+                return note.moved_to
     return ""
 
 

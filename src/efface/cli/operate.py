@@ -139,7 +139,7 @@ def cancel_rebuild(client: Client, operation_id: str, as_json: bool) -> None:
 @snapshot.command()
 @click.option("--snapshots", metavar="PLACE", help="The new snapshot_dir: a folder, or s3://BUCKET/PREFIX.")
 @click.option("--bundle", metavar="PLACE", help="The new bundle_path.")
-@click.option("--abandon", is_flag=True, help="The old place is destroyed: give up every snapshot, and begin anew.")
+@click.option("--abandon", is_flag=True, help="If the old place is destroyed, give up every snapshot.")
 @yes_option
 @wait_option
 @json_option
@@ -151,7 +151,7 @@ def move(
     if not (snapshots or bundle):
         raise click.UsageError("give --snapshots, --bundle or both")
     if abandon and not yes:
-        confirm("Give up every snapshot? Certificates will list the old archive as abandoned.")
+        confirm("Give up every snapshot if the old place is destroyed? Certificates will then list it as abandoned.")
     places = (place and (place if "://" in place else os.path.abspath(place)) for place in (snapshots, bundle))
     run = client.move_snapshots(*places, abandon=abandon, wait=wait)
     remark = f": {run.detail}" if run.state == "done" and run.detail else ""

@@ -650,7 +650,7 @@ class AsyncClient(OutsideCalls):
     async def move_snapshots(
         self, snapshots: str | None = None, bundle: str | None = None, *, abandon: bool = False, wait: bool = True
     ) -> schemas.Operation:
-        """Moves either place, or both. With `abandon` the old ones count as destroyed, and every snapshot as lost."""
+        """Moves either place, or both. With `abandon` every snapshot is given up if an old one is destroyed."""
         body = encode(schemas.Places(snapshots, bundle, abandon, secrets.token_hex(16)))
         started = await self._session.call(b"POST", "/v1/settings/places", schemas.OperationStarted, body)
         return await self._follow(f"/v1/operations/{segment(started.operation)}", schemas.Operation, wait)

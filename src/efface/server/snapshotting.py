@@ -70,7 +70,7 @@ class Snapshotting(Front):
         if operation in snapshots.moves:
             return s.OperationStarted(operation)
         running = snapshots.moves[name] if (name := snapshots.moving) else None
-        is_alike = running and request.abandon == (running.abandon or running.is_sequel)
+        is_alike = running and request.abandon == running.was_to_abandon
         if name and running and is_alike and places.items() <= running.target.items():
             return s.OperationStarted(name)
         raise Refused(409, "busy", "another move or a restore is running")

@@ -105,6 +105,15 @@ class Election:
         if len(others) > sum(bool(sight and sight.has_heartbeat) for sight in answers.values()):
             raise ArchiveError(f"{', '.join(others)} have other storage at the snapshots' places than {self._env.node}")
 
+    async def is_seen(self) -> bool:
+        """Whether any control node finds the archive now. The first answers may be from memory."""
+        for wait_s in 0, TRUST_SIGHT_S:
+            await asyncio.sleep(wait_s)
+            answers = await self._ask(calls.SeesArchive(self._state.snapshots.marker))
+            if not any(sight and sight.sees for sight in answers.values()):
+                return False
+        return True
+
     async def forget_other_markers(self) -> None:
         site, snapshots = self._sites.at(), self._state.snapshots
         for store in site.stores:

@@ -52,6 +52,11 @@ class ArchiveMove(Struct):
     stage: c.MoveStage = "copying"
     failure: str = ""
     is_sequel: bool = False  # its call abandoned what an earlier move had yet to clear, and it abandons nothing more
+    is_spared: bool = False  # its call was to abandon places that turned out to hold sound snapshots
+
+    @property
+    def was_to_abandon(self) -> bool:
+        return self.abandon or self.is_sequel or self.is_spared
 
     @property
     def has_switched(self) -> bool:
@@ -239,9 +244,9 @@ class Snapshots(Struct):
         return None
 
     def _repeats(self, command: c.MoveArchive, move: ArchiveMove) -> bool:
-        """A sequel's own clearing can be abandoned in its turn, which loses no snapshot."""
+        """If it went on as a plain move, its own clearing can be abandoned in its turn, which loses no snapshot."""
         is_stuck = move.stage == "clearing" and bool(self.trouble)
-        return move.target == command.places and (move.abandon or (move.is_sequel and not is_stuck))
+        return move.target == command.places and (move.abandon or (move.was_to_abandon and not is_stuck))
 
     def _leave(self, places: dict[str, str], markers: Iterable[str]) -> None:
         for marker in markers:
@@ -252,6 +257,10 @@ class Snapshots(Struct):
         failure = command.failure
         if command.is_needless:
             move.stage, move.source = "ended", {}
+        elif command.spares:
+            move.abandon, move.is_spared = False, True
+        elif move.is_spared and command.switches:  # from a former leader, which has copied nothing
+            pass
         elif move.stage == "clearing" or (failure and move.stage == "copying"):
             move.stage, move.failure, self.trouble = "ended", move.failure or failure, ""
         elif move.abandon and command.switches and move.stage == "copying":

@@ -6,7 +6,8 @@
     clearing   the new places are in force, and the keys in the old ones are destroyed. After a failure: in the new ones
 
 The archive signs for no erasure from `frozen` to the end, so none completes while two places hold keys. A move
-that abandons the old places has only `copying`, which tries the new ones, and `switching`.
+that abandons the old places has only `copying`, which tries the new ones, and `switching`. If the old ones turn out to
+hold sound snapshots, it becomes a plain move.
 """
 
 import asyncio
@@ -32,6 +33,7 @@ from efface.snapshots.election import Election
 from efface.snapshots.erase import verify
 from efface.snapshots.move.copying import Copies
 from efface.snapshots.move.hung_places import Hung, limited, unless_hung
+from efface.snapshots.move.soundness import Soundness
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import MARKERS, Site, Sites, disown, for_each
 
@@ -50,7 +52,7 @@ class ArchiveMover:
             follower.state.snapshots,
         )
         self._sites, self._election, self._copies = sites, election, Copies(follower)
-        self._is_key_lost = is_key_lost
+        self._soundness = Soundness(follower, sites, election, is_key_lost)
         self._copied: set[str] = set()  # sealed files, which never change
 
     async def run(self, archive: Archive | None) -> NoReturn:
@@ -72,17 +74,21 @@ class ArchiveMover:
 
     async def _advance(self, name: str, archive: Archive | None) -> None:
         move = self._snapshots.moves[name]
-        stage, marker, failure = move.stage, f"moves/{name}", ""
+        stage, abandons, marker, failure = move.stage, move.abandon, f"moves/{name}", ""
         source, target = self._sites.at(), self._sites.at(move.target)
         new = [store for store in target.stores if store not in source.stores]
         try:
             if stage == "copying" and move.abandon:
-                if await self._is_needless(move):
-                    await self._follower.propose(c.AdvanceArchiveMove(name, stage, is_needless=True))
+                await self._require_unreplaced()
+                stays = target.stores == source.stores
+                if await (self._soundness.is_needless(move) if stays else self._soundness.can_move(move)):
+                    await self._follower.propose(c.AdvanceArchiveMove(name, stage, is_needless=stays, spares=not stays))
                     return
                 await self._try_places(move, marker)
+                await self._carry_note(move)
             elif stage == "copying":
                 await self._prepare(move, marker, archive)
+                await self._carry_note(move)
             elif stage == "frozen" and archive:
                 async with unless_hung(new, marker):
                     await self._copy_the_rest(move, marker, archive)
@@ -101,24 +107,7 @@ class ArchiveMover:
             if isinstance(error, TakenOver) or stage in ("switching", "clearing"):
                 raise
             failure = str(error)
-        await self._follower.propose(c.AdvanceArchiveMove(name, stage, failure, switches=True))
-
-    async def _is_needless(self, move: ArchiveMove) -> bool:
-        """Of one that abandons places for themselves. Unless they are lost, it repeats a move that has ended."""
-        site, marker = self._sites.at(), self._snapshots.marker
-        if self._sites.at(move.target).stores != site.stores:
-            return False
-        stores = {"snapshot_dir": site.content, "bundle_path": site.bundle}
-        async with limited(site.stores):
-            await self._require_unreplaced()
-            lost = {setting for setting, store in stores.items() if marker and not await store.get(marker)}
-            if self._state.bundle.shared:
-                tail = await Bundle.of(self._env.config, site.bundle).read()
-                if tail is None or tail.moved_to or tail.origin != self._state.bundle.origin:
-                    lost.add("bundle_path")
-        if lost and lost.isdisjoint(move.target):
-            raise ArchiveError(f"the place given is sound, and {stores[min(lost)].place} is empty; give that one")
-        return not lost and not (marker and await self._is_key_lost())
+        await self._follower.propose(c.AdvanceArchiveMove(name, stage, failure, switches=abandons))
 
     async def _try_places(self, move: ArchiveMove, marker: str) -> None:
         """Of a move that abandons. Erasures wait, and no heartbeat is written, so each step has a limit."""
@@ -288,14 +277,31 @@ class ArchiveMover:
         if self._moves_tail(target):
             await succession.move(Bundle.of(self._env.config, self._sites.at().bundle), target.bundle, confirm)
 
+    async def _carry_note(self, move: ArchiveMove) -> None:
+        """The snapshots' new place must tell a restore of a bundle that was abandoned before, as the old one did."""
+        source, target, known = self._sites.at(), self._sites.at(move.target), self._state.bundle
+        leaves_its_own = move.abandon and "bundle_path" in move.target
+        if target.content is source.content or leaves_its_own or not self._snapshots.bundle_abandonments:
+            return
+        old, note = Bundle.of(self._env.config, source.content), None
+        async with _if_it_answers():
+            note = await old.read(succession.ABANDONMENT)
+        if not note and known.shared and not self._snapshots.marker:  # it may be lost with its place
+            note = Tail(known.origin, known.generation, self._state.position, moved_to=source.bundle.place)
+            await self._follower.bundled(note.position)
+        if note:
+            async with limited([target.content]):
+                await succession.note_abandonment(old.at(target.content), note)
+
     async def _abandon_bundle(self, move: ArchiveMove) -> None:
         """The old one may come back, so each place that answers learns of it first. The nodes fill the new tail."""
         source, target, known = self._sites.at(), self._sites.at(move.target), self._state.bundle
         if "bundle_path" not in move.target or not known.shared:
             return
         note = Tail(known.origin, known.generation, self._state.position + 1, moved_to=target.bundle.place)
-        for store in source.stores if (marker := self._snapshots.marker) else [source.content]:
-            is_kept = store is source.content and "snapshot_dir" not in move.target
+        marker = self._snapshots.marker
+        for store in source.stores if marker else dict.fromkeys([source.content, target.content]):
+            is_kept = store is target.content and not (marker and "snapshot_dir" in move.target)
             async with contextlib.nullcontext() if is_kept else _if_it_answers():
                 if marker:
                     await disown(store, marker)

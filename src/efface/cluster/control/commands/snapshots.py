@@ -95,6 +95,7 @@ class AdvanceArchiveMove(Base):
     failure: str = ""
     switches: bool = False  # a move that abandons goes through `switching`. In earlier releases it ended at once
     is_needless: bool = False  # the places that it would abandon are its own targets, and sound: it ends with no change
+    spares: bool = False  # the places that it would abandon for others are sound: it goes on as a plain move
 
 
 class ArchiveTrouble(Base):

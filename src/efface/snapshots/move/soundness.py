@@ -1,0 +1,75 @@
+"""Checks the operator's word that a place is destroyed. The command may be a repeat, or the trouble may have ended."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+
+from efface.base.errors import Unavailable
+from efface.bundle.stores.objects import ArchiveError, Full, TakenOver
+from efface.bundle.tail import Bundle
+from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.snapshots import ArchiveMove
+from efface.snapshots.election import Election
+from efface.snapshots.move.hung_places import limited
+from efface.snapshots.sites import Sites
+
+PATIENCE_S = 10.0  # for which a check may fail or hang
+RETRY_S = 0.5
+
+
+class Soundness:
+    def __init__(
+        self, follower: StateFollower, sites: Sites, election: Election, is_key_lost: Callable[[], Awaitable[bool]]
+    ) -> None:
+        self._env, self._state, self._snapshots = follower.env, follower.state, follower.state.snapshots
+        self._sites, self._election, self._is_key_lost = sites, election, is_key_lost
+
+    async def is_needless(self, move: ArchiveMove) -> bool:
+        """Of one that abandons places for themselves. Unless they are lost, it repeats a move that has ended."""
+        site, marker = self._sites.at(), self._snapshots.marker
+        stores = {"snapshot_dir": site.content, "bundle_path": site.bundle}
+        async with limited(site.stores):
+            lost = {setting for setting, store in stores.items() if marker and not await store.get(marker)}
+            has_tail = await self._has_tail()
+        if lost and await self._election.is_seen():  # only this node's mount is empty
+            return True
+        if not has_tail:
+            lost.add("bundle_path")
+        if lost and lost.isdisjoint(move.target):
+            raise ArchiveError(f"the place given is sound, and {stores[min(lost)].place} is empty; give that one")
+        return not lost and not (marker and await self._is_key_lost())
+
+    async def can_move(self, move: ArchiveMove) -> bool:
+        """Of one that abandons places for others: whether there are snapshots that a plain move can take along."""
+        site, marker = self._sites.at(), self._snapshots.marker
+        if not (marker and self._snapshots.kept):
+            return False
+        if not await _patiently(lambda: site.has_marker(marker)):
+            return await self._election.is_seen()
+        return await _patiently(lambda: self._can_be_left(move))
+
+    async def _can_be_left(self, move: ArchiveMove) -> bool:
+        """A plain move opens the archive, and writes to the places that it leaves."""
+        marker, staying = self._snapshots.marker, self._sites.at(move.target).stores
+        for store in self._sites.at().stores:
+            if store not in staying and (stored := await store.get(marker)):
+                with contextlib.suppress(Full, TakenOver):  # neither stops a plain move
+                    await store.swap(marker, stored.data, stored.tag)
+        return await self._has_tail() and not await self._is_key_lost()
+
+    async def _has_tail(self) -> bool:
+        if not self._state.bundle.shared:
+            return True
+        tail = await Bundle.of(self._env.config, self._sites.at().bundle).read()
+        return tail is not None and not tail.moved_to and tail.origin == self._state.bundle.origin
+
+
+async def _patiently(check: Callable[[], Awaitable[bool]]) -> bool:
+    """False if it gives no answer in time."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(PATIENCE_S):
+            while True:
+                with contextlib.suppress(Unavailable):
+                    return await check()
+                await asyncio.sleep(RETRY_S)
+    return False
