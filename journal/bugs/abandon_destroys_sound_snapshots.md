@@ -16,9 +16,10 @@ command.
 **Tests.** `tests/simulation/test_repeated_moves.py`. Several older tests abandoned sound places to reach the code
 behind. One now loses the places first, and the others skip the look with `unchecked_abandonment`.
 
-**Cost.** Abandoning a place that fails or hangs takes up to about 25 s longer. `AdvanceArchiveMove` has one more field.
+**Cost.** Abandoning a place that fails or hangs takes up to about 25 s longer. `AdvanceArchiveMove` has one more field, and so has
+`SeesArchive`.
 
 **Still open.** A plain move must write to the place that it leaves, and needs a tail that is not marked as moved. So
-readable snapshots are still given up if that place takes no write from the leader, or if the new bundle died in the
+readable snapshots are still given up if that place takes no write from any node, or if the new bundle died in the
 middle of the switch. Refusing would hold every erasure, and a move that only reads was not built. See
 `tests/known_bugs/test_readable_places.py`.

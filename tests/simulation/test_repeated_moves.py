@@ -7,7 +7,7 @@ import pytest
 from efface.api import schemas as s
 from tests.set_up import need
 from tests.simulation.archive import SlowStore, places_of
-from tests.simulation.archive_faults import adopt_places, move_to, unmounted
+from tests.simulation.archive_faults import adopt_places, impaired, move_to, unmounted
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated
 
@@ -117,3 +117,13 @@ async def test_no_snapshot_is_given_up_for_the_empty_mount_point_of_one_node(sho
     await move_to(world, s.Places(place, abandon=True))
     del world.machines[node].mounts["/content"]
     assert world.etcd.state.snapshots.is_ready(taken)
+
+
+@pytest.mark.parametrize("node", ["n1", "n2", "n3"])
+@simulated()
+async def test_nor_for_the_read_only_mount_of_one_node(shop, node):
+    await shop.store(record("a", "text"))
+    taken = await shop.snapshot()
+    with impaired(shop.world.machines[node], shop.archive.place):
+        await move_to(shop.world, s.Places("/other", abandon=True))
+    assert shop.world.etcd.state.snapshots.is_ready(taken)

@@ -105,11 +105,11 @@ class Election:
         if len(others) > sum(bool(sight and sight.has_heartbeat) for sight in answers.values()):
             raise ArchiveError(f"{', '.join(others)} have other storage at the snapshots' places than {self._env.node}")
 
-    async def is_seen(self) -> bool:
-        """Whether any control node finds the archive now. The first answers may be from memory."""
+    async def is_seen(self, writes: bool = False) -> bool:
+        """Whether any control node finds the archive now, and `writes` to it. The first answers may be from memory."""
         for wait_s in 0, TRUST_SIGHT_S:
             await asyncio.sleep(wait_s)
-            answers = await self._ask(calls.SeesArchive(self._state.snapshots.marker))
+            answers = await self._ask(calls.SeesArchive(self._state.snapshots.marker, writes=writes))
             if not any(sight and sight.sees for sight in answers.values()):
                 return False
         return True
@@ -137,9 +137,11 @@ class Election:
                 if call.marker:
                     await self._look(site := self._sites.at(call.places), call.marker)
                     has_heartbeat = bool(call.heartbeat and await heartbeats.is_in(site, call.heartbeat))
+                    if call.writes:
+                        await site.rewrite_marker(call.marker)
         except (ArchiveError, TimeoutError) as failure:
             problem = str(failure) or "the snapshots' places do not answer"
-        if call.marker == self._state.snapshots.marker:
+        if call.marker == self._state.snapshots.marker and not call.writes:
             self.blindness = problem
         return calls.Sight(problem, has_heartbeat, self.leads, self.has_lapsed, bool(self.unwritable))
 

@@ -1,6 +1,7 @@
 """The two places of a cluster's archive, as this node reaches them."""
 
 import asyncio
+import contextlib
 import secrets
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from dataclasses import dataclass
@@ -10,7 +11,7 @@ from typing import Protocol, TypeVar
 from efface.base.config import shared
 from efface.base.config.layout import Credentials
 from efface.base.config.settings import PLACE_KEYS
-from efface.bundle.stores.objects import ArchiveError, ObjectStore
+from efface.bundle.stores.objects import ArchiveError, Full, ObjectStore, TakenOver
 from efface.cluster.control.follower import StateFollower
 from efface.snapshots.bundle import HEAD, Head, last_part
 from efface.snapshots.format.content import ContentFile
@@ -91,6 +92,13 @@ class Site:
 
     async def has_marker(self, marker: str) -> bool:
         return all(await for_each(self.stores, lambda store: store.get(marker)))
+
+    async def rewrite_marker(self, marker: str) -> None:
+        """Fails or hangs if a place takes no writes. One that is only full, or has another writer, does."""
+        for store in self.stores:
+            if stored := await store.get(marker):
+                with contextlib.suppress(Full, TakenOver):
+                    await store.swap(marker, stored.data, stored.tag)
 
     async def is_disowned(self, marker: str) -> bool:
         return any([await store.get(_disowning(marker)) for store in self.stores])

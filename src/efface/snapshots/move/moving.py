@@ -81,7 +81,7 @@ class ArchiveMover:
             if stage == "copying" and move.abandon:
                 await self._require_unreplaced()
                 stays = target.stores == source.stores
-                if await (self._soundness.is_needless(move) if stays else self._soundness.can_move(move)):
+                if await (self._soundness.is_needless(move) if stays else self._soundness.can_move()):
                     await self._follower.propose(c.AdvanceArchiveMove(name, stage, is_needless=stays, spares=not stays))
                     return
                 await self._try_places(move, marker)

@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Awaitable, Callable
 
 from efface.base.errors import Unavailable
-from efface.bundle.stores.objects import ArchiveError, Full, TakenOver
+from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.tail import Bundle
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import ArchiveMove
@@ -39,23 +39,21 @@ class Soundness:
             raise ArchiveError(f"the place given is sound, and {stores[min(lost)].place} is empty; give that one")
         return not lost and not (marker and await self._is_key_lost())
 
-    async def can_move(self, move: ArchiveMove) -> bool:
+    async def can_move(self) -> bool:
         """Of one that abandons places for others: whether there are snapshots that a plain move can take along."""
         site, marker = self._sites.at(), self._snapshots.marker
         if not (marker and self._snapshots.kept):
             return False
         if not await _patiently(lambda: site.has_marker(marker)):
             return await self._election.is_seen()
-        return await _patiently(lambda: self._can_be_left(move))
+        return await _patiently(self._opens) and (await _patiently(self._writes) or await self._election.is_seen(True))
 
-    async def _can_be_left(self, move: ArchiveMove) -> bool:
-        """A plain move opens the archive, and writes to the places that it leaves."""
-        marker, staying = self._snapshots.marker, self._sites.at(move.target).stores
-        for store in self._sites.at().stores:
-            if store not in staying and (stored := await store.get(marker)):
-                with contextlib.suppress(Full, TakenOver):  # neither stops a plain move
-                    await store.swap(marker, stored.data, stored.tag)
+    async def _opens(self) -> bool:
         return await self._has_tail() and not await self._is_key_lost()
+
+    async def _writes(self) -> bool:
+        await self._sites.at().rewrite_marker(self._snapshots.marker)
+        return True
 
     async def _has_tail(self) -> bool:
         if not self._state.bundle.shared:
