@@ -319,6 +319,20 @@ def test_a_revision_may_be_a_whole_number_in_double_precision(database, rig):
     assert store.page(None).rows[0].sources[0]["revision"] == 2**53 - 1
 
 
+def test_a_partition_shares_rows_with_its_parent_and_not_with_its_sibling(database):
+    database[1].execute("""
+        CREATE TABLE whole (id text PRIMARY KEY, s jsonb) PARTITION BY LIST (id);
+        CREATE TABLE a PARTITION OF whole FOR VALUES IN ('a'); CREATE TABLE b PARTITION OF whole DEFAULT
+    """)
+
+    def opened(name):
+        return closing(postgres.PostgresTable(database[0], name, Fields(tenant=name, sources="s")))
+
+    with opened("whole") as whole, opened("a") as a, opened("b") as b:
+        rivals = [own.rival_among({"other": other.fingerprint}) for own, other in ((whole, a), (a, whole), (a, b))]
+    assert rivals == ["other", "other", None]
+
+
 def test_a_tenants_collation_may_ignore_case(database, rig):
     assert not (store := rig.open(FIELDS)).ignores_case()
     database[1].execute("""

@@ -125,6 +125,10 @@ SELECT EXISTS (
     SELECT FROM pg_trigger WHERE tgrelid IN {_TREE} AND NOT tgisinternal AND tgtype & 16 > 0 AND tgname <> 'efface_refuse_erased'
 )
 """  # noqa: E501
+_KIN = f"""
+SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+WHERE c.oid IN {_TREE} OR c.oid IN (SELECT pg_partition_ancestors($1::oid))
+"""
 _DELETED = f"SELECT sum(pg_stat_get_xact_tuples_deleted(part)) FROM {_TREE} tree"
 # A row that another transaction has locked is left for a later try, so that it keeps no other row waiting.
 _UNCHANGED = """(
@@ -268,7 +272,7 @@ class PostgresTable(Store):
         for home, is_usable, _ in db.execute(_TO_PRIMARY + _FIND_OPERATORS, [oid]):
             if not is_usable:
                 raise StoreError(f"PostgreSQL: the role needs USAGE on the schema {home!r}, to compare primary keys")
-        self.address = repr([*self._server, db.info.dbname, schema, name])
+        self.address = self._address_of(db, schema, name)
         generated = next((how for column, _, _, how, *_ in columns if column == fields.tenant_field), "")
         self.can_be_bypassed = generated == "v"  # no trigger can read a virtual column
         caseless = [column for column, *_, is_blind, base in columns if is_blind or base.startswith(("citext", "uuid"))]
@@ -302,6 +306,14 @@ class PostgresTable(Store):
             "row": SQL("jsonb_build_array({})::text, {}").format(listed(primary, "::text"), stamp),
         }
         return _Table(oid, schema, name, [column for column in fields.lineage if column in caseless], parts)
+
+    def _address_of(self, db: psycopg.Connection[Any], schema: str, name: str) -> str:
+        return repr([*self._server, db.info.dbname, schema, name])
+
+    @_in_session
+    def overlapping(self) -> list[str]:
+        db, table = self._current()
+        return [self._address_of(db, *each) for each in self._run(_KIN, table.oid)]
 
     def _run(self, query: str, *values: object, **more: Composable) -> psycopg.Cursor[Any]:
         db, table = self._current()
