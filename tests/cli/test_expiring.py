@@ -49,6 +49,17 @@ def left(client, tenant):
         ({"at": "Open"}, {"$ne": "open"}, "keeps only"),
         ({"at": 4711}, {"$nin": ["4711", 5]}, "keeps only"),
         ({"at": "yes"}, {"$ne": True}, "is text, unlike true"),
+        ({"at": "open"}, {"$ne": "opne"}, "no record has 'opne'"),
+        ({"at": "2099-12-30T10:00:00"}, {"$ne": "2099-12-30"}, "keeps only"),
+        *(({"at": days}, {"$lt": 1_700_000_000}, "another unit") for days in (20810, 46379.5)),
+        ({"at": 2026}, {"$lt": 20240101}, "another unit"),
+        ({"at": 1_800_000_000}, {"$gt": 0, "$lt": 1_700_000_000_000}, "in milliseconds"),
+        *(
+            ({"at": never}, {"$lt": "2024"}, "no time at all")
+            for never in ("0001-01-01T00:00:00-05:00", "1970-01-01T00:00:00+01:00", "1969-12-31 19:00:00", "1970/01/01")
+        ),
+        ({"at": [1_600_000_000, 1_800_000_000]}, {"$lt": 1_700_000_000}, "either side"),
+        ({"at": ["2019/01/01", "2099/01/01"]}, {"$lt": "2024/01/01"}, "either side"),
         ({"at": "open"}, {"$nin": []}, "lists no value"),
         ({"at": "2019-03-01"}, {"$lt": 2024}, "asks for a number"),
     ],
@@ -85,6 +96,16 @@ def test_a_filter_with_one_reading_deletes_by_it(client, gone, kept, condition):
     tenant = tenant_with(client, [{"at": gone}, {"at": kept}])
     assert [client.expire(tenant, meta={"at": condition}).deleted for _ in range(2)] == [1, 0]
     assert left(client, tenant) == ["r1"]
+
+
+def test_each_value_of_a_negation_must_keep_a_record(client):
+    tenant = tenant_with(client, [{"status": status} for status in ("open", ["new", "pending"], "closed")])
+    with pytest.raises(AmbiguousFilter, match="'pendng'"):
+        client.expire(tenant, meta={"status": {"$nin": ["open", "pendng"]}})
+    with pytest.raises(AmbiguousFilter, match="lists no value"):
+        client.expire(tenant, meta={"status": {"$nin": []}, "team": {"$nin": []}})
+    assert client.expire(tenant, meta={"status": {"$nin": ["open", "pending"]}}).deleted == 1
+    assert left(client, tenant) == ["r0", "r1"]
 
 
 def test_one_doubtful_record_on_any_page_keeps_all(client):

@@ -6,7 +6,7 @@ A search that matches too much shows that at once. A deletion does not, so `expi
 import operator
 import re
 from collections.abc import Iterator, Mapping
-from datetime import timedelta
+from datetime import date, timedelta
 from typing import Any
 
 import msgspec
@@ -20,16 +20,22 @@ _YEAR_OR_MONTH = re.compile(r"[12]\d{3}(-(0[1-9]|1[0-2]))?", re.ASCII)
 _YEAR_FIRST = re.compile(r"[12]\d{3}(\D{1,2}\d{1,2})*", re.ASCII)
 _DAY_AS_NUMBER = re.compile(r"(19|20)\d\d(0[1-9]|1[0-2])([0-3]\d(\d{6})?)?", re.ASCII)
 _YEAR_LAST = re.compile(r"[0-3]\d[0-3]\d(19|20)\d\d", re.ASCII)
-_NEVER = ("0001-01-01", "1753-01-01", "1899-12-30", "1900-01-01", "1970-01-01")  # the first days of various programs
+_NEVER = date.min, date(1753, 1, 1), date(1899, 12, 30), date(1900, 1, 1), date(1970, 1, 1)  # programs' first days
 _UNIX_UNITS = {"seconds": 1, "milliseconds": 10**3, "microseconds": 10**6, "nanoseconds": 10**9}
 _UNIX_YEARS = 6e8, 4.2e9  # 1989 to 2103
 _PAST_ALL = "~"  # sorts after each sign of a time
+_ON_BOTH_SIDES = "in a list with values on either side of a bound; expire by a key that holds one value"
 _MAY_MEAN_NEVER = "which many programs write for no time at all; give the range a lower bound too"
 
 
 def matches_absence(condition: Any) -> bool:
     """Whether a record that lacks the key meets the condition, so that a mistyped key matches every record."""
     return is_operation(condition) and condition.keys() <= {"$ne", "$nin", "$exists"} and not condition.get("$exists")
+
+
+def kept_values(condition: Any) -> list[Any]:
+    """Those that a negation spares, so that a mistyped one spares nothing."""
+    return [*condition.get("$nin", ()), *_values(condition.get("$ne"))] if is_operation(condition) else []
 
 
 def doubt_about(meta: Mapping[str, Any], name: str, condition: Any) -> str | None:
@@ -54,10 +60,10 @@ def unlike_type(stored: list[Any], name: str, condition: Any) -> str | None:
 
 
 def _doubts(value: Any, condition: Mapping[str, Any]) -> Iterator[str]:
-    kept = [*condition.get("$nin", ()), *_values(condition.get("$ne"))]
+    kept = kept_values(condition)
     for other in kept:
-        if _loosely(other) == _loosely(value):
-            yield f"and the filter keeps only {_shown(other)}; list both under `$nin`, or what is to go under `$in`"
+        if _loosely(other) == _loosely(value) or (isinstance(value, str) and value[:10] == other and read_time(other)):
+            yield f"and the filter keeps only {_shown(other)}; list each stored spelling, or what is to go under `$in`"
     if kept and all(_TYPES[type(other)] != _TYPES[type(value)] for other in kept):
         yield f"which is {_TYPES[type(value)]}, unlike {_shown(kept[0])}; write the value as it is stored"
     bounds = _bounds(condition)
@@ -67,14 +73,19 @@ def _doubts(value: Any, condition: Mapping[str, Any]) -> Iterator[str]:
             yield f"which is {_TYPES[type(value)]}, unlike the bound {_shown(bound)}"
         elif isinstance(value, str):
             yield from _doubts_of_text(value, side, bound, is_open_below)
-        elif len(bounds) == 1 and (unit := _unit(bound)):
+        elif not _COMPARE[side](value, bound):
+            yield _ON_BOTH_SIDES
+        elif unit := _unit(bound):
             if value <= 0 and is_open_below:
                 yield _MAY_MEAN_NEVER
-            if (own := _unit(value)) not in (None, unit):
-                yield f"which reads as a time in {own}, and {bound} as one in {unit}; use one unit, or give two bounds"
+            if value > 0 and (own := _unit(value)) != unit and list(map(_unit, bounds.values())) != [unit, unit]:
+                reading = f"reads as a time in {own}" if own else "may be in another unit"
+                yield f"which {reading}, while {bound} reads as a time in {unit}; give two bounds in the values' unit"
 
 
 def _doubts_of_text(value: str, side: str, bound: str, is_open_below: bool) -> Iterator[str]:
+    if is_open_below and _may_mean_never(value):
+        yield _MAY_MEAN_NEVER
     # A time with no zone may be in UTC, or in the zone of the one that it is compared with.
     for zone in {None, *(time.offset or None for time in map(read_time, (value, bound)) if time)}:
         own, limit = _period(value, zone), _period(bound, zone)
@@ -82,10 +93,16 @@ def _doubts_of_text(value: str, side: str, bound: str, is_open_below: bool) -> I
             if read_time(value) or read_time(bound) or not _sort_alike(value, bound):
                 cure = "write dates as 2027-01-31 and numbers as numbers, or narrow the range"
                 yield f"whose letters do not tell whether it is before {_shown(bound)}; {cure}"
-        elif own[0] in _NEVER and is_open_below:
-            yield _MAY_MEAN_NEVER
+            elif not _COMPARE[side](value, bound):
+                yield _ON_BOTH_SIDES
         elif not _COMPARE[side](own[side not in LOWER], limit[side in ("$gt", "$lte")]):
             yield f"which may lie on either side of {_shown(bound)}; write the bound in the same form and zone"
+
+
+def _may_mean_never(text: str) -> bool:
+    """A zone can move such a moment to the day before or after."""
+    day = read_time(re.sub("[/.]", "-", text[:10]))
+    return day is not None and any(abs(day.clock.date() - never).days <= 1 for never in _NEVER)
 
 
 def _period(text: str, zone: timedelta | None) -> tuple[str, str] | None:

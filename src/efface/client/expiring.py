@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from efface.api.schemas import Record, StoredRecord, WriteResult
 from efface.base.errors import Refused
-from efface.client.doubts import doubt_about, matches_absence, unlike_type
+from efface.client.doubts import doubt_about, kept_values, matches_absence, unlike_type
 from efface.client.encoding import encode
 
 if TYPE_CHECKING:
@@ -47,9 +47,8 @@ class Expiry:
         self.conditions: dict[str, Any] = msgspec.json.decode(encode({"meta": meta or {}}))["meta"]
         self.deletions: list[Record] = []
         self.sample: list[StoredRecord] = []
-        for name, condition in self.conditions.items():
-            if condition == {"$nin": []} and len(self.conditions) == 1:
-                raise AmbiguousFilter(f"`$nin` on {name!r} lists no value, and so keeps no record")
+        if self.conditions and all(condition == {"$nin": []} for condition in self.conditions.values()):
+            raise AmbiguousFilter(f"`$nin` on {min(self.conditions)!r} lists no value, and so keeps no record")
 
     def add(self, records: list[StoredRecord]) -> None:
         for record in records:
@@ -60,7 +59,7 @@ class Expiry:
         self.deletions += deletions(records)
 
     async def check(self, client: "AsyncClient", tenant: str) -> None:
-        """For the mistakes that the matching records cannot show: a key that none has, and a type that none has."""
+        """For the mistakes that the matching records cannot show: a key, a type or a kept value that none has."""
         for name, condition in self.conditions.items():
             if not self.deletions:
                 if doubt := unlike_type(await _some_values(client, tenant, name), name, condition):
@@ -70,12 +69,24 @@ class Expiry:
                     f"no record has the key {name!r}, so its condition keeps none; spell the key as it is stored,"
                     " or leave the condition out"
                 )
+            elif unseen := await _unseen(client, tenant, name, kept_values(condition)):
+                raise AmbiguousFilter(
+                    f"no record has {unseen[0]!r} in {name!r}, so that value keeps none; spell it as it is stored,"
+                    " leave it out, or list what is to go under `$in`"
+                )
 
 
-async def _some_values(client: "AsyncClient", tenant: str, name: str) -> list[Any]:
+async def _unseen(client: "AsyncClient", tenant: str, name: str, values: list[Any]) -> list[Any]:
+    while values and (stored := await _some_values(client, tenant, name, among=values)):
+        seen = [value for each in stored for value in (each if isinstance(each, list) else [each])]
+        values = [value for value in values if value not in seen]
+    return values
+
+
+async def _some_values(client: "AsyncClient", tenant: str, name: str, among: list[Any] | None = None) -> list[Any]:
     cursor = None
     while True:
-        page = await client.scan_page(tenant, cursor, meta={name: {"$exists": True}})
+        page = await client.scan_page(tenant, cursor, meta={name: {"$in": among} if among else {"$exists": True}})
         if page.records or (cursor := page.next) is None:
             return [record.meta[name] for record in page.records]
 
