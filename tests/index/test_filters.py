@@ -99,6 +99,14 @@ def test_times_are_compared_as_times_however_they_are_spelled(node, side):
         assert {text for text in stored if meta_test(asked)({"at": text})} == expected
 
 
+@pytest.mark.parametrize("zone", [" CET", " +0100 CET", "+01:00[Europe/Paris]", " Europe/Paris", "h"])
+def test_a_time_with_a_zones_name_keeps_its_place_in_the_day(zone):
+    for bound in "2026-01-05 12:00:00", "2026-01-05T12:00:00Z", f"2026-01-05 12:00:00{zone}":
+        for side, expected in ("$gte", ["15"]), ("$lt", ["09"]):
+            passes = meta_test({"at": {side: bound}})
+            assert [hour for hour in ("09", "15") if passes({"at": f"2026-01-05 {hour}:00:00{zone}"})] == expected
+
+
 def test_a_bound_with_no_zone_goes_by_the_values_own_clock():
     on_that_day = meta_test({"at": {"$gte": "2026-05-01", "$lt": "2026-05-02T00:00:00.000"}})
     assert on_that_day({"at": "2026-05-01 00:30:00+02:00"}) and on_that_day({"at": "2026-05-01T23:30:00-08:00"})

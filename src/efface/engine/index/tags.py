@@ -5,6 +5,7 @@ Text that is a time has two values: as its own clock reads, and in UTC for a ran
 """
 
 import hashlib
+import re
 import struct
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
@@ -19,6 +20,8 @@ from efface.base.iso_times import read_time
 _FIELD_BYTES = 7
 _RAISED = bytes([*range(1, 256), 255])  # no text has the byte 255
 _PAST_ALL = b"\xff"
+_MONTH = re.compile(r"\d{4}-\d\d(?!\d)", re.ASCII)
+_BEFORE_CLOCK = re.compile(r"(?<=^\d{4}-\d\d-\d\d) (?=\d)", re.ASCII)
 _encode_sorted = msgspec.json.Encoder(order="sorted").encode
 
 
@@ -49,9 +52,9 @@ def meta_terms(meta: Mapping[str, Any]) -> tuple[list[bytes], list[bytes]]:
         tags.append(field := _field_tag(name))
         for value in stored if isinstance(stored, list) else (stored,):
             tags.append(tag(b"equal", field + (path := _path(value))))
-            if type(value) is str and (time := read_time(value)):
-                values.append(_ordered(field, _path(time.sortable())))
-                values.append(_ordered(_in_utc(field), _path(time.sortable(time.offset))))
+            if type(value) is str and _MONTH.match(value):
+                local, in_utc = _sortable(value)
+                values += _ordered(field, _path(local)), _ordered(_in_utc(field), _path(in_utc))
             elif type(value) in (str, int, float):
                 values.append(_ordered(field, path))
     return tags, values
@@ -102,11 +105,19 @@ def _in_utc(field: bytes) -> bytes:
     return field[1:]  # so its values begin with other bytes of the digest
 
 
+def _sortable(text: str) -> tuple[str, str]:
+    """By its own clock, and in UTC. Text that only begins as a time does gets the `T` that times are sorted with."""
+    if time := read_time(text):
+        return time.sortable(), time.sortable(time.offset)
+    text = _BEFORE_CLOCK.sub("T", text)
+    return text, text
+
+
 def _range(field: bytes, bounds: dict[str, Any]) -> Condition:
-    times = {side: time for side, bound in bounds.items() if isinstance(bound, str) and (time := read_time(bound))}
-    if any(time.offset is not None for time in times.values()):
+    texts = {side: bound for side, bound in bounds.items() if isinstance(bound, str)}
+    if any(time and time.offset is not None for time in map(read_time, texts.values())):
         field = _in_utc(field)
-    bounds = bounds | {side: time.sortable(time.offset) for side, time in times.items()}
+    bounds = bounds | {side: _sortable(text)[1] for side, text in texts.items()}
     ends = {side: _ordered(field, _path(bound)) + b"\1" * (side in ("$gt", "$lte")) for side, bound in bounds.items()}
     first = next(iter(ends.values()))[:_FIELD_BYTES]
     return Condition(
