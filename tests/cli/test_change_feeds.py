@@ -89,3 +89,28 @@ def test_a_later_row_of_the_same_file_wipes_no_text_of_an_earlier_one(efface, cl
     for _ in range(2):
         [bad] = efface("import", tenant, "in.jsonl", *COLUMNS, "--json", code=Exit.BAD_ROWS)["bad_rows"]
         assert (bad["line"], client.get_record(tenant, "1").chunks[0].text) == (1, TEXT)
+
+
+@pytest.mark.parametrize("empty", [None, [], {"by": None}, [{"by": []}]])
+def test_a_null_or_an_empty_list_removes_the_fields_below_it(efface, client, tenant, empty):
+    closed = {"id": "1", "subjects": "ada", "text": "x", "closed": {"by": {"name": "Bo"}}}
+    for row, is_kept in (closed, True), (closed | {"closed": UNCHANGED}, True), (closed | {"closed": empty}, False):
+        Path("in.jsonl").write_text("\n".join(map(json.dumps, [row, closed | {"id": "2"}])))
+        efface("import", tenant, "in.jsonl", "--meta-column=closed.by.name")
+        assert client.get_record(tenant, "1").meta == ({"closed.by.name": "Bo"} if is_kept else {})
+
+
+@pytest.mark.parametrize("team", [{}, {"team": [UNCHANGED]}])
+def test_a_redaction_drops_no_people_whose_field_it_leaves_out(feed, client, tenant, team):
+    options = "--text-column=body", "--subject-column=subjects", "--subject-column=team"
+    feed(TICKET, *options)
+    feed((redaction := {"body": "Where?", "revision": 2, "redact": True}) | team, *options, code=Exit.BAD_ROWS)
+    assert client.get_record(tenant, "1").subjects == ["ada", "post"]
+    feed(redaction | {"team": None}, *options)
+    assert client.get_record(tenant, "1").subjects == ["ada"]
+
+
+def test_a_row_with_no_text_changes_a_stored_ticket_and_makes_no_empty_one(feed, efface, client, tenant):
+    assert feed({"status": "solved"}) == (TEXT, {"status": "solved", "team": "post"})
+    assert "with its text" in efface("import", other := f"{tenant}-2", "in.jsonl", *COLUMNS, code=Exit.BAD_ROWS)
+    assert client.get_record(other, "1") is None

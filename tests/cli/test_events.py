@@ -3,6 +3,7 @@
 import dataclasses
 import io
 import itertools
+import json
 import os
 import random
 import threading
@@ -173,3 +174,57 @@ def test_a_dry_run_ends_as_the_import_does(load, efface, client):
     assert list(client.scan(tenant)) == before and not list(client.erasures(tenant=tenant))
     done = load(tenant, rows, code=Exit.BAD_ROWS)
     assert (said["bad_rows"], said["stale"], said["redactions"]) == (done["bad_rows"], 1, [{"line": 3}])
+
+
+@pytest.fixture
+def load_records(efface):
+    """Imports one id's events, with revisions from 1, after a dry run that must find the same bad rows."""
+
+    def run(tenant, events, code=0):
+        rows = ({"id": "1", "revision": n} | event for n, event in enumerate(events, 1))
+        Path("in.jsonl").write_text("\n".join(map(json.dumps, rows)))
+        command = "import", tenant, "in.jsonl", "--format=records", "--json"
+        said, done = efface(*command, "--dry-run", code=code), efface(*command, code=code)
+        assert said["bad_rows"] == done["bad_rows"]
+        return done
+
+    return run
+
+
+def ticket(text, person="ada", **more):
+    return {"subjects": [person], "chunks": [{"text": text}], **more}
+
+
+@pytest.mark.parametrize("person", ["#N/A", "erased"])
+@pytest.mark.parametrize("later", [ticket("thanks"), {"deleted": True}, {"deleted": True, "revision": 2}])
+def test_no_later_row_overtakes_a_bad_redaction(load_records, client, person, later):
+    client.erase(tenant := uuid.uuid4().hex, "erased", allow_unknown_tenant=True)
+    code = Exit.FAILED if person == "erased" else Exit.BAD_ROWS
+    load_records(tenant, [ticket("card 4111"), ticket("card", person, redact=True), later], code)
+    assert len(load_records(tenant, [ticket("card 4111"), ticket("card", redact=True), later])["redactions"]) == 1
+
+
+def test_a_dry_run_follows_a_history_that_is_longer_than_a_request(load_records, monkeypatch):
+    monkeypatch.setattr("efface.api.limits.BATCH", 4)
+    patches = [{"patch": True, "meta": {"n": n}} for n in range(9)]
+    assert load_records(uuid.uuid4().hex, [ticket("x"), *patches])["stored"] == 10
+
+
+def test_a_patch_between_a_deletion_and_an_upsert_is_taken_by_the_first_import(load_records, client):
+    upsert = {"subjects": ["ada"], "patch": True, "upsert": True}
+    load_records(tenant := uuid.uuid4().hex, [ticket("one"), {"deleted": True}, ticket("three", patch=True), upsert])
+    assert [chunk.text for chunk in client.get_record(tenant, "1").chunks] == ["three"]
+
+
+def test_a_mistyped_field_is_noticed_before_any_record_is_stored_even_in_a_pipe(efface, client):
+    def run(field, code):
+        os.mkfifo(pipe := Path(f"{field}.jsonl"))
+        threading.Thread(target=pipe.write_text, args=(lines,), daemon=True).start()
+        return efface("import", tenant, str(pipe), "--subject-column=from", f"--subject-column={field}", code=code)
+
+    lines = '{"id": "1", "from": "ada", "text": "x"}\n{"id": "2", "from": "ben", "cc": "cy", "text": "x"}\n'
+    tenant = uuid.uuid4().hex
+    assert "'ccs', so nothing was imported" in run("ccs", Exit.BAD_INPUT)
+    assert client.get_tenant(tenant) is None
+    run("cc", 0)
+    assert sorted(record.subjects for record in client.scan(tenant)) == [["ada"], ["ben", "cy"]]

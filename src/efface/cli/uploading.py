@@ -21,7 +21,7 @@ PROBLEMS = {
     "loses_text": "its text is empty or lacks a field, so it could wipe stored text that has only not changed;"
     " give the whole text, with null for an empty field, or pass --replace",
     "too_large": "together with the stored `meta`, its own is over the limit; pass --replace to drop the stored keys",
-    "unknown": "it is a patch of a record that is not stored",
+    "unknown": "it is a patch of a record that is not stored; a new record needs a whole row, with its text",
 }
 
 

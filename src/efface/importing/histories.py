@@ -53,8 +53,12 @@ def histories(rows: Iterable[Parsed], survey: Survey) -> Iterator[History]:
     yield from map(release, list(held))  # the file has changed since
 
 
+def waiting_for(line: int) -> str:
+    """What is wrong with a row that follows a bad redaction. Once corrected, that could not be made after the row."""
+    return f"it must wait for the redaction on line {line}; correct that row"
+
+
 def _in_order(rows: list[tuple[int, Record]], bad_redactions: dict[int, int]) -> History:
-    """A text that follows a bad redaction waits for it, since the corrected redaction could not be made after it."""
     (first, own), *others = rows
     twice = f"line {first} has the id {own.id!r} too; each row needs its own, or else a revision"
     if not (others or bad_redactions) or own.revision is None:
@@ -68,12 +72,8 @@ def _in_order(rows: list[tuple[int, Record]], bad_redactions: dict[int, int]) ->
             history.append(
                 (line, f"line {earlier} has the id {own.id!r} and the same revision, and says something else")
             )
-        elif (
-            record.chunks
-            and not record.redact
-            and record.revision > (bad := min(bad_redactions, default=record.revision))
-        ):
-            history.append((line, f"it must wait for the redaction on line {bad_redactions[bad]}; correct that row"))
+        elif bad_redactions and not record.redact and _place(record) > (bad := min(bad_redactions), False, True):
+            history.append((line, waiting_for(bad_redactions[bad])))
         else:
             history.append((line, record))
     return history

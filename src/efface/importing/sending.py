@@ -3,7 +3,7 @@
 import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -11,8 +11,9 @@ from msgspec.structs import replace
 from efface.api import limits
 from efface.api.schemas import Record, WriteResult
 from efface.client import Chunk, Client, HasErasedSubject, NotRedacted, PartlyRefused, Refused
-from efface.client.encoding import batches
+from efface.client.encoding import batches, batches_by_id
 from efface.client.redacting import is_too_late
+from efface.importing.histories import waiting_for
 from efface.importing.left_out import PartOfText, loses_text
 
 # Refusals that one record can cause, such as a vector of the wrong size.
@@ -25,6 +26,34 @@ class Outcome(NamedTuple):
     line: int
     status: str  # or what is wrong with the row
     redaction: str | None = None  # the id of its erasure
+
+
+@dataclass
+class _Progress:
+    """The outcomes so far, by line, and what they mean for the other rows of each id."""
+
+    outcomes: dict[int, Outcome] = field(default_factory=dict)
+    lives: dict[str, Record] = field(default_factory=dict)  # the last row that could make or delete the record
+    _bad_redactions: dict[str, int] = field(default_factory=dict)
+    _late_redactions: dict[str, Batch] = field(default_factory=dict)
+
+    def holds_back(self, line: int, record: Record) -> bool:
+        if is_held := record.id in self._bad_redactions and not record.redact:
+            self.outcomes[line] = Outcome(line, waiting_for(self._bad_redactions[record.id]))
+        return is_held
+
+    def add(self, record: Record, outcome: Outcome) -> None:
+        self.outcomes[outcome.line] = outcome
+        if outcome.status in ("stored", "deleted") and (record.upsert or not record.patch):
+            self.lives[record.id] = record
+        if outcome.redaction:  # it has erased all that the file's earlier ones would have
+            for line, earlier in self._late_redactions.pop(record.id, ()):
+                if earlier.revision != record.revision:
+                    self.outcomes[line] = Outcome(line, "stale")
+        elif outcome.status == "not_redacted":
+            self._late_redactions.setdefault(record.id, []).append((outcome.line, record))
+        elif record.redact and outcome.status != "erased":
+            self._bad_redactions.setdefault(record.id, outcome.line)
 
 
 @dataclass(frozen=True)
@@ -106,16 +135,28 @@ class Sender:
         return self._send([(line, replace(text_of(record), **terms)) for line, record in rows], dry_run=True)
 
     def _send(self, rows: Batch, dry_run: bool) -> list[Outcome]:
+        """A patch that found no record is sent again if a later row has made one, as the next import would do."""
+        progress = _Progress()
+        self._send_in_parts(rows, dry_run, progress)
+        unknown = (row for row in rows if progress.outcomes[row[0]].status == "unknown")
+        self._send_in_parts([row for row in unknown if row[1].id in progress.lives], dry_run, progress)
+        return list(progress.outcomes.values())
+
+    def _send_in_parts(self, rows: Batch, dry_run: bool, progress: _Progress) -> None:
         """Each write is one that the client sends whole, so a refusal means that none of its rows is stored."""
         if not dry_run:  # A write takes an id once. So the first rows of all ids go together, then the second.
             turns = defaultdict[str, Iterator[int]](itertools.count)
             rows = sorted(rows, key=lambda row: next(turns[row[1].id]))
-        outcomes, parts = list[Outcome](), [rows] if rows else []
+        parts = [rows]
         while parts:
-            part = parts.pop()
-            records = [record for _, record in part]
+            if not (part := [row for row in parts.pop() if not progress.holds_back(*row)]):
+                continue
+            # No dry run sees an earlier one, so it is told again whether the record lives.
+            recalled = [life] if dry_run and (life := progress.lives.get(part[0][1].id)) else []
+            records = recalled + [record for _, record in part]
+            requests = batches_by_id(records, limits.BATCH, []) if dry_run else batches(records, limits.BATCH)
             try:
-                if not dry_run and (fitting := len(next(batches(records, limits.BATCH)))) < len(part):
+                if (fitting := max(1, len(next(requests)) - len(recalled))) < len(part):
                     parts += _cut(part, fitting)
                     continue
                 results = self.client.put_records(self.tenant, records, model=self.model, dry_run=dry_run)
@@ -129,10 +170,11 @@ class Sender:
                 if len(part) > 1:  # One bad record gets its whole call refused; halving finds it and stores the others.
                     parts += _cut(part, len(part) // 2)
                 else:
-                    outcomes.append(Outcome(part[0][0], refusal.message))
+                    progress.add(part[0][1], Outcome(part[0][0], refusal.message))
                 continue
-            outcomes += [_outcome(*row, result) for row, result in zip(part, results, strict=True)]
-        return outcomes
+            for (line, record), result in zip(part, results[len(recalled) :], strict=True):
+                if not progress.holds_back(line, record):
+                    progress.add(record, _outcome(line, record, result))
 
 
 def _cut(rows: Batch, most: int) -> tuple[Batch, Batch]:

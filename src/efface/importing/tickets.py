@@ -7,7 +7,7 @@ cell that may hold several people, or a number that may have been rounded, is a 
 import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any, TextIO, TypeVar
 
@@ -77,6 +77,7 @@ class Layout:
     quotes: Quotes | None = None
     redacts_all: bool = False
     keeps_left_out: bool = False  # a row sets only the fields that it gives
+    may_lack_text: bool = False  # other rows have it, so its field is rightly named
     notes: Notes = field(default_factory=Notes)
 
     @property
@@ -191,16 +192,19 @@ def read_json_lines(file: TextIO, layout: Layout) -> Iterator[Parsed]:
             if (name := heading(key)) in unnamed and name not in fields:
                 raise ValueError(f"it has {key!r}, not {name!r}; pass --{name}-column with that field, or with ''")
         found = {name: _field(fields, name, people if name in people else ()) for name in columns}
-        values = {name: value for name, value in found.items() if value is not _MISSING}
-        return _record(values, layout)
+        found |= {name: _from_above(fields, name) for name, value in found.items() if value is _MISSING}
+        return _record({name: value for name, value in found.items() if value is not _MISSING}, layout)
 
-    has_fields = _find_fields(file, layout)
+    unseen = _unseen_fields(file, layout)
     file.seek(0)
-    return _read_lines(file, parse) if has_fields else read_records(file, layout)
+    if unseen is None:
+        return read_records(file, layout)
+    layout = replace(layout, may_lack_text=layout.keeps_left_out and unseen.isdisjoint(layout.text))
+    return _read_lines(file, parse)
 
 
-def _find_fields(lines: Iterable[str], layout: Layout) -> bool:
-    """False if no column was named and the lines are records already, as an export's are."""
+def _unseen_fields(lines: Iterable[str], layout: Layout) -> set[str] | None:
+    """None if no column was named and the lines are records already, as an export's are."""
     unseen, has_objects, has_deletions = set(layout.needed(has_deletions=False)), False, False
     may_be_records = unseen == {"id", "subjects", "text"}
     for _, fields in _read_lines(lines, _decode_object):
@@ -209,12 +213,12 @@ def _find_fields(lines: Iterable[str], layout: Layout) -> bool:
             has_deletions |= bool(layout.deleted) and _field(fields, layout.deleted or "") is not _MISSING
             unseen -= {name for name in unseen if _field(fields, name) is not _MISSING}
             if may_be_records and "chunks" in fields and "text" in unseen:
-                return False
+                return None
         if not unseen:
-            return True
+            break
     if has_objects and (lacking := unseen.intersection(layout.needed(has_deletions))):
         raise BadFile(f"no line has the field {_either(sorted(lacking))}, so nothing was imported", _NAME_THEM)
-    return True
+    return unseen
 
 
 def read_records(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
@@ -232,7 +236,14 @@ def read_records(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
             record.subjects = _people(record.subjects, layout)
         return record
 
-    return _read_lines(lines, parse)
+    def parse_or_name(line: str) -> Record | str:
+        if isinstance(record := _attempt(parse, line), str):
+            match _attempt(_decode_object, line):
+                case {"id": str(name), "revision": int(revision), **rest} if rest.get("redact") or layout.redacts_all:
+                    return BadRedaction.of(name, revision, record)
+        return record
+
+    return _read_lines(lines, parse_or_name)
 
 
 def _refuse_repeats(line: str) -> None:
@@ -285,6 +296,17 @@ def _field(fields: dict[str, Any], path: str, people: Sequence[str] = ()) -> Any
     return found[0] if found else _MISSING
 
 
+def _from_above(value: Any, path: str) -> Any:
+    """Of a field that is not there. A null, an empty list or a placeholder speaks for all the fields below it."""
+    if isinstance(value, dict):
+        first, _, rest = path.partition(".")
+        return _from_above(value.get(first, _MISSING), rest)
+    if is_placeholder(value):
+        return value
+    is_empty = all(_from_above(one, path) is None for one in value) if isinstance(value, list) else value in (None, "")
+    return None if is_empty else _MISSING
+
+
 def _is_named(person: Any, paths: list[str]) -> bool:
     return isinstance(person, dict) and any(_field(person, path) not in (_MISSING, None, "", []) for path in paths)
 
@@ -315,7 +337,8 @@ def _event(layout: Layout, record_id: str, revision: int | None, redact: bool, v
     if layout.deleted and is_deletion(values.get(layout.deleted), layout.deleted):
         deletion = {"id": record_id, "subjects": _people(named, layout), "revision": revision, "deleted": True}
         return msgspec.convert(deletion | {"redact": redact}, Record)
-    if values.keys().isdisjoint(layout.text) and unchanged.isdisjoint(layout.text):
+    has_text = not (values.keys().isdisjoint(layout.text) and unchanged.isdisjoint(layout.text))
+    if not (has_text or layout.may_lack_text):
         raise ValueError(f"it has no field {_either(layout.text)}; name the right one with --text-column")
     subjects = _people(named or people, layout)
     if not subjects:
@@ -348,18 +371,18 @@ def _event(layout: Layout, record_id: str, revision: int | None, redact: bool, v
     }
     if phrases := _texts(values, layout.suggest):
         fields["suggest"] = phrases
-    left_out = [name for name in (*layout.text, *layout.suggest, *layout.meta) if name not in values]
+    replaced = *layout.text, *layout.suggest, *layout.meta, *(layout.subjects if redact else ())
+    left_out = [name for name in replaced if name not in values]
     if layout.keeps_left_out and not redact:
         layout.notes.of_rows.update(f"left out {name!r}; only --replace removes a stored value" for name in left_out)
-        return _as_upsert(fields, values, layout, unchanged)
+        return _as_patch(fields | {"patch": True, "upsert": has_text}, values, layout, unchanged)
     if lacking := [name for name in left_out if name in unchanged or layout.keeps_left_out]:
         raise ValueError(f"it would replace the whole record, but leaves out {lacking[0]!r}; give its value, or null")
     return msgspec.convert(fields, Record)
 
 
-def _as_upsert(fields: dict[str, Any], values: dict[str, Any], layout: Layout, unchanged: set[str]) -> Record:
+def _as_patch(fields: dict[str, Any], values: dict[str, Any], layout: Layout, unchanged: set[str]) -> Record:
     """An empty cell or a null is a value, and removes the stored one."""
-    fields = fields | {"patch": True, "upsert": True}
     fields["meta"] = {name: fields["meta"].get(name) for name in layout.meta if name in values}
     for part, columns in ("chunks", layout.text), ("suggest", layout.suggest):
         if values.keys().isdisjoint(columns):
