@@ -41,7 +41,8 @@ def test_random_histories_in_random_orders(cluster, client, tenant, way, seed):
         for event, result in zip(waiting, results, strict=True):
             if "redact" in event and not result["erasure"]:
                 assert may_be_refused(event, sources[event["id"]])
-                refused.add(event["id"])
+                if event is [each for each in sources[event["id"]] if "redact" in each][-1]:  # it covers the others
+                    refused.add(event["id"])
         waiting = [event for event, result in zip(waiting, results, strict=True) if result["status"] == "unknown"]
 
     stored = stored_outcomes(client, tenant)
@@ -84,3 +85,13 @@ def test_a_dry_run_knows_who_is_erased_and_erases_no_merged_record(client, tenan
     said = [result["status"] for result in results_of(client, tenant, records, dry_run=True)]
     assert said == ["erased", "stored", "has_erased_subject", "erased"]
     assert client.put_records(tenant, [Record("c", ["ben"])])[0].status == "stored"
+
+
+@pytest.mark.parametrize("other", [{"chunks": [{"text": "# # phone"}]}, {"subjects": ["ada"]}, {"meta": {}}])
+def test_another_redaction_is_no_repeat_once_a_later_one_has_followed(client, tenant, other):
+    first = {"id": "t", "subjects": ["ada", "ben"], "meta": {"city": "Oslo"}, "revision": 2, "redact": True}
+    first["chunks"] = [{"text": "# PIN phone"}]
+    made, _ = client.put_records(tenant, [first, first | {"chunks": [{"text": "# PIN #"}], "revision": 3}])
+    with pytest.raises(NotRedacted):
+        client.put_records(tenant, [first | other])
+    assert client.put_records(tenant, [first])[0].erasure == made.erasure

@@ -43,11 +43,11 @@ class Sent(NamedTuple):
 
     @property
     def people(self) -> list[str]:
-        return [] if self.kind in ("expire", "redact and delete nameless", "unset") else [self.name]
+        return [] if self.kind in ("expire", "redact and delete nameless", "unset", "patch nothing") else [self.name]
 
     @property
     def is_partial(self) -> bool:
-        return self.kind in ("upsert", "patch text", "patch meta", "unset")
+        return self.kind in ("upsert", "patch text", "patch meta", "patch person", "patch nothing", "unset")
 
     @property
     def deletes(self) -> bool:
@@ -94,7 +94,7 @@ class Stored(NamedTuple):
 
     def take(self, sent: Sent, has_outside_rows: bool = False) -> tuple[str, "Stored"]:
         verdict, after = apply(before := decoded(self), event(sent), self.floor, has_outside_rows)
-        if verdict in ("unknown", "barred") or after == before:
+        if verdict in ("unknown", "barred", "overtaken") or after == before:
             return verdict, self
         after = msgspec.structs.replace(after, subjects=dict(sorted(after.subjects.items())))
         item = whole_draft(after, b"key", "t", digests(after.subjects), None)
@@ -261,3 +261,28 @@ def test_a_late_redaction_keeps_nothing_that_a_change_with_no_revision_may_have_
 def test_a_record_that_one_write_has_set_stores_no_stamps():
     for history in [("write", None), ("patch meta", None)], [("write", 1), ("patch meta", 2), ("write", 3)]:
         assert record_detail(after(*history)[1].item.body.detail).stamps == b""
+
+
+@pytest.mark.parametrize("kind", ["patch person", "register"])
+@pytest.mark.parametrize("third", ["patch meta", "patch nothing"])
+def test_a_late_redaction_keeps_a_person_who_was_added_later_with_no_revision(third, kind):
+    history = ("write", 1), (third, 3), (kind, None)
+    assert f"{kind} None" in after(*history, ("redact", 2))[1].people
+    assert after(*history, ("redact", 4))[1].people == {"redact 4"}
+
+
+@pytest.mark.parametrize("between", [[("patch nothing", 4)], [("patch person", 4), ("redact", 2)]])
+def test_an_expiry_comes_after_a_patch_that_set_no_field(between):
+    verdicts, _ = after(("write", 1), *between, ("expire", None), ("write", 3), ("write", 4), ("write", 5))
+    assert verdicts[-3:] == ["stale", "stale", "stored"]
+
+
+def test_a_redaction_that_no_digest_shows_to_be_a_repeat_passes_only_if_it_would_remove_nothing():
+    first = event(Sent("redact", 2))
+    other = msgspec.structs.replace(first, values=first.values | {events.CHUNKS: [Chunk("# 2", None)]})
+    item = after(("redact", 2))[1].item
+    detail = encode_detail(msgspec.structs.replace(record_detail(item.body.detail), stamps=b""))
+    item = Item(item.head, msgspec.structs.replace(item.body, detail=detail, revision=3))  # as earlier releases did
+    record = record_in(item, [item], floor := Floor(2, 2), 0)
+    assert apply(record, other, floor) == ("not_redacted", record)
+    assert apply(record, first, floor) == ("stale", record)

@@ -101,9 +101,8 @@ def record_in(stored: Item, sent: Iterable[Item], floor: Floor | None, model: in
     names = set(detail.subjects)
     subjects = {name: digest for item in sent for name, digest in _subjects_in(item).items() if name in names}
     by_part = {part: stamp for stamp, parts in stamps.parts for part in parts}
-    return Record(
-        values, subjects, body.revision, by_part, stamps.rest, stamps.written, stamps.named, redaction, stamps.deleted
-    )
+    order = by_part, stamps.rest, stamps.written, stamps.named, redaction, stamps.deleted
+    return Record(values, subjects, body.revision, *order, has_more_subjects=len(subjects) < len(names))
 
 
 def whole_draft(record: Record, key: bytes, name: str, subjects: bytes, stored: Item | None) -> Item:

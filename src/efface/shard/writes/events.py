@@ -10,6 +10,7 @@ the key of a later deletion: a restore would lose that marker, and the record co
 """
 
 import hashlib
+import re
 from collections.abc import Collection, Iterable
 from enum import IntEnum
 from typing import Any, Literal, NamedTuple
@@ -74,6 +75,7 @@ class Record(Struct, frozen=True, gc=False):
     named: dict[str, tuple[bytes, Stamp]] = {}  # the subjects of events since then, which a late redaction may keep
     redaction: bytes = b""  # a digest of the last one, if it is known
     deleted: int = 0  # the highest revision that a deletion has given. Older outside rows go even if it lives again
+    has_more_subjects: bool = False  # than `subjects` lists
 
     def stamp_of(self, part: Part) -> Stamp:
         return self.stamps.get(part, self.rest)
@@ -91,7 +93,8 @@ class Floor(NamedTuple):
 
 
 # `barred`: it is from before the last redaction, and so adds no subject either. `redacted`: the record needs a new key.
-Verdict = Literal["stored", "stale", "barred", "unknown", "redacted", "not_redacted"]
+# `overtaken`: a barred redaction that cannot count as made.
+Verdict = Literal["stored", "stale", "barred", "overtaken", "unknown", "redacted", "not_redacted"]
 
 _ABSENT = Record(rest=NEVER)
 
@@ -105,18 +108,23 @@ def apply(
         is_same = at.revision == floor.revision and event.revision is not None and _says_the_same(record, event)
         if is_same and event.subjects.keys() <= record.subjects.keys():
             return "stored", _with_vectors(record, event, at, replacing=True)
-        return "barred", record
+        return "overtaken" if event.redacts and _holds_more(record, event) else "barred", record
     if event.redacts and not (floor and at.revision == floor.revision):
         return _redact(record, event, at, floor, has_outside_rows)
     if event.redacts:
         if record.redaction not in (b"", digest := digest_of(event.values, event.subjects.values())):
             return "not_redacted", record
-        record = replace(record, redaction=digest)
+        if at >= record.written:
+            record = replace(record, redaction=digest)
+        elif not record.redaction and _holds_more(record, event):
+            return "not_redacted", _with_subjects(record, event, at)
     if LIFE not in record.values and _needs_life(stored, event, at):
         return "unknown", record
     if event.is_registration and event.revision is not None and event.revision < record.deleted:
         return "unknown", record
     if event.is_registration:
+        if not event.subjects.keys() <= record.subjects.keys():
+            record = _with_subjects(record, event, at)
         return "stored", _merged(record, event, UNORDERED if event.revision is None else at)
     after = _with_vectors(_merged(record, event, at), event, at, replacing=False)
     if (revision := _highest(record.revision, event.revision, floor.shown if floor else None)) != record.revision:
@@ -149,6 +157,10 @@ def _stamp(record: Record, event: Event, floor: Floor | None) -> Stamp:
     if event.revision is not None:
         return Stamp(event.revision, event.rank)
     top = max(Stamp(floor.revision, Rank.REDACTION) if floor else UNORDERED, record.rest, *record.stamps.values())
+    # A patch that sets no field shows only in its subjects and in the revision, which a late redaction raises too.
+    top = max([top, *(stamp for _, stamp in record.named.values())])
+    if record.revision is not None and not (floor and floor.shown == record.revision):
+        top = max(top, Stamp(record.revision, Rank.WRITE))
     return top if top == UNORDERED else Stamp(top.revision, max(top.rank, event.rank), top.tick + 1)
 
 
@@ -185,7 +197,7 @@ def _redact(
     digest = digest_of(event.values, event.subjects.values())
     values = {part: value for part, value in record.values.items() if part != CHUNKS}  # so that no vector is kept
     before = replace(record, values=values, subjects=event.subjects | kept, revision=revision, redaction=digest)
-    after = _merged(before, event, at)
+    after = replace(_merged(before, event, at), has_more_subjects=False)
     if not after.subjects:  # no person's erasure would reach what such a marker held
         stamps = {part: stamp for part, stamp in after.stamps.items() if part == LIFE}
         after = replace(after, values={}, stamps=stamps)
@@ -221,7 +233,7 @@ def _with_subjects(record: Record, event: Event, at: Stamp) -> Record:
     """Even a stale event adds them, since it may be the only one that names a person whom the record once held."""
     if not event.subjects.keys() <= record.subjects.keys():
         record = replace(record, subjects=record.subjects | event.subjects)
-    if at <= record.written or at.tick:
+    if at <= record.written:
         return record
     named = record.named
     later = {name: (its, at) for name, its in event.subjects.items() if name not in named or named[name][1] < at}
@@ -256,6 +268,22 @@ def _says_the_same(record: Record, event: Event) -> bool:
     return LIFE in record.values and all(
         _plain(part, record.values.get(part)) == _plain(part, event.values.get(part)) for part in parts
     )
+
+
+def _holds_more(record: Record, redaction: Event) -> bool:
+    """Whether the record has a person or a word that the redaction lacks, and so may be meant to remove.
+
+    This judges one that no digest can show to be a repeat. Only the last redaction's digest is kept, since an earlier
+    one's would let anyone guess and confirm the words that have been redacted since.
+    """
+    if record.has_more_subjects or not record.subjects.keys() <= redaction.subjects.keys():
+        return True
+    return any(not _words(part, own) <= _words(part, redaction.values.get(part)) for part, own in record.values.items())
+
+
+def _words(part: Part, value: Any) -> set[str]:
+    texts = _plain(part, value) or () if part in (CHUNKS, PHRASES) else [msgspec.json.encode(value).decode()]
+    return {word for text in texts for word in re.findall(r"\w+", text)}
 
 
 def _with_vectors(record: Record, event: Event, at: Stamp, replacing: bool) -> Record:

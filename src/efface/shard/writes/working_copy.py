@@ -50,6 +50,8 @@ class WorkingCopy:
     ) -> calls.Outcome | None:
         """The checks, in the order that clients are promised. A covered draft names an erased subject."""
         terms = sent.terms
+        if verdict == "overtaken":
+            return "not_redacted", self.version or None
         if verdict == "barred" and not (terms.register and is_covered):
             return "stale", self.version or None
         if is_covered:
