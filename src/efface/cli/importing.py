@@ -198,8 +198,8 @@ def import_file(
 
 def _set_language(client: Client, tenant: str, asked: str | None, exported: str | None, dry_run: bool) -> None:
     info = client.get_tenant(tenant) if asked or exported else None
-    if dry_run and asked and info and info.language != asked:
-        remark(f"The tenant's language is not {asked}. A dry run does not try to change it.")
+    if dry_run and asked and info and info.shards and info.language != asked:
+        raise Stop(Exit.FAILED, f"this tenant's language was fixed as {info.language or 'none'}; leave --language out")
     if not dry_run and (asked or (exported and info is None)):
         client.put_tenant(tenant, language=asked or exported)
 
