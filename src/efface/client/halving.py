@@ -36,31 +36,43 @@ async def send_in_parts(batches: Iterable[list[bytes]], send: Send[T]) -> list[T
 
 
 async def change_in_parts(batches: Iterable[list[bytes]], send: Send[T], check: Send[int | None]) -> list[T]:
-    """The same, but no part of a batch is sent until a node has checked them all. `check` gives the vectors' size."""
+    """The same, but no part of a batch is sent until a node has checked them all. `check` gives the vectors' size.
+
+    The halves may follow a try of the whole that got no answer, so `send` must be safe to repeat.
+    """
+    may_have_changed = False
 
     async def checked(part: list[bytes]) -> tuple[list[bytes], int | None]:
         return part, await check(part)
 
-    replies: list[T] = []
-    for batch in batches:
+    async def change(part: list[bytes]) -> T:
+        nonlocal may_have_changed
         try:
-            replies.append(await send(batch))
-            continue
+            reply = await send(part)
+        except PartlyRefused:
+            may_have_changed = True
+            raise
+        may_have_changed = True
+        return reply
+
+    async def whole_or_halved(batch: list[bytes]) -> list[T]:
+        try:
+            return [await change(batch)]
         except Refused as refusal:
             parts = await send_in_parts(_halves(batch, refusal), checked)
         if len(dims := sorted({dim for _, dim in parts if dim})) > 1:
             raise Refused(400, "bad_vector", f"the batch has vectors of {dims[0]} and of {dims[-1]} dimensions")
-        for done, (part, _) in enumerate(parts):
-            try:
-                replies += await send_in_parts([part], send)
-            except Refused as refusal:
-                raise after_some(refusal) if done else refusal from None
-    return replies
+        return await send_in_parts([part for part, _ in parts], change)
+
+    try:
+        return [reply for batch in batches for reply in await whole_or_halved(batch)]
+    except Refused as refusal:
+        raise after_some(refusal) if may_have_changed else refusal from None
 
 
 def _halves(batch: list[bytes], refusal: Refused) -> tuple[list[bytes], list[bytes]]:
     """Raises the refusal unless halving can help."""
-    if refusal.status == 413 and len(batch) > 1 and not isinstance(refusal, PartlyRefused):
+    if refusal.status == 413 and len(batch) > 1:
         return batch[: len(batch) // 2], batch[len(batch) // 2 :]
     if (refusal.status, refusal.code) == (413, "not_efface"):
         cause = f"a proxy refuses one item of {len(batch[0]):,} bytes as too large; raise its limit on a body"

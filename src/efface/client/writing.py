@@ -56,18 +56,10 @@ class Writer:
         """One result for each item, in order."""
         more = b"" if model is None else b',"model":%b' % msgspec.json.encode(model)
         more += b',"dry_run":true' * dry_run
-
-        async def check(part: list[bytes]) -> int | None:
-            # With the same `seen` as the write, so that it is no smaller.
-            body = _body(field, part, self._first_seen(tenant, part), more + b',"check":true')
-            reply = await self._session.call(b"POST", path, _results_of(result), body, tenant=tenant, is_read=True)
-            dim: int | None = reply.dim
-            return dim
-
-        send = functools.partial(self._settle, path, field, result, tenant, more)
+        settle = functools.partial(self._settle, path, field, result, tenant, more)
         places: list[int] = []
         parts = batches_by_id(items, limits.BATCH, places) if dry_run else batches(items, limits.BATCH)
-        results = [each for some in await change_in_parts(parts, send, check) for each in some]
+        results = [each for batch in parts for each in await settle(batch)]
         return [each for _, each in sorted(zip(places, results, strict=True))] if dry_run else results
 
     def _tokens(self) -> dict[str, str]:
@@ -75,14 +67,11 @@ class Writer:
             self._seen, self._forgotten_at = {}, time.monotonic()
         return self._seen
 
-    def _first_seen(self, tenant: str | None, items: list[bytes]) -> str | None:
-        return None if tenant is None else with_nonce(self._tokens().get(tenant) or blank_token(), items)
-
     async def _settle(
         self, path: str, field: bytes, result: type[Result], tenant: str | None, more: bytes, batch: list[bytes]
     ) -> list[Result]:
-        session, tokens = self._session, self._tokens()
-        seen, contests = self._first_seen(tenant, batch), self._contests()
+        session, tokens, contests = self._session, self._tokens(), self._contests()
+        seen = None if tenant is None else with_nonce(tokens.get(tenant) or blank_token(), batch)
         settled: dict[int, Result] = {}
         waiting = list(range(len(batch)))
         doubted: set[int] = set()  # those that a try with this `seen` may have stored
@@ -101,6 +90,19 @@ class Writer:
                 tokens[tenant] = reply.seen
             return reply
 
+        async def check(items: list[bytes]) -> int | None:
+            # With the same `seen` as the write, so that it is no smaller.
+            body = _body(field, items, seen, more + b',"check":true')
+            reply = await session.call(b"POST", path, _results_of(result), body, tenant=tenant, is_read=True)
+            dim: int | None = reply.dim
+            return dim
+
+        async def send_waiting(this: Try) -> Any:
+            """The parts of a try share its `seen`, since the whole may have been stored through another proxy."""
+            items = [batch[index] for index in waiting]
+            replies = await change_in_parts([items], functools.partial(send, this=this), check)
+            return msgspec.structs.replace(replies[-1], results=[each for one in replies for each in one.results])
+
         while True:
             rounds, last, reply = rounds + 1, Try(seen), None
             if may_share and not doubted and (rounds > 1 or contests.is_open(scope, batch[0])):
@@ -110,7 +112,7 @@ class Writer:
                     seen, doubted = last.seen, set(waiting)
                     continue
             try:
-                reply, seen = reply or await send([batch[index] for index in waiting], last), last.seen
+                reply, seen = reply or await send_waiting(last), last.seen
             except Refused as refusal:
                 raise (
                     after_some(refusal) if rounds > 1 and (doubted or len(waiting) < len(batch)) else refusal
