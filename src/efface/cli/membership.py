@@ -20,7 +20,7 @@ from efface.cli.keys import publish_changes, rotate_keys
 from efface.cli.options import confirm, connected, yes_option
 from efface.cli.output import counted, printable, remark, say
 from efface.cli.recover import recover
-from efface.client import Client
+from efface.client import Client, PartlyRefused
 from efface.client.access import read_config
 from efface.cluster.etcd import history
 from efface.placement.plan import COMPARING
@@ -189,8 +189,8 @@ def _admit(client: Client, folder: Path, address: str, replaces: str) -> str:
     _introduce(folder, known, me)
     try:
         client.add_node(s.NewNode(me.name, me.host, me.port, me.zone, replaces, config.admissions.get(me.name)))
-    except Refused:
-        if not written:
+    except Refused as refusal:
+        if not written and not isinstance(refusal, PartlyRefused):  # which may have admitted the folder's key
             shutil.rmtree(config.folder)
         raise
     layout.set_urls(folder, [*_urls(folder), me.url(config.settings.tls)])

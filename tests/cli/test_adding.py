@@ -1,0 +1,24 @@
+"""What `efface cluster add` leaves in DIR when it fails."""
+
+from unittest import mock
+
+import pytest
+
+from efface.base.config import layout
+from efface.cli import membership
+from efface.client import PartlyRefused, Refused
+
+
+@pytest.mark.parametrize(("refusal", "is_kept"), [(Refused, False), (PartlyRefused, True)])
+def test_the_folder_of_a_node_that_may_have_been_admitted_is_kept(refusal, is_kept, tmp_path, monkeypatch):
+    (folder := tmp_path / "n4").mkdir()
+    client = mock.MagicMock()
+    client.__enter__.return_value = client
+    client.add_node.side_effect = refusal(409, "conflict", "the nodes have changed")
+    monkeypatch.setattr(membership, "_client", lambda *_, **__: client)
+    monkeypatch.setattr(membership, "layout", mock.MagicMock(layout, add_node=lambda *_: mock.MagicMock(folder=folder)))
+    for name in "_await_second_signer", "_introduce":
+        monkeypatch.setattr(membership, name, mock.Mock())
+    with pytest.raises(refusal):
+        membership.add.main([str(tmp_path), "127.0.0.1:7700"], standalone_mode=False)
+    assert folder.exists() == is_kept
