@@ -5,8 +5,10 @@ import multiprocessing
 import pickle
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
+import uvloop
 
 from efface import AsyncClient, Client
 from efface.api.schemas import WriteResult
@@ -54,6 +56,32 @@ def test_a_child_does_not_keep_its_parents_connection_open():
             finally:
                 may_end.set()
                 child.join()
+
+
+@pytest.mark.parametrize("new_loop", [asyncio.SelectorEventLoop, uvloop.new_event_loop], ids=["asyncio", "uvloop"])
+@pytest.mark.parametrize("scheme", ["http", "https"], ids=["in a request", "in a handshake"])
+def test_a_child_does_not_keep_open_what_an_async_client_has_given_up(new_loop, scheme):
+    child = FORK.Process(target=(may_end := FORK.Event()).wait)
+
+    async def give_up(server):
+        async with AsyncClient(urls=[f"{scheme}://localhost:{server.getsockname()[1]}"], token="token") as client:
+            call = asyncio.create_task(client.put_tenant("acme"))
+            connection, _ = await asyncio.to_thread(server.accept)
+            connection.settimeout(20)
+            await asyncio.to_thread(connection.recv, 1 << 16)
+            child.start()
+            call.cancel()
+            await asyncio.wait([call])
+        return connection
+
+    try:
+        with socket.create_server(("127.0.0.1", 0)) as server, asyncio.Runner(loop_factory=new_loop) as runner:
+            connection = runner.run(give_up(server))
+        with connection, suppress(ConnectionResetError):
+            assert connection.recv(1) == b""
+    finally:
+        may_end.set()
+        child.join()
 
 
 @pytest.mark.parametrize(

@@ -14,6 +14,7 @@ from typing import cast
 
 from efface.base.net.reset import reset_on_close
 from efface.client.access import Node
+from efface.client.dialling import open_connection
 from efface.client.response import Response
 
 CONNECT_TIMEOUT_S = 3.0
@@ -205,10 +206,9 @@ class Pool:
             self._dial_more()
 
     async def _dial(self) -> None:
-        node, loop = self._node, asyncio.get_running_loop()
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                _, connection = await loop.create_connection(Connection, node.host, node.port, ssl=node.tls)
+                connection = await open_connection(self._node, Connection)
         except OSError as error:
             self._most_dials = FEWEST_DIALS
             # Those that wait have their own time limits, and may have come a moment ago.

@@ -10,6 +10,7 @@ from typing import Protocol, cast
 
 from efface.api import stream as wire
 from efface.client.access import Node
+from efface.client.dialling import open_connection
 from efface.client.pool import CONNECT_TIMEOUT_S
 from efface.client.response import Response
 from efface.client.searches import Search
@@ -46,9 +47,8 @@ class Stream(asyncio.Protocol):
     async def open(cls, node: Node) -> "Stream":
         """Raises OSError if it cannot, or is declined."""
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            transport, stream = await asyncio.get_running_loop().create_connection(
-                cls, node.host, node.port, ssl=node.tls
-            )
+            stream = await open_connection(node, cls)
+            transport = stream._transport
             try:
                 transport.write(wire.opening(node.base_path, node.headers))
                 await stream._answered.wait()
@@ -58,10 +58,6 @@ class Stream(asyncio.Protocol):
         if not stream.is_open:
             raise ConnectionRefusedError("the search stream was declined")
         return stream
-
-    def fileno(self) -> int:
-        connection = None if self.closed.is_set() else self._transport.get_extra_info("socket")
-        return int(connection.fileno()) if connection else -1
 
     async def search(self, search: Search, timeout_s: float, vigil: Vigil) -> Response:
         answered: asyncio.Future[Response | None] = self._loop.create_future()

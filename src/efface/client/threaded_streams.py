@@ -10,7 +10,6 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 
-from efface.client.forks import keep_from_children
 from efface.client.response import Response
 from efface.client.searches import Search
 from efface.client.stream import Stream, required
@@ -39,7 +38,6 @@ class _Shared:
 
     def __init__(self, stream: Stream) -> None:
         self._stream, self._loop = stream, asyncio.get_running_loop()
-        keep_from_children(stream)
 
     @property
     def is_open(self) -> bool:
