@@ -47,7 +47,7 @@ def label_tag(label: str) -> bytes:
 
 def meta_terms(meta: Mapping[str, Any]) -> tuple[list[bytes], list[bytes]]:
     """The tags and the values that an item carries. A list matches if an element does."""
-    tags, values = [], []
+    tags, values = list[bytes](), list[bytes]()
     for name, stored in meta.items():
         tags.append(field := _field_tag(name))
         for value in stored if isinstance(stored, list) else (stored,):
