@@ -23,7 +23,7 @@ from efface.client import AsyncClient
 from efface.outside.store import Row
 
 NO_TENANT = ""
-_REDACTED, _DOUBTED = "stale", "conflict"
+_DELETED, _REDACTED, _DOUBTED = "unknown", "stale", "conflict"
 
 _UNDATED = "its record has been redacted, and it has no revision or key to show whether it is from before that"
 _TIED = "it has a redaction's own revision and a key from before that, so it may hold the old text; publish it again"
@@ -43,7 +43,8 @@ class Judged(Struct):
 
     unchanged: list[Row] = []
     relabelled: list[Row] = []  # with the keys that they should have
-    doomed: list[Row] = []
+    doomed: list[Row] = []  # for good, by an erasure or a redaction
+    withdrawn: list[Row] = []  # only by a deletion, so the same lineage and keys may be published again
     faults: dict[str, str] = {}
     hidden: dict[str, str] = {}
 
@@ -100,8 +101,8 @@ class Judge:
             if all(keys) and row.id not in doubted:
                 fresh = [records[source] for source, key in zip(sources, keys, strict=True) if key not in row.keys]
                 rekeyed.append((row, keys, fresh))
-            elif any(map(condemns, statuses, (source.revision for source in sources))):
-                judged.doomed.append(row)
+            elif grounds := {why for why, its in zip(statuses, sources, strict=True) if condemns(why, its.revision)}:
+                (judged.withdrawn if grounds == {_DELETED} else judged.doomed).append(row)
             elif row.id in doubted:
                 judged.faults[row.id] = _RESPELLED
             elif not all(source.subjects for source in sources):

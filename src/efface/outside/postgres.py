@@ -40,7 +40,7 @@ SET LOCAL extra_float_digits = 3; SET LOCAL DateStyle = ISO;
 SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') <> 'remote_apply'
 """
 _TO_PRIMARY = "/*NO LOAD BALANCE*/ "  # for Pgpool-II
-_OR_STANDBY = " UNION ALL SELECT NULL, NULL WHERE pg_is_in_recovery()"  # each query may go to another server
+_OR_STANDBY = " UNION ALL SELECT NULL, NULL, NULL WHERE pg_is_in_recovery()"  # each query may go to another server
 # The classes of SQLSTATE that say something about the server, the session or the query, and nothing about a row.
 _NOT_OF_A_ROW = "08", "0A", "25", "28", "3D", "40", "42", "53", "55", "57", "58", "XX"
 # The types whose JSON is the id that an application would send, and how to get that for the others.
@@ -133,8 +133,9 @@ _DELETED = f"SELECT sum(pg_stat_get_xact_tuples_deleted(part)) FROM {_TREE} tree
 # A row that another transaction has locked is left for a later try, so that it keeps no other row waiting.
 _UNCHANGED = """(
 SELECT given.value, {old} old FROM jsonb_array_elements($1::jsonb) given, {table} t
-WHERE ({primary}) = ({given}) AND {stamp} = given.value->>1 FOR {lock} OF t SKIP LOCKED
+WHERE ({primary}) = ({given}) AND {stamp} = given.value->>1 AND {also} FOR {lock} OF t SKIP LOCKED
 ) given"""
+_SAME_VERSION = "coalesce(t.xmin::text = given.value->>3, true)"
 _OTHER_CHANGE = "(SELECT min(key) FROM jsonb_each(to_jsonb(t.*)) n WHERE key <> {name} AND n.value <> given.old->key)"
 _EPOCH = f"""
 SELECT md5(extract(epoch FROM pg_postmaster_start_time()) || string_agg(concat(' ', part, ' ', pg_relation_filenode(part)), '' ORDER BY part))
@@ -303,7 +304,7 @@ class PostgresTable(Store):
             "cursor": primary_key_in("$1::jsonb"),
             "given": primary_key_in("(given.value->0)"),
             "stamp": stamp,
-            "row": SQL("jsonb_build_array({})::text, {}").format(listed(primary, "::text"), stamp),
+            "row": SQL("jsonb_build_array({})::text, {}, t.xmin::text").format(listed(primary, "::text"), stamp),
         }
         return _Table(oid, schema, name, [column for column in fields.lineage if column in caseless], parts)
 
@@ -344,15 +345,15 @@ class PostgresTable(Store):
     def _rows(self, found: psycopg.Cursor[Any]) -> list[Row]:
         fields, names = self.fields, [*self.fields.lineage, self.fields.keys]
         caseless = [column for column in self._current()[1].caseless if column in (fields.record, *fields.subjects)]
-        if (None, None) in (rows := found.fetchall()):
+        if (None, None, None) in (rows := found.fetchall()):
             raise StoreError("PostgreSQL: a standby has answered, and it may lack rows; give the primary's own address")
         return [
-            fields.row(id_, stamp, dict(zip(names, msgspec.json.decode(stamp), strict=True)), caseless)
-            for id_, stamp in rows
+            fields.row(id_, stamp, dict(zip(names, msgspec.json.decode(stamp), strict=True)), caseless, version)
+            for id_, stamp, version in rows
         ]
 
     def _with_each(self, query: str, rows: Sequence[Row], **more: Composable) -> psycopg.Cursor[Any]:
-        given = msgspec.json.encode([(msgspec.Raw(row.id), row.stamp, row.keys) for row in rows]).decode()
+        given = msgspec.json.encode([(msgspec.Raw(row.id), row.stamp, row.keys, row.version) for row in rows]).decode()
         return self._run(query, given, each=SQL("jsonb_array_elements($1::jsonb) given"), **more)
 
     @_in_session
@@ -370,8 +371,8 @@ class PostgresTable(Store):
                 raise RowError(str(error)) from error
             raise
 
-    def _unchanged(self, lock: str, old: str = "NULL") -> Composable:
-        return SQL(_UNCHANGED).format(**self._current()[1].parts, lock=SQL(lock), old=SQL(old))
+    def _unchanged(self, lock: str, old: str = "NULL", also: str = "true") -> Composable:
+        return SQL(_UNCHANGED).format(**self._current()[1].parts, lock=SQL(lock), old=SQL(old), also=SQL(also))
 
     def label(self, rows: Sequence[Row]) -> int:
         """Our trigger would fail the whole page for one erased key, which the sweep's own look at the gate finds.
@@ -402,7 +403,7 @@ class PostgresTable(Store):
         with self._changing():
             before = self._ask(_DELETED, oid := self._current()[1].oid)
             query = "DELETE FROM {table} t USING {unchanged} WHERE ({primary}) = ({given})"
-            count = self._with_each(query, rows, unchanged=self._unchanged("UPDATE")).rowcount
+            count = self._with_each(query, rows, unchanged=self._unchanged("UPDATE", also=_SAME_VERSION)).rowcount
             if self._ask(_DELETED, oid) > before + count:
                 raise RowError("PostgreSQL: a foreign key or a trigger would delete other rows of the table with it")
             return count

@@ -9,6 +9,8 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec import Struct
 
+UNREAD = ""  # as a version: it is costly, so only `reread` gives it
+
 
 class StoreError(Exception):
     """The store cannot be reached, or is not as it was described."""
@@ -36,6 +38,7 @@ class Row(Struct, gc=False):
     sources: Any  # a list with the `id`, `subjects` and `revision` of each record that the row was made from
     keys: list[str]
     caseless: tuple[str, ...] = ()  # those of its ids that the store would also find in another letter case
+    version: str | None = None  # changes with every write, in a store whose stamps do not
 
 
 class Fields(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -70,7 +73,9 @@ class Fields(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
         named = self.tenant_field, self.record, *self.subjects, self.revision, self.sources
         return list(dict.fromkeys(filter(None, named)))
 
-    def row(self, id_: str, stamp: Any, values: Mapping[str, Any], caseless: Sequence[str] = ()) -> Row:
+    def row(
+        self, id_: str, stamp: Any, values: Mapping[str, Any], caseless: Sequence[str] = (), version: str | None = None
+    ) -> Row:
         """`values` are by field, as JSON would give them. A whole number counts as its digits.
 
         `caseless` names the fields of records and subjects in which the store ignores letter case.
@@ -84,7 +89,7 @@ class Fields(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
         tenant = self.tenant or _text(values.get(self.tenant_field or ""))
         keys = list(map(str, _listed(values.get(self.keys))))
         ids = tuple(each for name in caseless for each in _listed(values.get(name)) if type(each) is str)
-        return Row(id_, stamp, tenant if isinstance(tenant, str) else None, sources, keys, ids)
+        return Row(id_, stamp, tenant if isinstance(tenant, str) else None, sources, keys, ids, version)
 
 
 def _text(value: Any) -> Any:
@@ -170,14 +175,14 @@ class Store(ABC):
 
     @abstractmethod
     def label(self, rows: Sequence[Row]) -> int:
-        """Stores each row's `keys` and changes nothing else, unless the row has changed or gone since it was read.
+        """Stores each row's `keys` and changes nothing else, unless the row's stamp has changed or the row has gone.
 
         Returns how many it did, or raises RowError.
         """
 
     @abstractmethod
     def delete(self, rows: Sequence[Row]) -> int:
-        """Deletes each row and no other, unless it has changed since it was read. Otherwise it is like `label`."""
+        """Deletes each row and no other. It is like `label`, but a row that is given with a version must have it."""
 
     @abstractmethod
     def load_note(self) -> str | None:

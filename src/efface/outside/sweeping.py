@@ -8,9 +8,11 @@ The gate comes last, since an erasure may have come before the row had its key.
 from collections import deque
 from collections.abc import Callable, Sequence
 
+from msgspec.structs import replace
+
 from efface.client import AsyncClient
 from efface.outside.judging import Judge, Judged
-from efface.outside.store import Row, RowError, Store
+from efface.outside.store import UNREAD, Row, RowError, Store
 
 ROUNDS = 8  # for a row that keeps changing
 HALVINGS = 200  # of one page, after which the store evidently objects to most of it
@@ -31,7 +33,7 @@ class Sweeper:
             judged = Judged(doomed=rows) if self._is_erased else await self._judge.judge(rows)
             self.faults |= judged.faults
             self.hidden |= judged.hidden
-            undeleted = self._delete(judged.doomed)
+            undeleted = self._delete(judged)
             labelled, changed = self._label(judged.relabelled)
             unsettled = changed + await self._judge.refused(judged.unchanged + labelled)
             if not (rows := undeleted + unsettled):
@@ -39,11 +41,17 @@ class Sweeper:
         self.faults |= {row.id: f"it is still there after {ROUNDS} deletions" for row in undeleted}
         self.hidden |= {row.id: f"it has no valid keys after {ROUNDS} tries" for row in unsettled}
 
-    def _delete(self, rows: list[Row]) -> list[Row]:
-        """Returns those that are still there, as they are now."""
-        self.doomed += rows
+    def _delete(self, judged: Judged) -> list[Row]:
+        """Returns the rows that are still there, as they are now.
+
+        A doomed row goes in any version, and a withdrawn one only in a version that was read before its verdict.
+        """
+        self.doomed += judged.doomed
+        rows = [replace(row, version=None) for row in judged.doomed]
+        rows += [row for row in judged.withdrawn if row.version != UNREAD]
         count, taken = _in_halves(self._store.delete, rows, self.faults)
         self.deleted += count
+        taken += [row for row in judged.withdrawn if row.version == UNREAD]
         return self._store.reread(taken) if taken else []
 
     def _label(self, rows: list[Row]) -> tuple[list[Row], list[Row]]:

@@ -16,7 +16,7 @@ from typing import Any
 
 import valkey
 
-from efface.outside.store import Fields, Page, Row, RowError, Store, StoreError, failing_as, tenant_key
+from efface.outside.store import UNREAD, Fields, Page, Row, RowError, Store, StoreError, failing_as, tenant_key
 
 PAGE_ROWS = 1000
 TIMEOUT_S = 30
@@ -25,7 +25,8 @@ LOOK_S = 0.05
 
 _failing = failing_as("Valkey", valkey.ValkeyError)
 
-# ARGV[1] lists the fields, and the last of them holds the keys. An entry's stamp is a digest of their values.
+# ARGV[1] lists the fields, and the last of them holds the keys. An entry's stamp is a digest of their values,
+# and its version one of all its fields.
 _READ = """
 local fields = cjson.decode(ARGV[1])
 local function read(name)
@@ -33,13 +34,26 @@ local function read(name)
     local values = redis.call('HMGET', name, unpack(fields))
     return {redis.sha1hex(cjson.encode(values)), values}
 end
+local function version_of(name)
+    local all, digests = redis.call('HGETALL', name), {}
+    for at = 2, #all, 2 do digests[at / 2] = redis.sha1hex(all[at - 1]) .. redis.sha1hex(all[at]) end
+    table.sort(digests)
+    return redis.sha1hex(table.concat(digests))
+end
 """
-_READ_EACH = _READ + "local found = {} for at, name in ipairs(KEYS) do found[at] = read(name) end return found"
+_READ_EACH = _READ + """
+local found = {}
+for at, name in ipairs(KEYS) do
+    found[at] = read(name)
+    if found[at] then found[at][3] = ARGV[2] == '1' and version_of(name) or '' end
+end
+return found
+"""  # fmt: skip
 _CHANGE_EACH = _READ + """
 local changed = 0
 for at, name in ipairs(KEYS) do
-    local found, stamp, keys = read(name), ARGV[2 * at], ARGV[2 * at + 1]
-    if found and found[1] == stamp then
+    local found, stamp, version, keys = read(name), unpack(ARGV, 3 * at - 1, 3 * at + 1)
+    if found and found[1] == stamp and (keys ~= '' or version == '' or version == version_of(name)) then
         changed = changed + 1
         if keys == '' then redis.call('DEL', name) else redis.call('HSET', name, fields[#fields], keys) end
     end
@@ -94,6 +108,7 @@ return exists and is_allowed
 _SAVES = {"BGSAVE": "rdb_last_bgsave_status", "BGREWRITEAOF": "aof_last_bgrewrite_status"}
 _SAVING = "rdb_bgsave_in_progress", "aof_rewrite_in_progress", "aof_rewrite_scheduled"
 _NOTE, _ERASED = "efface:note:", "efface:erased:"
+_WRITE = "efface_write"  # a random field, which tells two writes of the same content apart
 _CLAIMS = b"efface:claims"  # each prefix that a purger reads, with its tenancy's digest
 
 
@@ -133,7 +148,7 @@ class ValkeyCache(Store):
         """
         if missing := [field for field in self.fields.lineage if field not in entry]:
             raise ValueError(f"the entry lacks the field {missing[0]!r}, which says where it came from")
-        values = {**entry, self.fields.keys: list(keys)}
+        values = {**entry, self.fields.keys: list(keys), _WRITE: secrets.token_hex(8)}
         flat = [json.dumps(each) if isinstance(each, list | dict) else each for pair in values.items() for each in pair]
         ttl_ms = 0 if ttl_s is None else max(1, round(1000 * ttl_s))
         tenant = self.fields.tenant or entry[self.fields.tenant_field or ""]
@@ -189,8 +204,8 @@ class ValkeyCache(Store):
         own = _NOTE.encode(), _ERASED.encode()
         return cursor, [name for name in names if name != _CLAIMS and not name.startswith(own)]
 
-    def _read(self, names: Sequence[bytes]) -> list[Any]:
-        return list(self._db.eval(_READ_EACH, len(names), *names, json.dumps(self._names)))
+    def _read(self, names: Sequence[bytes], with_versions: bool = False) -> list[Any]:
+        return list(self._db.eval(_READ_EACH, len(names), *names, json.dumps(self._names), int(with_versions)))
 
     @_failing
     def page(self, cursor: str | None) -> Page:
@@ -205,16 +220,17 @@ class ValkeyCache(Store):
             return Page(rows, f"{now} 0")
         return Page(rows, f"{server} {following}" if following else None)
 
-    def _rows(self, names: Sequence[bytes]) -> list[Row]:
+    def _rows(self, names: Sequence[bytes], with_versions: bool = False) -> list[Row]:
         """What is no hash cannot say whose it is, and comes as a row with no fields."""
         rows = []
-        for name, found in zip(names, self._read(names), strict=True):
+        for name, found in zip(names, self._read(names, with_versions), strict=True):
             if found or self._db.type(name) not in (b"none", b"hash"):
-                stamp, values = found or (b"", [])
+                stamp, values, digest = found or (b"", [], b"")
                 parsed = {
                     field: self._parsed(field, raw) for field, raw in zip(self._names, values, strict=False) if raw
                 }
-                rows.append(self.fields.row(name.decode(errors="surrogateescape"), stamp, parsed))
+                version = digest.decode() or UNREAD
+                rows.append(self.fields.row(name.decode(errors="surrogateescape"), stamp, parsed, version=version))
         return rows
 
     def _parsed(self, field: str, raw: bytes) -> Any:
@@ -228,7 +244,7 @@ class ValkeyCache(Store):
 
     @_failing
     def reread(self, rows: Sequence[Row]) -> list[Row]:
-        return self._rows(_names_of(rows))
+        return self._rows(_names_of(rows), with_versions=True)
 
     def label(self, rows: Sequence[Row]) -> int:
         return self._change(rows, [json.dumps(row.keys) for row in rows])
@@ -238,9 +254,9 @@ class ValkeyCache(Store):
 
     @_failing
     def _change(self, rows: Sequence[Row], keys: list[str]) -> int:
-        pairs = [each for row, its in zip(rows, keys, strict=True) for each in (row.stamp, its)]
+        given = [each for row, its in zip(rows, keys, strict=True) for each in (row.stamp, row.version or "", its)]
         try:
-            return int(self._db.eval(_CHANGE_EACH, len(rows), *_names_of(rows), json.dumps(self._names), *pairs))
+            return int(self._db.eval(_CHANGE_EACH, len(rows), *_names_of(rows), json.dumps(self._names), *given))
         except valkey.exceptions.OutOfMemoryError as error:  # it still deletes
             raise RowError("Valkey: the server has reached its `maxmemory`") from error
 
