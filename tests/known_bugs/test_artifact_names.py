@@ -1,4 +1,4 @@
-"""A snapshot's outline of an artifact goes only if the living artifact does."""
+"""Where the name of an artifact outlives the person for whom it stands."""
 
 from msgspec.structs import replace
 
@@ -19,3 +19,15 @@ async def test_no_snapshot_keeps_an_earlier_kind_that_names_the_erased_person(sh
     await shop.store(post)
     await shop.certificate(await shop.erase(who))
     assert who not in await words_in_snapshots(shop.world, unshown=True)
+
+
+@known_bug("unstored_namesake_outlives_rebuild")
+@simulated(nodes=1)
+async def test_a_name_goes_with_a_person_whom_a_former_parent_gained_after_the_post(shop):
+    await shop.store(record("hers", "secret", who="guest"), record("his", "kept"))
+    await shop.store(summary("profile/u17", ["hers", "his"], "text"))
+    await shop.store(record("hers", "secret", who="u17"))
+    await shop.certificate(await shop.erase(record="hers"))
+    await shop.certificate(await shop.erase("u17"))
+    await shop.serve()
+    assert await shop.text("profile/u17") is None
