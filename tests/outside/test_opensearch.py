@@ -3,10 +3,11 @@
 import json
 from contextlib import closing
 from decimal import Decimal
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
-from opensearchpy import OpenSearch
+from opensearchpy import OpenSearch, TransportError
 
 from efface.outside import Fields, RowError, StoreError
 from efface.outside.conformance import FIELDS, Conformance, entry, key
@@ -126,6 +127,30 @@ def test_a_label_changes_neither_the_version_nor_a_digit_of_a_document(db, own):
     decode = json.JSONDecoder(parse_float=lambda literal: Decimal(literal).as_tuple()).decode
     assert decode(stored) == decode(expected) and '{"z":null,"a":[],"m":{}}' in stored
     db.index(index="own", id="a", body={}, params={"version": 8, "version_type": "external"})
+
+
+@pytest.mark.parametrize("name", ["_version_type", "_if_seq_no", "_if_primary_term"])
+def test_a_document_with_a_field_that_a_pipeline_would_take_is_left_whole(db, own, name):
+    db.index(index="own", id="a", body=(document := entry("a") | {name: "x"}))
+    with pytest.raises(RowError, match=f"the field '{name}'"):
+        label_all(own)
+    assert db.get(index="own", id="a")["_source"] == document
+
+
+def test_labels_go_in_requests_of_a_bounded_size(db, own, monkeypatch):
+    for name in "abc":
+        db.index(index="own", id=name, body=entry(name) | {"body": "привет " * 100})
+    own.prepare()
+    monkeypatch.setattr("efface.outside.opensearch.BULK_BYTES", 6000)
+    with mock.patch.object(OpenSearch, "bulk", autospec=True, side_effect=OpenSearch.bulk) as bulk:
+        assert label_all(own) == bulk.call_count == 3
+
+
+def test_a_request_that_is_too_large_is_its_rows_own_fault(db, own):
+    db.index(index="own", body=entry("a"))
+    refusing = mock.patch.object(OpenSearch, "bulk", side_effect=TransportError(413, ""))
+    with refusing, pytest.raises(RowError, match="too large"):
+        label_all(own)
 
 
 def test_a_data_stream_is_labelled_and_purged_across_a_rollover(server, db):

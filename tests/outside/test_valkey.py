@@ -124,6 +124,19 @@ def test_a_user_without_info_puts_but_not_into_a_set_from_before_a_restart():
         assert purgers.lacks_bars()
 
 
+@pytest.mark.parametrize(
+    "settings", [("--rename-command", "SCRIPT", ""), ("--user", "default", "on", "nopass", "~*", "+@all", "-script")]
+)
+def test_keys_are_barred_without_the_command_script(settings):
+    with servers.valkey_server(*settings) as server, closing(ValkeyCache(server.url, "a:", FIELDS)) as store:
+        assert store.lacks_bars()
+        finish = store.renew_bars()
+        store.bar(frozenset([key(1)]))
+        finish()
+        assert not store.lacks_bars()
+        assert [store.put("a", entry("a"), [key(number)]) for number in (1, 2)] == [False, True]
+
+
 def test_a_full_server_is_purged_and_bars_keys():
     with servers.valkey_server() as server, rigs.cache_rig(server) as rig, valkey.Valkey.from_url(server.url) as db:
         rig.put({"a": entry("a")})

@@ -12,12 +12,14 @@ from functools import partial
 from typing import Any
 
 import msgspec
-from opensearchpy import AuthorizationException, OpenSearch, OpenSearchException, RequestError
+from opensearchpy import AuthorizationException, OpenSearch, OpenSearchException, RequestError, TransportError
+from opensearchpy.helpers import streaming_bulk
 
 from efface.outside.store import Fields, Page, Row, RowError, Store, StoreError, failing_as
 
 PAGE_ROWS = 2000
 LABELS_A_CALL = 100  # since each carries its whole document
+BULK_BYTES = 5 << 20
 LEAST_WINDOW = 100
 PIPELINE = "efface-label"
 TIMEOUT_S = 60
@@ -28,6 +30,7 @@ _TEXT_TYPES = "text", "match_only_text"
 _WHOLE_TYPES = "byte", "short", "integer", "long", "unsigned_long"
 _ID_TYPES = "keyword", "constant_keyword", "wildcard", "ip", *_TEXT_TYPES, *_WHOLE_TYPES
 _LIST_TYPES = "object", "nested", "flat_object"
+_PIPELINES_OWN = "_version_type", "_if_seq_no", "_if_primary_term"  # which a document may also have as fields
 _CLAIMS = "efface_claims"  # in `_meta`: each name under which a purger reads the index, with its tenancy's digest
 
 # A request may name a `_seq_no` to compare or a version to keep, but not both. So the version is set by a pipeline.
@@ -221,25 +224,36 @@ class OpenSearchIndex(Store):
         asked, mark = msgspec.json.encode({"docs": [row.stamp[0] for row in rows]}), secrets.token_urlsafe(9)
         # Past the client's own decoding, which would round the documents' numbers.
         reply = self._db.transport.get_connection().perform_request("POST", "/_mget", {"preference": "_primary"}, asked)
-        lines = list[Any]()
+        actions = list[Any]()
         for row, now in zip(rows, _marked(reply[2], mark)["docs"], strict=True):
             place, version = row.stamp
             if (now.get("_seq_no"), now.get("_primary_term")) == (version["if_seq_no"], version["if_primary_term"]):
+                if taken := [name for name in _PIPELINES_OWN if name in now["_source"]]:
+                    raise RowError(f"OpenSearch: storing its keys would lose the field {taken[0]!r}; rename that")
                 source = _with_value(now["_source"], self.fields.keys, row.keys)
                 label = {"source": source, "version": now["_version"], "mark": mark}
-                lines += {"index": place | version | {"pipeline": PIPELINE}}, json.dumps({"label": label})
-        results = self._bulk(lines) if lines else []
+                actions.append(({"index": place | version | {"pipeline": PIPELINE}}, json.dumps({"label": label})))
+        results = self._bulk(actions)
         if any(f"[{PIPELINE}] does not exist" in str(result.get("error")) for result in results):
             self._put_pipeline()
-            results = self._bulk(lines)
+            results = self._bulk(actions)
         return _changed(results)
 
     @_failing
     def delete(self, rows: Sequence[Row]) -> int:
-        return _changed(self._bulk([{"delete": row.stamp[0] | row.stamp[1]} for row in rows]))
+        return _changed(self._bulk([({"delete": row.stamp[0] | row.stamp[1]}, None) for row in rows]))
 
-    def _bulk(self, lines: list[Any]) -> list[dict[str, Any]]:
-        return [result for item in self._db.bulk(body=lines)["items"] for result in item.values()]
+    def _bulk(self, actions: list[Any]) -> list[dict[str, Any]]:
+        """Each action comes with its document, or with None."""
+        items = streaming_bulk(
+            self._db, actions, PAGE_ROWS, BULK_BYTES, raise_on_error=False, expand_action_callback=tuple
+        )
+        try:
+            return [result for _, item in items for result in item.values()]
+        except TransportError as error:
+            if error.status_code == 413:
+                raise RowError("OpenSearch: the request is too large for `http.max_content_length`") from error
+            raise
 
     @_failing
     def settle(self) -> None:

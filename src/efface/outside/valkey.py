@@ -269,14 +269,20 @@ class ValkeyCache(Store):
 
     @_failing
     def lacks_bars(self) -> bool:
-        return not (self._db.eval(_IS_WHOLE, 1, self._erased) and all(self._db.script_exists(self._own_put_id)))
+        with suppress(valkey.ResponseError):  # SCRIPT may be withheld, and only writers without INFO need it
+            if not all(self._db.script_exists(self._own_put_id)):
+                return True
+        return not self._db.eval(_IS_WHOLE, 1, self._erased)
 
     @_failing
     def renew_bars(self) -> Callable[[], object]:
         """The set is whole if it has neither gone nor gone back between the two calls."""
         arguments = 1, self._erased, secrets.token_hex(8)
         with self._db.pipeline(transaction=False) as pipeline:  # one connection, so no restart comes between the two
-            pipeline.eval(_BEGIN_RENEWAL, *arguments).script_load(self._own_put).execute()
+            pipeline.eval(_BEGIN_RENEWAL, *arguments).script_load(self._own_put)
+            begun, _ = pipeline.execute(raise_on_error=False)  # SCRIPT may be withheld
+        if isinstance(begun, Exception):
+            raise begun
         return _failing(lambda: self._db.eval(_END_RENEWAL, *arguments))
 
     @_failing
