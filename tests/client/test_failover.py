@@ -9,12 +9,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
 
 from efface import AsyncClient, Client
 from efface.client import PartlyRefused, Refused, Unavailable, encoding, session
+from efface.client.lookout import Lookout
 
 HITS = {"hits": [], "partial": False, "cached": False}
 
@@ -67,7 +69,8 @@ def test_a_node_that_hung_up_is_left_alone_for_a_while(node, connect, monkeypatc
     monkeypatch.setattr("efface.client.lookout.SHUN_S", 600)
     bad, good = node(lambda _: b""), node(lambda _: (200, HITS))
     client = connect(urls=[bad.url, good.url], token="t")
-    search_until(client, lambda: bad.requests)
+    with patch.object(Lookout, "shun", autospec=True, side_effect=Lookout.shun) as shun:
+        search_until(client, lambda: shun.called)  # the loss of a kept connection is not yet the node's fault
     asked = len(bad.requests)
     assert asked <= 2  # on the connection that its probe left open, and on a new one
     for _ in range(6):

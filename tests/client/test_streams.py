@@ -6,6 +6,7 @@ import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ import pytest
 from efface import AsyncClient, Client
 from efface.api import stream as wire
 from efface.client import Chunk, Record, Refused, streams
+from efface.client.attempts import Attempts
 from efface.client.searches import Search
 from efface.client.stream import Stream
 from efface.server.fair_queue import LATE_S
@@ -97,7 +99,8 @@ def test_every_kind_of_search_and_every_refusal_is_as_over_plain_http(cluster, a
     crowd.connect(cluster.client_toml, token=issued.token)
     wrong = [{}, {"vector": [1.0]}, {"vector": np.zeros(COUNT)}, {"vector": b"12345"}, {"vector": np.ones(5000)}]
     wrong += [{"text": "w", "k": 0}, {"text": "w" * 70_000}, {"vector": VECTORS[0], "model": "m"}, {"vector": []}]
-    plain = [crowd.search(tenant, [each])[0] for each in wrong]
+    with patch.object(Attempts, "_hedge", return_value=False):  # a hedge overlaps its search, and so opens a stream
+        plain = [crowd.search(tenant, [each])[0] for each in wrong]
     assert not crowd.streamed and {status for status, _, _ in plain} == {400, 409}
     assert within(60, lambda: crowd.finds_all(tenant))
     assert crowd.search(tenant, wrong) == plain
