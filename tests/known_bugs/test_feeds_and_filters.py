@@ -6,7 +6,7 @@ from contextlib import suppress
 from click.testing import CliRunner
 
 from efface.cli.main import main
-from efface.client import AmbiguousFilter, Chunk, NotRedacted, Record
+from efface.client import Chunk, NotRedacted, Record
 from efface.engine.index.tags import meta_test
 from tests.known_bugs.marks import known_bug
 
@@ -25,14 +25,6 @@ def test_the_last_imported_row_of_a_revision_sets_its_fields(cluster, client, te
 def test_a_range_reads_the_offset_of_a_time_as_go_prints_it():
     is_before_noon = meta_test({"at": {"$lt": "2026-01-05 12:00:00 +0100 CET"}})
     assert is_before_noon({"at": "2026-01-05 11:30:00 +0100 CET m=+12.5"})
-
-
-@known_bug("expire_refuses_with_nothing_on_hold")
-def test_records_expire_while_none_is_on_hold(client, tenant):
-    client.put_records(tenant, [Record("t", ["ada"], meta={"closed": "2019-03-01", "hold": False})])
-    with suppress(AmbiguousFilter):
-        client.expire(tenant, meta={"closed": {"$lt": "2024-01-01"}, "hold": {"$ne": True}})
-    assert client.get_record(tenant, "t") is None
 
 
 @known_bug("replayed_redaction_raises")

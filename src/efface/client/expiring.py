@@ -77,6 +77,7 @@ class Expiry:
 
 
 async def _unseen(client: "AsyncClient", tenant: str, name: str, values: list[Any]) -> list[Any]:
+    values = [value for value in values if not isinstance(value, bool)]  # which cannot be mistyped
     while values and (stored := await _some_values(client, tenant, name, among=values)):
         seen = [value for each in stored for value in (each if isinstance(each, list) else [each])]
         values = [value for value in values if value not in seen]
