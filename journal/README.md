@@ -145,6 +145,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 
 - [The workload and its generator](workload.md)
 - [The baseline](baseline.md)
+- [What the fixes since 0.2.0 cost](cost-of-fixes.md)
 - [Measuring the peers](peers.md)
 - [The simulation](simulation.md)
 - [Splitting the tests](test-tiers.md)
