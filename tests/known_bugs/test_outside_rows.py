@@ -45,3 +45,19 @@ async def test_a_row_with_no_keys_that_spells_the_person_otherwise_is_not_attest
     await tasks_of(app)
     await app.purger.run_once()
     assert near or "row" not in app.rows or await is_held(shop, erasure)
+
+
+@known_bug("restored_record_loses_row")
+@simulated()
+async def test_a_published_row_stays_though_its_record_was_once_deleted_at_a_higher_revision(shop):
+    app = await adopted(shop)
+    await shop.store(record("r", "old", who="ann", revision=3))
+    await shop.store(s.Record("r", deleted=True, revision=4))
+    is_published = await app.client.publish(
+        shop.name,
+        [s.Record("r", ["ann"])],
+        write=lambda keys: app.write("row", [source(revision=3)], keys),
+        delete=app.rows.clear,
+    )
+    await app.purger.run_once(check=True)
+    assert is_published == ("row" in app.rows)
