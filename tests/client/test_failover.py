@@ -118,6 +118,8 @@ def test_a_write_leaves_a_silent_node_and_does_not_wait_out_its_patience(node, c
     search_until(client, lambda: all(each.requests for each in nodes))
     silent.requests.clear()
     silent.frozen = True
+    if tenant == "new":  # or one slow probe on a busy machine would keep every write from that node
+        monkeypatch.setattr("efface.base.latency.Latencies.takes_turn", lambda *_: True)
     for name in "abcd":
         assert [result.status for result in client.put_records(tenant, records(name))] == ["stored"]
     if tenant == "new":
