@@ -22,6 +22,8 @@ def history(rng: random.Random, name: str, kinds: Sequence[str] = KINDS) -> list
             event["meta"] = {key: rng.choice(values) for key in rng.sample("abc", rng.randint(1, 2))}
             if not is_partial or rng.random() < 0.4:
                 event["chunks"] = [{"text": f"text of {revision}", "vector": [1.0, float(revision)]}]
+            elif not is_living:
+                event["chunks"] = []
         flags = {
             "patch": is_partial,
             "upsert": kind == "upsert",

@@ -114,3 +114,8 @@ def test_a_row_with_no_text_changes_a_stored_ticket_and_makes_no_empty_one(feed,
     assert feed({"status": "solved"}) == (TEXT, {"status": "solved", "team": "post"})
     assert "with its text" in efface("import", other := f"{tenant}-2", "in.jsonl", *COLUMNS, code=Exit.BAD_ROWS)
     assert client.get_record(other, "1") is None
+
+
+def test_the_last_row_of_a_revision_sets_its_fields_whether_or_not_it_has_a_text(feed):
+    for row in {"status": "closed"}, TICKET | {"status": "reopened"}, {"status": "solved"}:
+        assert feed(row | {"revision": 2})[1]["status"] == row["status"]

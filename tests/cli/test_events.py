@@ -211,9 +211,9 @@ def test_a_dry_run_follows_a_history_that_is_longer_than_a_request(load_records,
 
 
 def test_a_patch_between_a_deletion_and_an_upsert_is_taken_by_the_first_import(load_records, client):
-    upsert = {"subjects": ["ada"], "patch": True, "upsert": True}
-    load_records(tenant := uuid.uuid4().hex, [ticket("one"), {"deleted": True}, ticket("three", patch=True), upsert])
-    assert [chunk.text for chunk in client.get_record(tenant, "1").chunks] == ["three"]
+    upsert, patch = ticket("four", patch=True, upsert=True), {"patch": True, "meta": {"set_at": 3}}
+    load_records(tenant := uuid.uuid4().hex, [ticket("one"), {"deleted": True}, patch, upsert])
+    assert client.get_record(tenant, "1").meta == {"set_at": 3}
 
 
 def test_a_mistyped_field_is_noticed_before_any_record_is_stored_even_in_a_pipe(efface, client):

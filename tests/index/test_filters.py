@@ -107,6 +107,14 @@ def test_a_time_with_a_zones_name_keeps_its_place_in_the_day(zone):
             assert [hour for hour in ("09", "15") if passes({"at": f"2026-01-05 {hour}:00:00{zone}"})] == expected
 
 
+@pytest.mark.parametrize(
+    "clock", ["11:30:00 +0100 CET m=+12.5", "14:30:00 +0400 +04", "16:15:00.5 +0545 +0545 m=-0.1", "10:30Z[UTC]"]
+)
+def test_a_range_reads_the_offset_of_a_time_as_go_and_java_print_it(clock):
+    is_then = meta_test({"at": {"$gte": "2026-01-05T10:30:00Z", "$lt": "2026-01-05 11:31:00 +0100 CET"}})
+    assert is_then({"at": f"2026-01-05 {clock}"})
+
+
 def test_a_bound_with_no_zone_goes_by_the_values_own_clock():
     on_that_day = meta_test({"at": {"$gte": "2026-05-01", "$lt": "2026-05-02T00:00:00.000"}})
     assert on_that_day({"at": "2026-05-01 00:30:00+02:00"}) and on_that_day({"at": "2026-05-01T23:30:00-08:00"})

@@ -18,7 +18,10 @@ from efface.shard.writes.drafts import Draft, event_of, record_in, redacted_at, 
 from efface.shard.writes.events import Floor, apply
 
 # In the order in which those of one revision count.
-KINDS = "write", "upsert", "register", "patch text", "patch meta", "unset", "redact", "delete", "redact and delete"
+KINDS = (
+    *("write", "upsert", "upsert meta", "register", "patch text", "patch meta", "unset"),
+    *("redact", "delete", "redact and delete"),
+)
 
 
 class Sent(NamedTuple):
@@ -34,11 +37,13 @@ class Sent(NamedTuple):
 
     @property
     def text(self) -> str | None:
-        return self.name if self.kind in ("write", "patch text", "redact", "redact more") else None
+        return self.name if self.kind in ("write", "upsert", "patch text", "redact", "redact more") else None
 
     @property
     def meta(self) -> dict[str, Any]:
-        keys = {"write": "ab", "upsert": "bc", "patch meta": "ac", "redact": "a"}.get(self.kind, "")
+        keys = {"write": "ab", "upsert": "bc", "upsert meta": "ab", "patch meta": "ac", "redact": "a"}.get(
+            self.kind, ""
+        )
         return {"a": None} if self.kind == "unset" else dict.fromkeys(keys, self.name)
 
     @property
@@ -47,7 +52,7 @@ class Sent(NamedTuple):
 
     @property
     def is_partial(self) -> bool:
-        return self.kind in ("upsert", "patch text", "patch meta", "patch person", "patch nothing", "unset")
+        return self.kind.startswith(("upsert", "patch", "unset"))
 
     @property
     def deletes(self) -> bool:
@@ -66,7 +71,7 @@ def event(sent: Sent) -> events.Event:
     terms = calls.Terms(
         if_version=1 if sent.kind == "expire" else None,
         merge=False,
-        patch=calls.Patch(not chunks, True, sent.kind == "upsert") if sent.is_partial else None,
+        patch=calls.Patch(not chunks, True, "upsert" in sent.kind) if sent.is_partial else None,
         redact=calls.Redact("token", b"") if "redact" in sent.kind else None,
         register=sent.kind == "register",
     )
@@ -286,3 +291,16 @@ def test_a_redaction_that_no_digest_shows_to_be_a_repeat_passes_only_if_it_would
     record = record_in(item, [item], floor := Floor(2, 2), 0)
     assert apply(record, other, floor) == ("not_redacted", record)
     assert apply(record, first, floor) == ("stale", record)
+
+
+@pytest.mark.parametrize("other", ["pin # and pin 77 🏠", "pin 77 and pin # 🏠", "pin 77 and pin 77"])
+def test_a_redaction_of_one_of_two_equal_words_or_of_a_sign_does_not_pass_for_an_earlier_ones_repeat(other):
+    def redaction(revision, text):
+        return msgspec.structs.replace(
+            sent, revision=revision, values=sent.values | {events.CHUNKS: [Chunk(text, None)]}
+        )
+
+    sent = event(Sent("redact", 2))
+    _, record = apply(None, redaction(3, "pin 77 and pin 77 🏠"))
+    assert apply(record, redaction(2, f"card 41 {other}"), Floor(3, 3))[0] == "overtaken"
+    assert apply(record, redaction(2, "card 41 pin 77 and pin 77 🏠"), Floor(3, 3))[0] == "barred"

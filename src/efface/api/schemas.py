@@ -191,7 +191,7 @@ class Record(Request):
     `deleted`: remove the record. `patch`: keep the fields that are left out, and merge `meta` by key, where null
     removes one. Only these two need no `subjects`.
 
-    `upsert`, with `patch`: create the record if it is absent or deleted.
+    `upsert`, with `patch`: rank as a write. If `chunks` is given, also create the record if it is absent or deleted.
 
     `redact`: erase all earlier versions, their subjects included. It needs a `revision`, and gets `stale` with no
     `erasure` if a higher one has replaced or deleted the text, or another redaction has the same.

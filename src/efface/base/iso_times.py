@@ -7,7 +7,8 @@ from typing import NamedTuple
 _TIME = re.compile(
     r"(\d{4}-\d\d-\d\d)(?:[T ](\d\d(?::?\d\d){0,2})(?:(?<=:\d\d:\d\d|\d{6})[.,](\d+))?"
     r" ?(Z|UTC|GMT|[+-]\d\d(?::?\d\d)?)?"
-    r"(?: UTC|(?<=[+-]\d{4}) [A-Z]{3,5}|(?<=[+-]\d\d:\d\d)\[[\w/+-]+\])?)?",  # Go and Java add the zone's name
+    r"(?: UTC|(?<=[+-]\d{4}) (?:[A-Z]{3,5}|[+-]\d{2,4})|(?:(?<=[+-]\d\d:\d\d)|(?<=Z))\[[\w/+-]+\])?"
+    r"(?: m=[+-][\d.]+)?)?",  # Go and Java add the zone's name, and Go the reading of its monotonic clock
     re.ASCII | re.IGNORECASE,
 )
 

@@ -81,4 +81,5 @@ def _in_order(rows: list[tuple[int, Record]], bad_redactions: dict[int, int]) ->
 
 def _place(record: Record) -> tuple[int, ...]:
     """At one revision, events rank as they do in the cluster."""
-    return -1 if record.revision is None else record.revision, record.deleted, record.redact, record.patch
+    is_patch = record.patch and not record.upsert
+    return -1 if record.revision is None else record.revision, record.deleted, record.redact, is_patch

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from efface.api import limits
-from efface.api.schemas import Record, WriteResult
+from efface.api.schemas import LEFT_OUT, Record, WriteResult
 from efface.client import Chunk, Client, HasErasedSubject, NotRedacted, PartlyRefused, Refused
 from efface.client.encoding import batches, batches_by_id
 from efface.client.redacting import is_too_late
@@ -44,7 +44,8 @@ class _Progress:
 
     def add(self, record: Record, outcome: Outcome) -> None:
         self.outcomes[outcome.line] = outcome
-        if outcome.status in ("stored", "deleted") and (record.upsert or not record.patch):
+        needs_record = record.patch and (not record.upsert or record.chunks == LEFT_OUT)
+        if outcome.status in ("stored", "deleted") and not needs_record:
             self.lives[record.id] = record
         if outcome.redaction:  # it has erased all that the file's earlier ones would have
             for line, earlier in self._late_redactions.pop(record.id, ()):

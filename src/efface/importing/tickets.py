@@ -375,7 +375,7 @@ def _event(layout: Layout, record_id: str, revision: int | None, redact: bool, v
     left_out = [name for name in replaced if name not in values]
     if layout.keeps_left_out and not redact:
         layout.notes.of_rows.update(f"left out {name!r}; only --replace removes a stored value" for name in left_out)
-        return _as_patch(fields | {"patch": True, "upsert": has_text}, values, layout, unchanged)
+        return _as_patch(fields | {"patch": True, "upsert": True}, values, layout, unchanged)
     if lacking := [name for name in left_out if name in unchanged or layout.keeps_left_out]:
         raise ValueError(f"it would replace the whole record, but leaves out {lacking[0]!r}; give its value, or null")
     return msgspec.convert(fields, Record)

@@ -81,9 +81,9 @@ def event_of(sent: Draft) -> Event:
     for part, is_left_out in (CHUNKS, patch.keeps_chunks), (PHRASES, patch.keeps_suggest):
         if not is_left_out:
             values.setdefault(part, None)
-    if patch.upserts:
-        return Event(Rank.WRITE, body.revision, {LIFE: True, **values}, subjects)
-    return Event(Rank.PATCH, body.revision, values, subjects)
+    if patch.upserts and not patch.keeps_chunks:
+        values[LIFE] = True
+    return Event(Rank.WRITE if patch.upserts else Rank.PATCH, body.revision, values, subjects)
 
 
 def record_in(stored: Item, sent: Iterable[Item], floor: Floor | None, model: int) -> Record:

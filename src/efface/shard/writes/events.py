@@ -11,7 +11,7 @@ the key of a later deletion: a restore would lose that marker, and the record co
 
 import hashlib
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from enum import IntEnum
 from typing import Any, Literal, NamedTuple
 
@@ -27,6 +27,7 @@ LIFE, CHUNKS, PHRASES = range(3)
 
 REMOVED_KEYS_BYTES = 64 << 10  # of the keys whose removal a record remembers
 _A_KEY_BYTES = 16
+_WORD = re.compile(r"\w+|[^\0-\x7f]")  # or a sign, such as an emoji
 
 
 class Rank(IntEnum):
@@ -173,11 +174,11 @@ def _is_barred(event: Event, at: Stamp, floor: Floor) -> bool:
 def _needs_life(marker: Record | None, event: Event, at: Stamp) -> bool:
     """A row revives only a marker that it is known to follow. A patch from before the deletion is merely stale."""
     if marker is None:
-        return event.rank is Rank.PATCH
+        return LIFE not in event.values
     deleted_at = marker.stamp_of(LIFE)
     if event.is_registration:
         return event.revision is None or not UNORDERED < deleted_at < at
-    return event.rank is Rank.PATCH and at >= deleted_at
+    return LIFE not in event.values and at >= deleted_at
 
 
 def _redact(
@@ -278,12 +279,16 @@ def _holds_more(record: Record, redaction: Event) -> bool:
     """
     if record.has_more_subjects or not record.subjects.keys() <= redaction.subjects.keys():
         return True
-    return any(not _words(part, own) <= _words(part, redaction.values.get(part)) for part, own in record.values.items())
+    for part, own in record.values.items():
+        left = _words(part, redaction.values.get(part))
+        if not all(word in left for word in _words(part, own)):  # in order, since a word may go in only one place
+            return True
+    return False
 
 
-def _words(part: Part, value: Any) -> set[str]:
+def _words(part: Part, value: Any) -> Iterator[str]:
     texts = _plain(part, value) or () if part in (CHUNKS, PHRASES) else [msgspec.json.encode(value).decode()]
-    return {word for text in texts for word in re.findall(r"\w+", text)}
+    return (word for text in texts for word in _WORD.findall(text))
 
 
 def _with_vectors(record: Record, event: Event, at: Stamp, replacing: bool) -> Record:

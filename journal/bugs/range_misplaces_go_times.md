@@ -1,0 +1,13 @@
+# A range misplaced times as Go prints them
+
+**Found by** a tester (a model), with `range_misplaces_go_times.py`.
+
+**How it showed.** `11:30:00 +0100 CET m=+12.5` counted as later than noon in the same zone.
+
+**Cause.** The pattern of a time knew neither Go's monotonic reading nor a zone that is named by digits, so the offset was not read.
+
+**Fix.** It reads both, and Java's `Z[UTC]`. A time with only a zone's abbreviation still has no offset, since `IST` and `CST` each name three zones. The manual now says how a value with no offset is compared, and `expire` refuses to go by one.
+
+**Test.** `test_a_range_reads_the_offset_of_a_time_as_go_and_java_print_it`
+
+**Cost.** None.
