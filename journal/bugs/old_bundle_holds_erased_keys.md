@@ -19,8 +19,8 @@ its saved text, since nothing shows that the source is alive.
 
 **Cost.** Each shard's snapshot waits for its purge, for up to 300 s a step. A new leader begins the purge again.
 
-**Left.** The purge of complete erasures is not verified; the new snapshot ends all doubt. An erasure can complete in the seconds before
-the old head is noticed. A saved row keeps its key if it gained its person under a release that logged no subjects, once the stub has forgotten her.
+**Left.** That purge was not verified, and an erasure could complete in the seconds before the old head was noticed. Both were
+[fixed later](completes_over_older_bundle.md). A saved row keeps its key if it gained its person under a release that logged no subjects, once the stub has forgotten her.
 
 **Tried first.** An artifact with no recipe went only if it was known to be dead, since the missing file may come back. An erased
 one then kept its key if its id had been posted again. To tell the two apart, the purge and the verifier would each need the numbers of

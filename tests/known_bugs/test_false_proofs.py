@@ -11,11 +11,8 @@ from efface.cluster.control.local_log import DATABASE
 from tests.known_bugs.marks import known_bug
 from tests.proof.issuer import Issuer
 from tests.set_up import need
-from tests.simulation.archive import words_in_snapshots
 from tests.simulation.plain import record
-from tests.simulation.scripted import reach, simulated
-from tests.simulation.test_older_heads import ADA, BOB
-from tests.simulation.test_outside_stores import adopted, confirm, is_held, tasks_of
+from tests.simulation.scripted import simulated
 
 YEAR_S = 365 * 24 * 3600
 
@@ -27,24 +24,6 @@ def succeeds(*arguments):
 def verifies(document, key, folder):
     (file := folder / "to-verify.json").write_text(json.dumps(document))
     return succeeds("verify", file, "--key", key)
-
-
-@known_bug("completes_over_older_bundle")
-@simulated()
-async def test_no_erasure_completes_just_after_an_older_bundle_is_put_in_place(shop):
-    async def is_complete():
-        return (await shop.once("get_erasure", id=erasure)).state == "complete"
-
-    application = await adopted(shop)
-    await shop.store(record("a", ADA, who="ada"), record("b", BOB))
-    await shop.snapshot()
-    older, erasure = shop.bundle.copy(), await shop.erase("ada")
-    need(await is_held(shop, erasure), "an erasure that waits only for the outside store")
-    [task] = await tasks_of(application)
-    shop.bundle.objects = older.objects
-    await confirm(application, task.token)
-    await reach("the erasure to complete", is_complete, 0.01)
-    assert ADA not in await words_in_snapshots(shop.world)
 
 
 @known_bug("revoked_disk_pairs_person_and_record")

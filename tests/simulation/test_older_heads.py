@@ -11,7 +11,8 @@ from efface.snapshots.take.taking import Taking
 from tests.set_up import need
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.plain import record, summary
-from tests.simulation.scripted import reach, simulated
+from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.test_outside_stores import adopted, confirm, is_held, tasks_of
 
 ADA, BOB, OF_ADA, OF_BOB = "qzr00001x", "qzr00002x", "qzr00003x", "qzr00004x"
 
@@ -110,3 +111,36 @@ async def test_an_open_erasure_does_not_complete_on_a_receipt_for_a_head_that_ha
         absent.start()
         await shop.certificate(erasure)
         assert await words_in_snapshots(shop.world) == {BOB}
+
+
+async def last_receipt_over_older_bundle(shop):
+    """Returns a way to ask whether the erasure is complete."""
+
+    async def is_complete():
+        return (await shop.once("get_erasure", id=erasure)).state == "complete"
+
+    application = await adopted(shop)
+    await shop.store(record("a", ADA, who="ada"), record("b", BOB))
+    await shop.snapshot()
+    older, erasure = shop.bundle.copy(), await shop.erase("ada")
+    need(await is_held(shop, erasure), "an erasure that waits only for the outside store")
+    [task] = await tasks_of(application)
+    shop.bundle.objects = older.objects
+    await confirm(application, task.token)
+    return is_complete
+
+
+@simulated()
+async def test_no_erasure_completes_just_after_an_older_bundle_is_put_in_place(shop):
+    await reach("the erasure to complete", await last_receipt_over_older_bundle(shop), 0.01)
+    assert ADA not in await words_in_snapshots(shop.world)
+
+
+@simulated()
+async def test_the_purge_of_an_older_bundle_is_verified(shop):
+    is_complete = await last_receipt_over_older_bundle(shop)
+    with patch.object(custody.ArchiveCustodian, "_purge", lambda *_: asyncio.sleep(0)):
+        with patch.object(Taking, "step", lambda *_: asyncio.sleep(1)):
+            assert not await within(60, is_complete)
+        await reach("a new snapshot to end the doubt", is_complete, 0.01)
+    assert await words_in_snapshots(shop.world) == {BOB}

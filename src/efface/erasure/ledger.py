@@ -8,6 +8,7 @@ has outside stores, it is then held until their custodians have confirmed (outsi
 
 Where the nodes share a recovery bundle, each step is decided at its entry and shown only once the log says that the
 bundle holds that entry. A restored cluster therefore repeats every step that anybody has seen, leaf for leaf.
+None is shown while an older bundle, which may hold erased keys, has yet to be purged again.
 
 A person may have lost her last record to another erasure, and nothing of her is left. So her erasure says that it found
 nothing only if witnesses have vouched, for every earlier one in her tenant, that it took no shared record (census.py).
@@ -234,7 +235,7 @@ class Ledger:
                 self.show(entry.position)
                 return
             case c.Bundled():
-                self.show(command.position)
+                self.show(0 if self.state.snapshots.is_in_doubt else command.position)
                 return
             case c.CloseArchive() if not self.state.snapshots.marker:
                 receipt = command.receipt

@@ -56,6 +56,7 @@ from efface.shard.spread.moving import Mover
 from efface.shard.store import Store
 from efface.snapshots.leader import SnapshotLeader
 from efface.snapshots.replicas import SnapshotService
+from efface.snapshots.sites import Sites
 from efface.upgrade import passes, replicas
 
 CHECKPOINT_S = 10.0
@@ -151,7 +152,7 @@ async def run_coordinator(
                 dealing=vault.run,
                 regrouping=lost.run,
                 doorkeeping=Doorkeeper(follower).run,
-                showing=partial(note_bundled, follower, ledger),
+                showing=partial(note_bundled, follower, ledger, Sites(follower, open_store).require_signed_head),
             ),
             once_upgrading(),
         )

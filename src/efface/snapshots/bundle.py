@@ -133,11 +133,12 @@ class Head(Struct, array_like=True):
     sealed_secret: bytes
     sealed_catalog: bytes
     moved_to: str = ""  # then it holds no keys
+    version: tuple[int, int] = (0, 0)  # the catalog's, for a reader with no key. Earlier releases wrote none
 
     @classmethod
     def of(cls, cluster: str, catalog: Catalog, secret: bytes, operator_key: bytes) -> "Head":
         sealed_secret = _SUITE.encrypt(secret, X25519PublicKey.from_public_bytes(operator_key), info=_FORMAT_1)
-        return cls(cluster, sealed_secret, seal(secret, f"the catalog of {cluster}", catalog))
+        return cls(cluster, sealed_secret, seal(secret, f"the catalog of {cluster}", catalog), "", catalog.version)
 
     @classmethod
     def decode(cls, data: bytes, place: str) -> "Head":

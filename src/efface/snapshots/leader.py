@@ -312,7 +312,7 @@ class SnapshotLeader:
             raise ArchiveError(f"{site.content.place} or {site.bundle.place} is empty, or not the same storage")
         if archive.catalog.version < known or not archive.catalog.turn:
             log.error("the head of the recovery bundle is lost or an old copy, so the snapshots will be taken anew")
-            await self._follower.propose(c.ArchiveOutdated(snapshots.taken))
+            await self._follower.propose(c.ArchiveOutdated(snapshots.taken, len(self._state.shards)))
         await archive.begin(max(self._state.position, known[0] + 1))
         await self._election.require_agreement(await archive.beat(marker))
         # Only a state from after the takeover knows of every snapshot that earlier writers have put into the archive.

@@ -137,6 +137,14 @@ class Sites:
             self._state.snapshots.inherits_plain,
         )
 
+    async def require_signed_head(self) -> None:
+        """The archive's receipts hold only for the head that was logged with them, and for later ones."""
+        site, known = self.at(), self._state.snapshots.version
+        if self._state.snapshots.marker:
+            head, _ = await site.head()
+            if head is None or head.version < known:
+                raise ArchiveError(f"the head in {site.bundle.place} is lost, or an old copy")
+
 
 async def for_each(things: Iterable[T], work: Callable[[T], Awaitable[R]]) -> list[R]:
     """Works on a few at a time. After a failure it lets those finish, so that no write is left in flight."""

@@ -99,6 +99,8 @@ class Snapshots(Struct):
     archive: str = ""  # the folder of its content
     version: tuple[int, int] = (0, 0)  # that the bundle's head is known to have reached
     outdated_through: int = 0  # the snapshots up to this number may hold erased items again
+    relapses: int = 0  # how often the head was lost or went back
+    unpurged: tuple[int, ...] = ()  # the shards that have not been purged again and verified since
     abandoned: dict[str, int] = {}  # when each archive was given up uninspected, by its marker
     abandoned_in: dict[str, dict[str, str]] = {}  # by the same: those of its places that the cluster has left since
     inherited: tuple[str, ...] | None = None  # the markers that were abandoned as of the latest restore
@@ -156,6 +158,11 @@ class Snapshots(Struct):
     def has_outdated(self) -> bool:
         return any(number <= self.outdated_through for number in self.kept)
 
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether the archive may hold keys that its receipts call destroyed."""
+        return bool(self.marker and self.unpurged)
+
     def is_ready(self, snapshot: str) -> bool:
         return snapshot in self.by_id and self.by_id[snapshot].state == "ready"
 
@@ -186,13 +193,17 @@ class Snapshots(Struct):
             case c.ArchiveOutdated():
                 self.outdated_through = max(self.outdated_through, command.through)
                 self._mark([c.Loss(OUTDATED, b"", 0, 0, command.through)])
+                if command.shards:
+                    self.relapses, self.unpurged = self.relapses + 1, tuple(range(command.shards))
+            case c.ArchivePurgedAgain() if command.relapses == self.relapses:
+                self.unpurged = tuple(shard for shard in self.unpurged if shard != command.shard)
             # Not during a move, whose copy of the head is as good as any later one in the place that it leaves.
             case c.ArchiveCommitted() if self.marker and command.version > self.version and not self.is_frozen:
                 self.archive, self.version = command.archive, command.version
             case c.DeleteSnapshot() if not self.in_use(command.id):
                 self.by_id.pop(command.id, None)
             case c.OpenArchive() if not self.marker:
-                self.marker, self.version = command.marker, (0, 0)
+                self.marker, self.version, self.unpurged = command.marker, (0, 0), ()
                 self.abandoned = {old: at_ms for old, at_ms in self.abandoned.items() if old not in command.found}
             case c.AbandonArchive() if (command.marker, command.taken) == (self.marker, self.taken) and not self.kept:
                 self._abandon(command.at_ms)

@@ -4,7 +4,6 @@ It follows the nodes. Once a replica has signed for an erasure, the log has ever
 that shard, by any subject, and the nodes' batching is the archive's too.
 """
 
-import contextlib
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
@@ -12,7 +11,7 @@ from msgspec.structs import replace
 
 from efface.base.digests import unpack
 from efface.base.errors import Unavailable
-from efface.base.tasks import now_s, paced, together
+from efface.base.tasks import attempt, now_s, paced, together
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
@@ -52,6 +51,8 @@ class ArchiveCustodian:
         self._reckoned_s = float("-inf")
         self._unrepeated = dict.fromkeys(range(len(self._state.shards)), ledger.book.size)  # erasures, by shard
         self._upgrading: set[int] = set()  # the shards that it has begun to purge again since the upgrade's pass
+        self._relapses: dict[int, int] = {}  # by shard: the one since which it has been purging again
+        self._damaged: set[int] = set()  # the shards in which that could not be verified
 
     def debts(self, shards: Iterable[int], is_urgent: bool) -> dict[int, Debt]:
         """For those of the shards that have a replica which has signed further than the archive."""
@@ -94,6 +95,7 @@ class ArchiveCustodian:
         """Whether it may have keys of erasures that it is no longer asked for: from an old head, or an old release."""
         snapshots = self._state.snapshots
         is_outdated = bool(self._unrepeated.get(shard) and snapshots.has_outdated)
+        is_outdated |= shard in snapshots.unpurged and not (shard in self._damaged and snapshots.has_outdated)
         return (is_outdated or self._follows_upgrade(shard)) and not snapshots.restoring
 
     def _follows_upgrade(self, shard: int) -> bool:
@@ -102,6 +104,10 @@ class ArchiveCustodian:
 
     async def purge_again(self, shard: int) -> None:
         """One step, the newest erasures first. The caller holds the shard's turn. The open ones are owed again."""
+        snapshots = self._state.snapshots
+        if self._relapses.get(shard) != snapshots.relapses or (shard in self._damaged and not snapshots.has_outdated):
+            self._relapses[shard], self._unrepeated[shard] = snapshots.relapses, self._ledger.book.size
+            self._damaged.discard(shard)
         if self._follows_upgrade(shard) and shard not in self._upgrading:
             self._upgrading.add(shard)
             self._unrepeated[shard] = self._ledger.book.size
@@ -113,13 +119,26 @@ class ArchiveCustodian:
             if batch not in owed and tenant in tenants and shard in tenants[tenant].shards:
                 erased.setdefault(tenant, []).append(digest)
         if erased:
-            # After an old head the other slices are purged, and a new snapshot is about to replace all the rest.
-            with contextlib.suppress(*[AwaitsRepair] if self._state.snapshots.has_outdated else ()):
-                packed = {tenant: b"".join(some) for tenant, some in erased.items()}
-                await self._purge(debt_of(self._state, self._logged, shard, 0, packed))
+            packed = {tenant: b"".join(some) for tenant, some in erased.items()}
+            await self._repeat(debt_of(self._state, self._logged, shard, 0, packed))
         self._unrepeated[shard] = after
+        if not after and shard in snapshots.unpurged and shard not in self._damaged:
+            await self._follower.propose(self._archive.committed(), c.ArchivePurgedAgain(shard, self._relapses[shard]))
         if not after and shard in self._upgrading and self._follows_upgrade(shard):
             await self._follower.propose(self._archive.committed(), c.SnapshotsUpgraded(shard))
+
+    async def _repeat(self, debt: Debt) -> None:
+        """After an old head, damage does not stop the other slices' purge. A new snapshot will replace the rest."""
+        snapshots = self._state.snapshots
+        baseline = await self.verify_from(debt) if debt.shard in snapshots.unpurged else None
+        try:
+            await self._purge(debt)
+            if baseline is not None and not isinstance(await attempt(self.verify(debt, baseline)), Clean):
+                raise AwaitsRepair("the purge of an older bundle could not be verified")
+        except AwaitsRepair:
+            if not snapshots.has_outdated:
+                raise
+            self._damaged.add(debt.shard)
 
     async def close(self, position: int, taken: int) -> None:
         """Gives up custody. No snapshot was left at this position."""

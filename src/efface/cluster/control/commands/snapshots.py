@@ -70,6 +70,16 @@ class ArchiveOutdated(Base):
     """The head is lost or an old copy. No snapshot up to this number is whole, or purged for certain."""
 
     through: int
+    shards: int = 0  # how many are to be purged again. Earlier releases waited for none
+
+
+class ArchivePurgedAgain(Base):
+    """The shard's part was verified to be free of every erasure that the archive has signed for."""
+
+    since = 5
+
+    shard: int
+    relapses: int  # as in `Snapshots`, when the purge began
 
 
 class SnapshotsDamaged(Base):
@@ -132,6 +142,7 @@ SnapshotCommand = (
     | AbandonArchive
     | ArchiveCommitted
     | ArchiveOutdated
+    | ArchivePurgedAgain
     | SnapshotsDamaged
     | MoveArchive
     | AdvanceArchiveMove
