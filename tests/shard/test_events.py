@@ -157,7 +157,7 @@ def every_state(kinds: Iterable[str], revisions: int, most: int) -> Iterator[tup
                 is_replaced = any(e.revision > sent.revision and (e.text or not e.is_partial) for e in taken)
                 assert is_replaced or (sent.kind == "redact" and Sent("delete", sent.revision) in taken), (way, sent)
                 assert following.content == stored.content, (way, sent)
-            elif sent.kind == "register" and any(e.deletes and e.revision > sent.revision for e in taken):
+            elif sent.kind == "register" and any(e.deletes and e.revision >= sent.revision for e in taken):
                 assert verdict in ("unknown", "barred"), (way, sent)
             elif verdict == "unknown":
                 assert stored.content is None, (way, sent)

@@ -142,13 +142,12 @@ async def test_a_row_with_no_revision_outlives_the_loss_of_its_redacted_record(s
 @simulated(nodes=7)
 async def test_a_deletion_that_a_loss_has_brought_back_condemns_only_older_rows(shop, loss):
     app, revisions = await adopted(shop), {"older": 1, "tied": 2, "undated": None, "newer": 3}
+    assert await app.publish("older", source("older"))
     await shop.store(*(s.Record(name, deleted=True, revision=2) for name in revisions))
     snapshot = await shop.snapshot()
     await shop.store(*(record(name, "back", who="ann") for name in revisions))
-    for name, revision in revisions.items():
-        assert await app.publish(name, source(name, revision=revision)) == (name != "older")
-    assert await app.publish("older", source("older", revision=None))
-    app.rows["older"]["sources"][0]["revision"] = revisions["older"]
+    for name, revision in list(revisions.items())[1:]:
+        assert await app.publish(name, source(name, revision=revision))
     if loss == "restore":
         await go_back(shop, snapshot)
     else:

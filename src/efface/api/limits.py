@@ -60,6 +60,7 @@ JOB_INPUT_BYTES = 48 * MIB  # of text in one job, and again of vectors
 JOB_TOKEN_BYTES = 64 * KIB
 
 # Stores outside the cluster
+ROW_KEY_LETTERS = 64
 GATE_KEYS = 10_000
 CUSTODIANS = 100
 CUSTODIAN_TENANTS = 2000  # that are listed by name

@@ -197,7 +197,10 @@ class Record(Request):
     `erasure` if a higher one has replaced or deleted the text, or another redaction has the same.
 
     `register`: only add the subjects, and create the record empty if it is absent. With `patch` it stores nothing,
-    and gets `conflict` unless it is refused for another cause."""
+    and gets `conflict` unless it is refused for another cause.
+
+    `row_key`, with `register`: the key that a sweep has found in the row, or "". It gets `conflict` if neither that nor
+    the `revision` shows on which side of the record's deletion the row lies."""
 
     id: Id
     subjects: Annotated[list[Id], Meta(max_length=limits.SUBJECTS_IN_ALL)] = []
@@ -213,6 +216,7 @@ class Record(Request):
     redact: bool = False
     register: bool = False
     upsert: bool = False
+    row_key: Annotated[str, Meta(max_length=limits.ROW_KEY_LETTERS)] | None = None
 
     def __post_init__(self) -> None:
         if self.register:
@@ -221,6 +225,8 @@ class Record(Request):
                 redact=self.redact, merge=self.merge, if_related=self.if_related,
                 if_version=self.if_version is not None,
             )  # fmt: skip
+        elif self.row_key is not None:
+            raise ValueError("`row_key` needs `register`")
         if self.upsert and not (self.patch and self.subjects):
             raise ValueError("`upsert` needs `patch`, and at least one id in `subjects`")
         if self.redact and self.revision is None:

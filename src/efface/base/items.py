@@ -85,6 +85,7 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     birth: int = 0  # the last loss before it was created, in a tenant that has had a custodian (row_keys.py)
     revived: bool = False  # written again after its deletion, and the nightly job has yet to see that it has a summary
     stamps: bytes = b""  # the order of its parts, unless one event has set them all (shard/writes/drafts.py)
+    life: int = 0  # how often it was written again after a deletion, in a tenant with outside rows (row_keys.py)
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):

@@ -291,9 +291,9 @@ class Catalog:
         if self.births:
             self.births.discard(key)
 
-    def note_birth(self, key: bytes, position: int) -> None:
+    def note_birth(self, key: bytes, position: int, life: int) -> None:
         self.births = self.births or Births()
-        self.births.set(key, position)
+        self.births.set(key, position, life)
 
     def birth_of(self, key: bytes) -> bytes:
         return self.births.of(key) if self.births else packed_birth(0)

@@ -130,8 +130,8 @@ class Contents:
     def note_detail(self, key: bytes, detail: RecordDetail) -> None:
         if detail.suggest:
             self.phrases.add(key, detail.suggest)
-        if detail.birth:
-            self._catalog.note_birth(key, detail.birth)
+        if detail.birth or detail.life:
+            self._catalog.note_birth(key, detail.birth, detail.life)
         if detail.pending:
             self._catalog.pending[key] = None
         if detail.revived:

@@ -1,10 +1,11 @@
 """Erasure from stores outside the cluster. Each adapter is imported from its own module, and needs its own extra."""
 
+from efface.base.row_keys import stem_of
 from efface.outside.purger import AsyncPurger, Purger, WrongStore
 from efface.outside.reading import Report
 from efface.outside.store import Fields, Page, Row, RowError, Store, StoreError, Wanted, tenant_key
 
 __all__ = [
     "AsyncPurger", "Fields", "Page", "Purger", "Report", "Row", "RowError", "Store", "StoreError", "Wanted",
-    "WrongStore", "tenant_key",
+    "WrongStore", "stem_of", "tenant_key",
 ]  # fmt: skip

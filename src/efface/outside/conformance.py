@@ -112,6 +112,8 @@ class Conformance:
         if store.bar(frozenset([key(2)])) and store.bar(frozenset([key(2)])):
             with suppress(Exception):  # each store refuses in its own way
                 rig.put({"b": entry("b", key(1), key(2))})
+            with suppress(Exception):
+                rig.put({"revived": entry("revived", key(2) + "01000000")})
             rig.put({"c": entry("c", key(3))})
             assert set(_rows(store)) == {"a", "c"}
 

@@ -2,12 +2,13 @@
 
 A row goes only if an erasure covers it, or a deletion or redaction outranks it. The cluster says which, in its answer
 to a registration of what the row itself names. The row's keys may be out of date, so they serve only to date a row
-that has no revision. But a row keeps the key of a living or erased record that it does not name, since it may still
+where revisions do not. But a row keeps the key of a living or erased record that it does not name, since it may still
 hold that one's text.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Hashable, Iterable, Iterator
 from contextlib import suppress
+from itertools import chain, repeat
 from typing import Literal
 
 import msgspec
@@ -30,7 +31,7 @@ _TIED = "it has a redaction's own revision and a key from before that, so it may
 _RESPELLED = "the store ignores the letter case of its ids, and one of them is erased in another; mend it or delete it"
 _UNNAMED = "it has the key of an erased record that it does not name; publish it again or delete it"
 _LOST = "its record is redacted and since deleted or lost, and it has no revision; publish it again or delete it"
-_BROUGHT_BACK = "its record was deleted before the cluster lost data; send the record or its deletion again"
+_UNPLACED = "nothing shows whether it is older than its record's deletion; publish both again, or delete it"
 
 Verdict = Literal["allowed", "erased", "refused"]
 
@@ -44,7 +45,7 @@ class Judged(Struct):
     unchanged: list[Row] = []
     relabelled: list[Row] = []  # with the keys that they should have
     doomed: list[Row] = []  # for good, by an erasure or a redaction
-    withdrawn: list[Row] = []  # only by a deletion, so the same lineage and keys may be published again
+    withdrawn: list[Row] = []  # only by a deletion, so the same lineage may be written again
     faults: dict[str, str] = {}
     hidden: dict[str, str] = {}
 
@@ -53,6 +54,20 @@ class _Source(Struct, frozen=True, gc=False):
     id: Id
     subjects: tuple[Id, ...]
     revision: Version | None = None
+
+
+class _Keyed(_Source, frozen=True, gc=False):
+    key: str = ""  # that the row has for it
+
+
+def _keyed(sources: Iterable[_Source], keys: Iterable[str]) -> list[_Keyed]:
+    plausible = (key if len(key) <= limits.ROW_KEY_LETTERS and key.isascii() else "" for key in chain(keys, repeat("")))
+    return [_Keyed(its.id, its.subjects, its.revision, key) for its, key in zip(sources, plausible, strict=False)]
+
+
+def _registration(source: _Keyed) -> Record:
+    who = list(source.subjects)
+    return Record(source.id, who, revision=source.revision, register=True, patch=not who, row_key=source.key)
 
 
 def _key_of(result: WriteResult | str) -> str:
@@ -76,8 +91,8 @@ def _respelled(source: _Source, caseless: tuple[str, ...]) -> Iterator[_Source]:
             yield _Source(id_, tuple(subjects))
 
 
-def _group_of(record: Record) -> tuple[str, int | None, bool]:
-    return record.id, record.revision, record.patch
+def _group_of(record: Record) -> Hashable:
+    return record.id, record.revision, record.patch, record.row_key
 
 
 class Judge:
@@ -87,9 +102,10 @@ class Judge:
         self._client, self.tenant = client, tenant
 
     async def judge(self, rows: list[Row]) -> Judged:
-        judged, records = Judged(), dict[_Source, Record]()
+        judged, records = Judged(), dict[_Keyed, Record]()
         sourced = [(row, sources) for row in rows if (sources := self._sources(row, records, judged))]
         results = dict(zip(records, await self._united_results(list(records.values())), strict=True))
+        await self._match_keys(sourced, results)
         undated, rekeyed = list[Row](), list[tuple[Row, list[str], list[Record]]]()
         doubted = await self._erased_in_another_case(sourced)
         for row, sources in sourced:
@@ -112,7 +128,7 @@ class Judge:
             elif _REDACTED in statuses:
                 undated.append(row)
             elif _DOUBTED in statuses:
-                judged.hidden[row.id] = _BROUGHT_BACK
+                judged.hidden[row.id] = _UNPLACED
             else:
                 judged.faults[row.id] = "its tenant has no custodian"
         await self._date_by_keys(undated, judged)
@@ -127,7 +143,20 @@ class Judge:
         refused = {key for key, verdict in verdicts.items() if verdict != "allowed"}
         return [row for row in rows if not refused.isdisjoint(row.keys)]
 
-    async def _erased_in_another_case(self, sourced: list[tuple[Row, list[_Source]]]) -> set[str]:
+    async def _match_keys(
+        self, sourced: list[tuple[Row, list[_Keyed]]], results: dict[_Keyed, WriteResult | str]
+    ) -> None:
+        """Asks again where the results show that a row's keys are not in the order of its sources."""
+        again = dict[_Keyed, Record]()
+        for row, sources in sourced:
+            if len(row.keys) * len(sources) > 1:
+                carried = {record_of(key): key for key in reversed(row.keys)}
+                keys = [carried.get(record_of(_key_of(results[source])), source.key) for source in sources]
+                sources[:] = _keyed(sources, keys)
+                again |= {source: _registration(source) for source in sources if source not in results}
+        results.update(zip(again, await self._united_results(list(again.values())), strict=True))
+
+    async def _erased_in_another_case(self, sourced: list[tuple[Row, list[_Keyed]]]) -> set[str]:
         """The rows' ids. The cluster has only digests of what is erased, so it is asked about the usual spellings."""
         caseless = ((row, source) for row, sources in sourced if row.caseless for source in sources)
         others = [(row.id, other) for row, source in caseless for other in _respelled(source, row.caseless)]
@@ -187,18 +216,17 @@ class Judge:
             for at, key in enumerate(asked)
         }
 
-    def _sources(self, row: Row, records: dict[_Source, Record], judged: Judged) -> list[_Source]:
+    def _sources(self, row: Row, records: dict[_Keyed, Record], judged: Judged) -> list[_Keyed]:
         """Adds their registrations to `records`. A row that does not say where it came from has none, and a fault."""
         try:
-            if not (sources := msgspec.convert(row.sources, list[_Source], strict=False)):
+            if not (sources := _keyed(msgspec.convert(row.sources, list[_Source], strict=False), row.keys)):
                 raise ValueError("it names no record")
             if self.tenant == NO_TENANT:
                 raise ValueError("it names no tenant")
             check_size("its tenant's name", self.tenant, limits.ID_BYTES)
             for source in sources:
                 if source not in records:
-                    who = list(source.subjects)
-                    records[source] = Record(source.id, who, revision=source.revision, register=True, patch=not who)
+                    records[source] = _registration(source)
         except (ValueError, msgspec.ValidationError) as error:
             judged.faults[row.id] = str(error)
             return []
@@ -211,7 +239,7 @@ class Judge:
         """
         if len({record.id for record in records}) == len(records):
             return await self._results(records)
-        alike: dict[tuple[str, int | None, bool], list[Record]] = {}
+        alike: dict[Hashable, list[Record]] = {}
         for record in records:
             alike.setdefault(_group_of(record), []).append(record)
         results = dict(zip(alike, await self._results(list(map(_united, alike.values()))), strict=True))

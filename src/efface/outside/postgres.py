@@ -20,6 +20,7 @@ import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from psycopg.sql import SQL, Composable, Identifier, Literal
 
+from efface.base.row_keys import STEM_LETTERS
 from efface.outside.store import Fields, Page, Row, RowError, Store, StoreError, failing_as
 
 log = logging.getLogger(__name__)
@@ -96,7 +97,7 @@ DECLARE -- {when} the write
     own text[];
 BEGIN
     BEGIN
-        own := NEW.{keys};
+        own := ARRAY(SELECT left(key, {stem}) FROM unnest(NEW.{keys}) key);
         own := own || (SELECT encode(sha256(convert_to({tenant}, 'UTF8')), 'hex') FROM (SELECT NEW.*) t);
     EXCEPTION
         WHEN undefined_column THEN NULL;
@@ -334,7 +335,7 @@ class PostgresTable(Store):
 
     def _refusal(self) -> str:
         db, table = self._current()
-        return SQL(_REFUSE).format(**table.parts).as_string(db)
+        return SQL(_REFUSE).format(**table.parts, stem=STEM_LETTERS).as_string(db)
 
     @_in_session
     def page(self, cursor: str | None) -> Page:

@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from efface.api.outside import Level, Task
 from efface.base.errors import Refused, Unavailable
+from efface.base.row_keys import stem_of
 from efface.client import AsyncClient
 from efface.client.blocking import finish
 from efface.outside.judging import NO_TENANT
@@ -96,7 +97,8 @@ class Reading:
         spellings = {tenant.casefold(): tenant for tenant in self._asked} if self._store.ignores_case() else {}
         for rows in self._store.pages() if self._doomed or self._asked else ():
             for row in filter(self._wanted.covers, rows):
-                is_erased = row.tenant in self._erased_tenants or not self._erased_keys.isdisjoint(row.keys)
+                stems = map(stem_of, row.keys)
+                is_erased = row.tenant in self._erased_tenants or not self._erased_keys.isdisjoint(stems)
                 if is_erased or (self._doomed and _likeness(row) in self._doomed):
                     self.left.setdefault(row.tenant or NO_TENANT, set()).add(row.id)
                     self.report.remaining += 1

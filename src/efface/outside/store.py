@@ -214,7 +214,7 @@ class Store(ABC):
     def bar(self, keys: frozenset[str]) -> bool:
         """Makes the store refuse every later row with one of these keys. Returns False if it cannot do that.
 
-        Every row also counts as having the `tenant_key` of its tenant.
+        A row counts as having the `stem_of` each of its keys, and the `tenant_key` of its tenant.
         """
         return False
 

@@ -16,6 +16,7 @@ from typing import Any
 
 import valkey
 
+from efface.base.row_keys import stem_of
 from efface.outside.store import UNREAD, Fields, Page, Row, RowError, Store, StoreError, failing_as, tenant_key
 
 PAGE_ROWS = 1000
@@ -152,7 +153,9 @@ class ValkeyCache(Store):
         flat = [json.dumps(each) if isinstance(each, list | dict) else each for pair in values.items() for each in pair]
         ttl_ms = 0 if ttl_s is None else max(1, round(1000 * ttl_s))
         tenant = self.fields.tenant or entry[self.fields.tenant_field or ""]
-        own = json.dumps([tenant_key(tenant.decode() if isinstance(tenant, bytes) else str(tenant)), *keys])
+        own = json.dumps(
+            [tenant_key(tenant.decode() if isinstance(tenant, bytes) else str(tenant)), *map(stem_of, keys)]
+        )
         arguments = 2, self._prefix + name, self._erased, own, ttl_ms, *flat
         if (stored := self._db.eval(_PUT, *arguments)) == _NO_INFO:
             with suppress(valkey.exceptions.NoScriptError):

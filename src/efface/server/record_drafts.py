@@ -12,6 +12,7 @@ from efface.base.digests import Digests, redaction_name
 from efface.base.errors import Refused
 from efface.base.items import EMBED, Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.base.parts import encoded_size
+from efface.base.row_keys import pack_keys
 from efface.base.spellings import names_several
 from efface.base.tasks import paced_by
 from efface.engine.cost import parsing_us, stemming_us
@@ -61,11 +62,9 @@ class RecordDrafts:
                 self.items.append(draft := self._draft(record, await self._subjects(record.subjects)))
                 write_digest, patch = self._digest_of(record), _patch(record)
                 redact = calls.Redact(token_id, self._redaction_id(record)) if record.redact else None
-                self.terms.append(
-                    calls.Terms(
-                        record.if_version, record.merge, write_digest, record.if_related, patch, redact, record.register
-                    )
-                )
+                row_key = None if record.row_key is None else pack_keys([record.row_key])
+                kind = patch, redact, record.register, row_key
+                self.terms.append(calls.Terms(record.if_version, record.merge, write_digest, record.if_related, *kind))
                 self.sizes.append(encoded_size(draft))
         if sum(self.sizes) > WRITTEN_BYTES:
             problem = f"the records take more than {WRITTEN_BYTES} bytes with their numbers written out"

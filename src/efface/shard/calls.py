@@ -144,6 +144,7 @@ class Terms(Struct, array_like=True, frozen=True, gc=False):
     patch: Patch | None = None
     redact: Redact | None = None
     register: bool = False
+    row_key: bytes | None = None
 
 
 class Earlier(Struct, array_like=True):

@@ -46,6 +46,11 @@ class Outside(Struct):
     def covers(self, tenant: bytes) -> bool:
         return bool(self.custodians and self.of(tenant))
 
+    def counts_lives(self, tenant: bytes) -> bool:
+        """A purger that gives no fingerprint may look only for its tasks' exact keys, and so miss a later life's."""
+        names = self.of(tenant)
+        return bool(names) and all(self.custodians[name].store for name in names)
+
     def abandoned_of(self, tenant: bytes) -> dict[str, int]:
         """The stores that may still hold rows of the tenant with nobody to purge them, and since when."""
         return {each.name: each.at_ms for each in reversed(self.abandoned) if each.covers(tenant)}

@@ -28,9 +28,8 @@ def parser_of(language: str) -> int:
 
 
 def is_needed_at_start(detail: RecordDetail) -> bool:
-    return bool(
-        detail.suggest or detail.unreported or detail.pending or detail.birth or detail.redactor or detail.revived
-    )
+    has_work = detail.unreported or detail.pending or detail.redactor or detail.revived
+    return bool(has_work or detail.suggest or detail.birth or detail.life)
 
 
 def frames_of(

@@ -50,7 +50,8 @@ class Stamps(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True)
     redaction: bytes = b""
     named: dict[str, tuple[bytes, Stamp]] = {}
     hidden: _Content | None = None  # a marker's values
-    deleted: int = 0
+    deleted: Stamp = UNORDERED
+    is_undeleted: bool = False
 
 
 _decode_stamps = msgspec.msgpack.Decoder(Stamps).decode
@@ -101,8 +102,8 @@ def record_in(stored: Item, sent: Iterable[Item], floor: Floor | None, model: in
     names = set(detail.subjects)
     subjects = {name: digest for item in sent for name, digest in _subjects_in(item).items() if name in names}
     by_part = {part: stamp for stamp, parts in stamps.parts for part in parts}
-    order = by_part, stamps.rest, stamps.written, stamps.named, redaction, stamps.deleted
-    return Record(values, subjects, body.revision, *order, has_more_subjects=len(subjects) < len(names))
+    order = by_part, stamps.rest, stamps.written, stamps.named, redaction, stamps.deleted, stamps.is_undeleted
+    return Record(values, subjects, body.revision, *order, detail.life, has_more_subjects=len(subjects) < len(names))
 
 
 def whole_draft(record: Record, key: bytes, name: str, subjects: bytes, stored: Item | None) -> Item:
@@ -113,7 +114,7 @@ def whole_draft(record: Record, key: bytes, name: str, subjects: bytes, stored: 
         chunks = [replace(chunk, vector=None) if id(chunk) in kept else chunk for chunk in chunks]
     job = "" if all(chunk.vector for chunk in chunks) else EMBED
     head = Head(key, Kind.RECORD, subjects=subjects, chunks=len(chunks), job=job, deleted=not is_living)
-    detail = RecordDetail(list(record.subjects), suggest, meta, stamps=encoded_stamps(record))
+    detail = RecordDetail(list(record.subjects), suggest, meta, stamps=encoded_stamps(record), life=record.life)
     return Item(head, Body(name, "chunk", chunks, encode_detail(detail), record.revision))
 
 
@@ -123,9 +124,8 @@ def encoded_stamps(record: Record) -> bytes:
         by_stamp.setdefault(stamp, []).append(part)
     is_deleted = LIFE not in record.values
     hidden = _content(record.values) if is_deleted and record.values else None
-    stamps = Stamps(
-        record.rest, record.written, list(by_stamp.items()), record.redaction, record.named, hidden, record.deleted
-    )
+    order = record.rest, record.written, list(by_stamp.items())
+    stamps = Stamps(*order, record.redaction, record.named, hidden, record.deleted, record.is_undeleted)
     return b"" if stamps == _implied_stamps(record.revision, is_deleted) else encode_detail(stamps)
 
 
@@ -146,7 +146,7 @@ def _subjects_in(sent: Item) -> dict[str, bytes]:
 def _implied_stamps(revision: int | None, is_deleted: bool) -> Stamps:
     """Those of a record that one write or deletion has set. Every record of an earlier release is read so."""
     stamp = UNORDERED if revision is None else Stamp(revision, Rank.DELETION if is_deleted else Rank.WRITE)
-    return Stamps(stamp, stamp, deleted=(revision or 0) * is_deleted)
+    return Stamps(stamp, stamp, deleted=stamp if is_deleted else UNORDERED)
 
 
 def _values(content: _Content) -> dict[Part, Any]:

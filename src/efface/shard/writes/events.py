@@ -75,7 +75,9 @@ class Record(Struct, frozen=True, gc=False):
     written: Stamp = UNORDERED  # when its text was last set or deleted, here or in an outside store
     named: dict[str, tuple[bytes, Stamp]] = {}  # the subjects of events since then, which a late redaction may keep
     redaction: bytes = b""  # a digest of the last one, if it is known
-    deleted: int = 0  # the highest revision that a deletion has given. Older outside rows go even if it lives again
+    deleted: Stamp = UNORDERED  # its last deletion. Older outside rows go even if it lives again
+    is_undeleted: bool = False  # a write with no revision has undone that, so a new row may have any revision
+    life: int = 0  # no event changes it (base/row_keys.py)
     has_more_subjects: bool = False  # than `subjects` lists
 
     def stamp_of(self, part: Part) -> Stamp:
@@ -121,7 +123,7 @@ def apply(
             return "not_redacted", _with_subjects(record, event, at)
     if LIFE not in record.values and _needs_life(stored, event, at):
         return "unknown", record
-    if event.is_registration and event.revision is not None and event.revision < record.deleted:
+    if event.is_registration and event.revision is not None and at < record.deleted and not record.is_undeleted:
         return "unknown", record
     if event.is_registration:
         if not event.subjects.keys() <= record.subjects.keys():
@@ -221,8 +223,11 @@ def _merged(record: Record, event: Event, at: Stamp) -> Record:
             stamps.pop(part, None)
         else:
             stamps[part] = at
-    deleted = max(record.deleted, event.revision or 0) if event.rank >= Rank.DELETION else record.deleted
-    after = replace(record, values=values, stamps=stamps, rest=rest, deleted=deleted)
+    after = replace(record, values=values, stamps=stamps, rest=rest)
+    if event.rank >= Rank.DELETION and at > record.deleted:
+        after = replace(after, deleted=at, is_undeleted=False)
+    elif at.tick and LIFE in values and LIFE not in record.values:
+        after = replace(after, is_undeleted=True)
     if at > record.written and (event.is_whole or CHUNKS in event.values or event.is_registration):
         after = replace(after, written=at, named={name: its for name, its in record.named.items() if its[1] > at})
     if not event.is_whole and any(value is None for value in given.values()):

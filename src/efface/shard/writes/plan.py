@@ -5,8 +5,8 @@ from collections.abc import Container, Mapping
 from msgspec.structs import replace
 
 from efface.base.digests import DIGEST_BYTES, PREFIX_BYTES, united, unpack
-from efface.base.items import Head, Item
-from efface.base.row_keys import key_text, packed_birth
+from efface.base.items import Head, Item, record_detail
+from efface.base.row_keys import key_text, life_in, packed_birth
 from efface.cluster.control.links import Links
 from efface.engine.catalog import SUMMARISED, WATERMARK_KEY
 from efface.engine.coverage import covers
@@ -16,6 +16,7 @@ from efface.shard.replication.primary import Primary
 from efface.shard.writes.drafts import Draft, encoded_stamps, event_of, under
 from efface.shard.writes.events import LIFE, Event, Record, Verdict, apply
 from efface.shard.writes.fence import Fence, without_content
+from efface.shard.writes.lives import life_of, may_follow_lost_write, may_precede_deletion
 from efface.shard.writes.pending import first_half
 from efface.shard.writes.updates import Reviser, body_of, with_detail, with_write_size
 from efface.shard.writes.working_copy import WorkingCopy
@@ -95,10 +96,9 @@ class Plan:
 
     def row_keys(self) -> list[str]:
         """For each draft, what the rows of outside stores carry. It must be asked for before the plan is stored."""
-        catalog, new = self.slice.catalog, packed_birth(self._reviser.birth)
-        if not self._reviser.birth:
-            return [key_text(key, new) for key in self.keys]
-        return [key_text(key, catalog.birth_of(key) if key in catalog.heads else new) for key in self.keys]
+        details = ((key, record_detail(body_of(item).detail)) for key, item in self.changed.items())
+        births = {key: packed_birth(detail.birth, detail.life) for key, detail in details}
+        return [key_text(key, births.get(key) or self.slice.catalog.birth_of(key)) for key in self.keys]
 
     def items(self) -> list[Item]:
         """What is to be stored now."""
@@ -167,7 +167,7 @@ class Plan:
         if not (known or is_covered or self._is_dry) and self._is_alone(sent):
             return self._create(sent)
         event = event_of(sent)
-        if terms.register and known and not (is_covered or terms.patch) and self._is_registered(known, event):
+        if terms.register and known and not (is_covered or terms.patch) and self._is_registered(known, event, terms):
             self._registered.append(known)
             return "stored", known.version
         copy, id_digest = self._copy(sent.item, known), self._id_digest(head.key)
@@ -183,7 +183,7 @@ class Plan:
             refusal = refusal or copy.refusal(unconditional, event, verdict, after, is_covered=False)
         if is_covered and terms.register:
             self.unregistered.append(head)
-        if terms.register and refusal == ("unknown", None) and self._may_be_undone(copy, event):
+        if terms.register and self._is_in_doubt(copy, event.revision, terms.row_key, refusal):
             return "conflict", None
         if terms.register and terms.patch:  # it only asks
             return refusal or ("conflict", None)
@@ -212,15 +212,22 @@ class Plan:
         self.changed[head.key] = with_write_size(Item(head, record.body), len(self._keys))
         return "stored", version
 
-    def _may_be_undone(self, copy: WorkingCopy, row: Event) -> bool:
-        """Whether a lost write may have followed the deletion, and the row that. A purger deletes on `unknown`."""
-        if not (copy.stored and copy.record and self._reviser.is_from_before_loss(copy.stored)):
+    def _is_in_doubt(
+        self, copy: WorkingCopy, revision: int | None, row_key: bytes | None, refusal: calls.Outcome | None
+    ) -> bool:
+        """Whether a row may be on either side of its record's deletion. A purger deletes on `unknown`."""
+        if not (copy.stored and copy.record):
             return False
-        return row.revision is None or row.revision >= copy.record.stamp_of(LIFE).revision
+        row = copy.record, revision, life_of(row_key, copy.stored.head.key)
+        if refusal == ("unknown", None):
+            return self._reviser.is_from_before_loss(copy.stored) and may_follow_lost_write(*row)
+        return not refusal and row_key is not None and may_precede_deletion(*row)
 
-    def _is_registered(self, known: Head, event: Event) -> bool:
+    def _is_registered(self, known: Head, event: Event, terms: calls.Terms) -> bool:
         """Whether the head alone shows that a registration changes nothing, so that the record need not be read."""
         if event.revision is not None or known.deleted or known.key in self.redacted or known.key in self._copies:
+            return False
+        if terms.row_key and life_in(known.key + self.slice.catalog.birth_of(known.key)):
             return False
         return set(unpack(known.subjects)).issuperset(event.subjects.values())
 
@@ -258,6 +265,9 @@ class Plan:
             last = copy.version if copy.record else self._reviser.forgotten_version
             copy.version = self._primary.next_version(self.slice.tenant, last)
             copy.writes = self._fence.with_write(copy.writes, self._seqno, terms.write_digest)
+        is_revived = copy.record and not copy.is_living and LIFE in after.values
+        if is_revived and self._primary.state.outside.counts_lives(self.slice.tenant):
+            after = replace(after, life=after.life + 1)
         copy.record, copy.seqno = after, self._seqno
 
     def _stage(self, copy: WorkingCopy, after: Record, sent: Draft) -> None:

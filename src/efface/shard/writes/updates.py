@@ -115,6 +115,7 @@ def over(old: Item, draft: Item, version: int, may_have_descendants: bool, now_m
         revived=(was.revived or is_revived) and not draft.head.deleted,
         deleted_ms=now_ms * draft.head.deleted,
         stamps=now.stamps,
+        life=now.life,
     )
     if may_have_descendants and len(detail.set_aside) < len(set_aside):
         detail = replace(detail, unreported=True, retried=old.head.seqno)

@@ -51,8 +51,8 @@ def joined(later: Record, lost: Record) -> Record:
     by_stamp = sorted([*lost.named.items(), *later.named.items()], key=lambda each: each[1][1])
     named = {name: its for name, its in by_stamp if its[1] > written}
     revision = max((each.revision for each in (later, lost) if each.revision is not None), default=None)
-    deleted = max(later.deleted, lost.deleted)
-    return Record(values, {}, revision, stamps, rest, written, named, later.redaction or lost.redaction, deleted)
+    lives = *max((each.deleted, each.is_undeleted) for each in (later, lost)), max(later.life, lost.life)
+    return Record(values, {}, revision, stamps, rest, written, named, later.redaction or lost.redaction, *lives)
 
 
 def _placed(later: Stamp, lost: Stamp) -> Stamp:

@@ -1,0 +1,133 @@
+"""What tells an outside row of a deleted record from a row of the record that is then written under its id."""
+
+import pytest
+
+from efface.api import schemas as s
+from efface.outside import stem_of
+from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
+from tests.simulation.test_outside_stores import adopted, go_back, purged, source, sweep, tasks_of
+
+
+async def revive(shop, deleted=None, written=None, who="ann"):
+    await shop.store(s.Record("r", deleted=True, revision=deleted))
+    return (await shop.put(record("r", "new", who=who, revision=written))).results[0].key
+
+
+@pytest.mark.parametrize(
+    ("row", "deleted", "written", "is_kept"),
+    [(1, 2, 3, False), (2, 2, 3, False), (0, 0, 1, False), (1, None, 3, False), (1, 2, None, True), (None, 2, 3, True),
+     (None, None, None, True)],
+)  # fmt: skip
+@simulated()
+async def test_a_deleted_records_row_is_never_shown_again_and_goes_if_revisions_date_it(
+    shop, row, deleted, written, is_kept
+):
+    await (app := await adopted(shop)).publish("old", source(revision=row))
+    await revive(shop, deleted, written)
+    assert await app.publish("new", source(revision=written)) and await app.shown() == {"new"}
+    report = await app.purger.run_once(check=True)
+    assert (await app.shown(), "old" in app.rows, report.hidden, report.is_stuck) == ({"new"}, is_kept, is_kept, False)
+    await purged(shop, app, await shop.erase("ann"))
+    assert not app.rows
+
+
+@simulated()
+async def test_a_row_that_is_updated_under_its_old_key_gets_the_new_one_by_its_revision(shop):
+    await (app := await adopted(shop)).publish("row", source())
+    await revive(shop, 2, 3)
+    app.write("row", [source(revision=3)], app.rows["row"]["keys"])
+    await app.purger.run_once(check=True)
+    assert await app.shown() == {"row"}
+
+
+@simulated()
+async def test_a_rows_keys_date_it_in_whatever_order_it_has_them(shop):
+    app, sources = await adopted(shop), [source(revision=None), source("b", "bob")]
+    await app.publish("old", *sources)
+    await revive(shop)
+    await app.publish("new", *sources)
+    for row in app.rows.values():
+        row["keys"].reverse()
+    await app.purger.run_once(check=True)
+    assert await app.shown() == {"new"}
+
+
+@pytest.mark.parametrize("then", ["repeats", "restore"])
+@simulated()
+async def test_a_published_row_stays_though_its_record_was_once_deleted_at_a_higher_revision(shop, then):
+    app, deletion = await adopted(shop), s.Record("r", deleted=True, revision=4)
+    await shop.store(record("r", "old", who="ann", revision=3))
+    await shop.store(deletion)
+    snapshot = await shop.snapshot()
+    assert await app.publish("row", s.Record("r", ["ann"]))
+    app.rows["row"]["sources"][0]["revision"] = 3
+    if then == "restore":
+        await go_back(shop, snapshot)
+        await sweep(app)
+        await shop.store(s.Record("r", ["ann"]))
+    else:
+        await shop.put(deletion, record("r", "newer", who="ann", revision=5), deletion)
+    await app.purger.run_once(check=True)
+    assert await app.shown() == {"row"}
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+@simulated()
+async def test_a_sweep_undoes_no_deletion_that_has_no_revision_and_a_publisher_does(shop, has_key):
+    await (app := await adopted(shop)).publish("row", source())
+    app.write("row", [source(revision=2)], app.rows["row"]["keys"] * has_key)
+    await shop.store(s.Record("r", deleted=True))
+    assert (await app.purger.run_once(check=True)).hidden == 1
+    assert not await app.shown() and not await app.client.get_record(shop.name, "r")
+    assert await app.publish("row", source(revision=3))
+
+
+@simulated(shards=3)
+async def test_a_life_outlasts_a_new_subject_a_spread_restarts_and_a_restore(shop):
+    await (app := await adopted(shop)).publish("first", source(revision=None))
+    for name, who in ("second", "ann"), ("third", "bob"):
+        app.write(name, [source(revision=None)], [await revive(shop, who=who)])
+    await shop.spread(3)
+    for machine in shop.world.machines.values():
+        machine.kill(power=False)
+        machine.start()
+        await shop.settle()
+    assert await app.shown() == {"third"}
+    await go_back(shop, await shop.snapshot())
+    await sweep(app)
+    assert await app.shown() == {"third"}
+    await shop.erase("ann")
+    assert {stem_of(row["keys"][0]) for row in app.rows.values()} <= set((await tasks_of(app))[0].keys)
+
+
+@simulated()
+async def test_a_redaction_takes_the_rows_of_every_life(shop):
+    await (app := await adopted(shop)).publish("first", source(revision=None))
+    app.write("second", [source(revision=None)], [await revive(shop)])
+    app.write("tied", [source(revision=3)], app.rows["first"]["keys"])
+    [redacted] = (await shop.put(record("r", "less", who="ann", revision=3, redact=True))).results
+    assert await app.publish("new", source(revision=3))
+    await tasks_of(app)
+    assert "tied: it has a redaction's own revision" in (await app.purger.run_once()).fault
+    del app.rows["tied"]
+    await purged(shop, app, redacted.erasure)
+    assert set(app.rows) == await app.shown() == {"new"}
+
+
+@simulated()
+async def test_the_second_look_finds_an_erased_key_of_a_later_life(shop):
+    await (app := await adopted(shop)).publish("row", source())
+    key = await revive(shop)
+    await shop.erase("ann")
+    await tasks_of(app)
+    app.store.settle = lambda: app.write("late", [source()], [key])
+    assert (await app.purger.run_once()).remaining == 1
+
+
+@simulated()
+async def test_a_purger_with_no_fingerprint_is_given_the_very_keys_that_rows_carry(shop):
+    await (app := await adopted(shop, swept=False)).publish("row", source())
+    key = await revive(shop)
+    await shop.erase("ann")
+    assert (await tasks_of(app))[0].keys == [key] == app.rows["row"]["keys"]
