@@ -13,6 +13,9 @@ The door takes the `meta` instead (`engine/old_meta.py`), so starts, copies and 
 the cluster left version 4, to artifacts whose version is not the first that their last post could have led to. This release marks its own builds. The
 snapshots' purge opens the rows that 0.2.0 listed as having `meta`, and runs once after the upgrade by itself.
 
+Names follow the same rule. An artifact that may have been rebuilt goes if a part of its id, kind or recipe is the id of a person who was erased before the
+upgrade. A first version is spared, so a stranger's `topic/billing` is lost only if it was rebuilt and a person called `billing` was erased.
+
 Two errors remain, and the stored data allows no better.
 
 - An artifact that was rebuilt only for an edit loses its `meta`. So does a first build whose version has jumped, after a failover or in a spread tenant.

@@ -18,7 +18,7 @@ FIRST = 2 * VERSIONS_A_TERM + 1  # of the term in which it was posted
         pytest.param(FIRST + 5, {}, False, id="as posted"),
         pytest.param(FIRST, {"ancestors_since": 1}, False, id="built once"),
         pytest.param(FIRST + 5, {"ancestors_since": FIRST + 5}, False, id="posted again and built once"),
-        pytest.param(FIRST + 1, {"ancestors_since": 1, "is_meta_sound": True}, False, id="rebuilt by this release"),
+        pytest.param(FIRST + 1, {"ancestors_since": 1, "is_sound": True}, False, id="rebuilt by this release"),
         pytest.param(FIRST + 1, {"ancestors_since": 1}, True, id="built twice"),
         pytest.param(FIRST + 1, {"ancestors_since": FIRST}, True, id="posted with text and rebuilt"),
         pytest.param(FIRST + VERSIONS_A_TERM, {"ancestors_since": 1}, True, id="built in a later term"),
@@ -31,7 +31,7 @@ async def test_a_start_takes_the_meta_of_what_was_rebuilt(version, fields, is_do
     )
     week = Item(replace(made.head, version=version), replace(made.body, detail=encode_detail(detail)))
     rig.slice.admit([record(1, "ben"), week])
-    rig.state.tenants[TENANT].has_old_meta = had_erasure
+    rig.state.tenants[TENANT].erased_before_upgrade = int(had_erasure)
     await rig.restart()
     if needs_purge(rig.slice):
         await purge(rig.slice)

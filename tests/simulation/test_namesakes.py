@@ -124,3 +124,34 @@ async def test_a_preview_lists_an_artifact_that_would_go_while_it_awaits_its_reb
     await erase(shop, "ada@example.com", lost=[name])
     await shop.serve()
     assert await shop.text(name) is None
+
+
+@simulated(nodes=1)
+async def test_no_snapshot_keeps_an_earlier_kind_that_names_the_erased_person(shop):
+    who = make_word("t", 1)
+    await shop.store(record("hers", "secret", who=who), record("his", "kept"))
+    await shop.store(replace(post := summary("digest", ["hers", "his"], "text"), kind=f"about/{who}"))
+    await shop.snapshot()
+    await shop.store(post)
+    await shop.certificate(await shop.erase(who))
+    assert who not in await words_in_snapshots(shop.world, unshown=True)
+
+
+@pytest.mark.parametrize("cut", ["erased", "redacted", "deleted"])
+@simulated(nodes=1)
+async def test_a_name_goes_with_a_person_whom_a_former_parent_gained_after_the_post(shop, cut):
+    await shop.store(record("hers", "secret", who="guest"), record("his", "kept"))
+    await shop.store(summary("profile/u17", ["hers", "his"], "text"))
+    await shop.store(record("hers", "secret", who="u17"))
+    if cut == "erased":
+        await shop.certificate(await shop.erase(record="hers"))
+    elif cut == "redacted":
+        await shop.store(replace(record("hers", "kept", who="guest"), revision=1, redact=True))
+    else:
+        await shop.store(s.Record("hers", deleted=True))
+        await shop.ask("condense")
+    await shop.work(20)
+    assert "kept" in await shop.text("profile/u17")
+    await erase(shop, "u17", lost=["profile/u17"])
+    await shop.serve()
+    assert await shop.text("profile/u17") is None

@@ -110,7 +110,7 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
     meta: bytes = b""  # JSON, as it was last posted; a build keeps it, and an erasure of any ancestor takes it
     ancestors_since: int = 0  # if not 0, its lineage has every living record of its versions from this one on
     awaited: bytes = b""  # encoded numbers of the parent records that its last build lacked (shard/jobs/awaiting.py)
-    is_meta_sound: bool = False  # its last build kept `meta`, and was not one of release 0.2.0 (engine/old_meta.py)
+    is_sound: bool = False  # release 0.2.0 did not make this version. Set only where that matters (engine/old_meta.py)
     namesakes: bytes = b""  # the digests of the people after whom it is named (engine/namesakes.py)
 
 

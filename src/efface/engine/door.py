@@ -15,14 +15,15 @@ from efface.base.items import Body, Head, Item, Kind, artifact_detail, namesakes
 from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.redactions import Redaction
 from efface.cluster.control.state import ClusterState
-from efface.cluster.control.upgrade import may_have_old_meta
+from efface.cluster.control.upgrade import erased_before_upgrade
 from efface.engine.catalog import DeadNumbers
 from efface.engine.coverage import causes, covers, digests_of
 from efface.engine.heads import Heads, Mask, among
 from efface.engine.lineage.encoding import Numbers
 from efface.engine.lineage.graph import LineageGraph
 from efface.engine.lineage.sources import for_stub, parent_numbers
-from efface.engine.old_meta import without_old_meta
+from efface.engine.namesakes import Namesakes
+from efface.engine.old_meta import may_be_rebuilt, without_old_meta
 from efface.engine.table import Table
 
 
@@ -33,6 +34,7 @@ class Surroundings(Protocol):
     shard: int
     dead_numbers: DeadNumbers
     lineage: LineageGraph
+    namesakes: Namesakes
 
     def has_future(self, artifact: bytes) -> bool:
         """Whether the item is alive, will be rebuilt or has yet to come."""
@@ -158,8 +160,8 @@ class Door:
 
         A record from a snapshot gets back the subjects that it had gained since, so that all else sees them as its own.
         """
-        if may_have_old_meta(self._state, inside.tenant):
-            items = list(map(without_old_meta, items))
+        if through := erased_before_upgrade(self._state, inside.tenant):
+            items = [self._without_old_words(inside, item, through) for item in items]
         if self._state.losses.went_back_at(inside.shard):
             gained = self.gained_subjects(inside, [item.head.key for item in items if not item.head.purged])
             items = [_with_subjects(item, gained.get(item.head.key, b"")) for item in items]
@@ -170,6 +172,13 @@ class Door:
         if not erased and not inside.dead_numbers:
             return list(items)
         return [self._screen(inside, item, erased) for item in items]
+
+    def _without_old_words(self, inside: Surroundings, item: Item, through: int) -> Item:
+        """The lineage of what an earlier release rebuilt no longer shows whose name it bears."""
+        if not (item.body and may_be_rebuilt(item)):
+            return item
+        is_named = self.logged.among(inside.namesakes.possible(item.body), through)
+        return artifact_stub(inside, Item(item.head, None)) if is_named else without_old_meta(item)
 
     def _has_erased_namesake(self, item: Item) -> bool:
         return bool(item.head.kind is Kind.ARTIFACT and item.body and self.erased_people(namesakes_of(item.body)))
@@ -205,7 +214,8 @@ def artifact_stub(inside: Surroundings, item: Item) -> Item:
     """A job that holds no content if it can be rebuilt, and else a head with no body."""
     head, body = item.head, item.body
     if body and can_rebuild(inside, item, inside.has_future):
-        return Item(replace(head, job=artifact_detail(body.detail).recipe, purged=True), outline_of(body))
+        outline = outline_of(inside.namesakes.noted(head, body))
+        return Item(replace(head, job=artifact_detail(body.detail).recipe, purged=True), outline)
     sources = for_stub(head.sources, is_erased=inside.lineage.judge(head).is_dead)
     return Item(replace(head, sources=sources, job="", purged=True), None)
 

@@ -1,14 +1,16 @@
 """Finds the people after whom an artifact is named. journal/artifact-names.md has the reasons for the rule.
 
-A part of its id, kind or recipe stands for a person only if the artifact descends from a record of hers. Each post and
-build stores whom it found, since a rebuild cuts the lineage and a purge takes the subjects off the records.
+A part of its id, kind or recipe stands for a person only if the artifact descends from a record of hers. Each post,
+build and purge stores whom it found, since a rebuild cuts the lineage and a purge takes the subjects off the records.
 """
 
 import re
 from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple
 
-from efface.base.items import Body, Head, names_of, namesakes_of
+from msgspec.structs import replace
+
+from efface.base.items import Body, Head, artifact_detail, encode_detail, names_of, namesakes_of
 from efface.base.spellings import lower_case
 from efface.engine.catalog import Catalog
 from efface.engine.traces import Traces
@@ -35,6 +37,15 @@ class Namesakes:
     def of(self, head: Head, body: Body) -> list[bytes]:
         """Those that it has stored, and those that its lineage shows now."""
         return self._among(head, body, self._guesses(body))
+
+    def noted(self, head: Head, body: Body) -> Body:
+        """With all of them stored."""
+        detail = replace(artifact_detail(body.detail), namesakes=b"".join(self.of(head, body)))
+        return replace(body, detail=encode_detail(detail))
+
+    def possible(self, body: Body) -> list[bytes]:
+        """Whatever its lineage."""
+        return [*self._guesses(body), *self._traces.people_named(body)]
 
     def include_any(self, head: Head, body: Body, erased_among: Callable[[list[bytes]], Collection[bytes]]) -> bool:
         """Whether it must not be rebuilt, since one of them is erased, or an address or number in its names."""

@@ -1,7 +1,7 @@
-"""Finds the `meta` that release 0.2.0 may have kept through an erasure. The door and the snapshots' purge take it.
+"""Finds what release 0.2.0 may have kept of an artifact through an erasure. The door and the snapshots' purge take it.
 
-That release left no trace of why it rebuilt an artifact. So in a tenant that had an erasure then, `meta` is trusted
-only if the artifact is still as it was posted or first built.
+That release left no trace of why it rebuilt an artifact. So in a tenant that had an erasure then, `meta` and names
+are trusted only if the artifact is still as it was posted or first built.
 """
 
 from msgspec.structs import replace
@@ -10,15 +10,20 @@ from efface.base.items import Item, Kind, artifact_detail, outline_of
 from efface.engine.catalog import TERM_SHIFT, VERSIONS_A_TERM
 
 
-def has_old_meta(item: Item) -> bool:
+def may_be_rebuilt(item: Item) -> bool:
     if item.head.kind is not Kind.ARTIFACT or item.body is None:
         return False
     detail = artifact_detail(item.body.detail)
-    if not (detail.meta and detail.ancestors_since) or detail.is_meta_sound:
+    posted_at = max((seqno for _, seqno, _ in detail.writes), default=0)
+    was_built = detail.ancestors_since if detail.meta else detail.recipe and 0 < posted_at < item.head.seqno
+    if not (was_built and item.head.version) or detail.is_sound:
         return False
-    posted_in = max((seqno for _, seqno, _ in detail.writes), default=0) >> TERM_SHIFT
-    first_version = max(detail.ancestors_since, posted_in * VERSIONS_A_TERM + 1)
+    first_version = max(detail.ancestors_since, (posted_at >> TERM_SHIFT) * VERSIONS_A_TERM + 1)
     return item.head.version != first_version or not item.head.chunks  # only an erasure takes its content
+
+
+def has_old_meta(item: Item) -> bool:
+    return bool(item.body and may_be_rebuilt(item) and artifact_detail(item.body.detail).meta)
 
 
 def without_old_meta(item: Item) -> Item:

@@ -218,7 +218,8 @@ class Slice:
         screened = self.context.door.screen(self, items)
         changed = [kept.head for item, kept in zip(items, screened, strict=True) if kept is not item]
         self.lacked_subjects |= not all(head.purged or head.kind is Kind.ARTIFACT for head in changed)
-        self._with_old_meta += [head.key for head in changed if head.kind is Kind.ARTIFACT and not head.purged]
+        artifacts = (head for head in changed if head.kind is Kind.ARTIFACT)
+        self._with_old_meta += [head.key for head in artifacts if not (head.purged and head.job)]
         self._enter(stored, {head.key: None for head in changed if head.purged}, loading=True)
 
     async def withhold_orphans(self) -> None:
@@ -232,7 +233,7 @@ class Slice:
                 self.index.hide(self._contents.withhold(keys, {}))
 
     async def drop_old_meta(self) -> None:
-        """At the end of a start. The next purge overwrites it."""
+        """And old names, at the end of a start and so before any rebuild. The next purge overwrites them."""
         async for keys in paced(self._with_old_meta, STEP_ITEMS // 8):
             if not self.closed:
                 self.admit(self.copies(keys))

@@ -50,7 +50,7 @@ class _Afterwards:
 
     def __init__(self, view: View, targets: set[bytes], taken: Numbers) -> None:
         self.tenant, self.shard, self._view, self._targets = view.tenant, view.shard, view, targets
-        self._namesakes = Namesakes(view.catalog, Traces(view.context.env.digests, view.tenant))
+        self.namesakes = Namesakes(view.catalog, Traces(view.context.env.digests, view.tenant))
         self.dead_numbers = _DeadAfterwards(view.catalog, taken) if len(taken) else view.catalog.dead_numbers
         self.lineage = view.catalog.lineage
         self.gone = set[bytes]()
@@ -66,7 +66,7 @@ class _Afterwards:
         return {n: found[n] for n, head in heads.items() if not (head and self.dead_numbers.issuperset([head.number]))}
 
     def names_erased_person(self, head: Head, body: Body) -> bool:
-        return self._namesakes.include_any(head, body, self._erased_among)
+        return self.namesakes.include_any(head, body, self._erased_among)
 
     def _erased_among(self, people: list[bytes]) -> set[bytes]:
         return self._targets.intersection(people) | self._view.context.door.erased_people(people)

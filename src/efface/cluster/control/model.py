@@ -207,7 +207,7 @@ class Tenant(Struct, array_like=True, gc=False):
     language: str = ""  # by which its words are stemmed; fixed with its first shards
     redacted_at: int = 0  # the position of its latest redaction
     former_ranges: tuple[tuple[int, int, int], ...] = ()  # the first slot, end and shard of each that has moved on
-    has_old_meta: bool = False  # it had an erasure before the cluster left release 0.2.0 (engine/old_meta.py)
+    erased_before_upgrade: int = 0  # its `erased_at` when the cluster left release 0.2.0 (engine/old_meta.py)
 
     def shard_of(self, record: bytes) -> int:
         return self.owner_of(slot_of(record))

@@ -22,16 +22,17 @@ def awaited_keys(state: StateFields) -> list[str]:
     return exposed_nodes(state) if state.upgrade.waits_for_keys else []
 
 
-def may_have_old_meta(state: StateFields, tenant: bytes) -> bool:
+def erased_before_upgrade(state: StateFields, tenant: bytes) -> int:
+    """The position of its last erasure before the cluster left release 0.2.0, or 0."""
     known = state.tenants[tenant]
-    return known.has_old_meta or (state.version == KEEPS_META and bool(known.erased_at))
+    return known.erased_at if state.version == KEEPS_META else known.erased_before_upgrade
 
 
 def leave_version(state: StateFields, version: int) -> None:
     """The cluster has just gone on from it to a later one."""
     erased = [each for each in state.tenants.values() if each.erased_at] if version == KEEPS_META else []
     for tenant in erased:
-        tenant.has_old_meta = True
+        tenant.erased_before_upgrade = tenant.erased_at
     if erased and state.snapshots.kept:
         state.upgrade.unpurged_shards = list(range(len(state.shards)))
 

@@ -14,6 +14,7 @@ from efface.api.schemas import WriteStatus
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Writes, artifact_detail, encode_detail
 from efface.base.job_states import without_job
 from efface.base.tasks import paced_by
+from efface.cluster.control.upgrade import erased_before_upgrade
 from efface.engine.cost import STEP_US, words_us
 from efface.engine.lineage.encoding import Numbers, encode
 from efface.engine.lineage.sources import declared_records
@@ -210,7 +211,7 @@ def _writes_of(slice_: Slice, key: bytes) -> Writes:
 def _repeats(old: Item, new: Item) -> bool:
     before, after = body_of(old), body_of(new)
     was, now = artifact_detail(before.detail), artifact_detail(after.detail)
-    unmarked = replace(without_job(was), read=now.read, records=None, ancestors_since=0, is_meta_sound=False)
+    unmarked = replace(without_job(was), read=now.read, records=None, ancestors_since=0, is_sound=now.is_sound)
     if (declared_records(old), before.label, unmarked) != (
         declared_records(new),
         after.label,
@@ -257,8 +258,8 @@ def derive(
         writes,
         meta=draft.meta,
         ancestors_since=since,
-        is_meta_sound=bool(since),
-        namesakes=artifact_detail(old.body.detail).namesakes if as_read and old and old.body else b"",
+        is_sound=bool(erased_before_upgrade(primary.state, slice_.tenant)),
+        namesakes=b"".join(slice_.namesakes.of(old.head, old.body)) if as_read and old and old.body else b"",
     )
     version = heads[draft.key].version if draft.key in heads else 0
     chunks: list[Chunk] = [draft.content] if draft.content else []
@@ -274,9 +275,7 @@ def derive(
         chunks=len(chunks),
         job="" if chunks else draft.recipe,
     )
-    body = Body(draft.id, draft.label, chunks, encode_detail(detail))
-    namesakes = b"".join(slice_.namesakes.of(head, body))
-    return Item(head, replace(body, detail=encode_detail(replace(detail, namesakes=namesakes))))
+    return Item(head, slice_.namesakes.noted(head, Body(draft.id, draft.label, chunks, encode_detail(detail))))
 
 
 def sum_of(versions: Numbers) -> int:

@@ -20,7 +20,7 @@ from efface.bundle.copies import Damaged
 from efface.cluster.control import local_log
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.refills import is_lost
-from efface.cluster.control.upgrade import may_have_old_meta
+from efface.cluster.control.upgrade import erased_before_upgrade
 from efface.engine.old_meta import has_old_meta
 from efface.shard.routing import across_moves
 from efface.snapshots import calls
@@ -83,7 +83,7 @@ class Reach:
                     causes[record].append(subject)
         async for records in paced(unpack(targets.reached), RECORDS_A_STEP):
             causes |= {record: [] for record in records if record not in causes}
-        old_meta = may_have_old_meta(self._state, tenant)
+        old_meta = bool(erased_before_upgrade(self._state, tenant))
         return Erased(frozenset(unpack(targets.tombstones)), causes, targets.gone_artifacts, old_meta)
 
     def _lost_shards(self, shards: Sequence[int]) -> set[int]:

@@ -31,12 +31,13 @@ class MergedSlice:
         self.tenant, self.shard, self._door, self._chosen = tenant, shard, door, chosen
         self._known, self._position = state.tenants[tenant], state.position
         self._linked = state.links[tenant].pending if tenant in state.links else {}
-        self._catalog, self._traces = Catalog(), Traces(digests, tenant)
+        self._catalog = Catalog()
+        self.namesakes = Namesakes(self._catalog, Traces(digests, tenant))
         self.dead_numbers, self.has_future = self._catalog.dead_numbers, self._catalog.has_future
         self.lineage = self._catalog.lineage
 
     def names_erased_person(self, head: Head, body: Body) -> bool:
-        return Namesakes(self._catalog, self._traces).include_any(head, body, self._door.erased_people)
+        return self.namesakes.include_any(head, body, self._door.erased_people)
 
     def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
         return self._door.redacted(self.tenant, self._catalog.heads, numbers)

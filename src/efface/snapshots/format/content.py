@@ -89,7 +89,7 @@ class Index(Struct, array_like=True, frozen=True):
     numbers: bytes  # like the two below, little-endian uint64 for each row
     frame_ends: bytes
     subject_ends: bytes  # counted in digests
-    subjects: bytes  # once they are unmasked, zeros for a row without a key
+    subjects: bytes  # or an artifact's namesakes. Once they are unmasked, zeros for a row without a key
     sources: dict[int, bytes]  # by row, for artifacts with content or `meta`
     outlines: list[int]  # they follow their artifact's row
     deleted: list[int] = []  # the rows that stand for what a client has deleted
@@ -172,13 +172,17 @@ def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, by
     ]
     heads = [row.head for row in rows]
     listed = {*sources, *outlines}
+    people = [
+        artifact_detail(row.body.detail).namesakes if row.body and row.head.kind is Kind.ARTIFACT else row.head.subjects
+        for row in rows
+    ]
     index = Index(
         keys=b"".join([head.key for head in heads]),
         unused=b"",
         numbers=_packed([head.number for head in heads]),
         frame_ends=_packed(len(_FORMAT) + np.cumsum([len(frame) for frame in frames])),
-        subject_ends=_packed(np.cumsum([len(head.subjects) // DIGEST_BYTES for head in heads])),
-        subjects=b"".join([head.subjects for head in heads]),
+        subject_ends=_packed(np.cumsum([len(its) // DIGEST_BYTES for its in people])),
+        subjects=b"".join(people),
         sources=sources,
         outlines=outlines,
         deleted=[row for row, head in enumerate(heads) if head.deleted],

@@ -1,0 +1,61 @@
+"""What the erasures of release 0.2.0 left in artifacts. Patches act that release."""
+
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from efface.engine import door
+from efface.engine.namesakes import Namesakes
+from efface.engine.traces import Traces
+from efface.shard.jobs import results
+from efface.shard.writes import artifacts
+from tests.set_up import need
+from tests.simulation.earlier import start_this_release
+from tests.simulation.folders import remains_on_disks
+from tests.simulation.plain import record, summary
+from tests.simulation.scripted import simulated
+from tests.simulation.words import make_word
+
+WHO = make_word("t", 1)
+
+
+async def erase_and_build_as_then(shop, *posts, meta=b""):
+    def derive_with_meta(primary, slice_, draft, *more):
+        return artifacts.derive(primary, slice_, replace(draft, meta=meta), *more)
+
+    await shop.store(record("hers", "secret", who=WHO), record("his", "kept"))
+    await shop.put(*posts)
+    with (
+        patch.object(results, "derive", derive_with_meta),
+        patch.object(artifacts, "former_ancestors", return_value=[]),
+        patch.object(Namesakes, "of", return_value=[]),
+        patch.object(Namesakes, "include_any", return_value=False),
+        patch.object(Traces, "people_named", return_value=[]),
+    ):
+        await shop.certificate(await shop.erase(WHO))
+        await shop.serve()
+
+
+async def upgrade(shop, monkeypatch):
+    monkeypatch.setattr(door, "erased_before_upgrade", lambda state, tenant: state.tenants[tenant].erased_at)
+    start_this_release(shop)
+    await shop.certificate(await shop.erase("a stranger"))
+
+
+@pytest.mark.parametrize("field", ["id", "kind"])
+@simulated(nodes=1)
+async def test_the_upgrade_takes_a_rebuilt_artifact_that_is_named_after_an_erased_person(shop, monkeypatch, field):
+    post = replace(summary("digest", ["hers", "his"], "text"), **{field: f"about/{WHO}"})
+    await erase_and_build_as_then(shop, post)
+    need(await shop.has_text(post.id, "kept"), "the earlier release to rebuild it")
+    await upgrade(shop, monkeypatch)
+    assert not remains_on_disks(shop, WHO)
+
+
+@pytest.mark.parametrize("text", [None, "kept"])
+@simulated(nodes=1)
+async def test_the_upgrade_spares_a_strangers_artifact_that_was_never_rebuilt(shop, monkeypatch, text):
+    await erase_and_build_as_then(shop, summary(name := f"topic/{WHO}", ["his"], text))
+    await upgrade(shop, monkeypatch)
+    assert await shop.has_text(name, "kept")
