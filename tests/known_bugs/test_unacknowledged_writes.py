@@ -1,24 +1,12 @@
 """A write that was never acknowledged is shown, or replaces one that was."""
 
 import asyncio
-import contextlib
 
-from efface.base.errors import Refused
 from efface.base.tasks import attempt
 from tests.known_bugs.marks import known_bug
 from tests.simulation.plain import record
 from tests.simulation.scenarios import NEVER_S, delay, is_a
 from tests.simulation.scripted import simulated
-
-
-@known_bug("late_write_without_seen")
-@simulated(nodes=1)
-async def test_a_late_write_without_seen_replaces_no_later_one(shop):
-    held_by_a_proxy = shop.put(record("ticket", "old text"))
-    await shop.store(record("ticket", "new text"))
-    with contextlib.suppress(Refused):
-        await held_by_a_proxy
-    assert await shop.text("ticket") == "new text"
 
 
 @known_bug("update_is_read_and_lost")

@@ -1,6 +1,6 @@
 """A client's request as bytes, through a serving process's real router and exchange. Only the socket is left out.
 
-Every other search goes on the process's real stream instead.
+Every other search goes on the process's real stream instead. A write with no `seen` gets "*", unless it is a dict.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ import msgspec
 
 from efface.api import stream
 from efface.api.routes import JSON, ROUTES
-from efface.api.schemas import Failure
+from efface.api.schemas import LAST_WINS, Failure
 from efface.api.service import Service
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.client.searches import make_search
@@ -73,6 +73,8 @@ class Gateway:
             if (search := make_search(tenant, fields, fields.pop("vector", None))).fits_a_frame:
                 streamed = self._streams.get(token) or self._streams.setdefault(token, _Streamed(self._state, token))
                 return _decoded(route, await streamed.ask(search))
+        if getattr(request, "seen", "") is None:
+            request = msgspec.structs.replace(request, seen=LAST_WINS)
         answered = asyncio.get_running_loop().create_future()
         url = route.path.format(tenant=quote(tenant, safe=""), id=quote(id, safe=""))
         if route.query and not route.body and request is not None:

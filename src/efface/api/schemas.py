@@ -37,12 +37,14 @@ PageSize = Annotated[int, Meta(ge=1, le=limits.PAGE)]
 HitCount = Annotated[int, Meta(ge=1, le=limits.HITS)]
 Version = Annotated[int, Meta(ge=0, le=limits.VERSION)]
 NONCE = ".fff-"  # in a `seen`, before random hex digits that only the tries of one request share
+LAST_WINS = "*"  # as a `seen`
 Seen = Annotated[
     str,
     Meta(
         max_length=limits.SEEN_BYTES,
         description='The `seen` of the last reply to a write to this tenant, or "". An item that has changed since '
-        "gets `unavailable`; send it again with the new one.",
+        'gets `unavailable`; send it again with the new one. With "*", the last write to arrive wins. If it is left '
+        "out, an item with no `revision` or `if_version` that would replace another gets `unordered`.",
     ),
 ]
 Check = Annotated[
@@ -261,6 +263,7 @@ WriteStatus = Literal[
     "erased",
     "has_erased_subject",
     "conflict",
+    "unordered",
     "too_many_subjects",
     "unrelated",
     "stale",
@@ -287,6 +290,7 @@ class WriteResult(Reply):
     erasure: str | None = None
     doubt: Literal["unanswered", "replaced"] | UnsetType = UNSET
     key: Annotated[str, Meta(description="Of a stored record, in a tenant that has a custodian.")] | UnsetType = UNSET
+    message: Annotated[str, Meta(description="With `unordered`, what the write lacks.")] | UnsetType = UNSET
 
 
 class WriteResults(Reply):

@@ -14,6 +14,7 @@ from typing import Any
 
 import msgspec
 
+from efface.api.schemas import LAST_WINS
 from efface.chaos import canaries, source
 from efface.chaos.history import Call, Event, Setup
 
@@ -193,7 +194,7 @@ class Facts:
                     result.get("status"),
                     result.get("version"),
                     result.get("erasure"),
-                    seen,
+                    None if seen == LAST_WINS else seen,
                 )
                 write.is_first_attempt = all(earlier.word != write.word for earlier in writes[item["id"]])
                 writes[item["id"]].append(write)

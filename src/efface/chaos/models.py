@@ -7,6 +7,7 @@ keeps the size. So a hit that was scored against another model's vector shows by
 import random
 from typing import Self
 
+from efface.api.schemas import LAST_WINS
 from efface.chaos import requests
 from efface.chaos.requests import Json, Request
 from efface.chaos.wire import Nodes
@@ -31,7 +32,8 @@ def search(tenant: str, model: str) -> Request:
 
 def _write(tenant: str, model: str, records: list[str]) -> Request:
     items = [{"id": one, "subjects": [one], "chunks": [{"text": "model", "vector": vector(model)}]} for one in records]
-    return requests.call(WRITE, f"POST /v1/tenants/{tenant}/records", {"records": items, "model": model}, tenant)
+    body = {"records": items, "model": model, "seen": LAST_WINS}
+    return requests.call(WRITE, f"POST /v1/tenants/{tenant}/records", body, tenant)
 
 
 def _change(tenant: str, number: int, version: int) -> Request:

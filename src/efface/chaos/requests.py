@@ -5,6 +5,7 @@ from urllib.parse import quote
 
 import msgspec
 
+from efface.api.schemas import LAST_WINS
 from efface.chaos import canaries
 
 Json = dict[str, Any]
@@ -48,11 +49,11 @@ def get_tenant(tenant: str) -> Request:
 
 
 def put_records(tenant: str, records: list[Json]) -> Request:
-    return _post("put_records", tenant, "records", {"records": records})
+    return _post("put_records", tenant, "records", {"records": records, "seen": LAST_WINS})
 
 
 def put_artifact(tenant: str, artifact: Json) -> Request:
-    return _post("put_artifacts", tenant, "artifacts", {"artifacts": [artifact]}, artifact["id"])
+    return _post("put_artifacts", tenant, "artifacts", {"artifacts": [artifact], "seen": LAST_WINS}, artifact["id"])
 
 
 def with_seen(write: Request, seen: str) -> Request:

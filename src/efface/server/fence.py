@@ -1,7 +1,7 @@
 """The `seen` of a write: for each of the tenant's shards, the last seqno that its primary has given the sender.
 
-Clients hold it as a token. For one that sends none, this process uses the newest that it has had itself, and tries
-again while the client waits. shard/writes/fence.py judges it.
+Clients hold it as a token. For one that sends none, or "*", this process uses the newest that it has had itself,
+and tries again while the client waits. shard/writes/fence.py judges it.
 
 A sender may add a nonce, in the place of a shard that no cluster has, to tell its tries from another caller's.
 """
@@ -25,7 +25,7 @@ def encode_seen(tenant: bytes, seqnos: Seqnos) -> str:
 def decode_seen(tenant: bytes, token: str) -> Seqnos:
     """The token of another tenant or cluster says nothing of this one, and so counts as an empty one."""
     if token and not _TOKEN.fullmatch(token):
-        raise Refused(400, "bad_seen", '`seen` must be that of an earlier reply to a write, or ""')
+        raise Refused(400, "bad_seen", '`seen` must be that of an earlier reply to a write, "" or "*"')
     owner, *parts = _NONCE.sub("", token).split(".")
     if owner != tenant[:_TENANT_BYTES].hex():
         return {}

@@ -1,5 +1,6 @@
 """Tenants, records and artifacts on their way in: ids become digests, vectors are checked, and shards are chosen."""
 
+import itertools
 import math
 from collections.abc import Callable, Iterable, Sequence
 from operator import add
@@ -43,6 +44,10 @@ Outcome = calls.Outcome | tuple[Literal["replaced"], None]
 UNANSWERED: Outcome = "unavailable", None
 REPLACED: Outcome = "replaced", None  # fenced, and perhaps because an earlier try of this write was stored
 _ERASED: Outcome = "erased", None
+_UNORDERED = (
+    "nothing was stored: this would replace or undo another write, and might be the older of the two. Send `seen` "
+    'beside the items, or give a record a `revision` or `if_version`. With "seen": "*", the last to arrive wins'
+)
 _MAY_BE_OWN_DOING = ("replaced", "conflict", "erased")  # a try in an earlier term may have been stored all the same
 
 
@@ -51,6 +56,7 @@ class Writing(Erasing):
         super().__init__(follower)
         self._seen: dict[bytes, Seqnos] = {}  # by tenant, for clients that send none
         self._forgotten_s = now_s()
+        self._requests = itertools.count()
 
     async def put_tenant(self, grant: s.Grant, tenant: str, request: s.TenantSettings) -> s.TenantInfo:
         key = self.tenant_key(tenant)
@@ -125,7 +131,7 @@ class Writing(Erasing):
 
     def _write_digester(self, token: str | None) -> Callable[[s.Record | s.Artifact], bytes]:
         """The tries of one write share a `seen`, or else this request."""
-        sender = f"{self.env.me} {now_s()}" if token is None else token
+        sender = f"{self.env.me} {now_s()} {next(self._requests)}" if token is None else token
         of_sender = self.digests.of_sender(sender)
         return lambda item: self.digests.of_write(sender, msgspec.msgpack.encode(item)) + of_sender
 
@@ -136,14 +142,14 @@ class Writing(Erasing):
 
     async def _write_records(self, grant: s.Grant, tenant: str, request: s.WriteRecords) -> s.WriteResults:
         records = request.records
-        seen = self._seen_by(tenant, request.seen)
+        seen = self._seen_by(tenant, token := _token(request))
         if not records:
             return s.WriteResults([], request.seen or "")
         await check_records(records)
         given = [chunk.vector for record in records for chunk in record.chunks if chunk.vector is not None]
         key, chunker = await self._prepare(tenant, given, request)
-        made = RecordDrafts(self.names, key, chunker, self._write_digester(request.seen))
-        await made.add(records, grant.id)
+        made = RecordDrafts(self.names, key, chunker, self._write_digester(token))
+        await made.add(records, grant.id, has_seen=request.seen is not None)
         drafts = made.items
         if request.check:
             return _checked(given, request.seen)
@@ -163,7 +169,7 @@ class Writing(Erasing):
         outcomes = await self._send(
             key,
             seen,
-            request.seen,
+            token,
             calls.WriteRecords,
             lambda at: known.writer_of(drafts[at].head.key),
             [draft.head.key for draft in drafts],
@@ -304,7 +310,7 @@ class Writing(Erasing):
 
     async def _write_artifacts(self, tenant: str, request: s.WriteArtifacts) -> s.WriteResults:
         artifacts = request.artifacts
-        seen = self._seen_by(tenant, request.seen)
+        seen = self._seen_by(tenant, token := _token(request))
         if not artifacts:
             return s.WriteResults([], request.seen or "")
         self._check_job_sizes(tenant, artifacts)
@@ -313,7 +319,7 @@ class Writing(Erasing):
                 await check_growth([artifact.text or ""], f"`artifacts[{at}]`")
         given, digest_of = (
             [each.vector for each in artifacts if each.vector is not None],
-            self._write_digester(request.seen),
+            self._write_digester(token),
         )
         key, chunker = await self._prepare(tenant, given, request)
         if request.check:
@@ -323,12 +329,12 @@ class Writing(Erasing):
             await self.follower.bundled(known.erased_at)
             return s.WriteResults([s.WriteResult(artifact.id, "erased") for artifact in artifacts], request.seen or "")
         drafts = [self._artifact_draft(key, each, chunker, digest_of(each)) async for [each] in paced(artifacts, 1)]
+        for draft in drafts:
+            draft.is_blind = request.seen is None
         keys = [draft.key for draft in drafts]
         named = (name for each in artifacts for name in (each.id, *(parent.artifact or "" for parent in each.parents)))
         await gather_on_first_shard(self.follower, key, named)
-        outcomes = await self._send(
-            key, seen, request.seen, calls.WriteArtifacts, lambda _: known.shards[0], keys, drafts
-        )
+        outcomes = await self._send(key, seen, token, calls.WriteArtifacts, lambda _: known.shards[0], keys, drafts)
         _require_model(known, (draft.content for draft in drafts if draft.content))
         return s.WriteResults(list(map(_result, (a.id for a in artifacts), outcomes)), encode_seen(key, seen))
 
@@ -366,6 +372,10 @@ class Writing(Erasing):
             msgspec.json.encode(artifact.meta, order="sorted") if artifact.meta else b"",
             _revisions(keys, parents),
         )
+
+
+def _token(request: s.WriteRecords | s.WriteArtifacts) -> str | None:
+    return None if request.seen == s.LAST_WINS else request.seen
 
 
 def _revisions(keys: list[bytes], parents: list[s.Parent]) -> dict[bytes, int]:
@@ -412,6 +422,8 @@ def _results(
 
 def _result(name: str, outcome: Outcome) -> s.WriteResult:
     status, version = outcome
+    if status == "unordered":
+        return s.WriteResult(name, status, version, message=_UNORDERED)
     if status == "fenced":
         return s.WriteResult(name, "unavailable")
     if status == "replaced":

@@ -145,6 +145,7 @@ class Terms(Struct, array_like=True, frozen=True, gc=False):
     redact: Redact | None = None
     register: bool = False
     row_key: bytes | None = None
+    is_blind: bool = False  # nothing tells whether it was sent before or after what is stored
 
 
 class Earlier(Struct, array_like=True):
@@ -185,6 +186,7 @@ class ArtifactDraft(Struct, array_like=True, gc=False):
     deleted: bool = False  # it then has no parents and no content
     meta: bytes = b""
     revisions: dict[bytes, int] = {}  # that were read, of those parent records for which a client has said so
+    is_blind: bool = False  # as in `Terms`
 
 
 class WriteArtifacts(ToPrimary[Written]):

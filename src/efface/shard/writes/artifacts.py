@@ -26,7 +26,7 @@ from efface.shard.spread.homes import own_version
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.budget import WriteBudget
 from efface.shard.writes.citing import next_sources
-from efface.shard.writes.fence import Fence, writes_of_stub
+from efface.shard.writes.fence import Fence, are_of_one_request, writes_of_stub
 from efface.shard.writes.former_ancestors import former_ancestors
 from efface.shard.writes.updates import body_of, with_writes, writes_of
 
@@ -75,6 +75,8 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
             outcomes.append(fence.refusal(draft.key, _writes_of(slice_, draft.key), draft.write_digest))
         elif at in outdated:
             outcomes.append((_refusal(slice_, draft, remote) or "stale_parent", None))
+        elif draft.is_blind and _overwrites(primary, slice_, draft, remote):
+            outcomes.append(("unordered", None))
         elif draft.deleted:
             outcomes.append(await _delete(primary, slice_, draft.key, fence))
         else:
@@ -191,6 +193,18 @@ def _undoes_nothing(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft,
         write_digest == draft.write_digest for _, _, write_digest in writes_of(old)[-1:]
     )  # then it may ask for its build again
     return is_own or states.posted_again(slice_, old, item) == old
+
+
+def _overwrites(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -> bool:
+    """Whether it would replace an artifact or undo a deletion. One that an erasure has removed is neither."""
+    known = slice_.catalog.heads.get(draft.key)
+    if not known or not (known.deleted or slice_.has_future(draft.key)):
+        return False
+    if are_of_one_request(_writes_of(slice_, draft.key), draft.write_digest):
+        return False
+    if draft.deleted:
+        return not known.deleted
+    return not _refusal(slice_, draft, remote) and not _repeated(slice_, derive(primary, slice_, draft))
 
 
 def _repeated(slice_: Slice, new: Item) -> Item | None:

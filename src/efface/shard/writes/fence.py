@@ -10,6 +10,9 @@ can be. Of those between, it keeps the last seqno in each shard, with an empty d
 That history outlives the content. A digest is of the write and then of its sender, and a redaction keeps the second
 part. A stub has no room for either, so it stands for any write up to its seqno: a first entry with an empty digest.
 
+A *blind* write has no `seen`, revision or expected version, so it may be late however it looks. It can only create an
+item, repeat it, add subjects to it, or change what its own request has created.
+
 A write counts as stored from its first half on (pending.py), since it can no longer be refused.
 """
 
@@ -32,6 +35,11 @@ def without_content(writes: Writes) -> Writes:
 def _sender_in(write_digest: bytes) -> bytes:
     """Empty for a digest of an earlier release."""
     return write_digest if len(write_digest) < WRITE_DIGEST_BYTES else write_digest[WRITE_DIGEST_BYTES:]
+
+
+def are_of_one_request(writes: Writes, write_digest: bytes) -> bool:
+    """Whether the request of this write has created the item, and no other has changed it."""
+    return bool(writes) and all(_sender_in(its) == _sender_in(write_digest) for _, _, its in writes)
 
 
 def writes_of_stub(shard: int, stub: Head) -> Writes:

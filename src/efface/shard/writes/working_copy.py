@@ -10,6 +10,7 @@ from efface.cluster.control.redactions import Redaction
 from efface.shard import calls
 from efface.shard.writes.drafts import Draft, meta_in, record_in, whole_draft
 from efface.shard.writes.events import CHUNKS, LIFE, Event, Floor, Record, Verdict
+from efface.shard.writes.fence import are_of_one_request
 from efface.shard.writes.updates import body_of
 
 
@@ -65,6 +66,9 @@ class WorkingCopy:
             return "conflict", shown or None
         if self.record is None:
             return None
+        is_overwrite = terms.is_blind and self.stored and self.record.shown != after.shown
+        if is_overwrite and not are_of_one_request(self.writes, terms.write_digest):
+            return "unordered", shown or None
         if verdict == "redacted":
             return ("too_many_subjects", None) if len(after.subjects) > SUBJECTS_IN_ALL else None
         if verdict == "stored" and self._outgrows_meta(sent, after):
