@@ -42,6 +42,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Keys that a majority can destroy](keys.md)
 - [Making the control store anew](recovery.md)
 - [Where settings live](settings.md)
+- [What a restore cannot check](restore-on-trust.md)
 - [One pass at the upgrade](upgrade-pass.md)
 
 ## Writes and replicas

@@ -1,6 +1,6 @@
 """An object store in memory, with conditional writes and a crash that comes after a set number of changes."""
 
-from efface.bundle.stores.objects import ArchiveError, Conflict, Full, Stored, fetch
+from efface.bundle.stores.objects import ArchiveError, Conflict, Full, Identity, Stored, fetch
 
 
 class MemoryStore:
@@ -20,6 +20,9 @@ class MemoryStore:
 
     def holds(self, text: str) -> bool:
         return any(text.encode() in data for data in self.objects.values())
+
+    async def identity(self) -> Identity:
+        return Identity(self.place)
 
     async def claim(self) -> None:
         """Tags shut out earlier writers."""

@@ -129,7 +129,7 @@ async def run_command(
         "_plant": plant,
     }
     silence = patch.object(liveness, "_answers", AsyncMock(return_value=False))
-    source = real.Source(*places, world.recovery_key, snapshot, logs, folders)
+    source = real.Source(*places, world.recovery_key, snapshot, logs, folders, is_trusted=world.trusts_backups)
     with tempfile.TemporaryDirectory() as root, patch.multiple(real, **stand_ins), at_once(), silence:
         await real.restore(Path(root), [], {}, source, "take over")
     return planted[0]

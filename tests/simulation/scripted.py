@@ -16,6 +16,7 @@ from efface.base.errors import Refused
 from efface.base.tasks import attempt, insist
 from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.tail import TAIL
+from efface.snapshots.restore import doubts
 from tests.set_up import SetUpFailed, need
 from tests.simulation import restoring
 from tests.simulation.archive import SlowStore
@@ -239,6 +240,8 @@ class Tenant(Plain):
         try:
             await restoring.restore(self.clients, (snapshot, 0))
         except (ArchiveError, ConfigError) as refusal:
+            if doubts.WORD in str(refusal):  # it must not pass for a refusal that no word lifts
+                raise
             self.world.note(f"the restore is refused: {refusal}")
             return False
         return True

@@ -221,6 +221,7 @@ async def test_a_place_that_is_destroyed_is_done_without_only_on_the_operators_w
     await asyncio.sleep(30)
     backup = but(Backup(shop.world), "n3")
     assert f"--without {lost[-1]}" in await refusal_of(shop, backup, without=["n3"])
+    shop.world.trusts_backups = "bundle" in lost
     await restore_folders(shop, backup, without=["n3", *lost])
     assert (await shop.ask("get_erasure", id=erasure)).state == "complete"
     assert await shop.found("word") == ["a"]

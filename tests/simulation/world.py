@@ -75,6 +75,7 @@ class World:
         places = self.config.settings.snapshot_dir, self.config.settings.bundle_path
         self.stores = {place: SlowStore(place, self.random) for place in places}
         self.secrets: dict[str, bytes] = {}
+        self.trusts_backups = False  # the operator's word to the restores that follow
         self.inherited_secret: bytes | None = None  # of the archive of a cluster that this one was restored from
         watch_dealings(self)
         self.etcd = Etcd(self, self.config.control)

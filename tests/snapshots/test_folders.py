@@ -96,7 +96,8 @@ def test_two_nodes_of_three_go_on_in_new_places_when_both_are_destroyed(tmp_path
     given = ["--snapshots", tmp_path / "snapshots", "--bundle", tmp_path / "bundle", "--key", old / "recovery.key"]
     given += ["--folder", old / "n1/data", "--folder", old / "n2/data", "--without", "n3"]
     assert "add --without bundle" in efface("restore", "--check", *given).output
-    with restored(tmp_path / "new", *given, "--without", "bundle", says=SAYS) as new, Client(new.client_toml) as client:
+    given += ["--without", "bundle", "--trust-backup"]
+    with restored(tmp_path / "new", *given, says=SAYS) as new, Client(new.client_toml) as client:
         assert names_in(client) == ["kept", "late"]
         assert client.certificate(certificate["erasure"])["completed_at"] == certificate["completed_at"]
         listed = erase(client, tmp_path / "new", "acme", "late")[0]["custodians"]

@@ -1,5 +1,6 @@
 """A bundle of a release that had no tail, and kept the log under the head."""
 
+from dataclasses import replace
 from unittest.mock import AsyncMock
 
 import pytest
@@ -51,9 +52,18 @@ async def test_a_living_cluster_that_reads_no_tail_is_not_taken_over(source, tmp
 async def test_an_encrypted_cluster_whose_log_does_not_say_so_leaves_no_plain_files(source, tmp_path, monkeypatch):
     monkeypatch.setattr(liveness, "sign_of_life", AsyncMock(return_value=""))
     monkeypatch.setattr(succession, "LOOK_LASTS_S", 0)
-    restored = await restoration.restore(tmp_path / "new", ["127.0.0.1:7700"], {}, source)
+    restored = await restoration.restore(tmp_path / "new", ["127.0.0.1:7700"], {}, replace(source, is_trusted=True))
     remains = restored.survey.remains
     assert "encrypt" not in remains.state.settings.values
     with (restored.nodes[0].folder / seed.LOG_FILE).open("rb") as log_file:
         await remains.replay(pages_of([raw for page in seed.read_pages(log_file) for raw in page]))
     assert remains.state.snapshots.restored_at and not remains.state.snapshots.inherits_plain
+
+
+async def test_a_cluster_whose_nodes_would_serve_again_is_restored_only_on_the_operators_word(
+    source, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(liveness, "sign_of_life", AsyncMock(return_value=""))
+    with pytest.raises(ConfigError, match=r"serve again.*--trust-backup"):
+        await restoration.restore(tmp_path / "new", ["127.0.0.1:7700"], {}, source)
+    assert not (tmp_path / "recovery/bundle" / TAIL).exists()

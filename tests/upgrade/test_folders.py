@@ -9,7 +9,7 @@ from tests.snapshots.living import contents, erase, until
 from tests.snapshots.test_folders import SAYS
 from tests.snapshots.test_restore import restored
 from tests.upgrade import sample
-from tests.upgrade.test_releases import RELEASES, as_far_as, check_certificates, check_quoted
+from tests.upgrade.test_releases import RELEASES, as_far_as, check_certificates, check_quoted, word_for
 
 
 @pytest.mark.parametrize("has_snapshots", [True, False])
@@ -19,7 +19,7 @@ def test_its_folders_restore_a_cluster(tmp_path, release, has_snapshots):
     nodes = sorted(old.glob("n?"))
     before = [dict(contents(node)) for node in nodes]
     given = ["--snapshots", old / "snapshots", "--bundle", old / "recovery/bundle", "--key", old / "recovery.key"]
-    given += [f"--folder={node / 'data'}" for node in nodes]
+    given += [f"--folder={node / 'data'}" for node in nodes] + word_for(old)
     if not has_snapshots:
         shutil.rmtree(old / "snapshots")
         given += ["--without", "snapshots"]

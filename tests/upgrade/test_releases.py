@@ -203,13 +203,18 @@ def test_the_cluster_opens_whole_and_goes_on(tmp_path, release, answers):
         assert sample.contents(client) == before
 
 
+def word_for(folder):
+    """Only the releases that read no tail need it."""
+    return [] if (folder / "recovery/bundle/tail").exists() else ["--trust-backup"]
+
+
 def test_its_snapshots_and_bundle_restore_a_cluster(tmp_path, answers):
     for folder in tmp_path.glob("n?"):
         shutil.rmtree(folder)
     places = ["--snapshots", tmp_path / "snapshots", "--bundle", tmp_path / "recovery/bundle"]
     with (
         sample.turn(),
-        restored(tmp_path / "new", *places, "--key", tmp_path / "recovery.key") as group,
+        restored(tmp_path / "new", *places, "--key", tmp_path / "recovery.key", *word_for(tmp_path)) as group,
         Client(group.client_toml) as client,
     ):
         until(lambda: client.erasure(answers["waiting"]).state == "complete")

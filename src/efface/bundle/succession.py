@@ -195,8 +195,9 @@ async def finish_move(source: Bundle, copy: Bundle, incoming: Tail) -> bool:
     """Adds what came between the copy and the mark, and lets the copy count. False if the source is not marked."""
     if tail := await last_tail(source, copy, incoming):
         await _copy_parts(source, tail, copy, await _copied_parts(copy, incoming))
+        home = await copy.store.identity()
         with contextlib.suppress(Conflict):
-            await copy.swap(replace(tail, moved_to="", recovers=None, tag=incoming.tag))
+            await copy.swap(replace(tail, moved_to="", recovers=None, home=home, tag=incoming.tag))
     return tail is not None
 
 

@@ -25,7 +25,7 @@ from efface.base.config.layout import Credentials
 from efface.base.config.settings import NodeConfig
 from efface.bundle.copies import Damaged, either, is_twice, twice
 from efface.bundle.sealing import seal, unseal
-from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, Stored, fetch
+from efface.bundle.stores.objects import ArchiveError, Conflict, Identity, ObjectStore, Stored, fetch
 
 T = TypeVar("T")
 
@@ -59,6 +59,7 @@ class Tail(Struct, frozen=True):
     entries: list[bytes] = []  # those after the parts
     recovers: int | None = None  # the generation whose own nodes made the latest claim, for a new control store
     is_incoming: bool = False  # a move's copy, which does not count yet: `moved_to` leads back to where it comes from
+    home: Identity | None = None  # where the cluster wrote it, which a copy is not. Earlier releases did not say
     tag: str | None = None  # of the object that it was read from
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import click
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from efface.base.config import recovery_key, trust
+from efface.base.config import abandonments, recovery_key, trust
 from efface.base.config.layout import CLIENT_FILE
 from efface.base.config.settings import ConfigError
 from efface.base.sealing import Sealer
@@ -20,6 +20,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.snapshots import describe_loss
 from efface.proof.documents import rfc3339
 from efface.snapshots.folders.examining import Examination
+from efface.snapshots.restore import doubts
 from efface.snapshots.restore import restoration as restoring
 from efface.snapshots.restore.checking import Findings
 from efface.snapshots.restore.restoration import Source, Survey
@@ -68,6 +69,12 @@ from efface.snapshots.restore.restoration import Source, Survey
 @click.option("--check", "only_check", is_flag=True, help="Read and decrypt everything, print counts, store nothing.")
 @click.option("--drill", is_flag=True, help="Only read both places, and write a separate cluster with its own keys.")
 @click.option("--take-over", is_flag=True, help="Go on although the old cluster lives, and shut it out for good.")
+@click.option(
+    doubts.WORD,
+    "is_trusted",
+    is_flag=True,
+    help="Your word for what cannot be checked: that no erasure is missing, and that the old nodes stay stopped.",
+)
 def restore(
     folder: Path | None,
     addresses: tuple[str, ...],
@@ -83,6 +90,7 @@ def restore(
     only_check: bool,
     drill: bool,
     take_over: bool,
+    is_trusted: bool,
 ) -> None:
     """Write to DIR a cluster that continues a lost one. Starts nothing.
 
@@ -94,7 +102,8 @@ def restore(
     if (without or given_up) and not folders:
         raise click.UsageError("--without and --give-up need --folder")
     inputs = read_folders(folders, without, given_up) if folders else None
-    source = Source(snapshots, bundle, _recovery_key(key), snapshot, list(map(surviving_log, logs)), inputs)
+    surviving, abandoned = list(map(surviving_log, logs)), abandonments.read(key.parent)
+    source = Source(snapshots, bundle, _recovery_key(key), snapshot, surviving, inputs, abandoned, is_trusted)
     if only_check:
         return asyncio.run(_check(source))
     if folder is None or not addresses:
@@ -120,6 +129,8 @@ def restore(
                 f" get 503 for the first {counted(math.ceil(lease_s / 60), 'minute')}."
             )
         say("Certificates will list the old nodes as abandoned, since nobody has inspected their disks: destroy those.")
+        if done.survey.doubt:
+            say("They will also say that this restore rests on your word. Repeat every erasure since the last entry.")
         say(f"Give auditors the new {folder / trust.FILE}. Under it, those nodes can sign no further certificate.")
     return None
 
@@ -131,8 +142,12 @@ async def _check(source: Source) -> None:
         await found.remains.require_current()
     except ConfigError as refusal:
         raise Stop(Exit.FAILED, f"a restore is refused: {refusal}") from None
+    if not source.is_trusted and (abandoned := doubts.of_abandonment(found.remains, source.abandonments)):
+        raise Stop(Exit.FAILED, f"a restore is refused: {abandoned}")
     if findings.losses:
         raise Stop(Exit.FAILED, "the snapshot is damaged; a restore would load all the rest")
+    if doubt := await restoring.doubt_of(source, found.remains):
+        say(f"A restore needs {doubts.WORD}: {doubt}.")
     say("A restore would work. Nothing was stored.")
 
 

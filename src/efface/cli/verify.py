@@ -11,7 +11,7 @@ from efface.base.config import trust
 from efface.base.digests import Digests, Named, redaction_name
 from efface.cli.output import counted, printable
 from efface.proof import check
-from efface.proof.documents import Case, Certificate, Consistency, SignedHead
+from efface.proof.documents import RESTORE, Case, Certificate, Consistency, SignedHead
 
 _KEY_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
@@ -136,6 +136,8 @@ def _unchecked(certificates: list[Certificate]) -> Iterator[str]:
         yield f"gone on the word of its purger, and perhaps not from its logs or backups: {', '.join(attested)}"
     if abandoned := {custodian.name: None for custodian in custodians if custodian.outcome == "abandoned"}:
         yield f"not checked, and gone only on the operator's word: {', '.join(abandoned)}"
+    if any(custodian.kind == RESTORE for custodian in custodians):
+        yield "restored on the operator's word that the backup lacked no erasure, and that the old nodes were stopped"
 
 
 def _read(file: BinaryIO, kind: type[check.D]) -> check.D:

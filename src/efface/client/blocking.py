@@ -165,6 +165,7 @@ class Client:
     delete_snapshot = _call(AsyncClient.delete_snapshot)
     rebuild = _call(AsyncClient.rebuild)
     move_snapshots = _call(AsyncClient.move_snapshots)
+    operation = _call(AsyncClient.operation)
     cancel_rebuild = _call(AsyncClient.cancel_rebuild)
     create_token = _call(AsyncClient.create_token)
     recover_token = _call(AsyncClient.recover_token)

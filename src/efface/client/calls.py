@@ -645,7 +645,7 @@ class AsyncClient(OutsideCalls):
         """Rebuilds every replica from a snapshot, while serving. With `wait`, the state is `done` or `failed`."""
         path = f"/v1/snapshots/{segment(snapshot_id)}/rebuild"
         started = await self._session.call(b"POST", path, schemas.OperationStarted, b"{}")
-        return await self._follow(f"/v1/operations/{segment(started.operation)}", schemas.Operation, wait)
+        return await self.operation(started.operation, wait=wait)
 
     async def move_snapshots(
         self, snapshots: str | None = None, bundle: str | None = None, *, abandon: bool = False, wait: bool = True
@@ -653,7 +653,11 @@ class AsyncClient(OutsideCalls):
         """Moves either place, or both. With `abandon` every snapshot is given up if an old one is destroyed."""
         body = encode(schemas.Places(snapshots, bundle, abandon, secrets.token_hex(16)))
         started = await self._session.call(b"POST", "/v1/settings/places", schemas.OperationStarted, body)
-        return await self._follow(f"/v1/operations/{segment(started.operation)}", schemas.Operation, wait)
+        return await self.operation(started.operation, wait=wait)
+
+    async def operation(self, operation_id: str, *, wait: bool = True) -> schemas.Operation:
+        """A rebuild or a move, once it has ended, or as it stands if `wait` is false."""
+        return await self._follow(f"/v1/operations/{segment(operation_id)}", schemas.Operation, wait)
 
     async def cancel_rebuild(self, operation_id: str) -> schemas.Operation:
         """Stops a rebuild, which then is `failed`. Every replica stays whole."""

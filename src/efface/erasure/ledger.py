@@ -38,6 +38,7 @@ from efface.erasure.ledger_store import STATES, Batch, LedgerStore, Proven, Step
 from efface.erasure.outside import EVERYTHING, OutsideLedger
 from efface.proof.completion import Custodian
 from efface.proof.custody import Asked, Debt
+from efface.proof.documents import LOST_CLUSTER, RESTORE
 from efface.proof.receipt import Receipt
 
 _EVERYTHING = c.TARGET_KINDS.index("everything")
@@ -256,6 +257,8 @@ class Ledger:
                         Custodian(name, "node", "abandoned", [], [], entry.at_ms, [])
                         for name in [*tally.revoking, *lost]
                     ]
+                if command.is_on_trust:
+                    tally.abandoned.append(Custodian(LOST_CLUSTER, RESTORE, "abandoned", [], [], entry.at_ms, []))
                 tally.receipts = {CUSTODIAN: tally.receipts.get(CUSTODIAN, {})}
                 tally.revoking.clear()
                 self.show(entry.position)

@@ -29,7 +29,7 @@ from typing import TypeVar
 
 from efface.base.config.files import sync_folder
 from efface.base.reserve import fits_a_backup
-from efface.bundle.stores.objects import ArchiveError, Conflict, Full, Stored, TakenOver
+from efface.bundle.stores.objects import ArchiveError, Conflict, Full, Identity, Stored, TakenOver
 from efface.bundle.stores.threads import Threads
 
 T = TypeVar("T")
@@ -48,6 +48,11 @@ class FolderStore:
         self.place = str(root)
         self._root, self._drafts = root, drafts
         self._threads = threads or Threads()
+
+    async def identity(self) -> Identity:
+        """The roots of all volumes may have one inode, so a folder inside counts too."""
+        found = await self._run(lambda: [path.stat() for path in (self._root, self._root / "swaps") if path.exists()])
+        return Identity(self.place, tuple(one.st_ino for one in found), found[0].st_dev if found else 0)
 
     async def claim(self) -> None:
         self._drafts = await self._run(lambda: self._claim(self._root / "drafts"))

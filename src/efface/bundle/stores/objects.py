@@ -33,10 +33,25 @@ class Stored(NamedTuple):
     tag: str  # what `swap` and `replace` need to know that nobody has written since
 
 
+class Identity(NamedTuple):
+    """What tells a place from a copy of it."""
+
+    place: str
+    inodes: tuple[int, ...] = ()  # of a folder. Every client of a network file system sees the same
+    device: int = 0  # which differs from one machine to the next
+
+    def is_same(self, other: "Identity") -> bool:
+        """A clone of a volume has the same inodes. Under another path, only the device tells it from the original."""
+        is_renamed = bool(self.inodes) and self.device == other.device
+        return self.inodes == other.inodes and (self.place == other.place or is_renamed)
+
+
 class ObjectStore(Protocol):
     """Every failure is an ArchiveError. A write is atomic, and durable when it returns."""
 
     place: str
+
+    async def identity(self) -> Identity: ...
 
     async def claim(self) -> None:
         """Makes this the one writer: once it has replaced an object, no earlier writer can."""

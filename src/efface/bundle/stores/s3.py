@@ -16,7 +16,7 @@ from datetime import UTC, datetime, timedelta
 from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
 from obstore.store import S3Store
 
-from efface.bundle.stores.objects import OWN_NAME, ArchiveError, Conflict, Full, Stored
+from efface.bundle.stores.objects import OWN_NAME, ArchiveError, Conflict, Full, Identity, Stored
 from efface.bundle.stores.versions import Bucket
 
 TRIES = 4
@@ -64,6 +64,9 @@ class BucketStore:
         self._is_probed = False
         self._strips_quotes = False  # some servers refuse a tag in the quotes that they gave it
         self._matches_absent = False  # MinIO takes any tag for an object that does not exist
+
+    async def identity(self) -> Identity:
+        return Identity(self.place.rstrip("/"))
 
     async def claim(self) -> None:
         """Tags shut earlier writers out."""

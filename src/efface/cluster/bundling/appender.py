@@ -133,7 +133,7 @@ class Appender:
             writer=self._env.node, stamps=tail.stamps | stamps, parts=parts, entries=entries,
         )  # fmt: skip
         async with self._site.within(CALL_S):
-            tail = await bundle.swap(tail)
+            tail = await bundle.swap(replace(tail, home=await bundle.store.identity()))
         self._counted, self.held = (parts, self._counted[1]), max(self.held, position)
         self._env.metrics["efface_bundle_writes_total"] += 1
         self._noting.ask(position)

@@ -43,6 +43,8 @@ class Remains:
         self.noted: Tail | None = None  # the same of how far the log had come
         self.state, self.last_entry = ClusterState(), b""
         self.unlogged_through = 0  # the number of the last snapshot of a release that logged no subjects
+        self.is_of_first_releases = False  # such a release wrote the last entry
+        self.moves: set[str] = set()  # all that the log knows of
 
     @classmethod
     async def open(
@@ -113,7 +115,12 @@ class Remains:
                 state.position = entry.position
                 for command in entry.commands:
                     state.apply(command)
-                if entry.format == 1:
+                    if isinstance(command, c.MoveArchive):
+                        self.moves.add(command.id)
+                    elif isinstance(command, c.Restored):
+                        self.moves.update(command.overlooked)
+                self.is_of_first_releases = entry.format == 1
+                if self.is_of_first_releases:
                     self.unlogged_through = state.snapshots.taken
         self.state, self.last_entry = state, last
 

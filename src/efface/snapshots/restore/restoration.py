@@ -24,6 +24,7 @@ import apsw
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from efface.base.config import layout, shared
+from efface.base.config.abandonments import Abandonment
 from efface.base.config.authority import inherit
 from efface.base.config.files import write_file
 from efface.base.config.settings import PLACE_KEYS, ConfigError, NodeConfig, Settings, parse_settings
@@ -41,9 +42,9 @@ from efface.erasure.ledger import Ledger, Tally
 from efface.erasure.ledger_store import LedgerStore
 from efface.snapshots.folders.examining import Examination, examine
 from efface.snapshots.folders.gathering import Gathering
-from efface.snapshots.folders.inputs import Inputs
+from efface.snapshots.folders.inputs import BUNDLE, Inputs
 from efface.snapshots.folders.places import open_remains, require_no_snapshots
-from efface.snapshots.restore import drill, liveness, seed
+from efface.snapshots.restore import doubts, drill, liveness, seed
 from efface.snapshots.restore.checking import Findings, check
 from efface.snapshots.restore.remains import Pages, Remains
 from efface.snapshots.restore.unlogged import gained_subjects
@@ -64,6 +65,8 @@ class Source:
     snapshot: str | None = None
     logs: Sequence[LocalLog] = ()  # of nodes that have survived
     folders: Inputs | None = None
+    abandonments: Sequence[Abandonment] = ()
+    is_trusted: bool = False  # the operator vouches for what cannot be checked
 
     @property
     def all_logs(self) -> list[LocalLog]:
@@ -79,6 +82,7 @@ class Survey:
     has_unlogged_encrypt: bool  # its files show that it encrypted, which earlier releases did not log
     log: apsw.Connection  # with folders, a scratch copy of the log
     folders: Examination | None = None
+    doubt: str = ""  # what rests on the operator's word
 
 
 @dataclass(frozen=True)
@@ -145,6 +149,15 @@ def _gathering(found: Survey) -> Gathering | None:
     return Gathering(found.folders, found.remains, found.log, found.snapshot, found.unlogged)
 
 
+async def doubt_of(source: Source, remains: Remains) -> str:
+    is_destroyed = bool(source.folders and BUNDLE in source.folders.without)
+    return (
+        doubts.of_abandonment(remains, source.abandonments)
+        or await doubts.of_bundle(remains, is_destroyed and not (remains.tail and remains.tail.home))
+        or doubts.of_release(remains)
+    )
+
+
 async def rehearse(source: Source) -> tuple[Survey, Findings]:
     """Reads all that a restore would, and stores nothing."""
     found = _examined(source, await survey(source))
@@ -181,9 +194,9 @@ async def restore(
             found = _examined(source, await survey(source, log_file))
             secret, tail, findings = await _export(root, settings, source, found, log_file)
         else:
-            tail, findings, examined = await _shut_out(root, source, mode == "take over")
+            tail, findings, first = await _shut_out(root, source, mode == "take over")
             # Now the log holds all that the old cluster ever acknowledged.
-            found = replace(await survey(source, log_file), folders=examined)
+            found = replace(await survey(source, log_file), folders=first.folders, doubt=first.doubt)
             if found.remains.tail != tail:
                 raise ConfigError(
                     f"another restore has claimed {source.bundle} since this one did. Nothing was written"
@@ -197,7 +210,7 @@ async def restore(
             found, saving, abandons_ms = await _with_new_snapshot(found, found.folders, mode == "drill")
         nodes = _found(root, addresses, settings, source, found, log_file, mode == "drill")
         try:
-            founding = _founding(nodes[0], settings, found, tail, mode == "drill", abandons_ms)
+            founding = _founding(nodes[0], settings, source, found, tail, mode == "drill", abandons_ms)
             _extend_log(log_file, found, [*saving, *founding])
             for node in nodes:
                 _plant(node.folder, log_file, secret)
@@ -230,12 +243,14 @@ def _require_foundable(root: Path, addresses: Sequence[str], settings: Mapping[s
         raise ConfigError(f"{root} already holds {min(taken)}, and restore never overwrites: choose another folder")
 
 
-async def _shut_out(root: Path, source: Source, take_over: bool) -> tuple[Tail, Findings | None, Examination | None]:
+async def _shut_out(root: Path, source: Source, take_over: bool) -> tuple[Tail, Findings | None, Survey]:
     found = await survey(source)
     remains = found.remains
     await _require_replaceable(remains, source, take_over)
     await remains.require_current()
-    found = _examined(source, found)
+    found = replace(_examined(source, found), doubt=await doubt_of(source, remains))
+    if found.doubt and not source.is_trusted:
+        raise ConfigError(f"{found.doubt}. Nothing was changed. {doubts.ASK}")
     root.mkdir(parents=True, exist_ok=True)
     tempfile.TemporaryFile(dir=root).close()
     if remains.tail is None:
@@ -245,10 +260,10 @@ async def _shut_out(root: Path, source: Source, take_over: bool) -> tuple[Tail, 
     snapshots = (remains.site.content, marker) if (marker := remains.state.snapshots.marker) else None
     claiming = succession.claim(remains.log, above=remains.state.bundle.generation, snapshots=snapshots)
     if found.folders:
-        return await claiming, None, found.folders
+        return await claiming, None, found
     reading = asyncio.ensure_future(check(remains, found.snapshot))
     try:
-        return await claiming, reading.result() if reading.done() and not reading.exception() else None, None
+        return await claiming, reading.result() if reading.done() and not reading.exception() else None, found
     finally:
         reading.cancel()
 
@@ -355,14 +370,21 @@ def _heads(cluster: str, log_file: BinaryIO) -> list[tuple[int, bytes]]:
 
 
 def _founding(
-    first: NodeConfig, given: Mapping[str, Any], found: Survey, tail: Tail, is_drill: bool, abandons_ms: int
+    first: NodeConfig,
+    given: Mapping[str, Any],
+    source: Source,
+    found: Survey,
+    tail: Tail,
+    is_drill: bool,
+    abandons_ms: int,
 ) -> list[c.Command]:
     state, position = found.remains.state, found.remains.state.position + len(found.unlogged) + 1
     kept, marker = [found.snapshot] if is_drill else list(found.restorable), found.remains.site.new_marker()
     nodes = first.founders, first.control, first.admin_token_hash
+    overlooked = tuple(one.move for one in doubts.overlooked(found.remains, source.abandonments))
     commands: list[c.Command] = [
         *([c.SeedSettings("", {"encrypt": True})] if found.has_unlogged_encrypt else []),
-        c.Restored(*nodes, found.snapshot, kept, marker, is_drill, abandons_ms=abandons_ms),
+        c.Restored(*nodes, found.snapshot, kept, marker, is_drill, abandons_ms, bool(found.doubt), overlooked),
         c.ClaimBundle(tail.origin, tail.generation),
         *entrusting(first, state.admissions),
         *map(c.Withdraw, state.nodes),

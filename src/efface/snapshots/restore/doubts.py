@@ -1,0 +1,62 @@
+"""What a restore cannot check. It then needs the operator's word, and all later certificates say so."""
+
+import os
+from collections.abc import Iterable
+from pathlib import PurePath
+
+from efface.base.config import abandonments
+from efface.base.config.abandonments import Abandonment
+from efface.snapshots.restore.remains import Remains
+
+WORD = "--trust-backup"
+ASK = (
+    f"Only if the old nodes are stopped for good, and you will repeat any erasure that is missing, add {WORD}."
+    " Later certificates then say that they rest on your word"
+)
+
+
+def overlooked(remains: Remains, known: Iterable[Abandonment]) -> list[Abandonment]:
+    return [one for one in known if one.cluster == remains.site.cluster and one.move not in remains.moves]
+
+
+def of_abandonment(remains: Remains, known: Iterable[Abandonment]) -> str:
+    if not (missed := overlooked(remains, known)):
+        return ""
+    return (
+        f"{abandonments.FILE} shows that the cluster went on without {remains.site.bundle.place}, and erasures since"
+        f" would be forgotten. Give its last bundle, which was {missed[-1].successor}"
+    )
+
+
+async def of_bundle(remains: Remains, is_destroyed: bool) -> str:
+    """Only the original has every erasure, and only a claim of that shuts the old nodes out."""
+    harm = "so later erasures may be forgotten, and nothing shuts the old nodes out"
+    if is_destroyed:
+        return f"there is no bundle, {harm}"
+    if original := await _original(remains):
+        return f"{remains.site.bundle.place} may be a copy of the bundle, {harm}. Give the original, at {original}"
+    return ""
+
+
+def of_release(remains: Remains) -> str:
+    """Only nodes of a later release write a tail."""
+    if not remains.is_of_first_releases or (remains.tail and (remains.tail.writer or remains.tail.home)):
+        return ""
+    return (
+        "the cluster ran a release before 1d888f0. Its nodes serve again if they are started, and an erasure may miss"
+        " a record that gained its person after the backup"
+    )
+
+
+async def _original(remains: Remains) -> str:
+    """Where the cluster kept its bundle, unless that is the one given."""
+    tail, store = remains.tail, remains.site.bundle
+    if tail and tail.moved_to:  # the original has just been marked as moved to this place
+        return ""
+    if tail and tail.home:
+        return "" if tail.home.is_same(await store.identity()) else tail.home.place
+    # An earlier release left only the setting, which may be relative to a node's folder that is gone.
+    setting = str(remains.state.settings.values.get("bundle_path", ""))
+    end = tuple(part for part in PurePath(os.path.normpath(setting)).parts if part != "..")
+    paths = (PurePath(path).parts for path in (store.place, os.path.realpath(store.place)))
+    return setting if end and all(parts[-len(end) :] != end for parts in paths) else ""
