@@ -57,31 +57,3 @@ async def test_a_restore_brings_no_deleted_record_back(shop):
     await shop.settle()
     need(await shop.has_text("b", "text"), "the snapshot to be loaded")
     assert await shop.text("a") is None
-
-
-@known_bug("wrong_clock_forgets_deletions")
-@simulated()
-async def test_a_clock_that_was_ahead_lets_no_late_event_undo_a_deletion(shop):
-    await shop.store(late := record("a", "canary", revision=1))
-    await shop.store(deletion("a", revision=2))
-    primary = shop.world.machines[shop.shards[0].primary]
-    primary.skew_ms = 8 * 24 * 3600 * 1000
-    await asyncio.sleep(10)
-    primary.skew_ms = 0
-    await shop.put(late)
-    assert await shop.text("a") is None
-
-
-@known_bug("preview_misses_row_in_snapshot")
-@simulated(deleted_keep_s=1.0)
-async def test_a_preview_finds_a_deleted_person_whose_row_is_still_in_a_snapshots_file(shop):
-    await shop.store(record("a", "canary", who="ada"), *(record(f"r{number}", "text") for number in range(20)))
-    older = await shop.snapshot()
-    await shop.store(deletion("a"))
-    await asyncio.sleep(4)
-    await shop.snapshot()
-    await shop.ask("delete_snapshot", id=older)
-    await asyncio.sleep(30)
-    of_ada, of_nobody = (await shop.ask("preview", s.Preview([s.Target("ada"), s.Target("nobody")]))).results
-    removed = (await shop.certificate(await shop.erase("ada")))["removed"]
-    assert of_ada != of_nobody or not removed["snapshot_items"]

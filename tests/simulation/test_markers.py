@@ -185,3 +185,31 @@ async def test_no_version_comes_again_after_a_spread_and_a_failover(shop):
     await shop.fail_over(1)
     await shop.store(*(record(name, "new") for name in names))
     assert all([(await get(shop, name)).version > version for name, version in zip(names, last, strict=True)])
+
+
+@pytest.mark.parametrize("days", [(0, 8), (-8, 0)])
+@simulated()
+async def test_a_clock_that_leaps_lets_no_late_event_undo_a_deletion(shop, days):
+    await shop.store(late := record("a", "canary", revision=1))
+    primary = shop.world.machines[shop.shards[0].primary]
+    primary.skew_ms = days[0] * 86_400_000
+    await shop.store(deletion("a", revision=2))
+    primary.skew_ms = days[1] * 86_400_000
+    await asyncio.sleep(10)
+    assert await told(shop, late) == ["stale"]
+
+
+@simulated(deleted_keep_s=KEEP_S)
+async def test_a_preview_finds_a_deleted_person_for_as_long_as_a_snapshot_names_her(shop):
+    await shop.store(record("a", "canary", who="ada"), *(record(f"r{number}", "text") for number in range(20)))
+    with_record = await shop.snapshot()
+    await shop.store(deletion("a"))
+    await asyncio.sleep(KEEP_S / 2)
+    with_marker = await shop.snapshot()
+    await shop.ask("delete_snapshot", id=with_record)
+    assert not await forgotten(shop, "a")
+    assert (await shop.ask("preview", s.Preview([s.Target("ada")]))).results[0].deleted_records
+    await shop.snapshot()
+    await shop.ask("delete_snapshot", id=with_marker)
+    assert await forgotten(shop, "a")
+    assert not (await shop.certificate(await shop.erase("ada")))["removed"]["snapshot_items"]

@@ -78,8 +78,8 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     retried: int = 0
     write_size: int = 0  # while it waits to be embedded: how many records its write had, if they were few
     pending: bytes = b""  # the encoded draft of a write that has stored only its subjects (shard/writes/pending.py)
-    deleted_ms: int = 0  # of a marker: when it was written
-    # Of a marker that nothing descends from: the log's position, and the last snapshot's number, when that was found.
+    deleted_ms: int = 0  # of a marker: the cluster's `clock_ms` when it was written. Up to 0.2.0, the time of day
+    # Of an old marker with no descendant: the log's position, and the last snapshot's number, when that was found.
     stamp: tuple[int, int] = (0, 0)
     redactor: str = ""  # under a key that a redaction has made: the id of its token (shard/writes/redacting.py)
     birth: int = 0  # the last loss before it was created, in a tenant that has had a custodian (row_keys.py)

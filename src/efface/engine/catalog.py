@@ -11,7 +11,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from efface.base.items import SET_ASIDE, Head, Item, Kind, artifact_detail, record_detail
+from efface.base.items import SET_ASIDE, Head, Item, Kind, RecordDetail, artifact_detail, record_detail
 from efface.base.row_keys import packed_birth
 from efface.cluster.control.model import Move
 from efface.engine.births import Births
@@ -34,6 +34,7 @@ FORGOTTEN_KEY = bytes(15) + b"\4"  # its version is the highest that a forgotten
 SUMMARISED = 1 << 62  # numbers from here are for records that were summarised before they moved to this shard
 _WORD = (1 << 64) - 1
 _NUMBERS_A_STEP = 4096
+_TIMES_OF_DAY_MS = 10**12
 
 
 def unlogged_key(flipped_at: int) -> bytes:
@@ -63,6 +64,11 @@ class Marker(Struct, frozen=True, gc=False):
 
     deleted_ms: int = 0
     stamp: tuple[int, int] = (0, 0)
+
+    @classmethod
+    def of(cls, detail: RecordDetail) -> "Marker":
+        """One that has a time of day counts as written at the upgrade. Its stamp did not say that it was old."""
+        return cls(detail.deleted_ms, detail.stamp) if detail.deleted_ms < _TIMES_OF_DAY_MS else cls()
 
 
 class DeadNumbers:
@@ -246,7 +252,7 @@ class Catalog:
             self.heads.enter(head)
             if head.deleted and item.body:
                 detail = record_detail(item.body.detail) if head.kind is Kind.RECORD else None
-                self.markers[key] = Marker(detail.deleted_ms, detail.stamp) if detail else Marker()
+                self.markers[key] = Marker.of(detail) if detail else Marker()
             if head.purged and head.subjects:
                 self.naming_stubs[key] = None
             elif self.naming_stubs:

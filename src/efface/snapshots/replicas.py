@@ -11,6 +11,7 @@ from efface.engine.slice import Slice, steps
 from efface.engine.view import View
 from efface.shard.refilling import as_owned
 from efface.shard.store import Store
+from efface.shard.writes.markers import as_saved
 from efface.snapshots import calls
 from efface.snapshots.restore.headroom import Headroom
 
@@ -34,7 +35,8 @@ class SnapshotService:
         self._env.net.handle(calls.Load, lambda call: self._env.pace.run(self._load(call)))
 
     async def _export(self, view: View, call: calls.Export) -> tuple[list[Item], int]:
-        return await self._env.pace.run(view.export_committed(call.keys))
+        items, used = await self._env.pace.run(view.export_committed(call.keys))
+        return [as_saved(self._state, call.tenant, item) for item in items], used
 
     async def _load(self, call: calls.Load) -> None:
         await self._store.follower.reach(call.position)

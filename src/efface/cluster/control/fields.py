@@ -68,6 +68,7 @@ class StateFields(Keyring, Struct):
     outside: Outside = msgspec.field(default_factory=Outside)
     expected_chunks: list[int] = []  # by shard, of the tenants whose size was given in advance
     arrivals: dict[int, dict[bytes, Arrival]] = {}  # by shard and tenant
+    clock_ms: int = 0  # by which markers age. It may lose time, and never gains any (shard/writes/markers.py)
 
     def note(self, shard: int, event: Event, nodes: Iterable[str]) -> None:
         self.shards[shard] = self.shards[shard].after(event, nodes)

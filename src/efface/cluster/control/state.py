@@ -160,6 +160,8 @@ class ClusterState(StateFields):
                 self._advance_move(command)
             case c.HandedOver() if command.trusted_at == self.losses.trusted_at:
                 self._handed_over(command)
+            case c.Aged():
+                self.clock_ms = max(self.clock_ms, command.clock_ms)
             case c.NightsDone():
                 nights.finish(self, command)
             case c.AvoidShards():

@@ -1,24 +1,28 @@
 """Forgets the markers of deleted records, so that their memory and disk are used again (models/markers.py).
 
-    other shards drop their remote records -> the marker is stamped -> older snapshots go -> the marker is dropped
+    it grows old -> other shards drop their remote records -> it is stamped -> older snapshots go -> it is dropped
 
 Afterwards the id is free for other people, so nothing may be left that ties it to those whom it had: no artifact, no
 remote record, no logged subject, and no snapshot or absent replica with an earlier version. Each step can be repeated.
-A write of the record voids its stamp, and so does any loss.
+A write of the record voids its stamp, and so does any loss. Snapshots save a stamped marker blank, so that none names
+its people once it has gone.
 
 A restore from old data folders must not bring these records back (snapshots/folders/lives.py). Two watermarks tell it
 enough until the cluster has a loss. From then on an absent record may also be a lost one, so each key is logged.
 """
 
+import asyncio
+import math
 from collections.abc import Callable
-from functools import partial
 
 from msgspec.structs import replace
 
 from efface.base.duties import keep_up
-from efface.base.items import Body, Head, Item, Kind, RecordDetail, encode_detail
-from efface.base.tasks import attempt, every, paced, paced_by
+from efface.base.environment import Environment
+from efface.base.items import Body, Head, Item, Kind, RecordDetail, encode_detail, record_detail
+from efface.base.tasks import attempt, every, now_s, paced, paced_by
 from efface.cluster.control import commands as c
+from efface.cluster.control.state import ClusterState
 from efface.engine.catalog import FORGOTTEN_KEY, TERM_SHIFT, Marker, unlogged_key
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
 from efface.shard import calls
@@ -41,20 +45,51 @@ class ReleaseSources(calls.ToPrimary[list[bytes]]):
 
 
 async def forget_markers(primary: Primary) -> None:
-    """Goes over all markers eight times in `deleted_keep_s`."""
-    env, last_period = primary.env, None
+    """Goes over all markers eight times in `deleted_keep_s`.
 
-    async def step() -> None:
-        nonlocal last_period
-        period = env.wall_ms() // max(1000 * min(env.settings.deleted_keep_s / 8, LONGEST_PAUSE_S), 1)
-        if period != last_period and primary.is_writable:
-            last_period = period
-            has_outside_rows = primary.state.outside.covers  # which the id's next record would bring back to life
+    A time of day may leap, so they age by a clock in the log. A primary that has seen one reading of it for a whole
+    period, by its own monotonic time, moves it on by that period.
+    """
+    env, state = primary.env, primary.state
+    seen_ms, seen_s, passed_s, has_young = state.clock_ms, now_s(), -math.inf, False
+
+    async def age() -> None:
+        nonlocal seen_ms, seen_s
+        if has_young and seen_ms == state.clock_ms and (left_s := seen_s + _period_s(env) - now_s()) < LOOK_S:
+            await asyncio.sleep(left_s)
+            await primary.propose(c.Aged(seen_ms + int(1000 * _period_s(env))))
+        if seen_ms != state.clock_ms:
+            seen_ms, seen_s = state.clock_ms, now_s()
+
+    async def forget() -> None:
+        nonlocal passed_s, has_young
+        if now_s() >= passed_s + _period_s(env) - LOOK_S and primary.is_writable and state.version >= c.Aged.since:
+            passed_s = now_s()
+            has_outside_rows = state.outside.covers  # which the id's next record would bring back to life
             slices = (each for each in primary.replica.slices() if each.catalog.markers)
-            for slice_ in [each for each in slices if not has_outside_rows(each.tenant)]:
-                await attempt(env.pace.run(_Forgetting(primary, slice_).run()))
+            passes = [_Forgetting(primary, each) for each in slices if not has_outside_rows(each.tenant)]
+            for one in passes:
+                await attempt(env.pace.run(one.run()))
+            has_young = any(one.has_young for one in passes)
 
-    await keep_up(env, forgetting_markers=lambda: every(LOOK_S, step))
+    await keep_up(env, ageing_markers=lambda: every(LOOK_S, age), forgetting_markers=lambda: every(LOOK_S, forget))
+
+
+def _period_s(env: Environment) -> float:
+    return min(max(env.settings.deleted_keep_s / 8, LOOK_S), LONGEST_PAUSE_S)
+
+
+def _is_stamped(state: ClusterState, marker: Marker) -> bool:
+    return marker.stamp[0] > state.losses.latest_at
+
+
+def as_saved(state: ClusterState, tenant: bytes, item: Item) -> Item:
+    """What a snapshot keeps of an item."""
+    if item.head.deleted and item.head.kind is Kind.RECORD and item.body and not state.outside.covers(tenant):
+        detail = record_detail(item.body.detail)
+        if _is_stamped(state, marker := Marker.of(detail)) and not detail.pending:
+            return _blank(item.head, marker)
+    return item
 
 
 def _has_no_absent_copy(primary: Primary) -> bool:
@@ -68,23 +103,29 @@ class _Forgetting:
 
     def __init__(self, primary: Primary, slice_: Slice) -> None:
         self._primary, self._state, self._slice, self._catalog = primary, primary.state, slice_, slice_.catalog
-        self._tenant = slice_.tenant
+        self._tenant, self.has_young = slice_.tenant, False
 
     async def run(self) -> None:
         async for keys in paced(list(self._catalog.markers), KEYS_A_CALL):
-            if unstamped := await self._released(keys, lambda marker: not self._is_stamped(marker)):
+            if unstamped := await self._released(keys, self._awaits_stamp):
                 await self._stamp(unstamped)
             # They are asked again, since a late answer about the living record may have reached another shard.
             if due := await self._released(keys, self._is_due):
                 await self._forget(due)
 
-    def _is_stamped(self, marker: Marker) -> bool:
-        return marker.stamp[0] > self._state.losses.latest_at
+    def _is_old(self, marker: Marker) -> bool:
+        """The clock may have been up to a period behind at the deletion."""
+        env = self._primary.env
+        is_old = self._state.clock_ms >= marker.deleted_ms + 1000 * (env.settings.deleted_keep_s + _period_s(env))
+        self.has_young |= not is_old
+        return is_old
+
+    def _awaits_stamp(self, marker: Marker) -> bool:
+        return self._is_old(marker) and not _is_stamped(self._state, marker)
 
     def _is_due(self, marker: Marker) -> bool:
-        env, oldest = self._primary.env, min(self._state.snapshots.kept, default=None)
-        is_old = env.wall_ms() >= marker.deleted_ms + 1000 * env.settings.deleted_keep_s
-        return is_old and self._is_stamped(marker) and (oldest is None or oldest > marker.stamp[1])
+        oldest = min(self._state.snapshots.kept, default=math.inf)
+        return _is_stamped(self._state, marker) and oldest > marker.stamp[1] and self._is_old(marker)
 
     async def _released(self, keys: list[bytes], is_wanted: Callable[[Marker], bool]) -> list[Head]:
         """Those of the wanted markers of which no shard keeps anything, as they were before the shards were asked."""
@@ -125,14 +166,18 @@ class _Forgetting:
         primary, slice_ = self._primary, self._slice
         began_at = self._state.position
         await primary.propose()  # so that the state has every snapshot that was begun before this
-        stamp = began_at, self._state.snapshots.taken
+        stamp, stored = (began_at, self._state.snapshots.taken), list[Head]()
         async for some in paced_by(heads, STEP_BYTES, _weight_of):
             await primary.writable()
-            stamped = map(
-                partial(with_detail, stamp=stamp), (slice_.stored(each.key) for each in self._unchanged(some))
+            stamped = (
+                with_detail(slice_.stored(each.key), stamp=stamp, deleted_ms=self._catalog.markers[each.key].deleted_ms)
+                for each in self._unchanged(some)
             )
-            changes.store(primary, slice_, stamped)
+            stored += [item.head for item in changes.store(primary, slice_, stamped)]
         await primary.committed()
+        await primary.propose()
+        if stored and self._state.snapshots.taken != stamp[1]:  # that one may have saved them whole
+            await self._stamp(stored)
 
     async def _forget(self, heads: list[Head]) -> None:
         if self._state.losses.any_since_restore:  # a later loss voids their stamps

@@ -66,7 +66,7 @@ class Reviser:
         self._may_have_descendants = bool(slice_.catalog.recipes) or shards[0] != slice_.shard
         self.forgotten_version = mark.version if (mark := slice_.catalog.heads.get(FORGOTTEN_KEY)) else 0
         self.birth = state.outside.births(slice_.tenant)[-1] if state.outside.losses else 0
-        self._now_ms = slice_.context.env.wall_ms()
+        self._now_ms = state.clock_ms
 
     def updated(self, old: Item, draft: Item, version: int) -> Item:
         record = over(old, draft, version, self._may_have_descendants, self._now_ms)

@@ -1,5 +1,7 @@
 """Commands that change a shard's replicas, and bring a lost shard back."""
 
+from typing import ClassVar
+
 from efface.cluster.control.commands.base import Base
 from efface.proof.receipt import Receipt
 
@@ -80,6 +82,13 @@ class NightsDone(Base):
     seen: int = 0  # the same holds for the ranges that had come to it by this position
 
 
+class Aged(Base):
+    """The cluster has run for at least this long, counting only times at which markers were waiting to be forgotten."""
+
+    since: ClassVar[int] = 5
+    clock_ms: int
+
+
 class Release(Base):
     """A former member has deleted its replica."""
 
@@ -125,6 +134,7 @@ ShardCommand = (
     | Emptied
     | Refilled
     | NightsDone
+    | Aged
     | Release
     | Uncompared
     | Outdated
