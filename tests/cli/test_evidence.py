@@ -52,16 +52,30 @@ def test_one_file_proves_a_case_of_500_people(efface, client, cluster, tenant):
     assert ids[7] in efface("verify", "case.json", *about, people[7])
     assert "another target" in efface("verify", "case.json", *about, "stranger", code=Exit.FAILED)
 
+    assert f"these are all erasures that had the reference {reference} at" in shown
+    [stranger] = client.erase(tenant, "stranger").wait()
     for change, complaint in [
         ({"certificates": [certificates[0], certificates[1] | {"records": 2}]}, "certificate 2, of erasure"),
         ({"certificates": certificates[:1] * 2}, "listed twice"),
         ({"certificates": []}, "no certificate"),
         ({"next": "more"}, "others follow"),
+        ({"certificates": certificates[1:]}, "499 certificates are not those of the 500"),
+        ({"certificates": [client.certificate(stranger.id), *certificates[1:]]}, "are not those"),
+        ({"reference": "MINE"}, "another reference"),
+        ({"lists": []}, "lacks the signed list"),
+        ({"lists": case["lists"][:1] * 2}, "needs the signatures of 2 nodes"),
+        ({"lists": [one | {"case": one["case"] | {"count": 1}} for one in case["lists"]]}, "has been changed"),
     ]:
         Path("bad.json").write_text(json.dumps(case | change))
         assert complaint in efface("verify", "bad.json", *key, code=Exit.FAILED)
-    Path("renamed.json").write_text(json.dumps(case | {"reference": "MINE", "certificates": certificates[:2]}))
-    assert "MINE" not in efface("verify", "renamed.json", *key)
+    earlier = {"format": "efface-case-1", "reference": "MINE", "certificates": certificates[:2], "next": None}
+    Path("old.json").write_text(json.dumps(earlier))
+    assert "lacks the signed list" in efface("verify", "old.json", *key, code=Exit.FAILED)
+    Path("old.json").write_text(json.dumps(earlier | {"certificates": list(map(client.certificate, ids[:2]))}))
+    shown = efface("verify", "old.json", *key)
+    assert "does NOT prove that the case is whole" in shown and "MINE" not in shown
+    efface("erasure", "certificate", "--reference", "EARLIER", "--tenant", tenant, "-o", "part.json")
+    assert "all one tenant's erasures" in efface("verify", "part.json", *key)
     efface("erasure", "certificate", "--reference", "no such case", "-o", "none.json", code=Exit.FAILED)
     assert not Path("none.json").exists()
 

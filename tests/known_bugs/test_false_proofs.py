@@ -42,17 +42,6 @@ async def test_a_revoked_disk_does_not_tell_which_record_an_erased_person_was_in
     assert not is_on_disk
 
 
-@known_bug("shortened_case_verifies")
-def test_a_case_does_not_verify_without_one_of_its_certificates(cluster, client, tenant, tmp_path):
-    people, file, key = ["ada", "ben", "cy"], tmp_path / "case.json", cluster.folder / "cluster.pub"
-    client.put_records(tenant, [{"id": f"of {who}", "subjects": [who]} for who in people])
-    client.erase(tenant, *people, reference=tenant).wait(120)
-    need(succeeds("erasure", "certificate", "--reference", tenant, "-o", file, "--config", cluster.folder), "a case")
-    need(verifies(case := json.loads(file.read_text()), key, tmp_path), "the whole case to verify")
-    del case["certificates"][1]
-    assert not verifies(case, key, tmp_path)
-
-
 @known_bug("former_nodes_sign_under_old_key_file")
 def test_a_key_file_does_not_vouch_for_its_nodes_for_ever(tmp_path, monkeypatch):
     """The auditor's file is from before n4 and n5 left, and nothing in it says that they have."""

@@ -1029,12 +1029,13 @@ class CaseQuery(Request):
 
 
 class Case(Reply):
-    """With the `certificates` of all pages and a null `next`, it is a file that `efface verify` checks."""
+    """The last page has the signed `lists`. With the `certificates` of all pages, `efface verify` checks it."""
 
-    format: Literal["efface-case-1"]
+    format: Literal["efface-case-2"]
     reference: str
     certificates: list[dict[str, Any]]
     next: str | None
+    lists: list[dict[str, Any]]
 
 
 class Event(Reply):

@@ -41,7 +41,7 @@ def verify(
 ) -> None:
     """Check a certificate offline. Exit 0 only if it is valid and complete.
 
-    The file may also hold all the certificates of a case. Each must then be valid.
+    The file may also hold all the certificates of a case. Each must then be valid, and none missing.
     """
     if subject is not None and record is not None:
         raise click.UsageError("give --subject or --record, not both")
@@ -56,8 +56,7 @@ def verify(
         with _naming(certificate_file):
             proof = check.parse_proof(certificate_file.read(check.CASE_BYTES_MAX + 1))
         if isinstance(proof, Case):
-            check.check_case(proof, cluster_key)
-            certificates, lines = proof.certificates, _case_summary(proof)
+            certificates, lines = proof.certificates, _case_summary(proof, check.check_case(proof, cluster_key))
         else:
             check.check(proof, cluster_key)
             certificates, lines = [proof], _summary(proof)
@@ -110,8 +109,13 @@ def _summary(certificate: Certificate) -> list[str]:
     return [*lines, *_unchecked([certificate])]
 
 
-def _case_summary(case: Case) -> list[str]:
-    """Anyone could have changed the file's own reference, so it counts only where a certificate has it too."""
+def _case_summary(case: Case, doubt: str) -> list[str]:
+    """With no signed list anyone could have changed the reference, so it counts only where a certificate has it."""
+    extent = f"it does NOT prove that the case is whole: {doubt}"
+    if case.lists and not doubt:
+        listed = case.lists[0].case
+        scope = "one tenant's erasures" if listed.one_tenant else "erasures"
+        extent = f"these are all {scope} that had the reference {printable(listed.reference)} at {listed.at}"
     certificates, found = case.certificates, [each.found for each in case.certificates]
     signed = sum((each.reference or "").strip() == case.reference for each in certificates)
     first, last = min(each.blocked_at for each in certificates), max(each.completed_at for each in certificates)
@@ -124,6 +128,7 @@ def _case_summary(case: Case) -> list[str]:
     }
     return [
         f"valid: {counted(len(certificates), 'erasure is', 'erasures are')} complete",
+        extent,
         f"the first was blocked at {first}, and the last completed at {last}",
         *(f"{count:,} {what}" for what, count in counts.items() if count),
         *_unchecked(certificates),

@@ -436,7 +436,9 @@ class AsyncClient(OutsideCalls):
         while case.next is not None:
             more = await page(case.next)
             case.certificates += more.certificates
-            case.next = more.next
+            case.next, case.lists = more.next, more.lists
+        if case.lists[0]["case"]["count"] != len(case.certificates):
+            raise Refused(409, "not_complete", "the case gained an erasure while it was fetched; ask again")
         return msgspec.structs.asdict(case)
 
     async def remains(self, erasure_id: str) -> schemas.Remains:

@@ -68,6 +68,11 @@ class FindErasures(ToLedger[list[s.Erasure | None]]):
 
 class GetCertificate(ToLedger[dict[str, Any]]):
     erasure: bytes
+    in_case: bool = False
+
+
+class GetCaseLists(ToLedger[list[dict[str, Any]]]):
+    reference: str
 
 
 class ListErasures(ToLedger[s.Erasures]):

@@ -4,7 +4,7 @@ The book is written in one long transaction that is committed together with a ch
 both go back to that checkpoint, and the log brings them forward again.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, Literal
 
 import apsw
@@ -143,6 +143,17 @@ class LedgerStore:
         query = f"SELECT id, tenant, digest FROM erasures JOIN {ITS_BATCH} WHERE number > ? AND number <= ?"
         rows: list[Any] = self.db.execute(query, (after, through)).fetchall()
         return rows
+
+    def in_case(self, reference: str, tenant: bytes | None) -> Iterator[bytes]:
+        """The erasures that were asked for under the reference, at first or later."""
+        rows: Iterator[Any] = self.db.execute(
+            "SELECT digest FROM batches CROSS JOIN erasures ON number >= id AND number < id + count"
+            f" WHERE {CASE} = ?1 AND reference IS NOT NULL AND (?2 IS NULL OR tenant = ?2)"
+            f" UNION ALL SELECT digest FROM repeats CROSS JOIN erasures ON number = erasure CROSS JOIN {ITS_BATCH}"
+            " WHERE later_reference = ?1 AND (?2 IS NULL OR tenant = ?2)",
+            (reference, tenant),
+        )
+        return (digest for (digest,) in rows)
 
     def heads(self, after: int = 0, limit: int = -1) -> tuple[list[tuple[int, bytes]], int]:
         """The size and root of every head that a certificate can show, and the cursor to go on from, or 0.

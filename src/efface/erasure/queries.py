@@ -90,7 +90,7 @@ class StatusQueries:
         self._ledger, self._db, self._signer, self._is_away = ledger, ledger.book.db, signer, is_away
         self._is_lost = is_lost
         self._announcer = Announcer(follower.env, follower.state)
-        self._notary = Notary(follower, ledger.book.merkle, signer, is_away)
+        self._notary = Notary(follower, ledger.book, signer, is_away)
         self._erasure_cursors = Cursors("erasures", self._erasure_at)
         self._event_cursors = Cursors("events", self._event_at)
         self._env.net.handle(calls.MayHaveLost, self._may_have_lost)
@@ -99,6 +99,7 @@ class StatusQueries:
         self._answer(calls.GetErasure, self._get)
         self._answer(calls.FindErasures, self._find_each)
         self._answer(calls.GetCertificate, self._certificate)
+        self._answer(calls.GetCaseLists, self._case_lists)
         self._answer(calls.ListErasures, self._list)
         self._answer(calls.GetEvents, self._events)
         self._answer(calls.GetAuditTrail, self._audit_trail)
@@ -302,7 +303,10 @@ class StatusQueries:
         )  # fmt: skip
         index = row.first_leaf + row.number - row.batch
         cosigned = await self._notary.cosigned()
-        return certificate.issue(completion, index, self._ledger.book.merkle, self._signer, cosigned)
+        return certificate.issue(completion, index, self._ledger.book.merkle, self._signer, cosigned, call.in_case)
+
+    async def _case_lists(self, call: calls.GetCaseLists) -> object:
+        return msgspec.to_builtins(await self._notary.case_lists(call.reference, call.tenant))
 
     async def _list(self, call: calls.ListErasures) -> s.Erasures:
         """Newest first. The cursor stands on the last erasure shown."""

@@ -14,7 +14,12 @@ __all__ = ["consistency_proof", "head_at", "issue", "rfc3339", "signed_head"]
 
 
 def issue(
-    completion: Completion, index: int, log: MerkleLog, signer: Signer, cosigned: Sequence[SignedHead] = ()
+    completion: Completion,
+    index: int,
+    log: MerkleLog,
+    signer: Signer,
+    cosigned: Sequence[SignedHead] = (),
+    in_case: bool = False,
 ) -> dict[str, Any]:
     """The certificate of the completion whose leaf is at `index`, under the head that others signed, or the latest."""
     head = head_at(cosigned[0].size if cosigned else log.size, log, signer)
@@ -33,6 +38,7 @@ def issue(
         records=completion.records,
         subject_match=completion.subject_match,
         at_least=completion.at_least,
+        in_case=in_case or msgspec.UNSET,
         custodians=[custodian.document() for custodian in completion.custodians],
         log=Inclusion(index=index, path=path, head=head, cosigned=list(cosigned)),
     )

@@ -1,7 +1,9 @@
 """Checks a certificate with nothing but the cluster's public key. Whatever is wrong with the input raises Invalid."""
 
+import hashlib
 import json
 import re
+from collections.abc import Sequence
 from typing import Any, TypeVar
 
 import msgspec
@@ -9,7 +11,7 @@ from msgspec import UNSET
 
 from efface.base.config.authority import is_endorsed, is_signature
 from efface.base.config.settings import Admission
-from efface.base.config.trust import Trust
+from efface.base.config.trust import Charter, Trust
 from efface.base.digests import Digests, Named
 from efface.base.spellings import fold
 from efface.proof import merkle
@@ -54,8 +56,8 @@ def parse_proof(text: bytes) -> Certificate | Case:
     return parse(text, Case) if re.search(rb'"certificates"\s*:', text) else parse(text, Certificate)
 
 
-def check_case(case: Case, trust: Trust) -> None:
-    """Returns only if each of its certificates is valid, and of another erasure."""
+def check_case(case: Case, trust: Trust) -> str:
+    """Returns only if each certificate is valid and the list fits them. Says why some may be missing, if any may."""
     if case.next is not None:
         raise Invalid("it is one page of a case, and others follow")
     if not case.certificates:
@@ -69,6 +71,27 @@ def check_case(case: Case, trust: Trust) -> None:
         except Invalid as error:
             raise Invalid(f"certificate {place}, of erasure {certificate.erasure}: {error}") from error
         seen.add(certificate.erasure)
+    if case.format == "efface-case-1" and case.lists is UNSET and not any(one.in_case for one in case.certificates):
+        return "its list is not signed, as in the files of 0.2.0 and earlier"
+    if case.format == "efface-case-1" or not case.lists:
+        raise Invalid("it lacks the signed list of its erasures, or names the wrong format")
+    listed = case.lists[0].case
+    for signed in case.lists:
+        _check_signature(signed, "its list", case.certificates[0].cluster, _all_keys(trust))
+        if signed.case != listed:
+            raise Invalid("its nodes have signed different lists")
+    if lack := _lack_of_signers(case.lists, Charter()):
+        raise Invalid(f"its list: {lack}")
+    if listed.reference != case.reference:
+        raise Invalid("its list is that of another reference")
+    if (listed.count, listed.erasures) != (len(seen), hashlib.sha256("".join(sorted(seen)).encode()).hexdigest()):
+        raise Invalid(f"its {len(seen):,} certificates are not those of the {listed.count:,} erasures in its list")
+    # cluster.pub vouches for earlier certificates, and knows of no list.
+    if _lack_of_signers(case.lists, trust.charter) or not all(_is_endorsed(one, trust.key) for one in case.lists):
+        if not all(trust.charter.vouches_for(bytes.fromhex(one.log.head.root)) for one in case.certificates):
+            raise Invalid("its list is signed only by nodes or keys that no longer count")
+        return "its list is signed only by nodes or keys that no longer count"
+    return ""
 
 
 def check(certificate: Certificate, trust: Trust) -> None:
@@ -156,12 +179,18 @@ def _check_signers(certificate: Certificate, trust: Trust) -> None:
         _check_signature(signed, "the log's head", certificate.cluster, keys)
         if (signed.size, signed.root) != (head.size, head.root):
             raise Invalid("its nodes have signed different heads of the log")
-    needed = max(trust.charter.signatures, *(signed.signatures or 1 for signed in (certificate, head, *cosigned)))
-    nodes = {signed.node for signed in (head, *cosigned) if signed.node}
-    if needed > max(len(nodes), 1) and not is_vouched_for:
-        raise Invalid(f"it needs the signatures of {needed} nodes, and has {len(nodes)}")
-    if nodes and nodes.issubset(trust.charter.outgoing) and not is_vouched_for:
-        raise Invalid(f"only nodes that have left the cluster have signed it: {', '.join(sorted(nodes))}")
+    if not is_vouched_for and (lack := _lack_of_signers([head, *cosigned], trust.charter, certificate.signatures or 1)):
+        raise Invalid(lack)
+
+
+def _lack_of_signers(copies: Sequence[Signed], charter: Charter, least: int = 1) -> str:
+    needed = max(least, charter.signatures, *(signed.signatures or 1 for signed in copies))
+    nodes = {signed.node for signed in copies if signed.node}
+    if needed > max(len(nodes), 1):
+        return f"it needs the signatures of {needed} nodes, and has {len(nodes)}"
+    if nodes and nodes.issubset(charter.outgoing):
+        return f"only nodes that have left the cluster have signed it: {', '.join(sorted(nodes))}"
+    return ""
 
 
 def _all_keys(trust: Trust) -> list[bytes]:

@@ -102,19 +102,36 @@ class Certificate(Signed, frozen=True, kw_only=True):
     records: Count | UnsetType = UNSET  # distinct ones, where `removed` counts copies. Left out if none were counted
     subject_match: Literal["email"] | UnsetType = UNSET  # left out for a tenant that compares ids exactly
     at_least: bool | UnsetType = UNSET  # it may have taken more than `records`. Left out if that is exact
+    in_case: bool | UnsetType = UNSET  # it was issued with a signed list, so no case may show it without one
 
     @property
     def found(self) -> bool | None:
         return was_found(self.target, [*self.removed.values(), self.records or 0], self.shards, bool(self.at_least))
 
 
-class Case(Document, frozen=True, kw_only=True):
-    """The certificates of the erasures under one reference. Each is signed, and the list is not."""
+class CaseList(Document, frozen=True, kw_only=True):
+    """Which erasures had a reference at one time."""
 
-    format: Literal["efface-case-1"]
+    reference: str
+    one_tenant: bool  # those of other tenants are left out
+    count: Count
+    erasures: Hex32  # the SHA-256 of their ids in hex, sorted and joined
+    at: Time
+
+
+class SignedList(Signed, frozen=True, kw_only=True):
+    format: Literal["efface-list-1"]
+    case: CaseList
+
+
+class Case(Document, frozen=True, kw_only=True):
+    """The certificates of the erasures under one reference. The first format has no signed list."""
+
+    format: Literal["efface-case-1", "efface-case-2"]
     reference: str
     certificates: list[Certificate]
     next: str | None = None  # the cursor of the pages that are missing
+    lists: list[SignedList] | UnsetType = UNSET  # the same one, as each node signs it
 
 
 class Consistency(Document, frozen=True, kw_only=True):

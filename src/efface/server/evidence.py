@@ -21,5 +21,8 @@ class Evidence(Erasing):
     async def certificates(self, grant: s.Grant, request: s.CaseQuery) -> s.Case:
         query = s.ErasureQuery(request.cursor, request.limit, tenant=request.tenant, reference=request.reference)
         page = await self.list_erasures(grant, query)
-        certificates = [await self.certificate(grant, erasure.id) for erasure in page.erasures]
-        return s.Case("efface-case-1", query.reference or "", certificates, page.next)
+        asker, reference = self._asker(grant, request.tenant), query.reference or ""
+        asked = (calls.GetCertificate(*asker, bytes.fromhex(erasure.id), in_case=True) for erasure in page.erasures)
+        certificates = [await self.ask_coordinator(call) for call in asked]
+        lists = [] if page.next else await self.ask_coordinator(calls.GetCaseLists(*asker, reference))
+        return s.Case("efface-case-2", reference, certificates, page.next, lists)

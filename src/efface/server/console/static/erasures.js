@@ -120,6 +120,7 @@ function caseFile(grant, { tenant: filtered, reference }) {
     while (pages.at(-1).next);
     const certificates = pages.flatMap((page) => page.certificates);
     if (!certificates.length) throw new Error("No erasure has this reference.");
+    if (pages.at(-1).lists[0].case.count !== certificates.length) throw new Error("This case gained an erasure meanwhile. Download it again.");
     save(new Blob([JSON.stringify({ ...pages.at(-1), certificates })], { type: "application/json" }), "certificates.json");
     const saved = certificates.length > 1 ? `all ${number(certificates.length)} certificates` : "the one certificate";
     fill(trouble, notice("good", `Saved ${saved} of `, scope(tenant), "."));
