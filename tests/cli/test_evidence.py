@@ -1,12 +1,16 @@
 """Finding erasures, listing a period, and one file for a case."""
 
 import json
+import shutil
+import time
 import uuid
 from datetime import datetime
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
+from efface.base.config import trust
 from efface.cli.exits import Exit
 from efface.client import Record
 
@@ -93,3 +97,23 @@ def test_show_names_what_was_abandoned(efface, client, tenant):
     client.retire_custodian(store, abandon=True)
     [ada] = client.erase(tenant, "ada").wait()
     assert f"{store} (abandoned" in efface("erasure", "show", ada.id)
+
+
+def test_a_key_file_vouches_for_later_certificates_only_for_a_year(efface, client, cluster, tenant, monkeypatch):
+    client.put_records(tenant, [Record("T-1001", ["ada"])])
+    (folder := Path("operator")).mkdir()
+    for name in "client.toml", "signing.key":
+        shutil.copy(cluster.folder / name, folder)
+    efface("cluster", "publish-key", folder)
+    before = (folder / "cluster.pub").rename("before.pub")
+    [ada] = client.erase(tenant, "ada").wait()
+    Path("ada.json").write_text(json.dumps(client.certificate(ada.id)))
+    efface("cluster", "publish-key", folder)
+    assert "the date of the key file" in efface("verify", "ada.json", "--key", before)
+
+    monkeypatch.setattr(trust, "time", SimpleNamespace(time=lambda: time.time() + 367 * 24 * 3600))
+    assert "over a year old" in efface("verify", "ada.json", "--key", before, code=Exit.FAILED)
+    assert "only the operator's word" in efface("verify", "ada.json", "--key", before, "--trust-old-key")
+    assert "key file" not in efface("verify", "ada.json", "--key", folder / "cluster.pub")
+    before.write_bytes(before.read_bytes().partition(b"-----BEGIN EFFACE")[0])  # as earlier releases wrote it
+    assert "the key file has no date" in efface("verify", "ada.json", "--key", before)

@@ -15,6 +15,7 @@ from efface.base.config.settings import ConfigError
 from efface.base.digests import unpack
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
+from efface.snapshots.restore import doubts
 from tests.fakes.objects import MemoryStore
 from tests.simulation.clients import Clients
 from tests.simulation.restoring import destroy, run_command
@@ -72,7 +73,8 @@ class Instants:
         world.config = replace(world.config, settings=settings)
         try:
             pages, _ = await run_command(world, world.successor([world.member(99)]), None)
-        except (ArchiveError, ConfigError):
+        except (ArchiveError, ConfigError) as refusal:
+            assert doubts.WORD not in str(refusal), "these are the cluster's own places"
             return None
         commands = [command for page in pages for raw in page for command in c.decode(raw).commands]
         erasures = {command.digests.hex() for command in commands if isinstance(command, c.Erase)}

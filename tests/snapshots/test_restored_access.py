@@ -56,7 +56,8 @@ def test_a_drill_speaks_for_nobody_and_a_restore_revives_no_token(tmp_path):
             assert verified(tmp_path, certificate, key).exit_code == 0
             assert verified(tmp_path, certificate, tmp_path / "new/cluster.pub").exit_code == 0
         before, after = (trust.decode(path.read_bytes()) for path in (key, tmp_path / "new/cluster.pub"))
-        assert (after.key, after.charter) == (before.key, replace(before.charter, outgoing=("n1", "n2", "n3")))
+        expected = replace(before.charter, outgoing=("n1", "n2", "n3"), written_ms=after.charter.written_ms)
+        assert (after.key, after.charter) == (before.key, expected) and expected.written_ms > before.charter.written_ms
         assert verified(tmp_path, forged, key).exit_code == 0
         assert "only nodes that have left" in verified(tmp_path, forged, tmp_path / "new/cluster.pub").output
         assert [entry.token for entry in client.audit() if entry.action == "restore"] == ["recovery.key"]

@@ -1,4 +1,4 @@
-"""`efface cluster rotate-keys`, and the cluster.pub that goes with a running cluster's keys."""
+"""`efface cluster rotate-keys` and `publish-key`, and the cluster.pub that goes with a running cluster's keys."""
 
 from pathlib import Path
 
@@ -50,6 +50,16 @@ def rotate_keys(folder: Path) -> None:
             f" {folder} no longer has them. If a copy of such a folder exists, destroy it, or put it back and run this"
             " again."
         )
+
+
+@click.command("publish-key")
+@folder_argument
+def publish_key(folder: Path) -> None:
+    """Write a new cluster.pub for the same key. It verifies all certificates so far, and later ones for a year."""
+    key = authority.read_key(folder / authority.KEY_FILE)
+    with connected(folder) as client:
+        publish(client, folder, key)
+    say(f"Give auditors the new {folder / trust.FILE}.")
 
 
 def publish(client: Client, folder: Path, key: Ed25519PrivateKey) -> None:

@@ -16,7 +16,7 @@ from efface.base.config.places import DOES_NOT_JOIN
 from efface.base.config.settings import NODE_FILE, ConfigError, Member, load, parse_member
 from efface.base.errors import Refused
 from efface.cli.cluster import cluster, folder_argument
-from efface.cli.keys import publish_changes, rotate_keys
+from efface.cli.keys import publish_changes, publish_key, rotate_keys
 from efface.cli.options import confirm, connected, yes_option
 from efface.cli.output import counted, printable, remark, say
 from efface.cli.recover import recover
@@ -32,6 +32,7 @@ address_argument = click.argument("address", metavar="HOST:PORT[@ZONE]")
 wait_option = click.option("--wait", is_flag=True, help="Show progress until every replica is in its new place.")
 
 cluster.add_command(rotate_keys)
+cluster.add_command(publish_key)
 cluster.add_command(recover)
 
 

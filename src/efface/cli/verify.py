@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 from typing import BinaryIO
 
@@ -11,7 +12,7 @@ from efface.base.config import trust
 from efface.base.digests import Digests, Named, redaction_name
 from efface.cli.output import counted, printable
 from efface.proof import check
-from efface.proof.documents import RESTORE, Case, Certificate, Consistency, SignedHead
+from efface.proof.documents import RESTORE, Case, Certificate, Consistency, SignedHead, rfc3339
 
 _KEY_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
@@ -28,6 +29,9 @@ _KEY_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 @click.option("--audit-key", type=_KEY_FILE, help="DIR/audit.key, which turns an id into its digest.")
 @click.option("--head", type=click.File("rb"), help="A later reply of GET /v1/proof/head.")
 @click.option("--consistency", type=click.File("rb"), help="The reply of GET /v1/proof/consistency for the two heads.")
+@click.option(
+    "--trust-old-key", is_flag=True, help="The operator's word that no node has left since --key was written."
+)
 def verify(
     certificate_file: BinaryIO,
     key: Path,
@@ -38,6 +42,7 @@ def verify(
     audit_key: Path | None,
     head: BinaryIO | None,
     consistency: BinaryIO | None,
+    trust_old_key: bool,
 ) -> None:
     """Check a certificate offline. Exit 0 only if it is valid and complete.
 
@@ -51,7 +56,7 @@ def verify(
         raise click.UsageError("--revision needs --record")
     if (head is None) != (consistency is None):
         raise click.UsageError("--head and --consistency go together")
-    cluster_key = _cluster_key(key)
+    cluster_key = replace(_cluster_key(key), is_current=trust_old_key)
     try:
         with _naming(certificate_file):
             proof = check.parse_proof(certificate_file.read(check.CASE_BYTES_MAX + 1))
@@ -60,6 +65,8 @@ def verify(
         else:
             check.check(proof, cluster_key)
             certificates, lines = [proof], _summary(proof)
+        if not all(check.is_vouched(each, cluster_key) for each in certificates):
+            lines.append(_age_of(cluster_key.charter))
         if tenant is not None and audit_key is not None:
             kind: Named = "subject" if subject is not None else "record" if record is not None else "everything"
             name = subject or record or ""
@@ -133,6 +140,15 @@ def _case_summary(case: Case, doubt: str) -> list[str]:
         *(f"{count:,} {what}" for what, count in counts.items() if count),
         *_unchecked(certificates),
     ]
+
+
+def _age_of(charter: trust.Charter) -> str:
+    if not charter.written_ms:
+        return "the key file has no date, and nodes that have left since it was written could have signed this"
+    day = rfc3339(charter.written_ms)[:10]
+    if charter.has_expired:
+        return f"only the operator's word says that no node has left since the key file of {day}"
+    return f"its signers had not left by {day}, the date of the key file"
 
 
 def _unchecked(certificates: list[Certificate]) -> Iterator[str]:

@@ -88,9 +88,11 @@ def check_case(case: Case, trust: Trust) -> str:
         raise Invalid(f"its {len(seen):,} certificates are not those of the {listed.count:,} erasures in its list")
     # cluster.pub vouches for earlier certificates, and knows of no list.
     if _lack_of_signers(case.lists, trust.charter) or not all(_is_endorsed(one, trust.key) for one in case.lists):
-        if not all(trust.charter.vouches_for(bytes.fromhex(one.log.head.root)) for one in case.certificates):
+        if not all(is_vouched(one, trust) for one in case.certificates):
             raise Invalid("its list is signed only by nodes or keys that no longer count")
         return "its list is signed only by nodes or keys that no longer count"
+    if trust.charter.has_expired and not trust.is_current:
+        return "the key file is over a year old, and nodes that have left since may have signed its list"
     return ""
 
 
@@ -106,6 +108,11 @@ def check(certificate: Certificate, trust: Trust) -> None:
     nodes = [c for c in certificate.custodians if c.kind == "node" and c.outcome == "verified"]
     if uncovered := set(certificate.shards).difference(*(node.shards for node in nodes)):
         raise Invalid(f"no verified node covers shard {min(uncovered)}")
+
+
+def is_vouched(certificate: Certificate, trust: Trust) -> bool:
+    """Whether cluster.pub itself lists its head, so that it does not matter who has signed."""
+    return trust.charter.vouches_for(bytes.fromhex(certificate.log.head.root))
 
 
 def is_about(certificate: Certificate, digests: Digests, tenant: str, kind: Named, name: str = "") -> bool:
@@ -124,6 +131,7 @@ def check_extension(certificate: Certificate, later: SignedHead, proof: Consiste
     """Returns only if the log under the later head still holds everything under the certificate's head."""
     keys = _all_keys(trust) if trust.charter.vouches_for(bytes.fromhex(later.root)) else [trust.key]
     _check_signature(later, "the later head", certificate.cluster, keys)
+    _require_current(trust, later)
     head = certificate.log.head
     if later.size < head.size:
         raise Invalid(f"the later head has {later.size} entries, fewer than the certificate's {head.size}")
@@ -172,7 +180,7 @@ def _check_custodian(custodian: ListedCustodian, certificate: Certificate, trust
 def _check_signers(certificate: Certificate, trust: Trust) -> None:
     """Whoever held an earlier key could sign anything, so such a key counts only for a head that cluster.pub lists."""
     head, cosigned = certificate.log.head, certificate.log.cosigned or []
-    is_vouched_for = trust.charter.vouches_for(bytes.fromhex(head.root))
+    is_vouched_for = is_vouched(certificate, trust)
     keys = _all_keys(trust) if is_vouched_for else [trust.key]
     _check_signature(certificate, "the certificate", certificate.cluster, keys)
     for signed in (head, *cosigned):
@@ -181,6 +189,16 @@ def _check_signers(certificate: Certificate, trust: Trust) -> None:
             raise Invalid("its nodes have signed different heads of the log")
     if not is_vouched_for and (lack := _lack_of_signers([head, *cosigned], trust.charter, certificate.signatures or 1)):
         raise Invalid(lack)
+    _require_current(trust, head)
+
+
+def _require_current(trust: Trust, head: SignedHead) -> None:
+    if trust.charter.has_expired and not trust.is_current and not trust.charter.vouches_for(bytes.fromhex(head.root)):
+        raise Invalid(
+            "the key file is over a year old, and nodes that have left since may have signed this. Ask the operator"
+            " for a new one, from `efface cluster publish-key`. Only on their word that no node has left, add"
+            " --trust-old-key"
+        )
 
 
 def _lack_of_signers(copies: Sequence[Signed], charter: Charter, least: int = 1) -> str:

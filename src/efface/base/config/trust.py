@@ -1,12 +1,13 @@
 """cluster.pub: all that an auditor must take from the operator.
 
-It begins with the operator's public key in PEM form. Once that key has been changed, the cluster has grown to three
-nodes, or a node has left, a second block follows, which the key signs. It says what is asked of certificates from then
-on, and vouches for the log of completions until then.
+It begins with the operator's public key in PEM form. A second block follows, which the key signs. It vouches for the
+log of completions so far, and says what is asked of later certificates. It cannot know which nodes leave afterwards,
+so for those certificates it lasts only a year. Earlier releases wrote no date, and often no second block.
 """
 
 import base64
 import re
+import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -20,6 +21,7 @@ from efface.base.config.authority import is_signature
 
 FILE = "cluster.pub"
 ROOT_BYTES = 16  # of each earlier head's root. Nobody can aim a new tree at one of them.
+LASTS_S = 366 * 24 * 3600
 
 _FORMAT = b"efface-charter-1\n"
 _BLOCK = re.compile(rb"-----BEGIN EFFACE CHARTER-----(.*)-----END EFFACE CHARTER-----", re.DOTALL)
@@ -33,6 +35,7 @@ class Charter(Struct, frozen=True):
     root: bytes = b""
     roots: bytes = b""  # of that head and of every one before it, since a certificate may show any of them
     outgoing: tuple[str, ...] = ()  # the nodes that have left or are to leave, and sign nothing among themselves
+    written_ms: int = 0
 
     @classmethod
     def of(
@@ -46,6 +49,11 @@ class Charter(Struct, frozen=True):
         size, root = max(heads, default=(0, b""))
         roots = b"".join(each[:ROOT_BYTES] for _, each in heads)
         return cls(signatures, earlier_keys, size, root, roots, tuple(sorted(outgoing)))
+
+    @property
+    def has_expired(self) -> bool:
+        """By the reader's clock, since whoever signs a certificate also chooses its times."""
+        return bool(self.written_ms) and time.time() > self.written_ms / 1000 + LASTS_S
 
     def vouches_for(self, root: bytes) -> bool:
         wanted = root[:ROOT_BYTES]
@@ -64,13 +72,12 @@ def raised_signatures(needed: int, endorsed: Iterable[int]) -> int:
 class Trust:
     key: bytes
     charter: Charter = field(default_factory=Charter)
+    is_current: bool = False  # on the operator's word, whatever its age
 
 
 def encode(key: Ed25519PrivateKey, charter: Charter) -> bytes:
     pem = key.public_key().public_bytes(serialization.Encoding.PEM, serialization.PublicFormat.SubjectPublicKeyInfo)
-    if charter == Charter():
-        return pem
-    body = _FORMAT + msgspec.msgpack.encode(charter)
+    body = _FORMAT + msgspec.msgpack.encode(msgspec.structs.replace(charter, written_ms=int(time.time() * 1000)))
     block = base64.encodebytes(body + key.sign(body))
     return b"%b-----BEGIN EFFACE CHARTER-----\n%b-----END EFFACE CHARTER-----\n" % (pem, block)
 
