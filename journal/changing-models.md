@@ -48,7 +48,7 @@ A later look added two more. A result that equals the dropped vector of its chun
 a tenant with both simulated and real vectors gives equal and unequal ones from one sound worker. The first embedder after the change could also fix the model for all others, but the old one may come first.
 Neither reaches a query. The third reproduction searches with the old model's vector after the change, and needs an answer, so it asks for a mixed search itself. No cure can keep all three.
 
-So the caller has to supply the missing fact, and [the refusal](../experiments/unnamed_models/refuse.patch) is the only sound cure. It would need a way to say that the model is the same one, and an upgrade step.
+So the caller has to supply the missing fact, and [the refusal](../experiments/unnamed_models/refuse.patch) is the only sound cure. It would need a way to say that the model is the same one, and an upgrade step. It has since been [adopted](bugs/unnamed_reembed_mixes_models.md).
 It was left out because the released `efface reembed TENANT` and `Client.reembed(tenant)` had to keep working. The price is this wrong answer, for an operator who
 gives no name and leaves the old model running. The command's warning does not prevent it, and the client and HTTP give none.
 

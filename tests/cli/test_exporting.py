@@ -9,7 +9,7 @@ from click.testing import CliRunner
 
 from efface.cli.exits import Exit
 from efface.cli.main import main
-from efface.client import Chunk, Record
+from efface.client import Chunk, Client, Record
 
 ODD = [
     Record(
@@ -92,3 +92,18 @@ def test_an_export_carries_the_language_to_a_new_tenant(efface, export, client):
     assert len(client.search(copy, "refunds twice").hits) == 2
     for narrowing in ["--match", "all"], ["--meta", 'status:={"$ne": "spam"}']:
         assert [hit["record"] for hit in efface("search", copy, "refunds twice", *narrowing, "--json")["hits"]] == ["1"]
+
+
+@pytest.mark.parametrize(("option", "code"), [("--vectors", Exit.FAILED), ("--no-vectors", 0)])
+def test_an_export_of_vectors_fails_if_the_model_changes_meanwhile(cluster, client, monkeypatch, option, code):
+    def change_after_a_page(*arguments, **options):
+        page = scan_page(*arguments, **options)
+        if options["part"] == 0 and page.next is None:
+            client.reembed(tenant, model="next")
+        return page
+
+    scan_page, tenant = Client.scan_page, uuid.uuid4().hex
+    client.put_records(tenant, ODD)
+    monkeypatch.setattr(Client, "scan_page", change_after_a_page)
+    result = CliRunner().invoke(main, ["export", tenant, option, "-c", str(cluster.client_toml)])
+    assert (result.exit_code, "model changed" in result.output) == (code, bool(code))

@@ -116,9 +116,10 @@ def test_a_tenant_is_embedded_again_and_its_summaries_follow_an_edit(client, own
     worker.embed(lambda texts: [[0, 1]] * len(texts))
     worker.recipe("digest")(lambda parents: parents[0].text)
     assert worker.drain() == {"stored": 2}
-    assert efface("reembed", tenant, "--yes", "--json") == {"records": 9, "artifacts": 1, "next": None}
+    assert efface("reembed", tenant, "--dim=3", "--yes", "--json") == {"records": 9, "artifacts": 1, "next": None}
+    worker.embed(lambda texts: [[0, 0, 1]] * len(texts))
     assert worker.drain() == {"stored": 10}
-    assert [round(hit.score) for hit in client.search(tenant, vector=[0, 1], k=20).hits] == [1] * 10
+    assert [round(hit.score) for hit in client.search(tenant, vector=[0, 0, 1], k=20).hits] == [1] * 10
     client.put_records(tenant, [Record("r0", ["u"], [Chunk("card")])])
     client.condense(tenant)
     eventually(lambda: worker.drain() and client.get_artifact(tenant, "s").text == "card")

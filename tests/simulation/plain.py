@@ -114,7 +114,7 @@ class Plain:
         return {each.record or each.artifact for each in (await self.ask("list_jobs", s.JobsQuery())).inputs}
 
     async def reembed(self, rebuild: bool = False) -> None:
-        await self.ask("reembed", s.Reembed(rebuild))
+        await self.ask("change_model", s.Reembed(rebuild))
 
     async def fail_over(self, shard: int) -> None:
         """Kills its primary, and starts it again once another has taken over."""

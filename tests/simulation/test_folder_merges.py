@@ -175,7 +175,7 @@ def test_later_folders_take_nothing_from_those_of_a_shard_that_was_given_up(encr
         await shop.store(record(EARLY[0], "newest"), record(LATE[0], "newest", who="bob"))
         await shop.spread(2 if then == "spread" else 1)
         if then == "reembed":  # which gives the old versions later seqnos
-            await shop.ask("reembed", s.Reembed())
+            await shop.ask("change_model", s.Reembed())
             worker = shop.start_worker()
             await asyncio.sleep(10)
             worker.cancel()  # or it would race with the searches to rebuild a restored summary

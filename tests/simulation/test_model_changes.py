@@ -102,12 +102,27 @@ def test_searches_by_vector_are_partial_and_unmixed_until_the_change_ends(model,
     run()
 
 
+@simulated(nodes=1)
+async def test_a_model_that_cannot_be_told_from_the_old_one_is_refused_and_drops_nothing(shop):
+    async def require_refusal(**fields):
+        with pytest.raises(Refused, match="new name"):
+            await shop.ask("reembed", s.Reembed(**fields))
+
+    await shop.store(*records(OLD))
+    for fields in {}, {"rebuild": True}, {"dim": len(vector(OLD))}, {"if_model_version": 0}:
+        await require_refusal(**fields)
+    assert await search(shop, OLD, named=False) == (set(NAMES), False)
+    for _ in range(2):
+        await shop.ask("reembed", s.Reembed(model=SAME_SIZE, if_model_version=0))
+    await require_refusal(model=SAME_SIZE)
+
+
 @simulated()
-async def test_a_change_with_no_name_and_no_size_drops_the_old_vectors_too(shop):
+async def test_an_earlier_releases_change_with_no_name_and_no_size_drops_the_old_vectors_too(shop):
     await shop.store(*records(OLD))
     for _ in range(3):
         await search(shop, OLD, named=False)
-    await shop.ask("reembed", s.Reembed())
+    await shop.ask("change_model", s.Reembed())
     assert await search(shop, OLD, named=False) == (set(), True)
     await shop.store(*records(SAME_SIZE))
     assert await within(5, lambda: not shop.world.etcd.state.reembedding)

@@ -86,3 +86,18 @@ async def test_later_nights_ask_no_more_about_a_revived_record(shop):
     for _ in range(3):
         assert await summarised(shop) == ["other", "second"]
     assert len(asked) == 1
+
+
+@simulated(nodes=1, shards=2)
+async def test_a_moved_record_that_is_deleted_and_written_again_is_in_one_nightly_summary(shop):
+    def tickets(revision):
+        return [record(f"r{number}", f"first {number}", revision=revision) for number in range(20)]
+
+    await shop.store(*tickets(1))
+    before = await summarised(shop)
+    assert before
+    await shop.spread(2)
+    await shop.store(*(deletion(each.id, revision=2) for each in tickets(2)))
+    await shop.store(*tickets(3))
+    await summarised(shop)
+    assert await summarised(shop) == before

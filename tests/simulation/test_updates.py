@@ -220,7 +220,7 @@ async def test_a_tenant_is_embedded_again_and_found_by_its_words_meanwhile(clien
     await plain.store(summary("s", names[:2], "posted"))
 
     async def embed_again(rebuild):
-        assert await plain.ask("reembed", s.Reembed(rebuild)) == s.Reembedding(20, 1)
+        assert await plain.ask("change_model", s.Reembed(rebuild)) == s.Reembedding(20, 1)
         hits = (await plain.ask("search", s.Search(text=" ".join([*names, "posted"]), k=100))).hits
         assert {hit.text for hit in hits} == {*names, "posted"} and not await plain.embedded()
 

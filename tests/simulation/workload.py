@@ -155,7 +155,7 @@ class Workload:
             await self._clients.read("write_artifacts", tenant.name, s.WriteArtifacts([digest]))
 
     async def _embed_again(self, tenant: Tenant) -> None:
-        await self._clients.read("reembed", tenant.name, s.Reembed(rebuild=self._random.random() < 0.5))
+        await self._clients.read("change_model", tenant.name, s.Reembed(rebuild=self._random.random() < 0.5))
 
     async def _read(self, tenant: Tenant, node: str = "") -> None:
         clients, rng = self._clients, self._random

@@ -172,14 +172,20 @@ class World:
             await asyncio.sleep(0.25)
 
     async def ask(self, name: str, tenant: str = "", request: Any = None, id: str = "", node: str = "") -> Any:
-        """Sends a request to one node or any. Raises Refused or Unavailable."""
+        """Sends a request to one node or any. Raises Refused or Unavailable.
+
+        `change_model` is the part of `reembed` after its check, and also logs a model that keeps its name and size.
+        """
         machines = [self.machines[node]] if node else self.machines.values()
         listening = [each for machine in machines for each in machine.services.values()]
         if not listening:
             raise Unavailable("cannot connect")
         process, service = self.random.choice(listening)
         gateway = self._gateways.get(service) or self._gateways.setdefault(service, Gateway(service))
-        task = self.loop.start(process, gateway.ask(name, TOKEN, tenant, id, request))
+        if name == "change_model":
+            task = self.loop.start(process, service.change_model(tenant, request))
+        else:
+            task = self.loop.start(process, gateway.ask(name, TOKEN, tenant, id, request))
         self.keep(task)
         await asyncio.wait([task], timeout=CLIENT_S)
         if not task.done():

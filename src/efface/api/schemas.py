@@ -595,7 +595,7 @@ class Condensed(Reply):
 
 
 class Reembed(Request):
-    """`model` names the new embedding model, and `dim` is its size. Each stays as it is unless it is given.
+    """`model` names the new embedding model, and `dim` is its size. Each stays unless it is given, and one must change.
 
     `rebuild`: artifacts with a recipe are built again, where otherwise only their text is embedded again.
 

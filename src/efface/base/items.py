@@ -86,6 +86,7 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     revived: bool = False  # written again after its deletion, and the nightly job has yet to see that it has a summary
     stamps: bytes = b""  # the order of its parts, unless one event has set them all (shard/writes/drafts.py)
     life: int = 0  # how often it was written again after a deletion, in a tenant with outside rows (row_keys.py)
+    rewritten_revision: int = 0  # its revision when text was last changed or dropped
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
@@ -93,6 +94,7 @@ class RemoteDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
 
     rewritten: int = 0
     unreported: bool = False  # as in its record, until this shard has queued the artifacts
+    rewritten_revision: int = 0
 
 
 class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):

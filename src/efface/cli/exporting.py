@@ -90,6 +90,8 @@ def export(client: Client, tenant: str, subject: str | None, narrowing: Filter |
             if not sys.stdout.isatty():
                 show(count)
     sys.stdout.flush()
+    if vectors and info and (now := client.get_tenant(tenant)) and now.model_version != info.model_version:
+        raise Stop(Exit.FAILED, "the tenant's model changed meanwhile, so the vectors may be of both; export again")
     remark(f"Exported {counted(count, 'record')}.")
 
 

@@ -8,7 +8,7 @@ from efface.api.limits import DIMENSIONS
 from efface.api.schemas import Backlogs, RecipeBacklog
 from efface.cli.exits import Exit, Stop
 from efface.cli.options import ID, confirm, json_option, with_client, yes_option
-from efface.cli.output import print_json, printable, remark, say, table
+from efface.cli.output import print_json, printable, say, table
 from efface.client import Client
 
 POLL_S = 0.5
@@ -93,8 +93,8 @@ def reembed(
 
     The old vectors are dropped at once. Searches by vector are partial until workers have made the new ones.
     """
-    if model is None:
-        remark("Without --model, the old model's workers and writers are not refused. Stop them first.")
+    if model is None and dim is None:
+        raise click.UsageError("give the new model a name with --model, or its other size with --dim")
     if not yes:
         confirm(f"Drop every vector of {printable(tenant)} for good, also those that came with a write?")
     queued = client.reembed(tenant, model=model, dim=dim, rebuild=rebuild)

@@ -12,6 +12,7 @@ from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Call
 from efface.base.tasks import attempt_all_for_client, attempt_for_client, now_s
 from efface.cluster.control import commands as c
+from efface.cluster.control.model import Tenant
 from efface.erasure.cursors import bad_cursor
 from efface.server.front import Front, not_found
 from efface.shard.jobs import calls
@@ -109,6 +110,12 @@ class Backlog(Front):
         return [answer for answer in answers if answer is not None]
 
     async def reembed(self, tenant: str, request: s.Reembed) -> s.Reembedding:
+        known = self.living(self.tenant_key(tenant))
+        if known and request.if_model_version in (None, known.model_at):
+            _require_another_model(known, request)
+        return await self.change_model(tenant, request)
+
+    async def change_model(self, tenant: str, request: s.Reembed) -> s.Reembedding:
         if (known := self.living(key := self.tenant_key(tenant))) is None:
             raise not_found("tenant")
         follows = known.model_at if request.if_model_version is None else request.if_model_version
@@ -121,6 +128,12 @@ class Backlog(Front):
             raise Refused(409, "model_changed", f"the tenant's `model_version` is {known.model_at}, not {follows}")
         counts = await self._ask_shards(tenant, calls.FollowNewModel)
         return s.Reembedding(sum(records for records, _ in counts), sum(artifacts for _, artifacts in counts))
+
+
+def _require_another_model(tenant: Tenant, request: s.Reembed) -> None:
+    if request.model in (None, tenant.model) and request.dim in (None, tenant.dim):
+        problem = "the model would keep its name and its size, so the old one's workers and writers would be taken"
+        raise Refused(409, "same_model", f"{problem}; give it a new name as `model`")
 
 
 def request_id(request: s.Condense | s.RetryJobs) -> str:

@@ -75,6 +75,7 @@ class Targets(Struct, array_like=True, frozen=True):
     gone_artifacts: bytes  # the keys of dead artifacts that will not be rebuilt
     reached: bytes  # the keys of the records and remote records that the log says were reached
     signed: dict[int, str]  # for each of the tenant's other shards, a replica that has signed for them, if any has
+    gone_through: int = 0  # the highest seqno of the gone artifacts
 
 
 class Purged(Changed):
@@ -191,10 +192,11 @@ class ListErased(ReadRanges[ErasedPage]):
 class GoneArtifacts(Struct, array_like=True):
     keys: bytes
     next_bucket: int  # 0 after the last page
+    seqnos: list[int] = []
 
 
 class ListGoneArtifacts(Read[GoneArtifacts]):
-    """Those that are dead and will not be rebuilt, and the digests of the `meta` that the others have."""
+    """Those that are dead and will not be rebuilt."""
 
     first_bucket: int
 

@@ -123,10 +123,10 @@ def _lives_on(view: View, stub: Head) -> bool:
 
 
 async def _list_gone_artifacts(view: View, call: calls.ListGoneArtifacts) -> calls.GoneArtifacts:
-    catalog, gone = view.catalog, list[bytes]()
+    catalog, gone = view.catalog, dict[bytes, int]()
     end = _page_end(call.first_bucket, len(catalog.artifact_keys))
     async for keys in paced(list(catalog.artifact_keys), SCAN_HEADS):
         page = [key for key in keys if call.first_bucket <= bucket_of(key) < end]
         heads = (head for head in map(catalog.heads.get, page) if head and not _lives_on(view, head))
-        gone += [head.key for head in heads if head.purged and not catalog.has_future(head.key)]
-    return calls.GoneArtifacts(b"".join(gone), end % BUCKETS)
+        gone |= {head.key: head.seqno for head in heads if head.purged and not catalog.has_future(head.key)}
+    return calls.GoneArtifacts(b"".join(gone), end % BUCKETS, list(gone.values()))

@@ -109,21 +109,21 @@ async def _due_summaries(primary: Primary, tenant: bytes, rechecks: bool) -> Asy
     catalog, watermark = slice_.catalog, watermark_of(slice_, WATERMARK_KEY)
     keys = catalog.numbered_after(0 if rechecks else watermark, summarised_too=rechecks)
     records = (head for head in map(catalog.readable, keys) if head and head.kind is Kind.RECORD)
-    async for group in _groups(primary, tenant, records, may_be_summarised=False):
+    renumbered = [head.number for head in map(catalog.readable, catalog.revived) if head]
+    async for group in _groups(primary, tenant, records):
         yield nightly_id(slice_.shard, group[0].number), group
+    raise_watermark(primary, slice_, WATERMARK_KEY, max((n for n in renumbered if n < SUMMARISED), default=0))
     revived = filter(None, map(catalog.readable, sorted(catalog.revived)))
     passed = (head for head in revived if not watermark < head.number < SUMMARISED)
-    async for group in _groups(primary, tenant, passed, may_be_summarised=True):
+    async for group in _groups(primary, tenant, passed):
         yield nightly_id(slice_.shard, REVIVED + group[0].seqno), group
 
 
-async def _groups(
-    primary: Primary, tenant: bytes, records: Iterator[Head], may_be_summarised: bool
-) -> AsyncIterator[list[Head]]:
+async def _groups(primary: Primary, tenant: bytes, records: Iterator[Head]) -> AsyncIterator[list[Head]]:
     """The records that are in no summary, as many at a time as make one."""
-    group: list[Head] = []
+    group, revived = list[Head](), primary.slice(tenant).catalog.revived
     while some := list(islice(records, RECORDS_A_SUMMARY)):
-        if may_be_summarised or primary.state.losses.latest_at:
+        if primary.state.losses.latest_at or any(head.key in revived for head in some):
             done = await _summarised(primary, tenant, [head.key for head in some], only_built=False)
             some = [head for head in some if head.key not in done]
         if len(group := group + some) >= RECORDS_A_SUMMARY:

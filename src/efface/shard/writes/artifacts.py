@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from efface.api.schemas import WriteStatus
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Writes, artifact_detail, encode_detail
-from efface.base.job_states import without_job
+from efface.base.job_states import Job, State, with_job, without_job
 from efface.base.tasks import paced_by
 from efface.cluster.control.upgrade import erased_before_upgrade
 from efface.engine.cost import STEP_US, words_us
@@ -25,6 +25,7 @@ from efface.shard.replication.primary import Primary
 from efface.shard.spread.homes import own_version
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.budget import WriteBudget
+from efface.shard.writes.cited_revisions import CitedRevisions
 from efface.shard.writes.citing import next_sources
 from efface.shard.writes.fence import Fence, are_of_one_request, writes_of_stub
 from efface.shard.writes.former_ancestors import former_ancestors
@@ -55,6 +56,9 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
     remote = await RemoteParents(primary, call.tenant).describe(
         chain.from_iterable(draft.records for draft in call.drafts)
     )
+    cited = CitedRevisions()
+    if not tenant.gone:
+        await cited.check(primary.slice(call.tenant), call.drafts)
     outcomes: list[calls.Outcome] = []
     unpaused, fenced, unanswered = 0, set(call.earlier.fenced), set(call.earlier.unanswered)
     budget = WriteBudget(primary, call.tenant)
@@ -80,7 +84,7 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
         elif draft.deleted:
             outcomes.append(await _delete(primary, slice_, draft.key, fence))
         else:
-            outcomes.append(_publish(primary, slice_, draft, remote, fence, call.request))
+            outcomes.append(_publish(primary, slice_, draft, remote, cited, fence, call.request))
         if outcomes[-1][0] == "unavailable":
             unanswered.add(draft.key)
         budget.spend(parsing := words_us(draft.content.text) if draft.content else 0)
@@ -155,6 +159,7 @@ def _publish(
     slice_: Slice,
     draft: calls.ArtifactDraft,
     remote: RemoteParents,
+    cited: CitedRevisions,
     fence: Fence,
     request: str,
 ) -> calls.Outcome:
@@ -164,6 +169,8 @@ def _publish(
     if old := _repeated(slice_, item):
         items = states.with_children(slice_, [states.posted_again(slice_, old, item)])
     else:
+        if cited.is_behind(slice_, draft):
+            item = with_job(item, Job(State.BUILD))
         items = [*(states.children_to_refresh(slice_, draft.key, is_posted=True) if draft.content else ())]
         items += tallies.raised(slice_, request, draft.key not in slice_.catalog.recipes)
         items.append(

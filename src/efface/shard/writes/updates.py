@@ -115,6 +115,7 @@ def over(old: Item, draft: Item, version: int, may_have_descendants: bool, now_m
         revived=(was.revived or is_revived) and not draft.head.deleted,
         deleted_ms=now_ms * draft.head.deleted,
         stamps=now.stamps,
+        rewritten_revision=(after.revision or 0) if is_rewritten else was.rewritten_revision,
         life=now.life,
     )
     if may_have_descendants and len(detail.set_aside) < len(set_aside):
@@ -178,7 +179,7 @@ def edit_in(item: Item) -> RemoteDetail:
     detail = body_of(item).detail
     if item.head.kind is Kind.RECORD:
         own = record_detail(detail)
-        return RemoteDetail(own.rewritten, own.unreported)
+        return RemoteDetail(own.rewritten, own.unreported, own.rewritten_revision)
     return source_detail(detail) if detail else NO_EDIT
 
 

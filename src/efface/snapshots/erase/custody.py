@@ -187,11 +187,12 @@ class ArchiveCustodian:
         return verdict(debt, {"snapshot": found})
 
     async def _still_gone(self, debt: Debt, baseline: Targets) -> Targets:
-        """The purge rightly leaves an id that has been posted again since the verifier's first look."""
+        """The purge rightly leaves an id that has been posted again since the verifier's first look, even briefly."""
         kept = dict(baseline)
         for tenant, marked in baseline.items():
             if marked and marked.gone_artifacts and not self._state.tenants[tenant].gone:
-                keys = set(unpack(await self._gone_artifacts(debt, tenant)))
+                seqnos = await self._gone_artifacts(debt, tenant)
+                keys = {key for key, seqno in seqnos.items() if seqno <= marked.gone_through}
                 gone = b"".join(filter(keys.__contains__, unpack(marked.gone_artifacts)))
                 kept[tenant] = replace(marked, gone_artifacts=gone)
         return kept
@@ -207,9 +208,10 @@ class ArchiveCustodian:
         async def of(tenant: bytes) -> tuple[bytes, calls.Targets | None]:
             if self._state.tenants[tenant].gone:
                 return tenant, None
-            gone = await self._gone_artifacts(debt, tenant) if self._may_hold(debt.shard) else b""
+            gone = await self._gone_artifacts(debt, tenant) if self._may_hold(debt.shard) else {}
             keys = b"".join(reached.get(tenant, ()))
-            return tenant, calls.Targets(debt.tombstones(tenant), gone, keys, signed[tenant])
+            through = max(gone.values(), default=0)
+            return tenant, calls.Targets(debt.tombstones(tenant), b"".join(gone), keys, signed[tenant], through)
 
         return dict(await for_each(debt.erasures, of))
 
@@ -230,14 +232,15 @@ class ArchiveCustodian:
         await self._await_bundle(max(positions, default=0))  # or a restore would lack both the row and its erasure
         return keys
 
-    async def _gone_artifacts(self, debt: Debt, tenant: bytes) -> bytes:
+    async def _gone_artifacts(self, debt: Debt, tenant: bytes) -> dict[bytes, int]:
+        """With their seqnos."""
         replica = self._env.store_of(self._signed_replica(debt.shard, debt.position), debt.shard)
         pages, bucket = list[calls.GoneArtifacts](), 0
         while not pages or bucket:
             call = calls.ListGoneArtifacts(debt.shard, self._state.position, tenant, bucket)
             page = await self._env.net.call(replica, call, ASK_S)
             pages, bucket = [*pages, page], page.next_bucket
-        return b"".join(page.keys for page in pages)
+        return {key: seqno for page in pages for key, seqno in zip(unpack(page.keys), page.seqnos, strict=True)}
 
     def _signed_replica(self, shard: int, through: int) -> str:
         if not (node := self._one_that_signed(shard, through)):
