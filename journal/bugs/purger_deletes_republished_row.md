@@ -15,5 +15,6 @@ reads all content, so such an entry is read and judged once more.
 
 **Test.** `test_a_row_that_is_published_again_during_a_sweep_stays`.
 
-**Cost.** About 30 bytes in each Valkey entry, and `HGETALL` for the purger. A deleted record's row that is updated
-without pause is a fault. A Valkey entry that is rewritten byte for byte without `put` still passes for the old one.
+**Cost.** About 30 bytes in each Valkey entry, and `HGETALL` for the purger. It made
+[a busy row a fault](hot_deleted_row_holds_erasures.md), and missed a Valkey entry that was published again without `put`,
+until [keys came to name lives](../lives-of-rows.md).

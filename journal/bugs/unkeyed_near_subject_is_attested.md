@@ -7,9 +7,12 @@ visible, and attested.
 
 **Cause.** The check for near ids knows only registered subjects.
 
-**Fix.** As for [equal ids](store_equal_ids_are_attested.md). Other spellings stay open: the cluster would have to keep
-digests of each erased id's near forms, and that was not tried.
+**Fix.** As for [equal ids](store_equal_ids_are_attested.md). For other spellings, `wait` and `efface erase --wait` look
+for near ids again once the erasure is complete, since the purger has registered every row by then.
 
-**Test.** `test_an_id_that_is_erased_in_a_case_that_the_table_ignores_is_a_fault`.
+A caller who does not wait is still not told. The cluster could keep digests of each erased id's near forms and hold the
+erasure, but a near id may be another person, and [such a hold has no cure](opensearch_lookalikes.md).
 
-**Cost.** As for equal ids.
+**Test.** `test_an_id_that_is_erased_in_a_case_that_the_table_ignores_is_a_fault`, `tests/outside/test_near_rows.py`.
+
+**Cost.** As for equal ids, and one more read for each wait in a tenant with a custodian.

@@ -68,6 +68,15 @@ class Journeys:
         calls = [name for name, *_ in store.method_calls]
         assert calls[:2] == ["reconnect", "epoch"] and calls[-3:] == ["reconnect", "load_note", "epoch"]
 
+    def test_another_tenants_store_is_refused_under_another_name_of_its_host(self, operator, cluster, rig, where):
+        options = "--record", "ticket", "--subject", "people", "--yes"
+        operator.add(*where, *LINEAGE, "--yes")
+        respelled, other = (
+            [each.replace("127.0.0.1", "localhost") for each in where],
+            Operator(cluster, operator.client),
+        )
+        assert "under other tenants" in other.add(*respelled, *options, code=2)
+
     def test_from_existing_rows_to_certificates(self, operator, rig, where):
         def row(ticket, person, tenant=operator.name):
             return {ticket: entry(ticket, tenant=tenant) | {"people": [person]}}

@@ -15,6 +15,7 @@ from tests.outside.servers import closed_port
 
 PAGE_ROWS = 20
 PREFIX, INDEX = "answer[1]*:", "tickets"
+OLD_NOTE = '{"sweep":null,"cursor":null,"checked_s":1.0,"serial":2}'  # as a purger of 0.2.0 left it
 
 
 @contextlib.contextmanager
@@ -30,9 +31,9 @@ def _rig(module, make, url, scheme, put):
 
 
 @contextlib.contextmanager
-def new_database(server):
+def new_database(server, name=None):
     """Gives its URL and a connection."""
-    name = f"db{secrets.token_hex(4)}"
+    name = name or f"db{secrets.token_hex(4)}"
     with psycopg.connect(server.url, autocommit=True) as db:
         db.execute(f"CREATE DATABASE {name}")
     with psycopg.connect(url := server.url.removesuffix("postgres") + name, autocommit=True) as db:

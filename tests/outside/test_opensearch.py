@@ -1,10 +1,9 @@
 """The adapter for OpenSearch, on a real server."""
 
-import json
 from contextlib import closing
-from decimal import Decimal
 from unittest import mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 from opensearchpy import OpenSearch, TransportError
@@ -13,7 +12,7 @@ from efface.outside import Fields, RowError, StoreError
 from efface.outside.conformance import FIELDS, Conformance, entry, key
 from efface.outside.opensearch import OpenSearchIndex
 from tests.outside import rigs, servers
-from tests.outside.journeys import Journeys
+from tests.outside.journeys import LINEAGE, Journeys
 
 
 @pytest.fixture(scope="module")
@@ -36,6 +35,13 @@ class TestJourneys(Journeys):
     @pytest.fixture
     def where(self, server):
         return "--opensearch", server.url, "--index", rigs.INDEX
+
+    def test_an_id_or_tenant_that_differs_only_in_letter_case_is_no_fault(self, operator, server, db):
+        for tenant in operator.name, operator.name.upper():
+            db.index(index="own", body=entry("a", tenant=tenant) | {"people": "aB3x"})
+        operator.add("--opensearch", server.url, "--index", "own", *LINEAGE, "--yes")
+        operator.client.erase(operator.name, "ab3x", near="ignore")
+        assert operator.erase("bob") == ("attested", "logical") and db.count(index="own")["count"] == 2
 
 
 def test_routed_documents_with_nested_fields_behind_an_alias(server):
@@ -124,8 +130,10 @@ def test_a_label_changes_neither_the_version_nor_a_digit_of_a_document(db, own):
     assert label_all(own) == 1
     stored = db.transport.get_connection().perform_request("GET", "/own/_source/a")[2]
     expected = f'{source.decode()},"efface_keys":["{key(1)}"]}}'
-    decode = json.JSONDecoder(parse_float=lambda literal: Decimal(literal).as_tuple()).decode
-    assert decode(stored) == decode(expected) and '{"z":null,"a":[],"m":{}}' in stored
+    for given, respelled in ("1e400", "1E+400"), ("1e-05", "0.00001"), ("\\u00e9", "é"):  # by any ingest pipeline
+        expected = expected.replace(given, respelled)
+    bytes_by_field = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+    assert bytes_by_field(stored) == bytes_by_field(expected)
     db.index(index="own", id="a", body={}, params={"version": 8, "version_type": "external"})
 
 
@@ -208,6 +216,13 @@ def test_a_label_undoes_no_write_at_the_same_version(db, own, monkeypatch, is_de
     assert [row.sources[0]["id"] for row in rows_of(own)] == ([] if is_deleted else ["new"])
 
 
+def test_a_change_of_another_field_stops_only_the_deletion_of_one_version(db, own):
+    db.index(index="own", id="a", body=entry("a"))
+    [row] = rows_of(own)
+    db.update(index="own", id="a", body={"doc": {"hits": 1}})
+    assert [own.delete([row]), own.delete([replace(row, version=None)]), rows_of(own)] == [0, 1, []]
+
+
 def test_a_label_creates_its_pipeline_if_that_is_missing(db, own):
     db.index(index="own", body=entry("a"))
     own.prepare()
@@ -240,6 +255,37 @@ def test_an_alias_that_gains_another_tenants_index_is_refused(server, db):
         with pytest.raises(StoreError, match="own2 under other tenants"):
             rows_of(growing)
         assert len(rows_of(other)) == 1
+
+
+def test_an_index_is_read_though_its_mapping_was_copied_from_another_tenants(server, db):
+    for index in "own1", "own2":
+        db.index(index=index, body=entry("a"))
+    with of_tenant(server, "own1*", "a") as first, of_tenant(server, "own2*", "b") as second:
+        first.prepare()
+        db.indices.create(index="own2-2", body=db.indices.get_mapping(index="own1")["own1"])
+        assert not second.rival_among({"first": first.fingerprint}) and len(rows_of(second)) == 1
+
+
+def test_an_earlier_releases_note_is_anothers_unless_it_is_in_the_first_index(db, own):
+    for index, inner in ("own1", None), ("own10", "`_meta.efface` of the index own10"):
+        db.indices.create(index=index, body={"mappings": {"_meta": {"efface": rigs.OLD_NOTE}}})
+        assert own.inner_note() == inner
+
+
+def test_a_document_with_over_a_million_items_gets_keys(db, own):
+    db.indices.create(index="own", body={"mappings": {"dynamic": False}})
+    db.index(index="own", body=entry("a") | {"samples": [0] * 1_100_000})
+    assert label_all(own) == 1
+
+
+@pytest.mark.parametrize("number", ["0.0000001", "1e5"])
+def test_a_label_respells_no_number_that_is_found_as_a_word(db, own, number):
+    db.indices.create(index="own", body={"mappings": {"properties": {"code": {"type": "keyword"}}}})
+    db.index(index="own", id="a", body='{"code":[1.50,"1e5"],"score":1e5}')
+    assert label_all(own) == 1
+    db.index(index="own", id="a", body=f'{{"code":{number}}}')
+    with pytest.raises(RowError, match="a number in 'code'"):
+        label_all(own)
 
 
 @pytest.mark.parametrize("block", ["read_only", "read_only_allow_delete"])
@@ -288,9 +334,14 @@ def test_fields_inside_a_flat_object_are_read_and_a_wrong_one_is_named(server, d
 
 @pytest.mark.parametrize(
     ("field", "is_blind"),
-    [(None, True), ({"type": "keyword", "normalizer": "lowercase"}, True), ({"type": "keyword"}, False)],
+    [
+        (None, False),
+        ({"type": "text"}, True),
+        ({"type": "keyword", "normalizer": "lowercase"}, True),
+        ({"type": "keyword"}, False),
+    ],
 )
-def test_a_field_of_text_or_with_a_normalizer_ignores_case(db, own, field, is_blind):
+def test_a_field_ignores_case_unless_one_of_its_forms_is_exact(db, own, field, is_blind):
     properties = dict.fromkeys(["tenant", "ticket", "people"], field) if field else {}
     db.indices.create(index="own", body={"mappings": {"properties": properties}})
     db.index(index="own", body=entry("a"))

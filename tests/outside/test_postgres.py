@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from operator import itemgetter
 from pathlib import Path
@@ -42,7 +43,18 @@ def rig(database):
 
 
 class TestConformance(Conformance):
-    pass
+    @pytest.fixture
+    def rig(self, rig, database):
+        def elsewhere(fields):
+            with (
+                servers.postgres() as second,
+                rigs.new_database(second, database[1].info.dbname) as alike,
+                rigs.table_rig(*alike) as its,
+            ):
+                (store := its.open(fields)).check()
+                return store
+
+        return rig._replace(elsewhere=elsewhere)
 
 
 @pytest.fixture
@@ -362,6 +374,54 @@ def test_a_deletion_takes_no_other_row_with_it_and_waits_for_no_lock(database, r
     with psycopg.connect(database[0]) as locker:
         locker.execute("SELECT FROM chunks WHERE name = 'c' FOR UPDATE")
         assert store.delete(rows) == 2
+
+
+def test_a_row_with_a_nul_in_its_json_gets_keys_beside_a_trigger(database, rig):
+    (store := rig.open(FIELDS)).prepare()
+    rig.put({"a": entry("a")})
+    database[1].execute(r"""
+        ALTER TABLE chunks ADD raw json DEFAULT '"\u0000"';
+        CREATE TRIGGER idle BEFORE UPDATE ON chunks FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()
+    """)
+    assert store.label([replace(row, keys=[key(1)]) for row in store.page(None).rows]) == 1
+
+
+def test_the_tables_of_one_schema_are_prepared_at_once(database, rig):
+    url, db = database
+    stores = [postgres.PostgresTable(url, f"t{number}", FIELDS) for number in range(8)]
+    for number, store in enumerate(stores):
+        db.execute(f"CREATE TABLE t{number} (LIKE chunks INCLUDING ALL)")
+        store.check()
+    with ThreadPoolExecutor(len(stores)) as threads:
+        list(threads.map(postgres.PostgresTable.prepare, stores))
+    for store in stores:
+        assert store.bar(frozenset())
+        store.close()
+
+
+def test_a_copy_of_a_database_does_not_inherit_its_claims(server, database, rig):
+    url, db = database
+    with closing(rig.open(FIELDS)) as first:
+        first.prepare()
+    db.execute(f"CREATE DATABASE {db.info.dbname}_copy TEMPLATE {db.info.dbname}")
+    for address, rival in (f"{url}_copy", None), (url.replace("127.0.0.1", "localhost"), "first"):
+        with closing(postgres.PostgresTable(address, "chunks", replace(FIELDS, tenant="b", tenant_field=None))) as own:
+            assert own.rival_among({"first": first.fingerprint}) == rival
+
+
+def test_a_partitions_note_is_an_inner_one_of_its_parent_alone(database):
+    url, db = database
+    db.execute("""
+        CREATE TABLE whole (ticket text PRIMARY KEY, tenant text, people text, revision int) PARTITION BY LIST (ticket);
+        CREATE TABLE part PARTITION OF whole DEFAULT
+    """)
+    whole, part = (postgres.PostgresTable(url, name, FIELDS) for name in ("whole", "part"))
+    with closing(whole), closing(part):
+        for store in whole, part:
+            assert not whole.inner_note()
+            whole.prepare()
+            store.save_note("note")
+        assert "'part'" in whole.inner_note() and not part.inner_note()
 
 
 def test_a_label_lets_no_trigger_change_another_column(database, rig):

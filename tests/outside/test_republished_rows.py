@@ -1,8 +1,10 @@
 """A row is written again after the purger has judged it, and before the deletion."""
 
+import json
 import secrets
 
 import pytest
+import valkey
 from msgspec.structs import replace
 
 from efface.client import Client
@@ -32,7 +34,21 @@ def hashes():
         yield rig, ("--valkey", server.url, "--prefix", rigs.PREFIX)
 
 
-@pytest.fixture(params=["table", "hashes"])
+@pytest.fixture
+def plain_hashes(hashes):
+    """They are written without `ValkeyCache.put`."""
+
+    def put(entries):
+        for name, fields in entries.items():
+            flat = {field: json.dumps(value) if isinstance(value, list) else value for field, value in fields.items()}
+            db.hset(rigs.PREFIX + name, mapping=flat)
+
+    rig, where = hashes
+    with valkey.Valkey.from_url(where[1]) as db:
+        yield rig._replace(put=put), where
+
+
+@pytest.fixture(params=["table", "hashes", "plain_hashes"])
 def rig(operator, request):
     made, where = request.getfixturevalue(request.param)
     operator.add(*where, "--tenant-field", "tenant", "--record", "ticket", "--subject", "people", "--yes")
@@ -63,7 +79,8 @@ def test_a_row_that_is_published_again_during_a_sweep_stays(operator, rig, monke
     assert purger.run_once(check=True).deleted == 1 and not tickets_in(rig)
 
 
-def test_an_erased_row_goes_though_it_is_written_before_each_deletion(operator, rig, monkeypatch):
+@pytest.mark.parametrize("erased", ["ann", "another person"])
+def test_an_erased_or_deleted_row_goes_though_it_is_written_before_each_deletion(operator, rig, monkeypatch, erased):
     client, tenant, store = operator.client, operator.name, rig.open(replace(FIELDS, revision=None))
 
     def write():
@@ -74,7 +91,9 @@ def test_an_erased_row_goes_though_it_is_written_before_each_deletion(operator, 
         return delete(rows)
 
     write()
-    client.erase(tenant, "ann", allow_unknown_tenant=True)
+    if erased != "ann":
+        client.put_records(tenant, [{"id": "a", "deleted": True}])
+    client.erase(tenant, erased, allow_unknown_tenant=True)
     until(lambda: client.custodian(operator.name).tasks)
     monkeypatch.setattr(store, "delete", delete_late)
     assert not Purger(client, operator.name, store).run_once().is_stuck and not tickets_in(rig)

@@ -6,11 +6,11 @@ import pytest
 import valkey
 from msgspec.structs import replace
 
-from efface.outside import RowError, StoreError
+from efface.outside import Fields, Purger, RowError, StoreError
 from efface.outside.conformance import FIELDS, Conformance, entry, key
 from efface.outside.valkey import ValkeyCache
 from tests.outside import rigs, servers
-from tests.outside.journeys import LINEAGE, Journeys
+from tests.outside.journeys import LINEAGE, Journeys, tickets_in
 
 
 @pytest.fixture(scope="module")
@@ -50,6 +50,36 @@ class TestJourneys(Journeys):
                 db.hset(f"{operator.name}10:a", mapping={"ticket": "a", "people": "ann"})
         assert "under other tenants" in add(second, 2)
         add("2", 0)
+
+    def test_the_wider_of_two_upgraded_custodians_deletes_none_of_the_others_entries(self, operator, server):
+        client, wide, narrow = operator.client, operator.name, f"{operator.name}0"
+        where = "--valkey", server.url, "--prefix", wide, "--record", "ticket", "--subject", "people", "--yes"
+
+        def purge(name):
+            fields = Fields(tenant=name, record="ticket", subjects=("people",))
+            with closing(ValkeyCache(server.url, name, fields)) as store:
+                Purger(client, name, store).run_once()
+
+        with valkey.Valkey.from_url(server.url) as db:
+            for name in wide, narrow:
+                client.put_custodian(name, [name])
+                db.set(f"efface:note:{name}", rigs.OLD_NOTE)
+            db.hset(f"{narrow}:a", mapping={"ticket": "a", "people": "ann"})
+            client.erase(wide, "ann", allow_unknown_tenant=True)
+            with pytest.raises(StoreError, match="another custodian has some of these rows"):
+                purge(wide)
+            assert "is not known" in operator.add(*where, "--replace", code=5)
+            purge(narrow)
+            assert "under other tenants" in operator.add(*where, "--replace", code=2)
+            assert db.exists(f"{narrow}:a")
+
+    def test_a_deleted_records_entry_goes_without_the_command_hgetall(self, operator, server, rig):
+        with valkey.Valkey.from_url(server.url) as db:
+            db.execute_command("ACL", "SETUSER", "purger", "on", ">pw", "~*", "+@all", "-hgetall")
+        rig.put({"a": entry("a", tenant=operator.name)})
+        operator.client.put_records(operator.name, [{"id": "a", "deleted": True}])
+        operator.add("--valkey", server.url.replace("//", "//purger:pw@"), "--prefix", rigs.PREFIX, *LINEAGE, "--yes")
+        assert not tickets_in(rig)
 
     def test_a_server_that_has_lost_everything_is_told_the_erased_keys_again(self, operator, server, rig, where):
         operator.add(*where, *LINEAGE, "--yes")

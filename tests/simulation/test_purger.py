@@ -200,6 +200,15 @@ async def test_a_repeated_try_to_add_a_tenant_drops_none_that_was_added_since(sh
     assert len((await app.client.custodian("store")).tenants) == 2 + is_overtaken
 
 
+@simulated()
+async def test_whole_numbers_among_a_rows_sources_count_as_their_digits(shop):
+    app = await adopted(shop)
+    for number in 1, 2:
+        app.rows[f"row{number}"] = {"sources": [{"id": number, "subjects": [number]}], "keys": []}
+    await purged(shop, app, await shop.erase("1"))
+    assert set(app.rows) == await app.shown() == {"row2"}
+
+
 # Receipts
 
 
@@ -219,6 +228,8 @@ async def test_a_receipt_for_other_fields_or_with_a_lower_serial_is_void(shop):
     receipts = [o.Attestation((await tasks_of(app))[0].token, 0)]
     for store, serial in ("", 9), ("other", 9), (fingerprint, 0):
         assert await client.custodian_receipts("store", receipts, store=store, serial=serial) == ["void"]
+    with pytest.raises(Refused, match="upgrade the purger"):
+        await client.custodian_receipts("store", receipts)
     await client.put_custodian("store", [shop.name], store="other")
     assert (await client.custodian("store")).owes_sweep
     with pytest.raises(WrongStore):

@@ -7,8 +7,11 @@ deletes it before the certificate.
 
 **Cause.** The gate gets only keys, and nobody has told the cluster that she is in that record.
 
-**Not tried.** Readers could send each row's subjects to the gate, which changes `allowed` for every program.
+**Why it stays.** With and without that update, the cluster has had the same calls and the gate gets the same request, so
+no change of the cluster can answer the two differently. It could refuse all of a tenant's keys from each erasure until the
+purger's receipt, which would blank every search meanwhile. Readers could send each row's subjects, but `allowed` sees only
+what `keys` returns, so every program would have to change.
 PostgreSQL's trigger could clear the keys when the subjects change, but it cannot tell such an update from a `publish`,
-which writes the same keys.
+which writes the same keys, and the other two stores have no trigger.
 
 **Test.** `test_the_gate_hides_a_row_that_has_gained_an_erased_person`, which is expected to fail.

@@ -145,6 +145,12 @@ def _require_own_store(client: Client, name: str, store: Store, earlier: _File |
             f"the custodian {other} has rows of this store under other tenants, so each would delete the other's rows",
             "Give each a part that the other's prefix, pattern or alias does not reach, or use a --tenant-field.",
         )
+    if (unknown := [other for other, its in stores.items() if not its]) and (note := store.inner_note()):
+        raise Stop(
+            Exit.NOT_YET,
+            f"{note} shows that another custodian has some of these rows, and the store of {unknown[0]} is not known",
+            "Run its purger of this release first, or remove that note if its custodian is retired.",
+        )
 
 
 def _describe(tenants: tuple[str, ...], given: dict[str, Any]) -> _Described | None:

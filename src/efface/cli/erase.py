@@ -8,7 +8,7 @@ from pathlib import Path
 import click
 import msgspec
 
-from efface.api.schemas import Target
+from efface.api.schemas import Erasure, Target
 from efface.base.errors import Unavailable
 from efface.base.spellings import names_several
 from efface.cli.exits import Exit, Stop
@@ -141,8 +141,9 @@ def erase(
     if any(item.found for item in items):
         remark(f"Blocked: no search returns {'it' if len(items) == 1 else 'them'} from now on.")
     try:
-        if wait or timeout_s is not None:
-            _wait(erasing, items, timeout_s)
+        erasures = _wait(erasing, items, timeout_s) if wait or timeout_s is not None else []
+        if near is not False and any(erasure.outside for erasure in erasures):
+            _require_no_new_near(client, tenant, items)
     finally:  # the ids are printed even if the wait is cut short
         _show_result(preview, listed.repeats, as_json)
         _show_caveats(preview)
@@ -213,7 +214,7 @@ def _get_consent(preview: Preview, yes: bool, typed_name: str | None) -> None:
         raise Stop(Exit.NOT_CONFIRMED, f"nothing was erased. To erase the whole tenant, pass --confirm {tenant}")
 
 
-def _wait(erasing: Erasing, items: Sequence[Item], timeout_s: float | None) -> None:
+def _wait(erasing: Erasing, items: Sequence[Item], timeout_s: float | None) -> list[Erasure]:
     try:
         with progress_bar("Purging and verifying", len(set(erasing.ids))) as advance:
             erasures = erasing.wait(timeout_s, lambda complete, _: advance(complete))
@@ -223,6 +224,20 @@ def _wait(erasing: Erasing, items: Sequence[Item], timeout_s: float | None) -> N
         item.state, item.found = erasure.state, (item.found or None) if erasure.found is None else erasure.found
     if any(item.found for item in items):
         remark("Complete: every copy of those records is gone. `efface erasure certificate ID` gives the proof.")
+    return erasures
+
+
+def _require_no_new_near(client: Client, tenant: str, items: Sequence[Item]) -> None:
+    """The preview could not know the ids in outside rows that had no keys yet."""
+    subjects = [item.target.subject for item in items if item.target.subject]
+    shown = {name for item in items for name in item.reach.near or ()}
+    found = client.near(tenant, *subjects) if subjects else []
+    if names := sorted({name for near in found for name in near} - shown):
+        raise Stop(
+            Exit.FAILED,
+            f"the targets are erased, but ids that are spelled almost like them have since come up: {', '.join(names)}",
+            "Run this again with --include-near to erase them too, or --ignore-near if they are other people.",
+        )
 
 
 def _show_result(preview: Preview, repeats: Sequence[Entry], as_json: bool) -> None:

@@ -74,6 +74,7 @@ class AsyncErasing:
         self._complete: dict[str, Erasure] = {}
         self.included: dict[str, Accepted] = {}
         self._unsettled: Callable[[], Awaitable[None]] | None = None
+        self._after_purgers: Callable[[], Awaitable[None]] | None = None
 
     async def settle_near(self, subjects: Sequence[str], near: Near, reference: str | None) -> None:
         """The targets are hidden already, so a shard that cannot answer now holds up only `wait`."""
@@ -94,7 +95,7 @@ class AsyncErasing:
                 found = None  # a list may have been cut short
             self._unsettled = None
 
-        self._unsettled = settle
+        self._unsettled = self._after_purgers = settle
         limited = callers_deadline.set(time.monotonic() + NEAR_S + NEAR_A_TARGET_S * len(subjects))
         try:
             found = await look()
@@ -120,6 +121,9 @@ class AsyncErasing:
                     await self._unsettled()
                     total = len(self._open) + len(self._complete)
                 await self._look()
+                if self._after_purgers and not self._open and any(each.outside for each in self._complete.values()):
+                    await self._after_purgers()  # only they know the ids in rows that had no keys
+                    self._after_purgers, total = None, len(self._open) + len(self._complete)
             except Unavailable as error:
                 if time.monotonic() < deadline:
                     raise

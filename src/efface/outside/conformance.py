@@ -21,6 +21,7 @@ class Rig(NamedTuple):
     put: Callable[[dict[str, dict[str, Any]]], object]
     unreachable: Callable[[Fields], Store]
     page_rows: int
+    elsewhere: Callable[[Fields], Store] | None = None  # its like on another server, if a fingerprint needs a server
 
 
 def key(number: int) -> str:
@@ -89,8 +90,14 @@ class Conformance:
         [old] = _rows(store).values()
         rig.put({"a": entry("a", key(2))})
         assert store.label([replace(old, keys=[key(9)])]) == 0
-        assert store.delete([old]) == 0
+        assert store.delete([old]) == store.delete([replace(old, version=None)]) == 0
         assert [row.keys for row in store.reread([old])] == [[key(2)]]
+
+    def test_a_row_that_names_other_people_or_another_revision_by_now_is_not_deleted(self, rig: Rig) -> None:
+        store = _filled(rig, entry("a"), entry("b"))
+        old = [replace(row, version=None) for row in _rows(store).values()]
+        rig.put({"a": entry("a") | {"people": ["bob"]}, "b": entry("b") | {"revision": 4}})
+        assert store.delete(old) == 0 and len(_rows(store)) == 2
 
     def test_a_label_does_not_bring_a_deleted_row_back(self, rig: Rig) -> None:
         store = _filled(rig, entry("a"))
@@ -157,4 +164,4 @@ class Conformance:
         assert _error_of(store.check) and _error_of(store.load_note) and _error_of(lambda: store.page(None))
         assert _error_of(lambda: store.reread([row])) and _error_of(lambda: store.delete([row]))
         assert _error_of(store.settle)
-        assert _error_of(lambda: store.fingerprint) or store.fingerprint != rig.open(FIELDS).fingerprint
+        assert (rig.elsewhere or rig.unreachable)(FIELDS).fingerprint != rig.open(FIELDS).fingerprint

@@ -6,20 +6,21 @@ A document that is written meanwhile moves to the end of its shard, and so is ne
 
 import json
 import secrets
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from decimal import Decimal
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 from opensearchpy import AuthorizationException, OpenSearch, OpenSearchException, RequestError, TransportError
 from opensearchpy.helpers import streaming_bulk
 
-from efface.outside.store import Fields, Page, Row, RowError, Store, StoreError, failing_as
+from efface.outside.store import Claim, Fields, Page, Row, RowError, Store, StoreError, failing_as
 
 PAGE_ROWS = 2000
 LABELS_A_CALL = 100  # since each carries its whole document
 BULK_BYTES = 5 << 20
+CONFLICTS = 20  # that a shard outlasts to delete a document
 LEAST_WINDOW = 100
 PIPELINE = "efface-label"
 TIMEOUT_S = 60
@@ -28,10 +29,11 @@ _failing = failing_as("OpenSearch", OpenSearchException)
 
 _TEXT_TYPES = "text", "match_only_text"
 _WHOLE_TYPES = "byte", "short", "integer", "long", "unsigned_long"
-_ID_TYPES = "keyword", "constant_keyword", "wildcard", "ip", *_TEXT_TYPES, *_WHOLE_TYPES
+_WORD_TYPES = "keyword", "constant_keyword", "wildcard", *_TEXT_TYPES
+_ID_TYPES = *_WORD_TYPES, "ip", *_WHOLE_TYPES
 _LIST_TYPES = "object", "nested", "flat_object"
 _PIPELINES_OWN = "_version_type", "_if_seq_no", "_if_primary_term"  # which a document may also have as fields
-_CLAIMS = "efface_claims"  # in `_meta`: each name under which a purger reads the index, with its tenancy's digest
+_CLAIMS = "efface_claims"  # in `_meta`, under the index's uuid, since a new index may get a copy of its mapping
 
 # A request may name a `_seq_no` to compare or a version to keep, but not both. So the version is set by a pipeline.
 # That would round long numbers, so they travel as text behind a mark. Under that mark, objects list their order.
@@ -43,7 +45,7 @@ def restored(def value, String mark) {
         for (def name : value.keySet()) { ordered[name] = restored(value[name], mark); }
         return ordered;
     } else if (value instanceof List) {
-        for (int at = 0; at < value.size(); at++) { value[at] = restored(value[at], mark); }
+        ((List) value).replaceAll(each -> restored(each, mark));  // a loop may have only a million turns
     } else if (value instanceof String && value.startsWith(mark)) {
         return new BigDecimal(value.substring(mark.length()));
     }
@@ -54,6 +56,25 @@ ctx.putAll(restored(label.source, label.mark));
 ctx._version = label.version;
 ctx._version_type = 'external_gte';
 """
+# The shard runs this in one step, so it also reaches a document that is written again before any request can arrive.
+_DELETE_IF_IT_HOLDS = """
+boolean holds(def own, def part) {
+    if (part instanceof Map) {
+        return own instanceof Map && ((Map) part).keySet().stream().allMatch(name -> holds(own[name], part[name]));
+    } else if (part instanceof List) {
+        return own instanceof List && ((List) part).stream().allMatch(its -> holdsOne(own, its));
+    }
+    return own == part;
+}
+boolean holdsOne(List own, def part) { return own.stream().anyMatch(each -> holds(each, part)); }
+ctx.op = holds(ctx._source, params.read) ? 'delete' : 'none';
+"""
+
+
+class _Stamp(NamedTuple):
+    place: dict[str, str]
+    version: dict[str, int]
+    read: dict[str, Any]  # its lineage and keys, as `_source` has them
 
 
 class OpenSearchIndex(Store):
@@ -69,6 +90,7 @@ class OpenSearchIndex(Store):
         self.address = self._address_of(index)
         self._constants: dict[str, dict[str, Any]] = {}  # by index, the values that its documents may leave out
         self._caseless: dict[str, list[str]] = {}  # by index, the fields of records and subjects that ignore case
+        self._worded: dict[str, list[str]] = {}  # by index, the fields in which a number is found as it is spelled
 
     def _address_of(self, index: str) -> str:
         return repr([*map(self._db.transport.hosts[0].get, ("host", "port", "url_prefix")), index])
@@ -76,12 +98,19 @@ class OpenSearchIndex(Store):
     @_failing
     def overlapping(self) -> list[str]:
         """A new index has no claims yet, so the likely patterns are named too."""
-        names = set[str]()
+        names, claimed = set[str](), list[str]()
         for index, about in self._indexes().items():
             for name in filter(None, [index, about.get("data_stream"), *about["aliases"]]):
                 names.update([name], (f"{name[:end]}*" for end in range(len(name) + 1)))
-            names.update(_meta_of(about).get(_CLAIMS, ()))
-        return list(map(self._address_of, names))
+            claimed += [claim.address for claim in _claims_on(about).values()]
+        return [*claimed, *map(self._address_of, names)]
+
+    @_failing
+    def inner_note(self) -> str | None:
+        """A purger of 0.2.0 kept its note in its first index."""
+        _, *others = sorted(self._indexes().items())
+        unclaimed = ((index, _meta_of(about).get("efface", "")) for index, about in others if not _claims_on(about))
+        return next((f"`_meta.efface` of the index {index}" for index, note in unclaimed if '"cursor":' in note), None)
 
     @_failing
     def check(self) -> None:
@@ -103,7 +132,7 @@ class OpenSearchIndex(Store):
     def prepare(self) -> None:
         self.check()
         self._put_pipeline()
-        self._take_over(self._indexes())
+        self._take_over(self._indexes(), is_added=True)
 
     def _put_pipeline(self) -> None:
         try:
@@ -114,20 +143,18 @@ class OpenSearchIndex(Store):
                 f" `efface custodian add` as a user who may create it ({error})"
             ) from error
 
-    def _take_over(self, indexes: dict[str, Any]) -> None:
+    def _take_over(self, indexes: dict[str, Any], *, is_added: bool = False) -> None:
         """Maps the keys, and leaves only claims that agree with its own."""
         for index, about in indexes.items():
             mappings, meta, body = about["mappings"], _meta_of(about), dict[str, Any]()
             if self.fields.keys not in dict(_mapped(mappings)) and not _is_flat(self.fields.keys, mappings):
                 body["properties"] = {self.fields.keys: {"type": "keyword"}}
-            names = {self._index, *meta.get(_CLAIMS, {}).keys() - self._rivals(about)}
-            if (claims := dict.fromkeys(names, self.tenancy)) != meta.get(_CLAIMS):
-                body["_meta"] = meta | {_CLAIMS: claims}
+            agreeing = {name: its for name, its in _claims_on(about).items() if its.tenancy == self.tenancy}
+            own = {self._index: self.claim}
+            if (claims := agreeing | own if is_added else own | agreeing) != _claims_on(about):
+                body["_meta"] = meta | {_CLAIMS: {about["settings"]["index.uuid"]: claims}}
             if body and _is_writable(about):
                 self._db.indices.put_mapping(index=index, body=body)
-
-    def _rivals(self, about: dict[str, Any]) -> list[str]:
-        return [name for name, tenancy in _meta_of(about).get(_CLAIMS, {}).items() if tenancy != self.tenancy]
 
     def _indexes(self) -> dict[str, Any]:
         """Each one's mappings and settings, once they are known to be safe."""
@@ -140,6 +167,7 @@ class OpenSearchIndex(Store):
                 raise StoreError(f"OpenSearch: in the index {index}, {objection}")
             mapped, ids = list(_mapped(about["mappings"])), (self.fields.record, *self.fields.subjects)
             self._caseless[index] = [name for name, field in mapped if name in ids and _is_case_blind(field)]
+            self._worded[index] = [name for name, field in mapped if field["type"] in _WORD_TYPES]
             self._constants[index] = {name: field["value"] for name, field in mapped if "value" in field}
         return indexes
 
@@ -187,7 +215,7 @@ class OpenSearchIndex(Store):
         """Makes every write so far visible to searches, and lists the shards."""
         shards = self._shards(indexes := self._indexes())
         for index, about in indexes.items():
-            if rivals := self._rivals(about):
+            if rivals := [name for name, its in _claims_on(about).items() if its.tenancy != self.tenancy]:
                 raise StoreError(
                     f"OpenSearch: the custodian of {rivals[0]} has the index {index} under other tenants; take it out"
                     f" of {self._index}, or run `efface custodian add` again if that custodian no longer has it"
@@ -206,11 +234,12 @@ class OpenSearchIndex(Store):
         values = {name: _value_at(hit["_source"], name) for name in self._names}
         values |= self._constants.get(hit["_index"], {})
         caseless = self._caseless.get(hit["_index"], [])
-        return self.fields.row("/".join(place.values()), (place, version), values, caseless)
+        stamp = _Stamp(place, version, hit["_source"])
+        return self.fields.row("/".join(place.values()), stamp, values, caseless, str(hit["_seq_no"]))
 
     @_failing
     def reread(self, rows: Sequence[Row]) -> list[Row]:
-        asked = [row.stamp[0] | {"_source": self._names} for row in rows]
+        asked = [row.stamp.place | {"_source": self._names} for row in rows]
         found = self._db.mget(body={"docs": asked}, params={"preference": "_primary"})["docs"]
         _require_no_error(found)
         return [self._row(each) for each in found if each["found"]]
@@ -221,15 +250,19 @@ class OpenSearchIndex(Store):
 
     def _label(self, rows: Sequence[Row]) -> int:
         """Writes each document back at its own version, since the application may be the one that counts those."""
-        asked, mark = msgspec.json.encode({"docs": [row.stamp[0] for row in rows]}), secrets.token_urlsafe(9)
+        asked, mark = msgspec.json.encode({"docs": [row.stamp.place for row in rows]}), secrets.token_urlsafe(9)
         # Past the client's own decoding, which would round the documents' numbers.
         reply = self._db.transport.get_connection().perform_request("POST", "/_mget", {"preference": "_primary"}, asked)
         actions = list[Any]()
         for row, now in zip(rows, _marked(reply[2], mark)["docs"], strict=True):
-            place, version = row.stamp
+            place, version, _ = row.stamp
             if (now.get("_seq_no"), now.get("_primary_term")) == (version["if_seq_no"], version["if_primary_term"]):
                 if taken := [name for name in _PIPELINES_OWN if name in now["_source"]]:
                     raise RowError(f"OpenSearch: storing its keys would lose the field {taken[0]!r}; rename that")
+                if name := _respelled_word(now["_source"], self._worded.get(place["_index"], ()), mark):
+                    raise RowError(
+                        f"OpenSearch: storing its keys would respell a number in {name!r}; put that in quotes"
+                    )
                 source = _with_value(now["_source"], self.fields.keys, row.keys)
                 label = {"source": source, "version": now["_version"], "mark": mark}
                 actions.append(({"index": place | version | {"pipeline": PIPELINE}}, json.dumps({"label": label})))
@@ -241,7 +274,14 @@ class OpenSearchIndex(Store):
 
     @_failing
     def delete(self, rows: Sequence[Row]) -> int:
-        return _changed(self._bulk([({"delete": row.stamp[0] | row.stamp[1]}, None) for row in rows]))
+        results = self._bulk([({"delete": row.stamp.place | row.stamp.version}, None) for row in rows])
+        busy = [row for row, its in zip(rows, results, strict=True) if its["status"] == 409 and row.version is None]
+        retried = self._bulk(list(map(self._deletion_in_any_version, busy)))
+        return _changed(results) + sum(result.get("result") == "deleted" for result in retried)
+
+    def _deletion_in_any_version(self, row: Row) -> tuple[dict[str, Any], dict[str, Any]]:
+        script = {"source": _DELETE_IF_IT_HOLDS, "params": {"read": dict.fromkeys(self._names) | row.stamp.read}}
+        return {"update": row.stamp.place | {"retry_on_conflict": CONFLICTS}}, {"script": script}
 
     def _bulk(self, actions: list[Any]) -> list[dict[str, Any]]:
         """Each action comes with its document, or with None."""
@@ -299,6 +339,12 @@ def _meta_of(about: dict[str, Any]) -> dict[str, Any]:
     return dict(about["mappings"].get("_meta", {}))
 
 
+def _claims_on(about: dict[str, Any]) -> dict[str, Claim]:
+    """By each name under which a purger reads the index."""
+    claims = _meta_of(about).get(_CLAIMS, {}).get(about["settings"]["index.uuid"], {})
+    return {name: Claim(*claim) for name, claim in claims.items()}
+
+
 def _is_writable(about: dict[str, Any]) -> bool:
     """As to its mappings."""
     blocks = "index.blocks.read_only", "index.blocks.read_only_allow_delete"
@@ -310,9 +356,9 @@ def _window(settings: dict[str, Any]) -> int:
 
 
 def _is_case_blind(field: dict[str, Any]) -> bool:
-    """Whether a query of it, or of one of its multi-fields, may ignore letter case."""
+    """Whether no query of it, or of one of its multi-fields, can tell letter case."""
     forms = field, *field.get("fields", {}).values()
-    return any("normalizer" in form or form.get("type") in _TEXT_TYPES for form in forms)
+    return all("normalizer" in form or form.get("type") in _TEXT_TYPES for form in forms)
 
 
 def _is_flat(name: str, mappings: dict[str, Any]) -> bool:
@@ -406,6 +452,15 @@ def _marked(text: str, mark: str) -> Any:
         return number if (number := int(literal)).bit_length() < 64 else mark + literal
 
     return json.loads(text, parse_float=decimal, parse_int=whole, object_hook=lambda each: each | {mark: list(each)})
+
+
+def _respelled_word(source: dict[str, Any], names: Iterable[str], mark: str) -> str | None:
+    """The first of those fields with a marked number that a BigDecimal would print otherwise, as a Decimal does."""
+    for name in names:
+        for each in found if isinstance(found := _value_at(source, name), list) else [found]:
+            if type(each) is str and each.startswith(mark) and each != f"{mark}{Decimal(each.removeprefix(mark))}":
+                return name
+    return None
 
 
 def _with_value(source: dict[str, Any], path: str, value: Any) -> dict[str, Any]:

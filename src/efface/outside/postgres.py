@@ -83,6 +83,7 @@ JOIN pg_operator o ON o.oid = amopopr JOIN pg_namespace n ON n.oid = oprnamespac
 WHERE indrelid = $1 AND indisprimary AND nspname <> 'pg_catalog' GROUP BY n.oid, nspname
 """
 _SET_UP = """
+SELECT pg_advisory_xact_lock(hashtext('efface'));
 ALTER TABLE {table} ADD COLUMN IF NOT EXISTS {keys} text[];
 CREATE TABLE IF NOT EXISTS {notes} (name text PRIMARY KEY, note text NOT NULL);
 CREATE TABLE IF NOT EXISTS {erased} (key text PRIMARY KEY);
@@ -126,10 +127,9 @@ SELECT EXISTS (
     SELECT FROM pg_trigger WHERE tgrelid IN {_TREE} AND NOT tgisinternal AND tgtype & 16 > 0 AND tgname <> 'efface_refuse_erased'
 )
 """  # noqa: E501
-_KIN = f"""
-SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-WHERE c.oid IN {_TREE} OR c.oid IN (SELECT pg_partition_ancestors($1::oid))
-"""
+_NAMES = "SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
+_KIN = f"{_NAMES} WHERE c.oid IN {_TREE} OR c.oid IN (SELECT pg_partition_ancestors($1::oid))"
+_PARTITIONS = f"{_NAMES} WHERE c.oid IN {_TREE} AND c.oid <> $1"
 _DELETED = f"SELECT sum(pg_stat_get_xact_tuples_deleted(part)) FROM {_TREE} tree"
 # A row that another transaction has locked is left for a later try, so that it keeps no other row waiting.
 _UNCHANGED = """(
@@ -137,7 +137,22 @@ SELECT given.value, {old} old FROM jsonb_array_elements($1::jsonb) given, {table
 WHERE ({primary}) = ({given}) AND {stamp} = given.value->>1 AND {also} FOR {lock} OF t SKIP LOCKED
 ) given"""
 _SAME_VERSION = "coalesce(t.xmin::text = given.value->>3, true)"
-_OTHER_CHANGE = "(SELECT min(key) FROM jsonb_each(to_jsonb(t.*)) n WHERE key <> {name} AND n.value <> given.old->key)"
+_OTHER_CHANGE = "(SELECT min(name) FROM unnest({names}, {texts}, given.old) c(name, a, b) WHERE a IS DISTINCT FROM b)"
+# A copy of a database has its claims too. So a claim counts only if it has one of this database's marks.
+_MARKS = """(
+SELECT array_remove(ARRAY[
+    oid || ' ' || extract(epoch FROM pg_postmaster_start_time()), oid || ' ' || inet_server_addr() || inet_server_port()
+], NULL) FROM pg_database WHERE datname = current_database()
+)"""
+_SAVE = "INSERT INTO {{notes}} VALUES ({}) ON CONFLICT (name) DO UPDATE SET note = excluded.note"
+_CLAIM = _SAVE.format(f"'efface claim: ' || $1, array_prepend($2::text, {_MARKS})::text")
+_CLAIMED = f"""
+SELECT (note::text[])[1], note::text[] && {_MARKS} FROM {{its_notes}} WHERE name = 'efface claim: ' || $1
+"""
+_MAY_READ_NOTES = """
+SELECT bool_or(has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT'))
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = $1 AND relname = 'efface_notes'
+"""
 _EPOCH = f"""
 SELECT md5(extract(epoch FROM pg_postmaster_start_time()) || string_agg(concat(' ', part, ' ', pg_relation_filenode(part)), '' ORDER BY part))
 FROM {_TREE} tree
@@ -288,6 +303,7 @@ class PostgresTable(Store):
         def listed(names: Sequence[str], cast: str = "") -> Composable:
             return SQL(", ").join(Identifier("t", column) + SQL(cast) for column in names)
 
+        others = [column for column in types if column != fields.keys]
         read = SQL(", ").join([*map(as_id, fields.lineage), Identifier("t", fields.keys)])
         stamp = SQL("json_build_array({})::text").format(read)
         parts: dict[str, Composable] = {
@@ -302,6 +318,8 @@ class PostgresTable(Store):
             # A generated tenant has its value only after the write. Before it, a refused row reaches no file.
             "when": SQL("AFTER" if generated == "s" else "BEFORE"),
             "primary": listed(primary),
+            "names": SQL("{}::text[]").format(others),
+            "texts": SQL("ARRAY[{}]").format(listed(others, '::text COLLATE "C"')),
             "cursor": primary_key_in("$1::jsonb"),
             "given": primary_key_in("(given.value->0)"),
             "stamp": stamp,
@@ -315,7 +333,21 @@ class PostgresTable(Store):
     @_in_session
     def overlapping(self) -> list[str]:
         db, table = self._current()
-        return [self._address_of(db, *each) for each in self._run(_KIN, table.oid)]
+        addresses = []
+        for schema, name in self._run(_KIN, table.oid):
+            addresses.append(self._address_of(db, schema, name))
+            if self._ask(_MAY_READ_NOTES, schema):
+                claims = self._run(_CLAIMED, name, its_notes=Identifier(schema, "efface_notes"))
+                addresses += [address for address, is_of_this_database in claims if is_of_this_database]
+        return addresses
+
+    @_in_session
+    def inner_note(self) -> str | None:
+        for schema, name in self._run(_PARTITIONS, self._current()[1].oid):
+            query, notes = "SELECT FROM {its_notes} WHERE name = $1", Identifier(schema, "efface_notes")
+            if self._ask(_MAY_READ_NOTES, schema) and self._run(query, name, its_notes=notes).rowcount:
+                return f"the row {name!r} of {schema}.efface_notes"
+        return None
 
     def _run(self, query: str, *values: object, **more: Composable) -> psycopg.Cursor[Any]:
         db, table = self._current()
@@ -332,6 +364,7 @@ class PostgresTable(Store):
     @_in_session
     def prepare(self) -> None:
         self._run(_SET_UP, body=Literal(self._refusal()))
+        self._run(_CLAIM, self._current()[1].name, self.address)
 
     def _refusal(self) -> str:
         db, table = self._current()
@@ -373,7 +406,8 @@ class PostgresTable(Store):
             raise
 
     def _unchanged(self, lock: str, old: str = "NULL", also: str = "true") -> Composable:
-        return SQL(_UNCHANGED).format(**self._current()[1].parts, lock=SQL(lock), old=SQL(old), also=SQL(also))
+        parts = self._current()[1].parts
+        return SQL(_UNCHANGED).format(**parts, lock=SQL(lock), old=SQL(old).format(**parts), also=SQL(also))
 
     def label(self, rows: Sequence[Row]) -> int:
         """Our trigger would fail the whole page for one erased key, which the sweep's own look at the gate finds.
@@ -390,8 +424,8 @@ class PostgresTable(Store):
                 "UPDATE {table} t SET {keys} = ARRAY(SELECT jsonb_array_elements_text(given.value->2)) FROM {unchanged}"
                 " WHERE ({primary}) = ({given}) RETURNING {other}",
                 rows,
-                unchanged=self._unchanged("NO KEY UPDATE", "to_jsonb(t.*)" if has_triggers else "NULL"),
-                other=SQL(_OTHER_CHANGE if has_triggers else "NULL").format(name=self.fields.keys),
+                unchanged=self._unchanged("NO KEY UPDATE", "{texts}" if has_triggers else "NULL"),
+                other=SQL(_OTHER_CHANGE if has_triggers else "NULL").format(**table.parts),
             ).fetchall()
             if column := next((column for (column,) in changes if column), None):
                 raise RowError(
@@ -487,8 +521,8 @@ class PostgresTable(Store):
 
     @_in_session
     def save_note(self, note: str) -> None:
-        query = "INSERT INTO {notes} VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET note = excluded.note"
-        self._run(query, self._current()[1].name, note)
+        self._run(_SAVE.format("$1, $2"), name := self._current()[1].name, note)
+        self._run(_CLAIM, name, self.address)
 
     def reconnect(self) -> None:
         self.close()

@@ -94,6 +94,11 @@ class AsyncPurger:
         custodian = await self._client.custodian(self._name)  # after the token, so that no new tenant is missed
         if custodian.owes_sweep and not work.sweep:  # the cluster holds the token back until it has merged a disk
             return Report()
+        if not work.store and (note := store.inner_note()):
+            raise StoreError(
+                f"{note} shows that another custodian has some of these rows, perhaps under other tenants. Run"
+                " `efface custodian add` again, which compares them, or remove that note if its custodian is retired"
+            )
         reading = self._reading(custodian, work, is_whole=is_due or bool(work.sweep))
         is_barred = await self._bar(work.tasks) and not store.can_be_bypassed
         await self._sweep(reading, work)

@@ -82,6 +82,7 @@ class Fields(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
         """
         if self.sources:
             sources = values.get(self.sources)
+            sources = list(map(_with_text_ids, sources)) if type(sources) is list else sources
         else:
             subjects = [_text(each) for name in self.subjects for each in _listed(values.get(name))]
             revision = values.get(self.revision or "")
@@ -94,6 +95,13 @@ class Fields(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
 
 def _text(value: Any) -> Any:
     return str(value) if type(value) is int else value
+
+
+def _with_text_ids(source: Any) -> Any:
+    match source:
+        case {"id": id_, "subjects": list(subjects)}:
+            return source | {"id": _text(id_), "subjects": list(map(_text, subjects))}
+    return source
 
 
 def _listed(value: Any) -> list[Any]:
@@ -122,6 +130,13 @@ class Fingerprint(NamedTuple):
     def parse(cls, text: str) -> "Fingerprint":
         """Another purger may name its store in any way."""
         return cls(*[*text.split(".", 2), "", ""][:3])
+
+
+class Claim(NamedTuple):
+    """What a custodian leaves in its store, so that another finds it under any name of the server."""
+
+    address: str
+    tenancy: str
 
 
 class Wanted(NamedTuple):
@@ -157,6 +172,10 @@ class Store(ABC):
     def tenancy(self) -> str:
         """Custodians that share rows must have the same."""
         return _digest(self.fields.tenant, self.fields.tenant_field)
+
+    @property
+    def claim(self) -> Claim:
+        return Claim(self.address, self.tenancy)
 
     @abstractmethod
     def check(self) -> None:
@@ -197,6 +216,10 @@ class Store(ABC):
     def overlapping(self) -> Iterable[str]:
         """The addresses under which another custodian may have some of these rows."""
         return ()
+
+    def inner_note(self) -> str | None:
+        """Where another purger has left its note in a part of this store. One of 0.2.0 leaves no other sign."""
+        return None
 
     def rival_among(self, fingerprints: Mapping[str, str]) -> str | None:
         """The name of one that shares rows with this store, and takes them for other tenants'."""

@@ -29,11 +29,11 @@ class Sweeper:
         self.hidden: dict[str, str] = {}
 
     async def sweep(self, rows: list[Row]) -> None:
-        for _ in range(ROUNDS):
+        for rounds_left in reversed(range(ROUNDS)):
             judged = Judged(doomed=rows) if self._is_erased else await self._judge.judge(rows)
             self.faults |= judged.faults
             self.hidden |= judged.hidden
-            undeleted = self._delete(judged)
+            undeleted = self._delete(judged, is_last=not rounds_left)
             labelled, changed = self._label(judged.relabelled)
             unsettled = changed + await self._judge.refused(judged.unchanged + labelled)
             if not (rows := undeleted + unsettled):
@@ -41,17 +41,18 @@ class Sweeper:
         self.faults |= {row.id: f"it is still there after {ROUNDS} deletions" for row in undeleted}
         self.hidden |= {row.id: f"it has no valid keys after {ROUNDS} tries" for row in unsettled}
 
-    def _delete(self, judged: Judged) -> list[Row]:
+    def _delete(self, judged: Judged, is_last: bool) -> list[Row]:
         """Returns the rows that are still there, as they are now.
 
         A doomed row goes in any version, and a withdrawn one only in a version that was read before its verdict.
+        The last try takes any version: such a row is only busy, since a publication would have changed its keys.
         """
         self.doomed += judged.doomed
         rows = [replace(row, version=None) for row in judged.doomed]
-        rows += [row for row in judged.withdrawn if row.version != UNREAD]
-        count, taken = _in_halves(self._store.delete, rows, self.faults)
+        rows += [replace(row, version=None) if is_last else row for row in judged.withdrawn]
+        count, taken = _in_halves(self._store.delete, [row for row in rows if row.version != UNREAD], self.faults)
         self.deleted += count
-        taken += [row for row in judged.withdrawn if row.version == UNREAD]
+        taken += [row for row in rows if row.version == UNREAD]
         return self._store.reread(taken) if taken else []
 
     def _label(self, rows: list[Row]) -> tuple[list[Row], list[Row]]:

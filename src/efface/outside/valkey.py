@@ -12,12 +12,13 @@ import secrets
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from itertools import chain
 from typing import Any
 
 import valkey
 
 from efface.base.row_keys import stem_of
-from efface.outside.store import UNREAD, Fields, Page, Row, RowError, Store, StoreError, failing_as, tenant_key
+from efface.outside.store import UNREAD, Claim, Fields, Page, Row, RowError, Store, StoreError, failing_as, tenant_key
 
 PAGE_ROWS = 1000
 TIMEOUT_S = 30
@@ -27,7 +28,7 @@ LOOK_S = 0.05
 _failing = failing_as("Valkey", valkey.ValkeyError)
 
 # ARGV[1] lists the fields, and the last of them holds the keys. An entry's stamp is a digest of their values,
-# and its version one of all its fields.
+# and its version one of all its fields, unless HGETALL is withheld.
 _READ = """
 local fields = cjson.decode(ARGV[1])
 local function read(name)
@@ -36,7 +37,7 @@ local function read(name)
     return {redis.sha1hex(cjson.encode(values)), values}
 end
 local function version_of(name)
-    local all, digests = redis.call('HGETALL', name), {}
+    local all, digests = redis.pcall('HGETALL', name), {}
     for at = 2, #all, 2 do digests[at / 2] = redis.sha1hex(all[at - 1]) .. redis.sha1hex(all[at]) end
     table.sort(digests)
     return redis.sha1hex(table.concat(digests))
@@ -110,7 +111,7 @@ _SAVES = {"BGSAVE": "rdb_last_bgsave_status", "BGREWRITEAOF": "aof_last_bgrewrit
 _SAVING = "rdb_bgsave_in_progress", "aof_rewrite_in_progress", "aof_rewrite_scheduled"
 _NOTE, _ERASED = "efface:note:", "efface:erased:"
 _WRITE = "efface_write"  # a random field, which tells two writes of the same content apart
-_CLAIMS = b"efface:claims"  # each prefix that a purger reads, with its tenancy's digest
+_CLAIMS = b"efface:claims"  # each prefix that a purger reads, with its `claim`
 
 
 class ValkeyCache(Store):
@@ -133,13 +134,22 @@ class ValkeyCache(Store):
         return repr([*self._database, prefix])
 
     def overlapping(self) -> Iterator[str]:
-        """Each shorter prefix, and each longer one that has a note or an entry."""
+        """Each shorter prefix, and each longer one that has a note or an entry. Claims add the server's other names."""
         yield from (self._address_of(self._prefix[:end]) for end in range(len(self._prefix)))
         with failing_as("Valkey", valkey.ValkeyError):
-            for start in _NOTE, "":
-                for found in self._db.scan_iter(_pattern_of(start + self._prefix), PAGE_ROWS):
-                    name = found.decode(errors="surrogateescape").removeprefix(start)
-                    yield from (self._address_of(name[: end + 1]) for end in range(len(self._prefix), len(name)))
+            for prefix, claim in self._claims().items():
+                if prefix.startswith(self._prefix) or self._prefix.startswith(prefix):
+                    yield claim.address
+            for name in chain(self._names_after(_NOTE), self._names_after("")):
+                yield from (self._address_of(name[: end + 1]) for end in range(len(self._prefix), len(name)))
+
+    def _names_after(self, start: str) -> Iterator[str]:
+        for found in self._db.scan_iter(_pattern_of(start + self._prefix), PAGE_ROWS):
+            yield found.decode(errors="surrogateescape").removeprefix(start)
+
+    @_failing
+    def inner_note(self) -> str | None:
+        return next((f"the key {_NOTE + name!r}" for name in self._names_after(_NOTE) if name != self._prefix), None)
 
     @_failing
     def put(self, name: str, entry: Mapping[str, Any], keys: Sequence[str], ttl_s: float | None = None) -> bool:
@@ -153,9 +163,8 @@ class ValkeyCache(Store):
         flat = [json.dumps(each) if isinstance(each, list | dict) else each for pair in values.items() for each in pair]
         ttl_ms = 0 if ttl_s is None else max(1, round(1000 * ttl_s))
         tenant = self.fields.tenant or entry[self.fields.tenant_field or ""]
-        own = json.dumps(
-            [tenant_key(tenant.decode() if isinstance(tenant, bytes) else str(tenant)), *map(stem_of, keys)]
-        )
+        tenant = tenant.decode() if isinstance(tenant, bytes) else str(tenant)
+        own = json.dumps([tenant_key(tenant), *map(stem_of, keys)])
         arguments = 2, self._prefix + name, self._erased, own, ttl_ms, *flat
         if (stored := self._db.eval(_PUT, *arguments)) == _NO_INFO:
             with suppress(valkey.exceptions.NoScriptError):
@@ -184,16 +193,21 @@ class ValkeyCache(Store):
 
     def _claim(self, *, may_oust: bool = False) -> None:
         """For custodians that `efface custodian add` has not compared, such as an earlier release's."""
+        claims = self._claims()
+        rivals = [each for each, its in claims.items() if each.startswith(self._prefix) and its.tenancy != self.tenancy]
+        if rivals and not may_oust:
+            raise StoreError(
+                f"Valkey: a custodian has the entries under {rivals[0]!r} under other tenants; run `efface"
+                " custodian add` again, with a prefix that does not reach them unless that one no longer has them"
+            )
+        if may_oust or self._prefix not in claims:
+            with suppress(valkey.ResponseError):  # as in `_claims`, but a script's refusal has no class of its own
+                self._db.eval(_CLAIM, 1, _CLAIMS, json.dumps(self.claim), self._prefix, *rivals)
+
+    def _claims(self) -> dict[str, Claim]:
         with suppress(valkey.exceptions.NoPermissionError):  # the user may be kept to the keys of one prefix
-            claims = {prefix.decode(): tenancy.decode() for prefix, tenancy in self._db.hgetall(_CLAIMS).items()}
-            rivals = [each for each in claims if each.startswith(self._prefix) and claims[each] != self.tenancy]
-            if rivals and not may_oust:
-                raise StoreError(
-                    f"Valkey: a custodian has the entries under {rivals[0]!r} under other tenants; run `efface"
-                    " custodian add` again, with a prefix that does not reach them unless that one no longer has them"
-                )
-            if rivals or self._prefix not in claims:
-                self._db.eval(_CLAIM, 1, _CLAIMS, self.tenancy, self._prefix, *rivals)
+            return {prefix.decode(): Claim(*json.loads(claim)) for prefix, claim in self._db.hgetall(_CLAIMS).items()}
+        return {}
 
     def _server(self) -> str:
         """The id of this run of the server, for which alone a cursor of SCAN means something."""

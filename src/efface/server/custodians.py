@@ -140,6 +140,9 @@ class Custodians(Front):
     async def custodian_receipts(self, name: str, request: o.Receipts) -> o.ReceiptOutcomes:
         """The reply says that the log has the receipts. One that a restore takes back is asked for again."""
         custodian, statuses = self._custodian(name), list[o.ReceiptStatus]()
+        if custodian.store and not (request.store or request.serial):
+            problem = "this custodian's receipts need the `store` and `serial` that a purger of 0.2.0 does not give"
+            raise Refused(400, "invalid_request", f"{problem}; upgrade the purger")
         attested = c.Attested(name, self.state.losses.latest_at, [], store=request.store, serial=request.serial)
         sweep_at, is_accepted = custodian.sweep_at, custodian.accepts(attested)
         async for some in paced(request.results, TOKENS_A_STEP):

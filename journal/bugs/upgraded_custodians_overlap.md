@@ -1,0 +1,19 @@
+# The wider of two upgraded custodians deleted the other's rows
+
+Found by a model that read the code.
+
+**How it showed.** Custodians of 0.2.0 had the prefixes `t1` and `t10`. If the first one's new purger started first, it
+took all entries for its own.
+
+**Cause.** A custodian of 0.2.0 has left neither a fingerprint nor a claim.
+
+**Fix.** It has left a note. A purger with no fingerprint yet stops if another's note lies inside its store, and `add`
+waits until the other's store is known. Making every upgraded purger wait for all the others was rejected, since a
+purger in another language may never give a fingerprint. Two custodians of OpenSearch with the same first index shared
+one note, so nothing shows that case, and it stays open.
+
+**Test.** `test_the_wider_of_two_upgraded_custodians_deletes_none_of_the_others_entries`,
+`test_a_partitions_note_is_an_inner_one_of_its_parent_alone`,
+`test_an_earlier_releases_note_is_anothers_unless_it_is_in_the_first_index`.
+
+**Cost.** A retired custodian's note stops such a purger too, until `add` is run again.
