@@ -57,10 +57,8 @@ version in the bucket. The log can.
 - Each node replays the entries of releases before e656f5a once, and signs no receipt meanwhile.
 - A spread tenant that had a `give-up`, a restore or an unvouched start under those releases is not served during its hand-over. If one
   of its shards is lost, that lasts until the shard is back or given up.
-- A start of 1d888f0 with a bare majority cannot be told from one on the operator's word. So a change of subjects that failed before
-  such a start counts as made, and that person's erasure takes the record. That release logged both starts with the same
-  fields, and a record does not say when it was written, so no evidence is left to tell them apart. The other guess would let an erasure miss a
-  record. `tests/known_bugs/test_upgraded_subjects.py` shows it.
+- 1d888f0 logged a start with a bare majority just like one on the operator's word, so a change of subjects that failed before
+  such a start counted as made. We thought that no evidence was left, but [the disks' stamps tell most of them apart](bugs/pass_counts_failed_subjects.md).
 
 ## What is left
 

@@ -1,22 +1,11 @@
 """What the upgrade's pass cannot tell from the log of release 1d888f0."""
 
-from efface.cluster.etcd.calls import Standing
 from tests.known_bugs.marks import known_bug
-from tests.simulation.earlier import founded_by, upgrade
-from tests.simulation.plain import record
-from tests.simulation.test_upgrade_pass import log_subject
+from tests.simulation.earlier import founded_by
+from tests.simulation.test_upgrade_pass import erasure_takes_record_after_unvouched_start
 
 
 @known_bug("pass_counts_failed_subjects")
 @founded_by(2)
-async def test_a_subject_that_failed_before_a_bare_majoritys_start_takes_no_record_after_the_upgrade(shop):
-    await shop.store(record("r", "text", who="bob"))
-    await log_subject(shop, "r", "lin")  # as a write does before it fails
-    for machine in shop.world.machines.values():
-        machine.kill()
-        machine.standing = Standing(unvouched=True)
-        machine.start()
-    await shop.settle()
-    await upgrade(shop)
-    await shop.certificate(await shop.erase("lin"))
-    assert await shop.found("text") == ["r"]
+async def test_a_failed_subject_takes_no_record_though_a_node_of_the_bare_majority_once_changed_its_disk(shop):
+    assert not await erasure_takes_record_after_unvouched_start(shop, leaps=2)

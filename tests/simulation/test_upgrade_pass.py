@@ -12,6 +12,7 @@ from efface.base.config import shared
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
 from efface.cluster.etcd.calls import Standing
+from efface.cluster.etcd.stamps import LEAP
 from efface.cluster.keys.data_key import DataKeyHolder
 from efface.erasure.custodian import NodeCustodian
 from efface.snapshots.restore import restoration
@@ -288,6 +289,31 @@ async def log_subject(shop, name: str, person: str) -> None:
     gained = {digests.of(tenant, "record", name): digests.of(tenant, "subject", person)}
     _, service = shop.world.machines["n1"].services[0]
     await service.follower.propose(c.LogSubjects(tenant, gained))
+
+
+async def erasure_takes_record_after_unvouched_start(shop, leaps: int) -> bool:
+    """One node's stamp has leapt so often."""
+    await shop.store(record("r", "text", who="bob"))
+    await log_subject(shop, "r", "lin")  # as a write does before it fails
+    for machine in shop.world.machines.values():
+        machine.kill()
+        machine.standing = Standing(unvouched=True)
+        machine.start()
+    await shop.settle()
+    for name, machine in shop.world.machines.items():  # the starts that log the stamps
+        machine.kill()
+        machine.standing = Standing(stamp=(leaps if name == "n3" else 1) * LEAP + 100)
+        machine.start()
+    await shop.settle()
+    await upgrade(shop)
+    await shop.certificate(await shop.erase("lin"))
+    return not await shop.found("text")
+
+
+@pytest.mark.parametrize("was_trusted", [False, True])
+@founded_by(2)
+async def test_a_subject_that_no_record_has_counts_only_after_a_start_on_the_operators_word(shop, was_trusted):
+    assert await erasure_takes_record_after_unvouched_start(shop, 1 + was_trusted) == was_trusted
 
 
 @pytest.mark.parametrize("is_erased_before", [False, True])

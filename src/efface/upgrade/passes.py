@@ -12,11 +12,12 @@ from efface.cluster.control.local_log import DATABASE, LocalLog
 from efface.cluster.control.placement import REPLICAS
 from efface.cluster.control.upgrade import awaited_keys, exposed_nodes
 from efface.erasure.ledger_store import LedgerStore
-from efface.upgrade.survey import needs_pass, survey
+from efface.upgrade.survey import has_all_stamps, needs_pass, survey
 
 log = logging.getLogger(__name__)
 
 LOOK_S = 0.5
+STRAGGLERS_S = 300.0
 ROTATION_RETRY_S = 2.0
 
 
@@ -26,6 +27,9 @@ async def begin(follower: StateFollower, erasures: LedgerStore) -> None:
     own_log = LocalLog(env.open_database(DATABASE))
     if not state.upgrade.began_at and needs_pass(own_log):
         found = await survey(own_log, state, erasures.complete_through, env.wall_ms())
+        if found.unvouched_starts:  # the nodes that have yet to start may clear those
+            await attempt(follower.changed.until(lambda: has_all_stamps(state), STRAGGLERS_S, "a node is away"))
+            found = await survey(own_log, state, erasures.complete_through, env.wall_ms())
         if not state.upgrade.began_at:
             await insist(partial(follower.propose, found))
 

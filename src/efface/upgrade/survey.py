@@ -1,4 +1,4 @@
-"""Reads from the control log what earlier releases have left to be mended. Every node finds the same."""
+"""Reads from the control log what earlier releases have left to be mended."""
 
 from collections.abc import AsyncIterator, Callable
 from itertools import takewhile
@@ -7,6 +7,7 @@ from efface.base.tasks import paced
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.state import ClusterState
+from efface.cluster.etcd.stamps import LEAP
 
 LOGS_SUBJECTS = 2  # the first format in whose time a record's new subjects were logged
 LOGS_TRUST = 3  # the same of starts on the operator's word. From then on, too, no rebuild put moved records back
@@ -18,6 +19,10 @@ def needs_pass(log: LocalLog) -> bool:
     return next(log.entries(0)).format < NEEDS_NO_PASS
 
 
+def has_all_stamps(state: ClusterState) -> bool:
+    return all(node.speaks >= LOGS_TRUST for name, node in state.nodes.items() if node.started and state.usable(name))
+
+
 async def survey(log: LocalLog, state: ClusterState, proven_by: Callable[[int, int], int], now_ms: int) -> c.Upgraded:
     """`proven_by` gives the position through which all erasures were complete at an entry's position and time.
 
@@ -25,12 +30,12 @@ async def survey(log: LocalLog, state: ClusterState, proven_by: Callable[[int, i
     So a start counts as made after all subjects that were logged until the bundle is known to have had it.
     """
     then, swapped, starts = ClusterState(), dict[str, int](), list[tuple[int, int, int]]()
-    unbundled_start = 0
+    unbundled_start, sound = 0, await _sound_starts(log, state.position)
     async for entry in _entries_while(log, lambda entry: entry.format < LOGS_TRUST):
         then.position = entry.position
         for command in entry.commands:
             if isinstance(command, c.Restarted) and (node := then.nodes.get(command.node)) and node.boot:
-                if command.unvouched:
+                if command.unvouched and entry.position not in sound.get(command.node, ()):
                     whole_since = max(then.losses.latest_at, starts[-1][1] if starts else 0)
                     starts.append((whole_since, entry.position, proven_by(entry.position, entry.at_ms)))
                     unbundled_start = entry.position
@@ -50,6 +55,26 @@ async def survey(log: LocalLog, state: ClusterState, proven_by: Callable[[int, i
         strays_through=then.position,
         was_always_sealed=state.snapshots.inherits_plain and await _was_always_sealed(log, state),
     )
+
+
+async def _sound_starts(log: LocalLog, end: int) -> dict[str, range]:
+    """By node, the positions at which a start that nobody vouched for has lost nothing.
+
+    1d888f0 logged a start with a bare majority just like one on the operator's word. But only the second made the
+    disk's stamp leap, as its first start did, and later releases log that stamp. A bare majority loses writes only if
+    a replica is revoked before it has been merged.
+    """
+    then, through, lost_at = ClusterState(), dict[str, int](), 0
+    async for entry in _entries_while(log, lambda entry: entry.position <= end):
+        then.position = entry.position
+        for command in entry.commands:
+            match command:
+                case c.Restarted(trusted=False, old_disk=False) if command.stamp // LEAP == 1:
+                    through[command.node] = entry.position
+                case c.Revoke() | c.RevokeReplicas() if any(command.node in shard.unmerged for shard in then.shards):
+                    lost_at = entry.position
+            then.apply(command)
+    return {node: range(lost_at + 1, position + 1) for node, position in through.items()}
 
 
 async def _was_always_sealed(log: LocalLog, state: ClusterState) -> bool:
