@@ -53,17 +53,18 @@ async def test_a_rows_keys_date_it_in_whatever_order_it_has_them(shop):
     assert await app.shown() == {"new"}
 
 
-@pytest.mark.parametrize("then", ["repeats", "restore"])
+@pytest.mark.parametrize("then", ["repeats", "restore", "earlier restore"])
 @simulated()
 async def test_a_published_row_stays_though_its_record_was_once_deleted_at_a_higher_revision(shop, then):
     app, deletion = await adopted(shop), s.Record("r", deleted=True, revision=4)
     await shop.store(record("r", "old", who="ann", revision=3))
+    snapshots = {"earlier restore": await shop.snapshot()}
     await shop.store(deletion)
-    snapshot = await shop.snapshot()
+    snapshots["restore"] = await shop.snapshot()
     assert await app.publish("row", s.Record("r", ["ann"]))
     app.rows["row"]["sources"][0]["revision"] = 3
-    if then == "restore":
-        await go_back(shop, snapshot)
+    if then in snapshots:
+        await go_back(shop, snapshots[then])
         await sweep(app)
         await shop.store(s.Record("r", ["ann"]))
     else:
