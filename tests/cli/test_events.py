@@ -233,4 +233,4 @@ def test_a_mistyped_field_is_noticed_before_any_record_is_stored_even_in_a_pipe(
 def test_a_dry_run_refuses_another_language_as_the_import_does(load, efface):
     load(tenant := uuid.uuid4().hex, ["1,ada,x,1,,"])
     for mode in ["--dry-run"], []:
-        assert "fixed as none" in efface("import", tenant, "in.csv", "--language=german", *mode, code=Exit.FAILED)
+        assert "language is none" in efface("import", tenant, "in.csv", "--language=german", *mode, code=Exit.FAILED)

@@ -2,8 +2,6 @@
 
 import asyncio
 
-from efface.api import schemas as s
-from efface.base.errors import Refused
 from tests.known_bugs.marks import known_bug
 from tests.set_up import need
 from tests.simulation.plain import record
@@ -29,20 +27,6 @@ async def test_a_give_up_does_not_free_the_id_of_an_erased_record(shop):
     await shop.certificate(erasure)
     await shop.settle()
     await shop.put(record("a", "canary", who="agent"))
-    assert not await shop.found("canary")
-
-
-@known_bug("new_language_takes_erased_back")
-@simulated(nodes=1)
-async def test_a_person_stays_erased_when_her_tenant_changes_its_language(shop):
-    await shop.store(hers := record("a", "canary", who="ada"), his := record("b", "refunded"))
-    await shop.certificate(await shop.erase("ada"))
-    try:
-        await shop.ask("put_tenant", s.TenantSettings(language="english"))
-    except Refused:  # the manual then says to move the records to a new tenant
-        await (shop := shop.other("in-english")).ask("put_tenant", s.TenantSettings(language="english"))
-        await shop.store(his)
-    await shop.put(hers)
     assert not await shop.found("canary")
 
 

@@ -3,13 +3,12 @@
 import asyncio
 
 import numpy as np
-import pytest
 
 from efface.api import schemas as s
 from tests.index.harness import numbered, unit
 from tests.known_bugs.marks import known_bug
 from tests.set_up import need
-from tests.simulation.plain import record, summary
+from tests.simulation.plain import summary
 from tests.simulation.scenarios import delay, is_a
 from tests.simulation.scripted import simulated
 from tests.simulation.test_spread_summaries import condensed
@@ -38,29 +37,3 @@ async def test_recall_holds_for_vectors_that_are_unlike_the_earlier_ones(node, r
     await node.load(numbered(later, len(earlier)))
     recall = node.recall(np.vstack([earlier, later]), unit(rng.normal(size=(100, 64))))
     assert recall >= 0.9
-
-
-@known_bug("accents_change_the_stem")
-@pytest.mark.parametrize(
-    ("language", "stored", "typed"),
-    [
-        ("portuguese", "devolução", "devolucao"),
-        ("spanish", "garantía", "garantia"),
-        ("french", "dernière", "derniere"),
-        ("italian", "qualità", "qualita"),
-        ("romanian", "reclamație", "reclamatie"),
-    ],
-)
-@simulated(nodes=1)
-async def test_a_word_is_found_without_the_accents_of_its_ending(shop, language, stored, typed):
-    await shop.ask("put_tenant", s.TenantSettings(language=language))
-    await shop.store(record("r", stored))
-    need(await shop.found(stored), "the word to be found as it was stored")
-    assert await shop.found(typed) == ["r"]
-
-
-@known_bug("lower_case_escapes_unread")
-@simulated(nodes=1)
-async def test_a_links_escapes_are_read_in_either_letter_case(shop):
-    await shop.store(record("lower", "see /people/M%c3%bcller"), record("upper", "see /people/M%C3%BCller"))
-    assert need(await shop.found("Müller"), "an escape to be read") == ["lower", "upper"]

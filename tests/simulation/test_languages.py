@@ -1,14 +1,16 @@
 """A tenant's language, all words and negative filters, through the whole path of a request."""
 
 import asyncio
+from unittest.mock import patch
 
 import msgspec
 import pytest
 
 from efface.api import schemas as s
-from efface.base.errors import Refused
 from efface.base.languages import LANGUAGES
+from efface.base.tasks import attempt
 from efface.engine.index.terms import chunk_words, query_words
+from efface.engine.slice import Slice
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
 
@@ -33,12 +35,37 @@ async def test_words_are_stemmed_after_an_erasure_a_spread_and_a_restart(shop):
     assert len(hits.hits) == 30
 
 
-@simulated(nodes=1)
-async def test_the_first_write_fixes_the_language(shop):
-    await shop.store(record("a", "refunded"))
-    with pytest.raises(Refused, match="`language` was fixed as none"):
-        await shop.ask("put_tenant", s.TenantSettings(language="english"))
-    assert (await found(shop, "refunds"), await found(shop, "refunded")) == ([], ["a"])
+@pytest.mark.parametrize("meanwhile", ["nothing", "a spread", "a failover", "a restore"])
+@simulated(shards=2)
+async def test_a_language_changes_in_place_and_no_whole_reply_lacks_a_record(shop, meanwhile):
+    async def counts_are_whole():
+        while True:
+            for node in shop.world.machines:
+                hits = await attempt(
+                    shop.world.ask("search", shop.tenant, s.Search(text="refunded", k=1000), node=node)
+                )
+                counts.add(len(hits.hits) if hits and not hits.partial else 600)
+            await asyncio.sleep(0.002 if meanwhile == "nothing" else 0.2)
+
+    async def renew_slowly(slice_):
+        await asyncio.sleep(0.05)
+        await renew_some(slice_)
+
+    hers, counts, renew_some = record("a", "canary", who="ada"), set(), Slice.renew_some
+    await shop.store(hers, *(record(f"r{n}", "refunded") for n in range(600)))
+    await shop.certificate(await shop.erase("ada"))
+    taken, watching = await shop.snapshot(), asyncio.ensure_future(counts_are_whole())
+    with patch.object(Slice, "renew_some", renew_slowly):
+        await shop.ask("put_tenant", s.TenantSettings(language="english", shards=1 + (meanwhile == "a spread")))
+        assert (await shop.put(hers)).results[0].status == "erased"
+        if meanwhile in ("a failover", "a restore"):
+            await (shop.fail_over(0) if meanwhile == "a failover" else shop.restore(taken))
+        while (hits := await shop.ask("search", s.Search(text="refunds", k=1000))).partial:
+            await asyncio.sleep(0.5)
+    watching.cancel()
+    assert (len(hits.hits), counts) == (600, {600})
+    assert (await shop.ask("put_tenant", s.TenantSettings(language="none"))).language is None
+    assert (await found(shop, "refunds"), len(await found(shop, "refunded"))) == ([], 100)
 
 
 @simulated(nodes=1)
@@ -80,7 +107,7 @@ def test_bad_input_names_its_field(kind, fields, named):
     ],
 )
 def test_endings_and_accents_do_not_count(language, stored, asked):
-    assert chunk_words([stored], None, language).rstrip(b"\0\xff") == query_words(asked, language).rstrip(b"\0")
+    assert query_words(asked, language).rstrip(b"\0") in chunk_words([stored], None, language).split(b"\0")
 
 
 @pytest.mark.parametrize("language", LANGUAGES)

@@ -15,7 +15,7 @@ from efface.api import limits
 from efface.api.conditions import check_conditions
 from efface.api.periods import Span, span_of
 from efface.base.config.settings import Admission, Authority
-from efface.base.languages import LANGUAGES
+from efface.base.languages import LANGUAGES, NO_LANGUAGE
 from efface.base.mentions import holds_contact
 from efface.base.spellings import SubjectMatch
 
@@ -147,12 +147,12 @@ class TenantSettings(Request):
     shards: Annotated[int, Meta(ge=1, le=limits.SHARDS)] | None = None
     dim: Annotated[int, Meta(ge=1, le=limits.DIMENSIONS)] | None = None
     subject_match: SubjectMatch | None = None
-    language: Annotated[str, Meta(description="A Snowball name, by which words are stemmed.")] | None = None
+    language: Annotated[str, Meta(description="The Snowball stemmer of its words, or `none`.")] | None = None
     expected_chunks: Annotated[int, Meta(ge=1, le=limits.EXPECTED_CHUNKS)] | None = None
 
     def __post_init__(self) -> None:
-        if self.language not in (None, *LANGUAGES):
-            raise ValueError(f"`language` must be one of {', '.join(LANGUAGES)}")
+        if self.language not in (None, NO_LANGUAGE, *LANGUAGES):
+            raise ValueError(f"`language` must be {NO_LANGUAGE} or one of {', '.join(LANGUAGES)}")
 
 
 class TenantInfo(Reply):

@@ -2,27 +2,85 @@
 
 import re
 import unicodedata
+from collections.abc import Iterable
+from functools import cache
+from itertools import chain
 
 import Stemmer  # type: ignore[import-not-found]  # it has no stubs
 
+from efface.base.accented_endings import ENDINGS, IMPLIED
+
 LANGUAGES: tuple[str, ...] = tuple(Stemmer.algorithms())
+NO_LANGUAGE = "none"
 STEMMER_VERSION: str = Stemmer.version()
 
 _WITHOUT_ACCENTS = ("english", "porter", "earlymodernenglish")  # in their rules
 _ACCENTS = re.compile(r"(?<=[a-z])[\u0300-\u036f]+")
-_PLAIN_LETTERS = str.maketrans({"\u00e6": "ae", "\u0153": "oe", "\u00f8": "o", "\u0142": "l", "\u0111": "d"})
+_PLAIN_LETTERS = str.maketrans(
+    {"\u00e6": "ae", "\u0153": "oe", "\u00f8": "o", "\u0142": "l", "\u0111": "d", "\u0131": "i"}
+)
+_TURKISH_VOWELS = str.maketrans("i", "\u0131"), str.maketrans("ou", "\u00f6\u00fc")
 
 
 def stems_of(words: list[str], language: str) -> list[str]:
-    """Of words in lower case. A stem is never empty.
+    """Of a text's words in lower case. Each has a stem for every way in which its ending may be accented."""
+    if language not in ENDINGS:
+        plain = list(map(_unaccented, words))
+        return list(map(_stems(plain, language).__getitem__, plain))
+    spellings = {word: [word, *_spellings(_unaccented(word), language)] for word in dict.fromkeys(words)}
+    stems = _stems(chain.from_iterable(spellings.values()), language)
+    found = {word: dict.fromkeys(map(stems.__getitem__, its)) for word, its in spellings.items()}
+    return list(chain.from_iterable(map(found.__getitem__, words)))
 
-    Endings may have accents that a writer leaves out. A second pass takes what is left of such an ending.
-    """
+
+def sought_stems(words: list[str], language: str) -> list[str]:
+    """One for each word of a query. A text has it for that word whatever its accents are there."""
+    spellings = {word: _spellings(_unaccented(word), language) for word in dict.fromkeys(words)}
+    meant = {word: _with_endings(word, IMPLIED.get(language, ""))[-1] for word in spellings}
+    stems = _stems(chain(meant.values(), *spellings.values()), language)
+
+    def choose(word: str) -> str:
+        possible = [stems[each] for each in spellings[word]]
+        is_told = stems[meant[word]] in possible and language != "turkish"  # whose two i are one by now
+        return stems[meant[word]] if is_told else min(possible, key=len)
+
+    return list(map(choose, words))
+
+
+def _spellings(plain: str, language: str) -> list[str]:
+    found = _with_endings(plain, ENDINGS[language]) if language in ENDINGS else [plain]
+    if language == "turkish":  # whose endings count only if their vowels are in harmony with those before them
+        found += [each.translate(vowels) for each in found for vowels in _TURKISH_VOWELS]
+    return found
+
+
+def _with_endings(word: str, endings: str) -> list[str]:
+    """The word, and then the word with each of the endings that fits it, the longest last."""
+    found, by_letters = [word], _by_letters(endings)
+    for at in reversed(range(len(word))):
+        if (accented := by_letters.get(word[at:])) is None:
+            break
+        found += [word[:at] + ending for ending in accented]
+    return found
+
+
+@cache
+def _by_letters(endings: str) -> dict[str, list[str]]:
+    """Without their accents. Every tail of a key is a key too."""
+    found: dict[str, list[str]] = {}
+    for ending in endings.split():
+        plain = _unaccented(ending)
+        found |= {plain[at:]: found.get(plain[at:], []) for at in range(len(plain))}
+        found[plain].append(ending)
+    return found
+
+
+def _stems(words: Iterable[str], language: str) -> dict[str, str]:
+    """None is empty. A second pass takes what is left of an ending that is not listed."""
     stem = Stemmer.Stemmer(language, 0).stemWords  # with no cache, which an erasure would not reach
     distinct = list(dict.fromkeys(words))
     stems = stem(list(map(_unaccented, distinct if language in _WITHOUT_ACCENTS else stem(distinct))))
-    found = dict(zip(distinct, stems, strict=True))
-    return [found[word] or word for word in words]
+    return {word: its or _unaccented(word) for word, its in zip(distinct, stems, strict=True)}
 
 
 def _unaccented(word: str) -> str:

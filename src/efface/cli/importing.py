@@ -198,8 +198,9 @@ def import_file(
 
 def _set_language(client: Client, tenant: str, asked: str | None, exported: str | None, dry_run: bool) -> None:
     info = client.get_tenant(tenant) if asked or exported else None
-    if dry_run and asked and info and info.shards and info.language != asked:
-        raise Stop(Exit.FAILED, f"this tenant's language was fixed as {info.language or 'none'}; leave --language out")
+    if asked and info and info.shards and info.language != asked:
+        problem = f"this tenant's language is {info.language or 'none'}"
+        raise Stop(Exit.FAILED, f"{problem}; leave --language out, or first change it with a PUT of the tenant")
     if not dry_run and (asked or (exported and info is None)):
         client.put_tenant(tenant, language=asked or exported)
 

@@ -16,7 +16,8 @@ _A_NUMBER_US = 20
 _FEW_ADDRESSES = 16  # in a chunk; more may be a list of links
 _FOREIGN_BYTES_A_US = 3
 _WORD_BYTES_A_US, _TAG_BYTES_A_US = 20, 16
-_MAIL_CHARS_A_US = _ESCAPED_CHARS_A_US = _STEMMED_CHARS_A_US = 8
+_MAIL_CHARS_A_US = _ESCAPED_CHARS_A_US = 8
+_STEMMED_CHARS_A_US = 1
 
 
 def words_us(text: str) -> int:

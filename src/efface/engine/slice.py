@@ -182,6 +182,7 @@ class Slice:
         self._unhidden: list[bytes] = []
         self._with_old_meta: list[bytes] = []
         self._unrenewed: Iterator[bytes] | None = None
+        self.has_old_words = False  # of an earlier language, until it has been renewed
         self.lacked_subjects = False  # at its load, some that the log knows. shard/regaining.py gives them back
         self.closed = self._failed = False
 
@@ -501,6 +502,13 @@ class Slice:
         with self.closing_on_failure():
             self.index.retire_vectors()
             self.opened.clear()
+        self._begin_renewal()
+
+    def change_language(self) -> None:
+        self.index.language, self.has_old_words = self._known.language, True
+        self._begin_renewal()
+
+    def _begin_renewal(self) -> None:
         self._unrenewed = chain(self.catalog.numbered_after(0, summarised_too=True), list(self.catalog.artifact_keys))
 
     @property
@@ -518,11 +526,10 @@ class Slice:
         async with self.parsing(keys):
             found = [self.read(self.segment_store.get_located, key) for key in filter(self.catalog.readable, keys)]
             with self.closing_on_failure():
-                self._enter(
-                    [new for old, new in zip(found, self._renewed(found), strict=True) if new[0] is not old[0]], {}
-                )
+                pairs = zip(found, self._renewed(found), strict=True)
+                self._enter([new for old, new in pairs if self.has_old_words or new[0] is not old[0]], {})
         if not keys and self._unrenewed is unrenewed:
-            self._unrenewed = None
+            self._unrenewed, self.has_old_words = None, False
 
     def read(self, read: Callable[[bytes], T], key: bytes) -> T:
         """One of the segment store's reads. A failure of the disk closes the replica."""

@@ -24,7 +24,7 @@ T = TypeVar("T")
 
 COORDINATOR_S = 10.0
 
-_KEPT_BY_A_RESTORE = c.Irrevocable | c.AddToken | c.ChangeSettings | c.Entrust | c.ChangeModel
+_KEPT_BY_A_RESTORE = c.Irrevocable | c.AddToken | c.ChangeSettings | c.Entrust | c.ChangeModel | c.ChangeLanguage
 
 
 class Front:

@@ -10,7 +10,7 @@ import msgspec
 from efface.base.errors import Unavailable
 from efface.base.failures import failure_of
 from efface.cluster.control.model import Tenant
-from efface.engine.query import Gathered, TooLong
+from efface.engine.query import Gathered, Query, TooLong
 from efface.engine.search import LocalIndex
 from efface.gate.gate import Standings, carried
 from efface.server.fair_queue import FairQueue
@@ -69,7 +69,7 @@ class Gatherer:
                 for each in gatherings
                 if not each.reply.done()
                 and not (tenant := self._state.tenants[each.key]).gone
-                and max(tenant.model_at, tenant.flipped_at) <= each.call.position
+                and max(tenant.model_at, tenant.language_at, tenant.flipped_at) <= each.call.position
                 and (view := self._index.view(at, each.key, tenant, each.call.shards, standings))
             ]
             found = self._index.search_plain([(view, each.call.query) for each, view in passed]) if passed else []
@@ -117,10 +117,16 @@ def _is_plain_and_whole(call: Gather) -> bool:
     return call.whole and is_plain(query := call.query) and not query.only_count and not query.statistics
 
 
+def require_language(query: Query, tenant: Tenant) -> None:
+    if query.text and query.language != tenant.language:
+        raise Unavailable("the tenant's language has just changed")
+
+
 def _overtaken(call: Gather, tenant: Tenant) -> Share | None:
     """The reply, if the tenant has gone or its records have moved since the call was made."""
     if tenant.gone:
         return Share(call.shards, Gathered([], [], False))
     if call.query.vector and tenant.model_at > call.position:
         raise Unavailable(NEW_MODEL)
+    require_language(call.query, tenant)
     return Share([], flipped_at=tenant.flipped_at) if tenant.flipped_at > call.position else None

@@ -29,7 +29,7 @@ from efface.server.cache_custodian import CacheCustodian
 from efface.server.fair_queue import FairQueue
 from efface.server.forwarding import Forwarder, is_plain
 from efface.server.front import Front
-from efface.server.gathering import NEW_MODEL, Gatherer, Gathering
+from efface.server.gathering import NEW_MODEL, Gatherer, Gathering, require_language
 from efface.server.http.balancing import sibling_has_room
 from efface.server.local_shards import LAG_POLL_S, LAG_POLLS, LocalShards
 from efface.server.scatter import NO_ROOM, Holding, Scatter, Share
@@ -62,6 +62,7 @@ class _Search(msgspec.Struct, gc=False):
     answer: Answers[Any]
     is_plain: bool  # it is to be tried in a batch next
     model_at: int  # the tenant's, when the search came
+    language_at: int
     lacks_vectors: bool  # as `Searcher._lacks_vectors` said then
     since_s: float = 0.0
     polls: int = 0
@@ -79,9 +80,10 @@ class _Search(msgspec.Struct, gc=False):
             return Query(text=self.query.text, language=self.query.language, only_count=True)
         return msgspec.structs.replace(self.query, statistics=self.statistics) if self.statistics else self.query
 
-    def require_same_model(self) -> None:
+    def require_same_terms(self) -> None:
         if self.query.vector and self.tenant.model_at != self.model_at:
             raise Unavailable(NEW_MODEL)
+        require_language(self.query, self.tenant)
 
 
 class _Awaited(msgspec.Struct):
@@ -167,7 +169,9 @@ class Searcher:
             query.subject = names.digest(key, "subject", narrowing.subject) if narrowing.subject else None
             query.meta = narrowing.meta or None
         lacks_vectors = vector is not None and key in self._state.reembedding
-        return _Search(key, tenant, query, at, asked, answer, is_plain(query), tenant.model_at, lacks_vectors)
+        return _Search(
+            key, tenant, query, at, asked, answer, is_plain(query), tenant.model_at, tenant.language_at, lacks_vectors
+        )
 
     def _lacks_vectors(self, key: bytes, query: Query) -> bool:
         """Whether it compares vectors, and a change of the tenant's model has yet to make all of them again."""
@@ -203,7 +207,8 @@ class Searcher:
                 at, standings, views = search.at, {}, {}
             if (key := search.key) not in views:
                 views[key] = None if tenant.gone else view_of(search.at, key, tenant, tenant.shards, standings)
-            if (view := views[key]) and tenant.model_at == search.model_at and not search.asked.abandoned:
+            is_current = tenant.model_at == search.model_at and tenant.language_at == search.language_at
+            if (view := views[key]) and is_current and not search.asked.abandoned:
                 passed.append(search)
                 gated.append((view, search.query))
             elif len(tenant.shards) == 1:  # nothing of it can be searched here now, so it needs no turn
@@ -271,7 +276,7 @@ class Searcher:
             raise Unavailable("its caller has gone")
         if tenant.gone:
             return _NOTHING
-        search.require_same_model()
+        search.require_same_terms()
         search.shards, search.flipped_at = tenant.shards, tenant.flipped_at
         if search.awaited > search.flipped_at:
             if search.polls > MOVE_POLLS:
@@ -344,7 +349,7 @@ class Searcher:
         if not isinstance(shares, list):
             raise shares
         query, search.is_counting = search.wide_query, False
-        search.require_same_model()
+        search.require_same_terms()
         search.awaited = max(search.tenant.flipped_at, shares[-1].flipped_at)
         if search.awaited > search.flipped_at:  # the moved records may have been in neither shard when it was asked
             self._again(search)
@@ -388,7 +393,7 @@ class Searcher:
             self._scatter(search, share)
 
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
-        if isinstance(command, c.Erase | c.ChangeModel):
+        if isinstance(command, c.Erase | c.ChangeModel | c.ChangeLanguage):
             self.cache.drop(command.tenant)
 
 

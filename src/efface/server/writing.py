@@ -14,6 +14,7 @@ from efface.api import schemas as s
 from efface.api.limits import JOB_INPUT_BYTES
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.items import Chunk
+from efface.base.languages import NO_LANGUAGE
 from efface.base.net.rpc import Call
 from efface.base.tasks import attempt_all, attempt_for_client, now_s, paced, paced_by
 from efface.cluster.control import commands as c
@@ -63,6 +64,7 @@ class Writing(Erasing):
         if (request.shards or 1) > len(self.state.shards):
             raise Refused(409, "too_many_shards", f"the cluster has only {len(self.state.shards)} shards")
         await self._check_settings(key, request)
+        language = "" if request.language == NO_LANGUAGE else request.language
         try:
             known = await self.ensure_tenant(
                 key,
@@ -70,11 +72,13 @@ class Writing(Erasing):
                 request.dim or 0,
                 request.shards or 1,
                 request.subject_match,
-                request.language or "",
+                language or "",
                 request.expected_chunks or 0,
             )
         finally:
             await self._check_settings(key, request)  # another caller may have come first
+        if language is not None and (language != known.language or known.language_at):  # a repeat awaits the bundle too
+            await self.decide(c.ChangeLanguage(key, language))
         if request.shards and request.shards > len(known.shards):
             await self.decide(c.Spread(key, request.shards, self.state.further_shards(known.shards)[: request.shards]))
         await self.new_tenants.bundled(known.shaped_at)  # or after a restore, its next write would choose its settings
@@ -92,9 +96,6 @@ class Writing(Erasing):
         if known and request.subject_match not in (None, known.subject_match):
             problem = f"this tenant's `subject_match` was fixed as `{known.subject_match}` when it was first used"
             raise Refused(409, "subject_match_fixed", problem)
-        if known and known.shards and request.language not in (None, known.language):
-            problem = f"this tenant's `language` was fixed as {known.language or 'none'} by its first PUT or write"
-            raise Refused(409, "language_fixed", problem)
         if known and request.shards and request.shards < len(known.shards):
             raise Refused(409, "fewer_shards", f"this tenant is on {len(known.shards)} shards, and can only get more")
 

@@ -1,11 +1,12 @@
-"""Carries a change of a tenant's model through every replica of a store process.
+"""Carries a change of a tenant's model or language through every replica of a store process.
 
 The old vectors leave searches at once, and their jobs are queued in steps. engine/renewal.py says what becomes of each
-item. No step is stored, since a load does the same.
+item. A slice is not searched until all its words are in the new language. No step is stored, since a load does
+the same.
 """
 
 import asyncio
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from typing import NoReturn
 
@@ -14,29 +15,41 @@ from efface.base.tasks import Signal, attempt
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.engine.slice import Slice
+from efface.shard.hiding import Hiding
 from efface.shard.replica import Replica
 
 LOADING_S = 0.5
 
 
 class Renewing:
-    def __init__(self, follower: StateFollower, replicas: Mapping[int, Replica]) -> None:
+    def __init__(self, follower: StateFollower, replicas: Mapping[int, Replica], hiding: Hiding) -> None:
         self._state, self._board, self._replicas = follower.state, follower.env.board, replicas
         self._slices: dict[Slice, None] = {}
-        self._stirred = Signal()
+        self._hiding, self._stirred = hiding, Signal()
         follower.on_command.append(self._on_command)
-        self._tell_readers(max((tenant.model_at for tenant in self._state.tenants.values()), default=0), replicas)
+        changes = (max(tenant.model_at, tenant.language_at) for tenant in self._state.tenants.values())
+        self._tell_readers(max(changes, default=0), replicas)
 
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
-        state, replicas = self._state, self._replicas
+        state = self._state
         if isinstance(command, c.ChangeModel) and state.has_new_model(command.tenant):
-            shards = list(filter(replicas.__contains__, state.tenants[command.tenant].shards))
-            self._tell_readers(state.position, shards)
-            for slice_ in filter(None, (replicas[shard].find(command.tenant) for shard in shards)):
-                with suppress(Unavailable):  # the replica has closed
-                    slice_.change_model()
-                    self._slices[slice_] = None
-            self._stirred.notify()
+            self._begin(command.tenant, Slice.change_model)
+        elif isinstance(command, c.ChangeLanguage) and state.tenants[command.tenant].language_at == state.position:
+            self._begin(command.tenant, Slice.change_language)
+
+    def _begin(self, tenant: bytes, change: Callable[[Slice], None]) -> None:
+        shards = list(filter(self._replicas.__contains__, self._state.tenants[tenant].shards))
+        self._tell_readers(self._state.position, shards)
+        for slice_ in filter(None, (self._replicas[shard].find(tenant) for shard in shards)):
+            with suppress(Unavailable):  # the replica has closed
+                change(slice_)
+                self._slices[slice_] = None
+        self._take_stock()
+        self._stirred.notify()
+
+    def _take_stock(self) -> None:
+        self._slices = {slice_: None for slice_ in self._slices if slice_.is_renewing}
+        self._hiding.hold_searches({slice_ for slice_ in self._slices if slice_.has_old_words})
 
     def _tell_readers(self, position: int, shards: Iterable[int]) -> None:
         """A serving process that has not come this far must not score the new vectors against its query."""
@@ -46,7 +59,7 @@ class Renewing:
     async def run(self) -> NoReturn:
         """Slices take turns."""
         while True:
-            self._slices = {slice_: None for slice_ in self._slices if slice_.is_renewing}
+            self._take_stock()
             if not (due := [slice_ for slice_ in self._slices if self._replicas[slice_.shard].open]):
                 await self._stirred.wait(LOADING_S if self._slices else 60)
             for slice_ in due:

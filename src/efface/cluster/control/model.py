@@ -204,10 +204,11 @@ class Tenant(Struct, array_like=True, gc=False):
     model_at: int = 0  # the position at which that last changed, by which its chunks name it
     rebuilt_at: int = 0  # the same, of the last change that had its artifacts built again
     has_embedder: bool = False  # a worker has leased one of its `embed` jobs since `model_at`
-    language: str = ""  # by which its words are stemmed; fixed with its first shards
+    language: str = ""  # by which its words are stemmed
     redacted_at: int = 0  # the position of its latest redaction
     former_ranges: tuple[tuple[int, int, int], ...] = ()  # the first slot, end and shard of each that has moved on
     erased_before_upgrade: int = 0  # its `erased_at` when the cluster left release 0.2.0 (engine/old_meta.py)
+    language_at: int = 0  # the position at which its language last changed
 
     def shard_of(self, record: bytes) -> int:
         return self.owner_of(slot_of(record))

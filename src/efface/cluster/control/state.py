@@ -146,6 +146,9 @@ class ClusterState(StateFields):
                 self.settings.change(command.values, self.position)
             case c.ChangeModel():
                 self._change_model(command)
+            case c.ChangeLanguage() if (known := self.tenants.get(command.tenant)) and not known.gone:
+                if known.language != command.language:
+                    known.language, known.language_at = command.language, self.position
             case c.HasEmbedder() if (known := self.tenants.get(command.tenant)) and known.model_at == command.model_at:
                 known.has_embedder = True
             case c.Reembedded() if (left := self.reembedding.get(command.tenant)) and left.since == command.opened_at:

@@ -2,10 +2,10 @@
 
 import re
 import unicodedata
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from efface.base.escapes import has_escapes, may_have_escapes, rendered, unescaped
-from efface.base.languages import stems_of
+from efface.base.languages import sought_stems, stems_of
 from efface.base.text import UNSPACED, caseless
 
 _UNSPACED = re.compile(UNSPACED + "+")
@@ -43,7 +43,8 @@ Parsed = Mapping[tuple[str, str], bytes]  # what `words_of` gave for some texts 
 
 def query_words(text: str, language: str = "") -> bytes:
     """Words in lower case, or their stems, each followed by a zero."""
-    return _stemmed(_split(rendered(text) if may_have_escapes(text) else text).translate(_FOLD), language) + END
+    words = _split(rendered(text) if may_have_escapes(text) else text).translate(_FOLD)
+    return _stemmed(words, language, sought_stems) + END
 
 
 def chunk_words(texts: list[str], parsed: Parsed | None = None, language: str = "") -> bytes:
@@ -56,11 +57,11 @@ def chunk_words(texts: list[str], parsed: Parsed | None = None, language: str = 
 
 
 def words_of(text: str, language: str) -> bytes:
-    return _stemmed(delimited(text).translate(_FOLD), language)
+    return _stemmed(delimited(text).translate(_FOLD), language, stems_of)
 
 
-def _stemmed(words: bytes, language: str) -> bytes:
-    return "\0".join(stems_of([*filter(None, words.decode().split("\0"))], language)).encode() if language else words
+def _stemmed(words: bytes, language: str, stem: Callable[[list[str], str], list[str]]) -> bytes:
+    return "\0".join(stem([*filter(None, words.decode().split("\0"))], language)).encode() if language else words
 
 
 def delimited(text: str) -> bytes:

@@ -31,6 +31,14 @@ class ChangeModel(Base):
     rebuild: bool  # artifacts with a recipe get their new vectors from a build
 
 
+class ChangeLanguage(Base):
+    """Each replica then indexes the tenant's words again."""
+
+    since: ClassVar[int] = 5
+    tenant: bytes
+    language: str
+
+
 class HasEmbedder(Base):
     """A worker has leased an `embed` job of the tenant, under the model of this position."""
 
@@ -97,6 +105,7 @@ class AvoidShards(Base):
 TenantCommand = (
     PutTenant
     | ChangeModel
+    | ChangeLanguage
     | HasEmbedder
     | Reembedded
     | Spread

@@ -1,0 +1,44 @@
+"""Each line of word_forms.txt has a language, and forms of one word."""
+
+import itertools
+import re
+import unicodedata
+from pathlib import Path
+
+import pytest
+
+from efface.base.languages import LANGUAGES
+from efface.engine.index.terms import query_words, words_of
+
+LINES = [line.split() for line in Path(__file__).with_name("word_forms.txt").read_text("utf-8").splitlines()]
+
+
+def finds(query, text, language=""):
+    return query_words(query, language).rstrip(b"\0") in words_of(text, language).split(b"\0")
+
+
+def spellings(word):
+    plain = re.sub("(?<=[a-zA-Z\u0370-\u03ff])[\u0300-\u036f]", "", unicodedata.normalize("NFD", word))
+    return {spelled for each in (word, plain) for spelled in (each, each.upper(), each.title())}
+
+
+@pytest.mark.parametrize("language", LANGUAGES)
+def test_each_form_finds_each_other_with_or_without_accents_and_in_either_case(language):
+    words = [forms for its, *forms in LINES if its == language]
+    assert words
+    for forms in words:
+        pairs = itertools.product(set().union(*map(spellings, forms)), repeat=2)
+        assert not [pair for pair in pairs if not finds(*pair, language)]
+    for one, other in itertools.permutations(words, 2):
+        assert not finds(one[0], " ".join(other), language)
+
+
+@pytest.mark.parametrize("language", LANGUAGES)
+def test_a_word_of_any_other_language_finds_itself_whatever_its_accents(language):
+    for word in (form for _, *forms in LINES for form in forms):
+        assert all(finds(word, each, language) and finds(each, word, language) for each in spellings(word)), word
+
+
+@pytest.mark.parametrize("text", ["/M%C3%BCller", "/M%c3%bcller", "/people%2fm%C3%bcller", "M=c3=bcller"])
+def test_an_escape_is_read_in_either_letter_case(text):
+    assert finds("M\u00fcller", text)
