@@ -23,3 +23,15 @@ async def test_a_revoked_disk_does_not_tell_which_record_an_erased_person_was_in
     with contextlib.closing(shop.world.machines[dead].databases.open(DATABASE)) as log:
         is_on_disk = pair in log.serialize("main")
     assert not is_on_disk
+
+
+@known_bug("revoked_disk_pairs_person_and_record")
+@simulated()
+async def test_no_log_tells_which_record_an_erasure_reached(shop):
+    await shop.store(record("ticket", "text", who="ada"), record("other", "text"))
+    await shop.snapshot()
+    await shop.certificate(await shop.erase("ada"))
+    digests = shop.world.digests
+    with contextlib.closing(shop.world.machines["n1"].databases.open(DATABASE)) as log:
+        is_on_disk = digests.of(digests.tenant(shop.name), "record", "ticket") in log.serialize("main")
+    assert not is_on_disk

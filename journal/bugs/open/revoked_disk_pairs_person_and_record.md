@@ -1,0 +1,34 @@
+# A node's folder confirms which record an erased person was in
+
+**Found by** a tester (a model), with the script `revoked_disk_pairs_person_and_record`.
+
+**How it showed.** Ada was added to Ben's ticket and then erased. Each node's folder, a revoked one too, held her digest beside the
+ticket's, and the audit key that tests a guess of both. It gives no text, and nothing without a guess of both ids.
+
+**Cause.** The control log holds the pair so that a restore keeps it. Each node and its etcd keep that log unencrypted.
+
+**Tried.** `experiments/blinded_subjects.patch` encrypts each subject in `LogSubjects` as one AES block, so lookups work both ways. A fixed key
+stood in for one that the keepers would share. The script then held on three real nodes. But the same folders still confirmed the guess:
+
+| Her record | On the revoked node | On a node that stayed |
+| --- | --- | --- |
+| Gained her, and she was erased after the node died | No | `LogReached` |
+| Gained her in a spread tenant | `LinkSubjects` | That, and `LogReached` |
+| Was redacted to drop her | `LinkSubjects`, `Redact` | Those, and `LogReached` |
+| Was hers from the start, and she was erased before the node died | `LogReached` | `LogReached` |
+
+`LogReached` names no person, but follows her tombstone in the same tenant. So the patch would have satisfied the script and left the leak, and we did not take it.
+
+| Other option | Why not |
+| --- | --- |
+| Encrypt the whole log under the node's data key | A node learns from the log who holds that key's shares, and etcd must run before that. |
+| Encrypt under the cluster's secret | That is in the same folder. |
+| Delete the entries at the erasure | A revoked disk deletes nothing, and receipts commit to the entries' hashes. |
+| Keep the audit key out of the folder | Existing folders have it, and it cannot change, since tombstones depend on it. It could serve new clusters. |
+
+**A fix is possible for new entries, and was not built.** It must encrypt the record's key in all four commands, or keep the audit key itself, under a key that
+only a majority can open. Every serving and store process then needs that key before it applies the log, and a restore must hand it on
+without leaving it in the new folders. If its shares are lost, erasures miss records, which is worse than this leak. It would not help with
+`encrypt=false`, with one voter, or for what earlier releases have logged.
+
+**Tests.** `tests/known_bugs/test_false_proofs.py`, which is expected to fail.
