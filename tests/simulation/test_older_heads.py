@@ -5,6 +5,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
+from efface.cluster.control import commands as c
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.snapshots.erase import custody
 from efface.snapshots.take.taking import Taking
@@ -114,7 +115,7 @@ async def test_an_open_erasure_does_not_complete_on_a_receipt_for_a_head_that_ha
 
 
 async def last_receipt_over_older_bundle(shop):
-    """Returns a way to ask whether the erasure is complete."""
+    """Returns the erasure, and a way to ask whether it is complete."""
 
     async def is_complete():
         return (await shop.once("get_erasure", id=erasure)).state == "complete"
@@ -127,20 +128,33 @@ async def last_receipt_over_older_bundle(shop):
     [task] = await tasks_of(application)
     shop.bundle.objects = older.objects
     await confirm(application, task.token)
-    return is_complete
+    return erasure, is_complete
 
 
 @simulated()
 async def test_no_erasure_completes_just_after_an_older_bundle_is_put_in_place(shop):
-    await reach("the erasure to complete", await last_receipt_over_older_bundle(shop), 0.01)
+    _, is_complete = await last_receipt_over_older_bundle(shop)
+    await reach("the erasure to complete", is_complete, 0.01)
     assert ADA not in await words_in_snapshots(shop.world)
 
 
 @simulated()
 async def test_the_purge_of_an_older_bundle_is_verified(shop):
-    is_complete = await last_receipt_over_older_bundle(shop)
+    _, is_complete = await last_receipt_over_older_bundle(shop)
     with patch.object(custody.ArchiveCustodian, "_purge", lambda *_: asyncio.sleep(0)):
         with patch.object(Taking, "step", lambda *_: asyncio.sleep(1)):
             assert not await within(60, is_complete)
         await reach("a new snapshot to end the doubt", is_complete, 0.01)
     assert await words_in_snapshots(shop.world) == {BOB}
+
+
+@simulated()
+async def test_an_older_bundle_that_is_abandoned_before_its_purge_is_listed(shop):
+    erasure, _ = await last_receipt_over_older_bundle(shop)
+    with patch.object(custody.ArchiveCustodian, "_purge", for_an_hour):
+        await reach("the old head to be noticed", lambda: shop.world.etcd.state.snapshots.unpurged)
+        _, service = shop.world.machines["n1"].services[0]
+        snapshots = shop.world.etcd.state.snapshots
+        deletions = [c.DeleteSnapshot(name, "admin") for name in snapshots.by_id]
+        await service.follower.propose(*deletions, c.AbandonArchive(snapshots.marker, snapshots.taken, 1))
+        assert (CUSTODIAN, "abandoned") in await shop.outcomes(erasure)

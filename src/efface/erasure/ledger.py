@@ -126,6 +126,15 @@ class Ledger:
         return min([at for at, _ in tally.steps[:1]] + [proven.position for proven in tally.proven[:1]], default=0)
 
     @property
+    def awaits_archive(self) -> bool:
+        return bool(self.state.snapshots.marker and self._doubted())
+
+    def _doubted(self) -> list[Proven]:
+        """Those whose keys may be back in the archive, though it has signed for them."""
+        unpurged = set(self.state.snapshots.unpurged)
+        return [one for one in self.tally.proven if unpurged.intersection(one.shards)] if unpurged else []
+
+    @property
     def proven_through(self) -> int:
         """A position up to which every erasure has all its receipts."""
         return min((batches[0].position - 1 for batches in self.tally.open.values()), default=self.state.position)
@@ -236,7 +245,7 @@ class Ledger:
                 self.show(entry.position)
                 return
             case c.Bundled():
-                self.show(0 if self.state.snapshots.is_in_doubt else command.position)
+                self.show(0 if self.awaits_archive else command.position)
                 return
             case c.CloseArchive() if not self.state.snapshots.marker:
                 receipt = command.receipt
@@ -453,6 +462,9 @@ class Ledger:
     def _release(self, entry: c.Entry, released: list[Proven]) -> None:
         """These erasures have their outside stores' receipts too."""
         self.tally.proven += released
+        for proven in () if self.state.snapshots.marker else self._doubted():
+            unlisted = [one for one in self._abandoned_archive(proven.shards) if one not in proven.custodians]
+            proven.custodians = proven.custodians + unlisted
         for proven in released if self.tally.undercounted else ():
             _note_undercounted(proven.batches, self.tally.undercounted)
         for tenant in {proven.batches[0].tenant: None for proven in released}:
@@ -484,6 +496,10 @@ class Ledger:
             tally.bystanders.clear()
             tally.undercounted.clear()
 
+    def _abandoned_archive(self, shards: Iterable[int]) -> list[Custodian]:
+        lost_ms = self.state.snapshots.abandoned.values()
+        return [Custodian(CUSTODIAN, "snapshots", "abandoned", list(shards), [], max(lost_ms), [])] if lost_ms else []
+
     def _listed(self, batch: Batch) -> list[Custodian]:
         shards = self.state.tenants[batch.tenant].shards
         listed: dict[str, Custodian] = {}
@@ -494,8 +510,7 @@ class Ledger:
             if receipt not in custodian.receipts:
                 custodian.receipts.append(receipt)
         departed = [d.custodian for d in self.tally.departures if d.through >= batch.position]
-        if lost := self.state.snapshots.abandoned:
-            departed.append(Custodian(CUSTODIAN, "snapshots", "abandoned", list(shards), [], max(lost.values()), []))
+        departed += self._abandoned_archive(shards)
         # Even for a tenant with no shards here: a lost cluster may have taken its first writes in its last moments.
         abandoned = [replace(one, shards=list(shards)) for one in self.tally.abandoned]
         swapped, since_ms = exposed_nodes(self.state), self.state.upgrade.began_ms

@@ -244,8 +244,9 @@ class StatusQueries:
             if self._ledger.signed_through(name, shard) < row.position:
                 owed.setdefault(name, []).append(shard)
         if any(batch.id == row.batch for proven in self._ledger.tally.proven for batch in proven.batches):
-            if (snapshots := self._state.snapshots).is_in_doubt:
-                return [s.Waiting(CUSTODIAN, CUSTODIAN, snapshots.trouble or "has yet to purge an older bundle again")]
+            if self._ledger.awaits_archive:
+                reason = self._state.snapshots.trouble or "has yet to purge an older bundle again"
+                return [s.Waiting(CUSTODIAN, CUSTODIAN, reason)]
             return [s.Waiting(CUSTODIAN, CUSTODIAN, "the receipts have yet to reach the recovery bundle")]
         swapped = [s.Waiting(name, "node", AWAITS_KEY) for name in awaited_keys(self._state) if name not in owed]
         outside = self._waiting_outside(

@@ -29,7 +29,7 @@ async def note_bundled(
         return True
 
     while True:
-        await follower.wait_until(lambda: ledger.unshown and me in state.control and not state.snapshots.is_in_doubt)
+        await follower.wait_until(lambda: ledger.unshown and me in state.control and not ledger.awaits_archive)
         turn = state.control.index(me)
         await attempt(follower.changed.until(lambda: ledger.tally.proven, STAGE_S, "nothing is complete yet"))
         oldest = ledger.unshown

@@ -158,11 +158,6 @@ class Snapshots(Struct):
     def has_outdated(self) -> bool:
         return any(number <= self.outdated_through for number in self.kept)
 
-    @property
-    def is_in_doubt(self) -> bool:
-        """Whether the archive may hold keys that its receipts call destroyed."""
-        return bool(self.marker and self.unpurged)
-
     def is_ready(self, snapshot: str) -> bool:
         return snapshot in self.by_id and self.by_id[snapshot].state == "ready"
 
@@ -208,7 +203,7 @@ class Snapshots(Struct):
             case c.AbandonArchive() if (command.marker, command.taken) == (self.marker, self.taken) and not self.kept:
                 self._abandon(command.at_ms)
             case c.CloseArchive() if command.taken == self.taken and not self.kept:
-                self.marker = ""
+                self.marker, self.unpurged = "", ()
             case c.ArchiveTrouble():
                 self.trouble = command.reason
             case c.StartRebuild() if self.is_ready(command.snapshot) and not self.rebuilding and not self.restoring:
