@@ -13,6 +13,7 @@ from efface.base.errors import Unavailable
 from efface.bench.crew import Stop, each
 from efface.bench.plan import SEARCHABLE_WITHIN_S, Clock, Plan
 from efface.bench.results import Evidence, Fault
+from efface.bench.writes import why_unfound
 from efface.client import AsyncClient
 from efface.shard.jobs.recipes import embed
 
@@ -75,7 +76,7 @@ async def _time_ticket(plan: Plan, client: AsyncClient, ticket: Record, evidence
             evidence.time("behind backlog", time.monotonic() - began)
             return
         await asyncio.sleep(0.01 + waited_s / 10)
-    evidence.fault(Fault.UNSEARCHABLE)
+    evidence.fault(await why_unfound(client, _tenant(plan), ticket))
 
 
 async def audit(plan: Plan) -> Evidence:

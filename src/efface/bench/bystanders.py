@@ -74,10 +74,7 @@ class _Bystanders:
         self.watch.see(" ".join(r.id for r in results if r.status == "stored").encode(), new.tenant, sent_s)
         are_new = new.numbers >= workload.records  # An update may be replaced before it is found.
         if call % CALLS_PER_SAMPLE == 0 and (safe := np.flatnonzero(stored & ~doomed & are_new)).size:
-            try:
-                await time_until_searchable(self._client, new.tenant, records[safe[0]], evidence)
-            except Unavailable:
-                evidence.fault(Fault.UNSEARCHABLE)
+            await time_until_searchable(self._client, new.tenant, records[safe[0]], evidence)
 
     async def keep_reading(self, reader: int) -> None:
         """Times how long one summary, which has a parent left, is missing in all."""

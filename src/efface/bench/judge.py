@@ -70,7 +70,8 @@ def judge(results: Sequence[Result], whole: bool = True) -> Report:
     for finale in finales:
         _judge_finale(report, finale)
     report.figures["leaks"] = evidence.faults.get(Fault.LEAK, 0) + evidence.faults.get(Fault.FOREIGN, 0)
-    report.figures["lost_writes"] = evidence.faults.get(Fault.LOST, 0)
+    # The audit reads the sampled writes too.
+    report.figures["lost_writes"] = max(evidence.faults.get(fault, 0) for fault in (Fault.LOST, Fault.SAMPLE_LOST))
     for name in ("replies scanned", "records audited", "summaries audited", "certificates verified"):
         report.figures[name.replace(" ", "_")] = evidence.counts.get(name, 0)
     return report
