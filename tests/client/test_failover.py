@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 
 from efface import AsyncClient, Client
+from efface.base import latency
 from efface.client import PartlyRefused, Refused, Unavailable, encoding, session
 from efface.client.lookout import Lookout
 
@@ -45,6 +46,13 @@ def search_until(client, holds):
         assert time.monotonic() < deadline
 
 
+@pytest.fixture
+def equally_quick(monkeypatch):
+    """For a test that counts requests. On a busy machine a sound node would get hedged, probed and passed over."""
+    monkeypatch.setattr(latency, "LEAST_HEDGE_S", 600)
+    monkeypatch.setattr(latency, "NEAR_S", 600)
+
+
 @pytest.mark.parametrize(
     "fault",
     [
@@ -65,6 +73,7 @@ def test_a_bad_node_is_passed_over(node, connect, monkeypatch, fault):
     search_until(client, lambda: bad.requests)
 
 
+@pytest.mark.usefixtures("equally_quick")
 def test_a_node_that_hung_up_is_left_alone_for_a_while(node, connect, monkeypatch):
     monkeypatch.setattr("efface.client.lookout.SHUN_S", 600)
     bad, good = node(lambda _: b""), node(lambda _: (200, HITS))
@@ -90,6 +99,7 @@ def test_no_call_goes_to_a_silent_node_until_it_answers_a_probe(node, connect, m
     search_until(client, lambda: silent.requests)
 
 
+@pytest.mark.usefixtures("equally_quick")
 def test_when_many_nodes_fall_silent_one_erasure_finds_out_and_does_not_wait_out_its_patience(node, connect):
     def answer(request):
         return 200, {"erasures": [{"id": "e", "state": "blocked"}]} if "erasures" in request.path else HITS
@@ -106,20 +116,20 @@ def test_when_many_nodes_fall_silent_one_erasure_finds_out_and_does_not_wait_out
 
 
 @pytest.mark.parametrize("tenant", ["new", "t"])
-def test_a_write_leaves_a_silent_node_and_does_not_wait_out_its_patience(node, connect, monkeypatch, tenant):
+def test_a_write_leaves_a_silent_node_and_does_not_wait_out_its_patience(node, connect, monkeypatch, request, tenant):
     """The route of `t` is asked for, which may find the silence first. A new tenant's is not."""
 
     def answer(request):
         return stored(request) if "records" in request.path else (200, HITS)
 
     monkeypatch.setitem(session.Session.call.__kwdefaults__, "patience_s", 3600)
+    if tenant == "new":
+        request.getfixturevalue("equally_quick")
     silent, _ = nodes = [node(answer), node(answer)]
     client = connect(urls=[each.url for each in nodes], token="t")
     search_until(client, lambda: all(each.requests for each in nodes))
     silent.requests.clear()
     silent.frozen = True
-    if tenant == "new":  # or one slow probe on a busy machine would keep every write from that node
-        monkeypatch.setattr("efface.base.latency.Latencies.takes_turn", lambda *_: True)
     for name in "abcd":
         assert [result.status for result in client.put_records(tenant, records(name))] == ["stored"]
     if tenant == "new":
@@ -168,9 +178,19 @@ def test_a_partial_search_is_tried_elsewhere_and_returned_if_none_does_better(no
     partial, whole = node(lambda _: (200, HITS | {"partial": True})), node(lambda _: (200, HITS))
     client = connect(urls=[partial.url, whole.url], token="t")
     assert not any(client.search("t", "x").partial for _ in range(4))
-    partial.requests.clear()
+    partial = node(partial.answer)  # the first client's hedges may still be on their way
     assert connect(urls=[partial.url], token="t").search("t", "x").partial
     assert len(partial.requests) == session.PARTIAL_ATTEMPTS
+
+
+def test_a_hedges_partial_reply_does_not_count_as_that_of_a_slow_node_with_a_whole_one(node, connect):
+    partial, whole = nodes = [node(lambda _: (200, HITS)) for _ in range(2)]
+    client = connect(urls=[partial.url, whole.url], token="t")
+    with patch.object(latency, "NEAR_S", 600):
+        search_until(client, lambda: all(each.requests for each in nodes))
+        partial.answer = lambda _: (200, HITS | {"partial": True})
+        whole.answer = lambda _: time.sleep(0.1) or (200, HITS)
+        assert not any(client.search(tenant, "x").partial for tenant in "abcdefgh")
 
 
 def test_only_unavailable_items_are_sent_again_and_results_keep_their_order(node, connect):
@@ -211,6 +231,7 @@ def test_batches_are_cut_by_count_by_size_and_at_a_repeated_id(node, connect):
     assert [len(ids) for ids in sent(scripted)] == [1000, 1000, 1, 2, 1, 2, 1]
 
 
+@pytest.mark.usefixtures("equally_quick")
 def test_calls_go_to_the_tenants_replicas_and_never_to_an_unlisted_url(node, connect):
     def answer(request):
         return 200, HITS if request.method == "POST" else {"shards": 1, "dim": 2, "urls": [replica.url, unlisted.url]}

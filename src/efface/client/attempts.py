@@ -85,7 +85,8 @@ class Attempts:
             waited_s = time.monotonic() - vigil.began
             if vigil.answer:
                 lookout.reads.note(node, 2 * waited_s)  # a guess, since nobody waits to see
-                return vigil.answer
+                call.tried[-1], answer = vigil.answer  # if that is partial, this node may yet have a whole one
+                return answer
             if hedge and isinstance(error, TimeoutError) and lookout.was_heard(node, time.monotonic() - SILENCE_S):
                 self._note_failed_read(call, node)  # it may only be waiting for a lost shard, as any node would
             elif not isinstance(error, KeptConnectionLost):
@@ -138,7 +139,7 @@ class Attempts:
             with suppress(OSError):
                 response = await self._ask(call, node, READ_PATIENCE_S, SILENCE_S, lambda _: False)
                 if response.status in (200, 404):
-                    late.answer = response
+                    late.answer = node, response
 
         call.hedged += (node,)
         self._transport.start(ask)

@@ -32,7 +32,7 @@ class NodeVigil:
         self.began = self._since = time.monotonic()
         self._quiet_s = self._waited_s = 0.0
         self._hedges = 0
-        self.answer: Response | None = None
+        self.answer: tuple[Node, Response] | None = None
 
     @property
     def is_past_hedging(self) -> bool:
