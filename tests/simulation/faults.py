@@ -400,10 +400,51 @@ class Faults:
             await asyncio.gather(*map(stay_off, self._random.choice(shards).trusted))
 
     async def leave_for_good(self, machine: Machine) -> None:
+        if self._random.random() < 0.5:
+            self._lose(machine)
+        else:
+            await self.leave_while_another_lags(machine)
+
+    async def leave_while_another_lags(self, _: Machine) -> None:
+        """A shard's whole replica is lost before the one that lags is dropped, after that, or as it catches up."""
+        world, rng = self._world, self._random
+        shards = world.etcd.state.shards
+        if not (numbers := [number for number, shard in enumerate(shards) if len(shard.trusted) > 1]):
+            return
+        lagging = world.machines[rng.choice(shards[number := rng.choice(numbers)].trusted)]
+        moment = rng.choice(("at once", "once it is dropped", "once it is back"))
+        world.note(f"{lagging.name} lags, and another node is lost {moment}")
+
+        async def wait_for(holds: Callable[[Any], bool]) -> None:
+            end_s = world.loop.now_s + 5
+            while world.loop.now_s < end_s and not holds(world.etcd.state.shards[number]):
+                await asyncio.sleep(0.01)
+
+        def lose_another() -> None:
+            if others := [name for name in world.etcd.state.shards[number].trusted if name != lagging.name]:
+                self._counts["lost_beside_a_lag"] += self._lose(world.machines[rng.choice(others)])
+
+        async with contextlib.AsyncExitStack() as lag:
+            if rng.random() < 0.5:
+                await lag.enter_async_context(self.down(lagging))
+            else:
+                lag.enter_context(self.cut(lambda sender, to: (lagging.name, "store") in (sender[:2], to[:2])))
+            if moment != "at once":
+                await wait_for(lambda shard: lagging.name not in shard.trusted)
+            await asyncio.sleep(2 * rng.random() ** 2)
+            if moment != "once it is back":
+                lose_another()
+                await self._a_while()
+                return
+        await wait_for(lambda shard: lagging.name in shard.members)
+        lose_another()
+
+    def _lose(self, machine: Machine) -> bool:
         shape = self._world.shape
         revocable = shape.encrypt and shape.evict_after_s < 60
         first = len(self._present()) == len(self._world.machines) and set(self._damaged) <= {machine.name}
-        if revocable and first and self._may_damage(machine):
+        if is_lost := revocable and first and self._may_damage(machine):
             machine.gone = True
             machine.holds += 1
             machine.kill(power=True)
+        return is_lost
