@@ -1,13 +1,15 @@
 """A file that holds other rows if its quotes are text is refused whole, until an option says which is meant."""
 
+import csv
 import io
+import itertools
 import uuid
 from pathlib import Path
 
 import pytest
 
 from efface.cli.exits import Exit
-from efface.client import Record
+from efface.client import Chunk, Record
 from efface.importing.sheet import BadFile
 from efface.importing.tickets import Layout, read_csv
 
@@ -57,6 +59,31 @@ def test_a_text_with_such_a_line_is_whole_once_that_is_said(line):
     cell = line.replace('"', '""')
     [record] = read(f'{HEADER}1,ada,"Hello\n{cell}\nThanks"', "csv")
     assert record.chunks[0].text == f"Hello\n{line}\nThanks"
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Hi\nI paid 1,200,000",
+        "Forwarded\nTo: a@x.org, b@x.org, c@x.org\nDate: today",
+        'Error:\n{"code":500,"ok":false,"n":1}\nhelp',
+        "I was charged\n$1,234,567\nplease refund",
+        "I paid $1,200 and not $1,100.\nPlease refund",
+        "Hello\n12, Rue Victor Hugo, Paris, France\nThanks",
+        "Hello\n10023, 10024, 10031\nThanks",
+        "Hello\n1,299.00 on May 3, 2024, twice\nThanks",
+    ],
+)
+@pytest.mark.parametrize("who", ["ada", "Ada Lee", "8052"])
+def test_prose_that_could_be_rows_is_read_whole_or_asked_about_in_any_order_of_columns(text, who):
+    for columns in itertools.permutations(["id", "subjects", "text"]):
+        file, cells = io.StringIO(newline=""), {"id": "1001", "subjects": who, "text": text}
+        csv.writer(file).writerows([columns, map(cells.get, columns)])
+        assert read(file.getvalue(), "csv") == (whole := [Record("1001", [who], [Chunk(text)])])
+        try:
+            assert read(file.getvalue()) == whole
+        except BadFile as refusal:
+            assert "--quotes csv" in str(refusal)
 
 
 def test_nothing_is_stored_before_the_file_is_refused(efface, client):

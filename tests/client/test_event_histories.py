@@ -1,6 +1,7 @@
 """On real nodes, a source's events end as in the source's own order, or are refused aloud."""
 
 import random
+from collections import defaultdict
 
 import msgspec
 import pytest
@@ -33,16 +34,18 @@ def test_random_histories_in_random_orders(cluster, client, tenant, way, seed):
         return send(events) if any(result["status"] == "unavailable" for result in results) else results
 
     rng = random.Random(f"{way} {seed}")
-    sources, refused = histories(rng, 60), set()
+    sources, refused, arrived = histories(rng, 60), set(), defaultdict(list)
     waiting = arrivals(rng, sources)
     for _ in range(2):  # a patch that gets `unknown` is sent again
         results = [result for at in range(0, len(waiting), 40) for result in send(waiting[at : at + 40])]
         assert {result["status"] for result in results} <= {"stored", "stale", "unknown"}
         for event, result in zip(waiting, results, strict=True):
             if "redact" in event and not result["erasure"]:
-                assert may_be_refused(event, sources[event["id"]])
+                assert may_be_refused(event, arrived[event["id"]])
                 if event is [each for each in sources[event["id"]] if "redact" in each][-1]:  # it covers the others
                     refused.add(event["id"])
+            if result["status"] != "unknown":
+                arrived[event["id"]].append(event)
         waiting = [event for event, result in zip(waiting, results, strict=True) if result["status"] == "unknown"]
 
     stored = stored_outcomes(client, tenant)

@@ -11,6 +11,11 @@ from tests.console.test_console import sign_in
 from tests.snapshots.living import until
 
 
+def expect_partly_verified(page):
+    expect(page.get_by_text("The copies that the cluster could check are gone")).to_be_visible()
+    expect(page.get_by_text("Every copy is verified gone")).to_have_count(0)
+
+
 def test_a_store_is_waited_for_and_then_shown_with_its_level(page, cluster, tenant):
     name = f"db-{uuid.uuid4().hex[:8]}"
     with Client(cluster.client_toml) as client:
@@ -23,6 +28,7 @@ def test_a_store_is_waited_for_and_then_shown_with_its_level(page, cluster, tena
         [task] = until(lambda: client.custodian_work(name).tasks)
         client.custodian_receipts(name, [{"token": task.token, "remaining": 0}])
         expect(page.get_by_role("row", name=f"{name} attested logical")).to_contain_text("write-ahead logs")
+        expect_partly_verified(page)
         client.retire_custodian(name)
 
 
@@ -44,7 +50,20 @@ def test_beside_a_purger_neither_its_store_nor_an_abandoned_one_is_called_verifi
     page.get_by_role("link", name=erasure[:12]).click()
     expect(page.get_by_role("alert").filter(has_text=f"could not check {given_up}.")).to_be_visible()
     expect(page.get_by_role("alert").filter(has_text=f"The deletion from {purged} was reported")).to_be_visible()
-    expect(page.get_by_text("Every copy is verified gone")).to_have_count(0)
+    expect_partly_verified(page)
+
+
+def test_an_abandoned_store_alone_keeps_an_erasure_from_being_called_verified(page, cluster, api, tenant):
+    with Client(cluster.client_toml) as client:
+        client.put_records(tenant, [{"id": "of ann", "subjects": ["ann"]}])
+        client.put_custodian(given_up := f"db-{uuid.uuid4().hex[:8]}", [tenant])
+        erasing = client.erase(tenant, "ann")
+        client.retire_custodian(given_up, abandon=True)
+        erasing.wait(120)
+    sign_in(page, api.ok("POST", "/v1/tokens", {"role": "audit", "tenant": tenant})["token"])
+    page.get_by_role("link", name=erasing.ids[0][:12]).click()
+    expect(page.get_by_role("alert").filter(has_text=f"could not check {given_up}.")).to_be_visible()
+    expect_partly_verified(page)
 
 
 def test_the_clusters_page_names_a_custodian_that_holds_up_erasures(page, cluster, api):

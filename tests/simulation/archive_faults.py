@@ -14,6 +14,7 @@ from efface.base.tasks import insist
 from efface.bundle.stores.objects import ArchiveError
 from efface.snapshots.move.soundness import Soundness
 from tests.fakes.objects import MemoryStore
+from tests.set_up import need
 from tests.simulation.archive import SlowStore, places_of
 from tests.simulation.machine import Machine
 from tests.simulation.world import World
@@ -102,9 +103,17 @@ async def move_to(world: World, request: s.Places) -> s.Operation:
     return operation
 
 
-def unchecked_abandonment() -> contextlib.AbstractContextManager[object]:
-    """Even sound places are abandoned, as if they came back just after the leader had looked at them."""
-    return patch.object(Soundness, "can_move", return_value=False)
+def away_while_checked(world: World) -> contextlib.AbstractContextManager[object]:
+    """The bundle is unmounted while the leader checks whether to abandon it, and is back just after."""
+    can_move = Soundness.can_move
+
+    async def check(self: Soundness) -> bool:
+        with unmounted(world, places_of(world)[1]):
+            is_spared = await can_move(self)
+        need(not is_spared, "the bundle to be abandoned")
+        return is_spared
+
+    return patch.object(Soundness, "can_move", check)
 
 
 def adopt_places(world: World) -> None:

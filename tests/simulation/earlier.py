@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from efface.cluster.control import commands as c
 from efface.cluster.control import model
 from efface.cluster.control.log import Log
-from efface.shard.replication import logged_subjects
 from efface.shard.spread import linking
 from efface.upgrade import passes
 from tests.simulation.scripted import Tenant, reach, simulated
@@ -19,16 +18,13 @@ _LEFT_OUT = {1: (c.LogSubjects, c.LogReached), 2: (), 3: ()}
 _FLAGS = {1: ("stray_key", "unvouched", "trusted"), 2: ("trusted",), 3: ()}
 _acting = contextlib.ExitStack()
 
-# Decorates a test in which a shard goes on from an old disk, as it does if an earlier release logged what that lacks.
-with_earlier_subjects = patch.object(logged_subjects, "COMMITTED_SINCE", c.FORMAT + 1)
-
 
 def _only_on_the_first_shard(tenant: model.Tenant, shard: int, _: bytes) -> bool:
     return shard == tenant.shards[0]
 
 
-def founded_by(format: int, **shape: Any) -> Callable[[Callable[..., Any]], Callable[..., None]]:
-    """As `simulated`. The release with this format of the log runs until the script calls `upgrade`."""
+def entries_of(format: int) -> contextlib.AbstractContextManager[object]:
+    """Meanwhile the log gets its entries as the release with this format wrote them."""
     next_entry = Log.next_entry
 
     def as_then(command: c.Command) -> c.Command:
@@ -39,12 +35,18 @@ def founded_by(format: int, **shape: Any) -> Callable[[Callable[..., Any]], Call
         commands = [as_then(one) for one in entry.commands if not isinstance(one, _LEFT_OUT[format])]
         return c.encode(replace(entry, format=format, commands=commands))
 
+    return patch.object(Log, "next_entry", earlier_entry)
+
+
+def founded_by(format: int, **shape: Any) -> Callable[[Callable[..., Any]], Callable[..., None]]:
+    """As `simulated`. The release with this format of the log runs until the script calls `upgrade`."""
+
     def make_test(script: Callable[..., Any]) -> Callable[..., None]:
         run = simulated(**shape)(script)
 
         def test(**parameters: Any) -> None:
             with _acting:
-                _acting.enter_context(patch.object(Log, "next_entry", earlier_entry))
+                _acting.enter_context(entries_of(format))
                 _acting.enter_context(patch.object(passes, "begin", AsyncMock()))
                 _acting.enter_context(patch.object(model.Tenant, "keeps_remote_record", _only_on_the_first_shard))
                 _acting.enter_context(patch.object(linking, "_tell_former_owners", AsyncMock()))

@@ -10,7 +10,7 @@ from efface.api import schemas as s
 from efface.cluster.control.snapshots import MOVES_KEPT
 from tests.set_up import need
 from tests.simulation.archive import SlowStore, places_of
-from tests.simulation.archive_faults import adopt_places, impaired, move, move_to, unchecked_abandonment, unmounted
+from tests.simulation.archive_faults import adopt_places, away_while_checked, impaired, move, move_to, unmounted
 from tests.simulation.bundling import Backup
 from tests.simulation.folders import refusal_of, restore_folders
 from tests.simulation.plain import record
@@ -81,7 +81,7 @@ async def test_a_bundle_whose_writes_hang_is_abandoned_within_seconds(shop):
 @simulated()
 async def test_a_restored_cluster_takes_snapshots_in_a_bundle_that_was_abandoned_before_the_restore(shop):
     async def abandon_for(bundle):
-        with unchecked_abandonment():
+        with away_while_checked(shop.world):
             await shop.ask("move_snapshots", s.Places(None, bundle, abandon=True))
             await reach("the move to end", lambda: not world.etcd.state.snapshots.moving)
 
@@ -104,7 +104,7 @@ async def test_a_restored_cluster_takes_snapshots_in_a_bundle_that_was_abandoned
 @simulated()
 async def test_a_restored_cluster_moves_back_to_a_bundle_that_was_abandoned_before_the_restore(shop, was_away):
     async def move_bundle(bundle, abandon):
-        with unchecked_abandonment():
+        with away_while_checked(shop.world):
             operation = (await shop.ask("move_snapshots", s.Places(None, bundle, abandon=abandon))).operation
             await reach("the move to end", lambda: not world.etcd.state.snapshots.moving)
         assert not world.etcd.state.snapshots.moves[operation].failure

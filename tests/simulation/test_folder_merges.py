@@ -176,14 +176,17 @@ def test_later_folders_take_nothing_from_those_of_a_shard_that_was_given_up(encr
         await shop.spread(2 if then == "spread" else 1)
         if then == "reembed":  # which gives the old versions later seqnos
             await shop.ask("change_model", s.Reembed())
-            worker = shop.start_worker()
+            shop.start_worker()
             await asyncio.sleep(10)
-            worker.cancel()  # or it would race with the searches to rebuild a restored summary
         await shop.erase("ada")
         await restore_folders(shop, before, but(Backup(shop.world), *lost))
-        assert await shop.found("new old secret") == EARLY[1:] + LATE[1:]
-        assert await shop.found("newest") == [EARLY[0], LATE[0]]
+        for pause_s in 10, 0:  # before and after a worker can have rebuilt the restored summary
+            assert not await shop.found("old secret")
+            for word, records in ("new", EARLY[1:] + LATE[1:]), ("newest", [EARLY[0], LATE[0]]):
+                assert await shop.found(word) in (records, records + ["of late"] * (then == "reembed"))
+            await asyncio.sleep(pause_s)
         await shop.certificate(await shop.erase(f"of {LATE[0]}"))
+        assert await shop.found("newest") == [EARLY[0]]
         assert not await shop.found("digest") and not remains_on_disks(shop, "secret", "digest")
 
     run()

@@ -6,7 +6,7 @@ import pytest
 
 from efface.api import schemas as s
 from tests.simulation.archive import SlowStore
-from tests.simulation.archive_faults import impaired, unchecked_abandonment
+from tests.simulation.archive_faults import away_while_checked, impaired
 from tests.simulation.loop import current
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
@@ -49,7 +49,7 @@ async def test_no_switch_waits_for_a_leader_whose_mount_of_a_place_in_force_hang
     if kind != "with no snapshot":
         await shop.snapshot()
     place = (shop.archive if kind == "abandoning" else shop.bundle).place
-    with unchecked_abandonment():
+    with away_while_checked(shop.world):
         leader = await leader_at(shop, "switching", bundle_path="/new", abandon=kind == "abandoning")
     with impaired(leader, place, hangs=True):
         assert await within(60, lambda: not known(shop.world).moving)
@@ -73,7 +73,7 @@ async def test_no_erasure_waits_for_a_leader_whose_mount_hangs_as_it_begins_to_a
     leader = await leader_at(shop, "ended", snapshot_dir="/new")
     shop.world.stores["/other"] = SlowStore("/other", shop.world.random)
     hanging = "/other" if hung == "the new bundle" else "/new"
-    with unchecked_abandonment(), impaired(leader, hanging, hangs=True):
+    with away_while_checked(shop.world), impaired(leader, hanging, hangs=True):
         await shop.ask("move_snapshots", s.Places(None, "/other", abandon=True))
         status = await shop.status_after(90, await shop.erase("ada"))
         assert status.state == "complete" and not known(shop.world).moving

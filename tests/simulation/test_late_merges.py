@@ -1,6 +1,7 @@
 """A holder comes back with a write that the shard has gone on without."""
 
 import asyncio
+import contextlib
 from unittest import mock
 
 import pytest
@@ -11,10 +12,10 @@ from efface.shard.writes.fence import Fence
 from tests.set_up import need
 from tests.simulation import inspection
 from tests.simulation.bundling import Backup
-from tests.simulation.earlier import with_earlier_subjects
+from tests.simulation.earlier import entries_of
 from tests.simulation.plain import record, summary
 from tests.simulation.scenarios import is_a
-from tests.simulation.scripted import reach, simulated
+from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.settling import owes_merges
 from tests.simulation.test_following import as_parent
 from tests.simulation.test_inherited_lineage import answer
@@ -33,10 +34,14 @@ async def begin(shop):
     return list(map(shop.world.machines.get, shop.shards[0].members))
 
 
-async def go_on_with(shop, machines):
+def start_bare(shop, machines):
     for machine in machines:
         machine.standing = Standing(unvouched=len(shop.world.machines) == 3)
         machine.start()
+
+
+async def go_on_with(shop, machines):
+    start_bare(shop, machines)
     await shop.store(record("later", "text"))
 
 
@@ -73,21 +78,33 @@ def test_a_write_that_was_never_committed_takes_nothing_that_an_erasure_has_left
     run()
 
 
-@with_earlier_subjects
+@pytest.mark.parametrize("is_earlier", [False, True])
 @simulated()
-async def test_an_acknowledged_subject_that_an_old_disk_has_lost_still_takes_its_record(shop):
+async def test_an_acknowledged_subject_that_an_old_disk_has_lost_still_takes_its_record(shop, is_earlier):
+    """An earlier release's entry does not prove the disk old, so the shard then goes on from it."""
     old, behind, whole = await begin(shop)
     behind.kill()
     await shop.store(record("first", "text"))
     backup = Backup(shop.world)
-    await shop.store(GAINS_BOB)
+    with entries_of(3) if is_earlier else contextlib.nullcontext():
+        await shop.store(GAINS_BOB)
     for machine in old, whole:
         machine.kill(power=True)
     old.disk, old.databases = backup.images[old.name]
-    await go_on_with(shop, [old, behind])
-    await take_back(shop, whole, await shop.erase("bob"))
+    if is_earlier:
+        await go_on_with(shop, [old, behind])
+        await take_back(shop, whole, await shop.erase("bob"))
+    else:
+        start_bare(shop, [old, behind])
+        erasure = await shop.erase("bob")
+        assert not await within(30, lambda: shop.once("get_record", id="r"))
+        assert (await shop.status_after(1, erasure)).state != "complete"
+        whole.start()
+        await shop.certificate(erasure)
+        await shop.settle()
     for node in shop.world.machines:
         assert await shop.through(node).found("ticket summary") == []
+        assert await shop.through(node).has_text("first", "text")
 
 
 @simulated(nodes=5, evict_after_s=3600.0)

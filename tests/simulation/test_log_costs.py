@@ -106,4 +106,5 @@ async def test_a_burst_of_redactions_waits_out_no_long_gap_and_has_no_node_sync_
     meter = Meter(shop.world)
     took_s = await burst(shop, 200, redact)
     assert not meter.calls["log", "Keep"]
-    assert took_s[197] < 0.09 and meter.entries() < 220
+    assert 160 < meter.entries() < 220  # gaps of 12 ms make 125, and take no longer
+    assert took_s[100] < 0.07 and took_s[189] < 0.09 and took_s[197] < 0.1

@@ -1,6 +1,7 @@
 """Storage that no peer can show to be old: of all nodes at once, or of one in a bare majority (models/restart.py)."""
 
 import asyncio
+import contextlib
 
 from efface.api import schemas as s
 from efface.base.net.rpc import Address
@@ -8,9 +9,10 @@ from efface.base.tasks import attempt, insist
 from efface.cluster.control import commands as c
 from efface.cluster.etcd.calls import Standing
 from tests.simulation.bundling import Backup, bundle_away, bundle_store, bundled, running_on
-from tests.simulation.earlier import with_earlier_subjects
+from tests.simulation.earlier import entries_of
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import TENANT, scenario, summarise, write
+from tests.simulation.scripted import within
 from tests.simulation.settling import owes_merges
 
 
@@ -76,28 +78,42 @@ async def test_a_bare_majority_goes_on_and_the_last_node_joins_it(clients):
     await world.until(lambda: owes_merges(world), 30)
 
 
-@with_earlier_subjects
-@scenario()
-async def test_a_replica_that_was_away_is_merged_and_not_overwritten(clients):
+async def merge_a_replica_that_was_away(clients, is_earlier: bool) -> None:
     world, history, changed = clients.world, clients.history, await write(clients)
     backup, added = Backup(world), history.word("u", TENANT)
     async with Faults(clients).down(world.machines["n2"]):
         only_there = await write(clients)
         summary = await summarise(clients, [only_there])
-        await clients.write([clients.draft(changed, [added])])
+        with entries_of(3) if is_earlier else contextlib.nullcontext():
+            await clients.write([clients.draft(changed, [added])])
         await asyncio.sleep(3)
     async with Faults(clients).down(world.machines["n3"]):
         await start_bare(clients, backup)
-        await write(clients)
         first = next(iter(history.records[changed].subjects))
-        await insist(lambda: world.ask("write_records", TENANT, s.WriteRecords([clients.draft(changed, [first])])))
-        assert "n3" not in world.etcd.state.shards[0].members
+        rewrite = s.WriteRecords([clients.draft(changed, [first])])
+        if is_earlier:
+            await write(clients)
+            await insist(lambda: world.ask("write_records", TENANT, rewrite))
+            assert "n3" not in world.etcd.state.shards[0].members
+        else:
+            assert not await within(20, lambda: world.ask("write_records", TENANT, rewrite))
     await world.until(lambda: owes_merges(world), 30)
     for node in world.machines:
         assert await insist(lambda node=node: clients.get_record(only_there, node))
         assert await clients.get_artifact(summary, node)
     await clients.wait_complete(await clients.erase(added))
     assert not await clients.get_record(changed)
+
+
+@scenario()
+async def test_a_replica_that_was_away_is_waited_for_if_only_it_has_a_logged_subject(clients):
+    await merge_a_replica_that_was_away(clients, is_earlier=False)
+
+
+@scenario()
+async def test_a_replica_that_was_away_is_merged_and_not_overwritten(clients):
+    """An earlier release's entry does not prove a disk old, so the shard goes on from it."""
+    await merge_a_replica_that_was_away(clients, is_earlier=True)
 
 
 @scenario()

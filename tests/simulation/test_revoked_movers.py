@@ -11,7 +11,7 @@ from efface.bundle import succession
 from tests.fakes.objects import MemoryStore
 from tests.set_up import need
 from tests.simulation.archive import words_in_snapshots
-from tests.simulation.archive_faults import adopt_places, unchecked_abandonment
+from tests.simulation.archive_faults import adopt_places, away_while_checked
 from tests.simulation.loop import current
 from tests.simulation.plain import record
 from tests.simulation.scenarios import scenario, write
@@ -71,7 +71,7 @@ async def test_no_move_goes_back_to_a_bucket_that_a_revoked_node_may_be_clearing
 async def test_no_move_goes_back_to_a_bucket_where_a_deletion_may_yet_arrive(shop, abandon):
     async def move(place, abandon=False):
         world.stores.setdefault(place, MemoryStore(place=place))
-        with unchecked_abandonment():
+        with away_while_checked(shop.world):
             operation = (await shop.ask("move_snapshots", s.Places(None, place, abandon=abandon))).operation
             await reach("the move to end", lambda: not known(world).moving)
         return known(world).moves[operation].failure
@@ -89,7 +89,7 @@ async def test_no_move_goes_back_to_a_bucket_where_a_deletion_may_yet_arrive(sho
 @simulated(nodes=5)
 async def test_a_leader_that_was_paused_in_a_switch_leaves_a_bundle_that_has_come_back(shop, step, back):
     async def move(tenant, place, abandon=False):
-        with unchecked_abandonment():
+        with away_while_checked(shop.world):
             operation = (await tenant.ask("move_snapshots", s.Places(None, place, abandon=abandon))).operation
             await reach("the move to end", lambda: not known(world).moving, 0.001)
         need(not known(world).moves[operation].failure, "a move")

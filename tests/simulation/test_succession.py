@@ -19,7 +19,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import DATABASE, LocalLog
 from efface.snapshots.bundle import HEAD
 from tests.simulation.archive import SlowStore, places_of, words_in_snapshots
-from tests.simulation.archive_faults import adopt_places, move, unchecked_abandonment, unmounted
+from tests.simulation.archive_faults import adopt_places, away_while_checked, move, unmounted
 from tests.simulation.bundling import bundle_store, bundled
 from tests.simulation.instants import Instants
 from tests.simulation.restoring import destroy, restore, restore_and_wait, run_command, take_snapshot
@@ -203,7 +203,7 @@ async def test_a_move_to_a_place_with_no_room_for_the_log_fails_and_holds_up_no_
 
 @scenario()
 async def test_a_move_that_abandons_cannot_be_cancelled_once_it_has_touched_the_old_bundle(clients):
-    with unchecked_abandonment():
+    with away_while_checked(clients.world):
         world, old = clients.world, bundle_store(clients.world)
         await write(clients)
         await take_snapshot(clients)

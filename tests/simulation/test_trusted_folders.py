@@ -1,6 +1,7 @@
 """Old folders that an earlier release trusted lack the subjects that their records have gained since."""
 
 import asyncio
+import contextlib
 from unittest import mock
 
 import pytest
@@ -13,7 +14,7 @@ from efface.shard import regaining
 from tests.set_up import need
 from tests.simulation import inspection
 from tests.simulation.bundling import Backup
-from tests.simulation.earlier import with_earlier_subjects
+from tests.simulation.earlier import entries_of
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_bystanders import NOTHING, restart, trust_old_folders
@@ -56,21 +57,31 @@ def test_an_erasure_takes_the_records_that_gained_its_person_after_the_backup(no
     run()
 
 
-@with_earlier_subjects
+@pytest.mark.parametrize("is_earlier", [False, True])
 @simulated()
-async def test_replicas_that_had_loaded_before_the_trusted_start_get_those_subjects_too(shop):
-    """They have the same versions as the trusted one, so no comparison sends them anything."""
-    backup, n1 = await gain_after_a_backup(shop), shop.world.machines["n1"]
+async def test_replicas_that_had_loaded_before_the_trusted_start_get_those_subjects_too(shop, is_earlier):
+    """They have the same versions as the trusted one, so no comparison sends them anything.
+
+    The shard counts as lost, unless an earlier release has logged the subjects: its entries prove no disk old.
+    """
+    with entries_of(3) if is_earlier else contextlib.nullcontext():
+        backup, n1 = await gain_after_a_backup(shop), shop.world.machines["n1"]
     for machine in shop.world.machines.values():
         machine.kill(power=True)
         machine.disk, _ = backup.images[machine.name]
         machine.start()
-    await shop.settle()
-    need(not (await shop.ask("lineage", s.LineageQuery(subject="bob"))).records, "replicas that lack him")
+    if is_earlier:
+        await shop.settle()
+        need(not (await shop.ask("lineage", s.LineageQuery(subject="bob"))).records, "replicas that lack him")
+    else:
+        assert not await within(30, lambda: shop.once("get_record", id=HERS[0]))
     n1.kill()
     n1.standing = Standing(was_trusted=True)
     n1.start()
     await reach("the trusted start", lambda: shop.world.etcd.state.losses.latest_at)
+    if not is_earlier:
+        assert not await within(30, lambda: shop.once("get_record", id=HERS[0]))
+        await shop.give_up_first_shard()
     await shop.settle()
     await check_only_hers_are_gone(shop, await shop.erase("bob"))
 

@@ -25,7 +25,7 @@ from tests.simulation.bundling import Backup
 from tests.simulation.earlier import founded_by, start_this_release, upgrade
 from tests.simulation.folders import restore_folders
 from tests.simulation.plain import record
-from tests.simulation.scripted import reach, simulated
+from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_given_up_moves import NAMES, give_up, held_by
 from tests.simulation.test_stray_records import rebuild_as_an_earlier_release
 from tests.simulation.words import make_word
@@ -66,10 +66,12 @@ async def gain_after_a_snapshot(shop):
 
 async def check_restore(shop, earlier):
     async def is_whole():
-        return not (await shop.ask("search", s.Search(text="secret"))).partial
+        reply = await shop.ask("search", s.Search(text="secret", k=1000))
+        assert reply.partial or sorted(hit.record or hit.artifact for hit in reply.hits) == sorted(NAMES)
+        return not reply.partial
 
     await shop.restore(earlier)
-    await reach("every shard to answer", is_whole)
+    assert await within(5, is_whole, 0.01)
     assert await shop.found("secret") == sorted(NAMES)
     await shop.certificate(await shop.erase("lin"))
     assert not await shop.found("secret") and await shop.has_text("other", "text")
