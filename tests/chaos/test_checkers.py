@@ -487,6 +487,12 @@ def revoked_after_a_short_absence(story, bad):
 
 
 @breaks("custodians_are_truthful")
+def revoked_while_the_url_in_its_place_answers(story, bad):
+    story.setup.nodes = ["n1", "n2", "n3"] if bad else ["n1", "n3", "n2"]
+    revoked_after_a_short_absence(story, True)
+
+
+@breaks("custodians_are_truthful")
 def revoked_in_two_short_absences_after_one_loss_that_was_told_of(story, bad):
     story.setup.lost_disks = ["n2", "n3" if bad else "n2"]
     for person, story.now in (ADA, 10), (BEN, 50):

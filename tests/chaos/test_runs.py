@@ -10,6 +10,7 @@ from unittest.mock import Mock, patch
 
 import pytest
 
+from efface.base.config import layout
 from efface.chaos import run, sweep
 from efface.chaos.history import History
 from efface.chaos.judge import judge, lacks_only_luck
@@ -65,8 +66,10 @@ def test_a_running_cluster_is_loaded_over_tls_and_judged_again_later(tmp_path):
     settings = {"tls": True, "purge_interval_s": 1, "builtin_workers": False, "workers": 1, "stores": 1}
     path = tmp_path / "history"
     with LocalCluster(tmp_path / "cluster", **settings) as cluster:
+        layout.set_urls(cluster.folder, cluster.urls[::-1])
         first = load_until(cluster, 150, "--rate=1000", f"--history={path}", needs_more=lambda: lacks_only_luck(path))
     assert first["passed"]
+    assert History(path).setup.nodes == ["n3", "n2", "n1"]
     assert chaos("--judge", path) == first
 
 

@@ -19,6 +19,7 @@ from efface.chaos.lab import Lab
 from efface.chaos.load import Load
 from efface.chaos.sweep import sweep, wait_until
 from efface.chaos.wire import Nodes, Target
+from efface.client import Client
 
 
 @dataclass(frozen=True)
@@ -42,7 +43,11 @@ def _setup(plan: Plan, target: Target, key: Path, own_cluster: bool, evict_after
 
 def on_running_cluster(plan: Plan, client_toml: Path, key: Path, evict_after_s: float | None) -> None:
     target = Target.load(client_toml)
-    history.create(plan.history, _setup(plan, target, key, False, evict_after_s))
+    setup = _setup(plan, target, key, False, evict_after_s)
+    with Client(client_toml) as client:
+        names = {node.url: node.name for node in client.cluster().nodes}
+    setup.nodes = list(map(names.get, target.urls, setup.nodes))  # only its place tells whose a proxy's URL is
+    history.create(plan.history, setup)
     with plan.load(target) as load:
         _sleep_unless_terminated(plan.seconds)
     uvloop.run(sweep(target, plan.history, load.tenants, None, load.outside_tenant))

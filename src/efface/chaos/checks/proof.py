@@ -186,6 +186,12 @@ def _explains(absence: Span, erasure: Span) -> bool:
     return absence[0] < erasure[1] and absence[1] > erasure[0] - _REJOIN_S
 
 
+def _names(facts: Facts) -> list[str]:
+    """By the nodes' numbers in the history. Those of a restored cluster follow the lost one's."""
+    count = len(facts.setup.nodes)
+    return facts.setup.nodes + [f"n{count + number + 1}" for number in range(count if facts.restore else 0)]
+
+
 def _unexplained(facts: Facts, node: int, revoked_in: list[tuple[Span, Call]]) -> list[tuple[Span, Call]]:
     """Leaves out the erasures near a long absence, or near one in which the disk was lost.
 
@@ -202,15 +208,14 @@ def _unexplained(facts: Facts, node: int, revoked_in: list[tuple[Span, Call]]) -
     for start, end in absences:
         if end - start >= least_s or any(start <= at <= end for at in lost):
             revoked_in = without((start, end))
-    for _ in range(facts.setup.lost_disks.count(f"n{node + 1}")):
+    for _ in range(facts.setup.lost_disks.count(_names(facts)[node])):
         revoked_in = min(map(without, absences), key=len)
     return revoked_in
 
 
 def custodians_are_truthful(facts: Facts) -> Iterator[str]:
     """`revoked` only for a node that was away, and `verified` never for one that was down all along."""
-    names = [f"n{number + 1}" for number in range(len(facts.setup.nodes) * (2 if facts.restore else 1))]
-    silent = facts.faults(*_SILENCING)
+    names, silent = _names(facts), facts.faults(*_SILENCING)
     targets = {erasure: target for target, ids in facts.erasure_ids.items() for erasure in ids}
     revoked_in = defaultdict(list)
     for call in facts.answered("certificate"):
