@@ -11,6 +11,8 @@ from unittest import mock
 import pytest
 
 from efface.node import ports
+from tests import skips
+from tests.tails import Tails
 
 if TYPE_CHECKING:
     from efface.node.local import LocalCluster
@@ -31,6 +33,19 @@ LONG = (
     "simulation/test_writes_at_the_limits.py",
     "simulation/test_planted.py",
 )
+# These have files that keep one worker for a minute or more. Started last, each would leave the other workers idle.
+SLOW = ("outside", "cluster", "chaos", "bench", "snapshots", "docs", "fuzz", "etcd", "console", "known_bugs", "client")
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--forbid-skips", action="store_true", help="fail a test that skips for want of a package")
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    if config.getoption("--forbid-skips"):
+        config.pluginmanager.register(skips)
+    if config.getoption("--durations"):
+        config.pluginmanager.register(Tails())
 
 
 @pytest.hookimpl(tryfirst=True)  # before `-m` selects, and before xdist reads the groups
@@ -42,9 +57,12 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
         folder = file.parts[0]
         if folder not in COMPUTED or "cluster" in getattr(item, "fixturenames", ()):
             item.add_marker(pytest.mark.real)
-        if str(file) not in LONG:
-            item.add_marker(pytest.mark.xdist_group(folder if folder == SERIAL else file.stem))
-        ranks[item] = folder != SERIAL, str(file) not in LONG, folder not in ("cluster", "chaos", "bench", "snapshots")
+        if item.get_closest_marker("restores"):
+            item.add_marker(pytest.mark.xdist_group(f"restores-{item.callspec.params['release']}"))
+        elif str(file) not in LONG:
+            item.add_marker(pytest.mark.xdist_group(folder if folder == SERIAL else f"{folder}-{file.stem}"))
+        item.user_properties += [("group", mark.args[0]) for mark in item.iter_markers("xdist_group")]
+        ranks[item] = folder != SERIAL, str(file) not in LONG, (*SLOW, folder).index(folder)
     items.sort(key=ranks.__getitem__)
 
 

@@ -6,11 +6,12 @@ from click.testing import CliRunner
 from efface.chaos import ward
 from efface.cli.bench import bench
 from tests.bench.test_command import SMALL, run
+from tests.skips import may_not
 
 
 async def test_every_promise_holds_through_the_client_beside_a_late_node():
     if obstacle := ward.obstacle("late_link"):
-        pytest.skip(obstacle)
+        pytest.skip(may_not(f"delay a link: {obstacle}"))
     cluster = "--shards", 1, "--workers", 1, "--set", "stores=1", "--set", "purge_interval_s=0.5"
     report = await run(*SMALL, *cluster, "--sick", "late_link", "--stage", "load", "--stage", "run")
     assert (report["settings"]["sick"], report["settings"]["transport"]) == ("late_link", "client")

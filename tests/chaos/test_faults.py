@@ -11,8 +11,9 @@ import pytest
 from efface.chaos import sandbox, sicknesses
 from efface.chaos.faults import FAULTS
 from efface.chaos.nemesis import draw
+from tests.skips import may_not
 
-needs_sandbox = pytest.mark.skipif(sandbox.obstacle() is not None, reason="no namespaces can be made here")
+needs_sandbox = pytest.mark.skipif(sandbox.obstacle() is not None, reason=may_not("make namespaces"))
 
 
 def in_sandbox(folder: Path, script: str) -> list[str]:
@@ -25,7 +26,7 @@ def in_sandbox(folder: Path, script: str) -> list[str]:
 
 
 @needs_sandbox
-@pytest.mark.skipif(not Path("/dev/loop-control").exists(), reason="no loop devices")
+@pytest.mark.skipif(not Path("/dev/loop-control").exists(), reason=may_not("use loop devices"))
 def test_a_disk_loses_only_unsynced_writes_and_fills_up(tmp_path):
     script = """
 disk = disks.Disk(folder / "disk")
@@ -77,7 +78,7 @@ def test_a_round_harms_no_more_nodes_than_it_may(room):
 
 
 @needs_sandbox
-@pytest.mark.skipif("shaper" in sicknesses.obstacles(), reason="no tun device")
+@pytest.mark.skipif("shaper" in sicknesses.obstacles(), reason=may_not("use a tun device"))
 def test_a_shaped_link_is_late_or_lossy_until_it_is_mended(tmp_path):
     script = """
 import select, socket, subprocess, time
@@ -104,7 +105,9 @@ print(20 < count < 80, least_s >= 0.2, delays()[0])
 
 
 @needs_sandbox
-@pytest.mark.skipif(not Path("/dev/loop-control").exists() or "throttle" in sicknesses.obstacles(), reason="no cgroups")
+@pytest.mark.skipif(
+    not Path("/dev/loop-control").exists() or "throttle" in sicknesses.obstacles(), reason=may_not("throttle disks")
+)
 def test_a_slow_disk_holds_its_processes_to_its_limit_and_leaves_no_cgroup(tmp_path):
     script = """
 import time, psutil

@@ -100,10 +100,15 @@ def test_no_call_goes_to_a_silent_node_until_it_answers_a_probe(node, connect, m
 
 
 @pytest.mark.usefixtures("equally_quick")
-def test_when_many_nodes_fall_silent_one_erasure_finds_out_and_does_not_wait_out_its_patience(node, connect):
+def test_when_many_nodes_fall_silent_one_erasure_finds_out_and_does_not_wait_out_its_patience(
+    node, connect, monkeypatch
+):
     def answer(request):
+        if request.path.endswith("/near"):
+            return 200, {"near": [[]]}
         return 200, {"erasures": [{"id": "e", "state": "blocked"}]} if "erasures" in request.path else HITS
 
+    monkeypatch.setitem(session.Session.call.__kwdefaults__, "patience_s", 3600)
     *zone, survivor = nodes = [node(answer) for _ in range(5)]
     client = connect(urls=[each.url for each in nodes], token="t")
     search_until(client, lambda: all(each.requests for each in nodes))

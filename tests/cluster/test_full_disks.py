@@ -12,13 +12,14 @@ from efface.api.schemas import Chunk, Record
 from efface.base.errors import Unavailable
 from efface.node.local import LocalCluster
 from tests.cluster.traffic import wait_for
+from tests.skips import may_not
 
 
 @contextlib.contextmanager
 def small_disk(folder, megabytes):
     folder.mkdir(parents=True, exist_ok=True)
     if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={megabytes}m", "tmpfs", folder], check=False).returncode:
-        pytest.skip("this user may not mount a file system")
+        pytest.skip(may_not("mount a file system"))
     try:
         yield
     finally:

@@ -13,6 +13,7 @@ import pytest
 from efface.base import headroom, memory, resources
 from efface.base.config import layout
 from efface.node import swap
+from tests.skips import may_not
 
 SWAPS = "Filename Type Size Used Priority\n"
 
@@ -148,6 +149,6 @@ print(open("/proc/self/smaps").read())
 def test_later_shared_memory_is_locked_and_stays_sparse():
     ran = subprocess.run([sys.executable, "-c", LOCKED], capture_output=True, text=True, env=os.environ)
     if ran.returncode == 77:
-        pytest.skip("this user may not lock memory")
+        pytest.skip(may_not("lock memory"))
     resident_kb, flags = re.search(r"efface-test.*?Rss: +(\d+).*?VmFlags:(.*?)\n", ran.stdout, re.S).groups()
     assert ("lo" in flags.split(), int(resident_kb) <= 2048) == (True, True)

@@ -10,7 +10,7 @@ from functools import partial
 import click
 
 from tests.simulation.planted import BUGS
-from tests.simulation.schedule import simulate
+from tests.simulation.schedule import shape_of, simulate
 
 
 @click.command()
@@ -27,7 +27,8 @@ def main(first: int, count: int, jobs: int, plant: str | None) -> None:
         sys.exit(bool(outcome.failure))
     began_s, totals = time.monotonic(), Counter()
     with ProcessPoolExecutor(jobs, initializer=os.nice, initargs=(10,)) as pool:
-        for outcome in pool.map(run, range(first, first + count)):
+        largest_first = sorted(range(first, first + count), key=lambda seed: -shape_of(seed).nodes)
+        for outcome in pool.map(run, largest_first):
             totals += outcome.counts + Counter(failed=bool(outcome.failure), simulated_s=round(outcome.simulated_s))
             if outcome.failure:
                 print(

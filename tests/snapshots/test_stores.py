@@ -13,6 +13,7 @@ from efface.bundle.stores.folder import FolderStore
 from efface.bundle.stores.objects import ArchiveError, Conflict, TakenOver
 from efface.bundle.stores.s3 import BucketStore
 from tests.fakes.objects import MemoryStore
+from tests.skips import may_not
 from tests.snapshots.servers import SERVERS
 from tests.snapshots.world import World
 
@@ -133,7 +134,7 @@ async def write_in_every_way(root):
     return [path.stat() for path in root.rglob("*")]
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write as another user")
+@pytest.mark.skipif(os.geteuid() != 0, reason=may_not("write as another"))
 async def test_what_root_writes_belongs_to_the_owner_of_the_folder(tmp_path):
     os.chown(tmp_path, 4321, 8765)
     assert {(made.st_uid, made.st_gid) for made in await write_in_every_way(tmp_path)} == {(4321, 8765)}

@@ -1,8 +1,9 @@
 """A small cluster as a release left it on disk, and what that release answered about it."""
 
 import contextlib
+import fcntl
 import json
-import socket
+import os
 import tarfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -13,7 +14,6 @@ from efface import Client
 from efface.base.config import layout, pki
 from efface.cluster.etcd.notes import memory_path
 from efface.node.local import NodeGroup
-from tests.snapshots.living import until
 
 HERE = Path(__file__).parent
 # The log and etcd both name the nodes' addresses, so a sample runs only on these.
@@ -88,11 +88,15 @@ def unpack(release: str, folder: Path) -> dict:
     return json.loads((folder / "answers.json").read_text())
 
 
-@contextlib.contextmanager
-def turn() -> Iterator[None]:
+def turn() -> contextlib.AbstractContextManager[None]:
     """Two runs of a sample on one machine would share its ports, and its nodes' stamps in memory."""
-    with socket.socket() as marker:
-        until(lambda: _takes(marker), 500)
+    return _locked("samples", fcntl.LOCK_EX)
+
+
+@contextlib.contextmanager
+def turn_to_restore(release: str) -> Iterator[None]:
+    """A restore needs the samples' ports only to be silent, so those of different releases may run at once."""
+    with _locked(f"sample-{release}", fcntl.LOCK_EX), _locked("samples", fcntl.LOCK_SH):
         yield
 
 
@@ -110,9 +114,8 @@ def running(folder: Path) -> Iterator[NodeGroup]:
         yield group
 
 
-def _takes(marker: socket.socket) -> bool:
-    try:
-        marker.bind((HOST, PORTS[0] - 1))
-    except OSError:
-        return False
-    return True
+@contextlib.contextmanager
+def _locked(name: str, kind: int) -> Iterator[None]:
+    with open(os.open(f"/tmp/efface-{name}.lock", os.O_RDONLY | os.O_CREAT, 0o444)) as lock:
+        fcntl.flock(lock, kind)
+        yield

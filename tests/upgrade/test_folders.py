@@ -14,6 +14,7 @@ from tests.upgrade.test_releases import RELEASES, as_far_as, check_certificates,
 
 @pytest.mark.parametrize("has_snapshots", [True, False])
 @pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.restores
 def test_its_folders_restore_a_cluster(tmp_path, release, has_snapshots):
     answers = sample.unpack(release, old := tmp_path / "old")
     nodes = sorted(old.glob("n?"))
@@ -23,7 +24,11 @@ def test_its_folders_restore_a_cluster(tmp_path, release, has_snapshots):
     if not has_snapshots:
         shutil.rmtree(old / "snapshots")
         given += ["--without", "snapshots"]
-    with sample.turn(), restored(tmp_path / "new", *given, says=SAYS, size=1) as new, Client(new.client_toml) as client:
+    with (
+        sample.turn_to_restore(release),
+        restored(tmp_path / "new", *given, says=SAYS, size=1) as new,
+        Client(new.client_toml) as client,
+    ):
         until(lambda: client.erasure(answers["waiting"]).state == "complete")
         assert as_far_as(answers["contents"], sample.contents(client)) == answers["contents"]
         check_certificates(client, old, answers["accounts"]["certificates"])

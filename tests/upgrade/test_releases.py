@@ -208,12 +208,13 @@ def word_for(folder):
     return [] if (folder / "recovery/bundle/tail").exists() else ["--trust-backup"]
 
 
-def test_its_snapshots_and_bundle_restore_a_cluster(tmp_path, answers):
+@pytest.mark.restores
+def test_its_snapshots_and_bundle_restore_a_cluster(tmp_path, release, answers):
     for folder in tmp_path.glob("n?"):
         shutil.rmtree(folder)
     places = ["--snapshots", tmp_path / "snapshots", "--bundle", tmp_path / "recovery/bundle"]
     with (
-        sample.turn(),
+        sample.turn_to_restore(release),
         restored(tmp_path / "new", *places, "--key", tmp_path / "recovery.key", *word_for(tmp_path)) as group,
         Client(group.client_toml) as client,
     ):
