@@ -57,6 +57,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Starved stores, and writes that seemed unsearchable](starved-stores.md)
 - [What a write costs, and what it waits for](write-path.md)
 - [Late writes](late-writes.md)
+- [Showing only what is committed](shown-writes.md)
 - [A write lands once](writes-land-once.md)
 - [Updates keep what did not change](updates.md)
 - [Silent machines](failover.md)

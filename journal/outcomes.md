@@ -56,7 +56,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N36 | A restore loses the writes since the snapshot | No fix possible | More disks are lost than there are copies. If a minority could give a key back, a revoked minority could too |
 | N37 | After a restore, an erasure may take too much | No fix possible | The version that an artifact came from, and the fate of the write, were lost with the disks. Hiding wins |
 | N38 | `give-up` loses moved records | Fixed | `test_no_whole_search_lacks_a_record_that_moved_to_the_shard_after_the_snapshot` |
-| N39 | A late write with no `seen` | No fix possible | Nothing in it tells it from a new write |
+| N39 | A late write with no `seen` | Fixed | Nothing in it tells it from a new write, so [it may replace nothing](bugs/late_write_without_seen.md) |
 | N40 | Reads are not linearizable | Partly fixed | What was read stays within reach of erasure: `test_a_summary_of_what_was_read_goes_with_the_person`. No new record is shown or saved before its commit: `tests/simulation/test_uncommitted_records.py`. An update can still be seen and lost |
 | N41 | A chunk has no vector until a worker has run | No fix possible | The model is the user's. The chunk is found by its words at once |
 | N42 | Vector search is approximate | Partly fixed | The stated recall holds on more data, and beside duplicates: `test_recall_holds_on_other_data_and_when_a_filter_drops_the_nearest`. Past `index_memory_mb`, a search among over 32,768 alike vectors is `partial` |

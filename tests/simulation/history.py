@@ -39,6 +39,7 @@ class Record:
     subjects: dict[str, float] = field(default_factory=dict)  # when each was acknowledged
     lists: set[frozenset[str]] = field(default_factory=set)  # of subjects, in the writes that were acknowledged
     acknowledged: list[tuple[float, int]] = field(default_factory=list)  # versions
+    shown: int = 0  # the highest version that a reader got
     words: dict[int, str] = field(default_factory=dict)  # of each version that anyone saw
     refused: set[str] = field(default_factory=set)  # words that surely were not kept
     replaced: dict[int, int] = field(default_factory=dict)  # the version that each `if_version` gave way to
@@ -141,6 +142,7 @@ class History:
         for record in self.records.values():
             record.acknowledged = [(at, version) for at, version in record.acknowledged if at < snapshot_began]
             record.replaced.clear()
+            record.shown = 0
             if not record.acknowledged and len(record.lists) < 2:
                 record.subjects = {who: at for who, at in record.subjects.items() if self.completed(who) != NEVER}
                 record.lists.clear()
@@ -180,6 +182,12 @@ class History:
             raise Violation(f"lost write: {name} lacks the subjects {lost}")
         else:
             self.saw_version(name, found.version, found.chunks[0].text.split()[0])
+            record.shown = max(record.shown, found.version * (began > self.restored_at))
+
+    def check_lasted(self, name: str, found: s.StoredRecord | None, shown: int) -> None:
+        """Once the cluster has settled. Until then one replica may show a commit before another does."""
+        if found.version < shown if found else not self.perhaps_erased(self.origins[name]):
+            raise Violation(f"lost write: a reader was shown version {shown} of {name}, which has not lasted")
 
     def wrote(self, sent: s.Record, result: s.WriteResult, began: int) -> None:
         record, word = self.records[sent.id], sent.chunks[0].text.split()[0]

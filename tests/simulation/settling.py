@@ -142,6 +142,8 @@ async def _missing(clients: Clients) -> str | None:
     history = clients.history
     wanted: dict[str, set[str]] = {}
     for name, record in history.records.items():
+        if (shown := record.shown) > max((version for _, version in record.acknowledged), default=0):
+            history.check_lasted(name, await clients.get_record(name), shown)
         if record.acknowledged and history.blocked(name) == NEVER and await clients.get_record(name):
             wanted.setdefault(record.tenant, set()).add(name)
     living = {name for records in wanted.values() for name in records}

@@ -12,6 +12,7 @@ from efface.cluster.control import commands as c
 from efface.shard.spread import moving
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.clients import COMMON, Clients
+from tests.simulation.inspection import items_on
 from tests.simulation.scenarios import NEVER_S, delay, is_a
 from tests.simulation.schedule import simulate
 from tests.simulation.world import Shape
@@ -99,8 +100,10 @@ def test_a_version_that_the_old_shard_lost_is_not_given_again():
             )
         )
         await asyncio.sleep(0.3)
-        seen = {name: await world.ask("get_record", TENANT, id=name, node=machine.name) for name in names}
-        assert {found.chunks[0].text for found in seen.values()} == {"lost"}
+        stored = {
+            item.body.id: item for item in items_on(machine, 0, world.digests.tenant(TENANT)).values() if item.body
+        }
+        assert {stored[name].body.chunks[0].text for name in names} == {"lost"}
         machine.kill(power=True)
         await asyncio.sleep(6)
         moved = await spread(clients, names)
@@ -108,7 +111,7 @@ def test_a_version_that_the_old_shard_lost_is_not_given_again():
         again = [s.Record(name, [names[name]], [s.Chunk("new")]) for name in moved]
         assert (await world.ask("get_record", TENANT, id=moved[0])).chunks[0].text != "lost"
         for result in (await world.ask("write_records", TENANT, s.WriteRecords(again))).results:
-            assert result.version > seen[result.id].version
+            assert result.version > stored[result.id].head.version
 
     run(script)
 

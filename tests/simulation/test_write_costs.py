@@ -42,7 +42,7 @@ async def work_of(shop, monkeypatch, *records) -> Counter[str]:
 
 
 @pytest.mark.parametrize(
-    ("names", "messages", "estimates"), [(["old"], 3, 1), (["new"], 5, 1), (list("0123456789"), 5, 10)]
+    ("names", "messages", "estimates"), [(["old"], 5, 1), (["new"], 5, 1), (list("0123456789"), 5, 10)]
 )
 @simulated(builtin_workers=False)
 async def test_a_small_write_is_parsed_once_and_takes_each_replica_one_thread_call(

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Sequence
 from itertools import chain, filterfalse, zip_longest
 
 from efface.base.digests import unpack
-from efface.base.items import Kind, RecordDetail, namesakes_of, record_detail
+from efface.base.items import Head, Kind, RecordDetail, namesakes_of, record_detail
 from efface.engine.catalog import Catalog
 from efface.engine.door import Door
 from efface.engine.index.writer import SliceIndex
@@ -13,10 +13,17 @@ from efface.engine.opened import Opened
 from efface.engine.phrases import Phrases
 from efface.engine.storage.index_frames import IndexFrame
 from efface.engine.traces import Traces
-from efface.engine.unconfirmed import New, Stored, Unconfirmed
+from efface.engine.unconfirmed import Held, New, Put, Stored, Unconfirmed
 from efface.engine.untagged import Untagged
 
 OnJobs = Callable[[Iterable[bytes]], None]  # is given the keys whose jobs have appeared, changed or gone
+
+
+def may_wait(head: Head) -> bool:
+    """What an erasure or a move takes away goes at once. A deleted artifact is a stub too."""
+    if head.kind is Kind.ARTIFACT:
+        return head.deleted or not head.purged
+    return head.kind is Kind.RECORD and not head.purged
 
 
 class Contents:
@@ -44,9 +51,11 @@ class Contents:
         frames: Sequence[IndexFrame | None],
         loading: bool,
         on_jobs: OnJobs,
+        put: Put | None,
     ) -> bool:
         """Of items that have passed the door and are stored. Returns whether anything that lived has died of them."""
         catalog, hidden, died, gone, killed = self._catalog, [], [], [], False
+        replaced: list[bytes] = []
         searchable: dict[bytes, Stored] = {}
         to_embed: dict[int, list[int]] = {}  # by the size of their writes, where that is stored
         framed: dict[bytes, IndexFrame] = {}
@@ -54,14 +63,18 @@ class Contents:
             head, body = entry[0].head, entry[0].body
             key = head.key
             old = catalog.heads.get(key)
+            is_new = bool(new and key in new and not (old and old.number == head.number))  # a lost write had another
+            is_held = self._hold(entry, frame, new[key] if new and is_new else put, is_new)
             if old:
-                self.phrases.remove(key)
+                if is_new or not is_held:
+                    self.phrases.remove(key)
+                    hidden.append(key)
                 self.lost_with.pop(key, None)
                 self.lost_artifacts.discard(key)
                 self._named.unlink(key)
                 searchable.pop(key, None)
                 framed.pop(key, None)
-                hidden.append(key)
+                replaced.append(key)
                 killed |= head.purged and not catalog.is_dead(old)
                 if old.number != head.number and old.kind is not Kind.ARTIFACT and catalog.artifact_keys:
                     died.append(old.number)  # of a lost write, and no tombstone could reach what was made from that
@@ -71,14 +84,8 @@ class Contents:
             catalog.enter(entry[0])
             if frame:
                 framed[key] = frame
-            if not body or head.kind is not Kind.RECORD:
-                self.unconfirmed.discard([key])
-            elif new and key in new and not (old and old.number == head.number):  # a lost write had another number
-                self.unconfirmed.add(new[key], entry, frame)
-            elif key in self.unconfirmed:
-                self.unconfirmed.replace(entry, frame)
             if body and key not in refused:
-                if key not in self.unconfirmed:
+                if not is_held:
                     searchable[key] = entry
                 if head.kind is Kind.RECORD:
                     detail = record_detail(body.detail)
@@ -86,6 +93,8 @@ class Contents:
                         catalog.staged[key] = entry, frame
                         searchable.pop(key, None)
                         self.unconfirmed.discard([key])  # it is committed before it is logged
+                        self.phrases.remove(key)
+                        hidden.append(key)
                         continue
                     if head.job:
                         to_embed.setdefault(detail.write_size, []).append(head.number)
@@ -107,8 +116,8 @@ class Contents:
         refused |= {
             child: None for key in gone for child in catalog.children.get(key, ()) if catalog.heads[child].purged
         }
-        self.untagged.discard(hidden)
-        self._opened.discard(hidden)
+        self.untagged.discard(replaced)
+        self._opened.discard(replaced)
         if not loading:
             self._lineage.note_records(item.head.number for item, _ in stored)
         fallen, unsettled = self._lineage.take_changes()
@@ -116,11 +125,42 @@ class Contents:
             refused, killed = refused | dict.fromkeys(fallen), killed or not loading
         self.hide(list(refused), died, on_jobs)
         if not loading and catalog.artifact_keys:
-            hidden += self.withhold([*unsettled, *filter(catalog.artifact_keys.__contains__, searchable)], searchable)
+            entered = (item.head.key for item, _ in stored if item.body and item.head.kind is Kind.ARTIFACT)
+            hidden += self.withhold([*unsettled, *filterfalse(refused.__contains__, entered)], searchable)
         shown = {key: entry for key, entry in searchable.items() if key not in catalog.hidden}
         self._index.hide([key for key in hidden if key not in shown])
         self._index.add(list(shown.values()), framed)
         return killed
+
+    def _hold(self, entry: Stored, frame: IndexFrame | None, put: Put | None, is_new: bool) -> bool:
+        """Returns whether the item waits to be confirmed."""
+        head, unconfirmed = entry[0].head, self.unconfirmed
+        if head.key in unconfirmed and (is_new or not may_wait(head)):
+            unconfirmed.discard([head.key])
+        if put and may_wait(head):
+            if not is_new and head.key not in unconfirmed:
+                unconfirmed.shown.setdefault(head.key, None)
+            unconfirmed.add(put, entry, frame)
+        elif head.key in unconfirmed:
+            unconfirmed.replace(entry, frame)
+        if is_new or head.key not in unconfirmed:
+            unconfirmed.shown.pop(head.key, None)
+        return head.key in unconfirmed
+
+    def show(self, due: list[Held]) -> None:
+        """The first of the unconfirmed changes."""
+        self.unconfirmed.confirm(item for (item, _), _ in due)
+        latest = {stored[0].head.key: (stored, frame) for stored, frame in due}
+        for key, ((item, _), frame) in latest.items():
+            if key in self.phrases.by_record:
+                self.phrases.remove(key)
+            may_suggest = item.head.kind is Kind.RECORD and (not frame or frame.detail)
+            if may_suggest and item.body and (phrases := record_detail(item.body.detail).suggest):
+                self.phrases.add(key, phrases)
+        if withheld := list(filter(self._catalog.withheld.__contains__, latest)):
+            self._index.hide(withheld)
+        entries = [stored for key, (stored, _) in latest.items() if key not in withheld]
+        self._index.add(entries, {key: frame for key, (_, frame) in latest.items() if frame})
 
     def named_after(self, people: bytes) -> list[bytes]:
         """The artifacts that go with these people, even if their lineage no longer leads to them."""
@@ -128,7 +168,7 @@ class Contents:
         return sorted({key for person in unpack(people) for key in named.get(person, ())}) if named else []
 
     def note_detail(self, key: bytes, detail: RecordDetail) -> None:
-        if detail.suggest:
+        if detail.suggest and key not in self.unconfirmed:
             self.phrases.add(key, detail.suggest)
         if detail.birth or detail.life:
             self._catalog.note_birth(key, detail.birth, detail.life)
@@ -150,12 +190,17 @@ class Contents:
                     lacking.append(key)
             elif key in catalog.withheld:
                 catalog.withheld.discard(key)
-                if catalog.has_words(key):
+                if catalog.has_words(key) and key not in self.unconfirmed:
                     searchable[key] = self._read(key)
         return lacking
 
-    def forget(self, keys: list[bytes]) -> None:
+    def unlist(self, keys: list[bytes]) -> None:
         self._index.hide(keys)
+        for key in keys:
+            self.phrases.remove(key)
+
+    def forget(self, keys: list[bytes]) -> None:
+        self.unlist(keys)
         self.unconfirmed.discard(keys)
         self.untagged.discard(keys)
         self._opened.discard(keys)
@@ -163,7 +208,6 @@ class Contents:
         for key in keys:
             self._catalog.remove(key)
             self._named.unlink(key)
-            self.phrases.remove(key)
 
     def hide(self, keys: list[bytes], died: list[int], on_jobs: OnJobs) -> set[bytes]:
         """Returns the artifacts that were made from them. In a burst, most of those are hidden already.
@@ -182,7 +226,7 @@ class Contents:
         heads = map(catalog.heads.__getitem__, artifacts + fresh)
         self.lost_artifacts.update(head.key for head in heads if head.chunks and not head.purged)
         self._index.hide(keys + fresh)
-        self.unconfirmed.discard(keys)
+        self.unconfirmed.discard(chain(keys, fresh))
         self.untagged.discard(keys)
         self._opened.discard(keys)
         on_jobs(chain(with_job, artifacts, sorted(reached)))

@@ -21,7 +21,7 @@ async def write_list_numbers(slice_: Slice) -> None:
         async with slice_.upkeep:
             with slice_.closing_on_failure():
                 slice_.require_open()
-                trainings, numbers_of = index.trainings, await index.list_numbers()
+                trainings, numbers_of = index.trainings, await index.list_numbers(slice_.unconfirmed.masked)
                 for segment in segments[first : first + _SEGMENTS_A_ROUND]:
                     slice_.require_open()
                     slots, rules = segment.slots, index.search_rules() or [b""]

@@ -47,7 +47,8 @@ async def read_content(slice_: Slice) -> None:
                 env.metrics["efface_start_checked_bytes_total"] += parcel.nbytes
                 if index.has_spare_memory:
                     heads = parcel.heads()
-                    index.cache(heads.keys, heads.fields["chunks"], partial(Fine.of_blocks, parcel.blocks))
+                    keys = slice_.unconfirmed.masked(heads.keys)
+                    index.cache(keys, heads.fields["chunks"], partial(Fine.of_blocks, parcel.blocks))
 
     with slice_.closing_on_failure():
         while store.unchecked and not slice_.closed:

@@ -20,13 +20,17 @@ STUBS_A_STEP = 8 * STEP_ITEMS
 _MOVED_AT_ONCE = 8  # segments. After an upgrade all of them may be due, and would double the slice
 
 
-async def purge(slice_: Slice, forgotten: Set[bytes] = frozenset()) -> None:
-    """Afterwards no stub names a subject that is `forgotten`."""
+async def purge(slice_: Slice, forgotten: Set[bytes] = frozenset(), is_urgent: bool = False) -> None:
+    """Afterwards no stub names a subject that is `forgotten`.
+
+    It waits for searches to stop reading replaced versions, unless it is urgent since their confirmation waits for it.
+    A search that then misses one goes to another replica.
+    """
     async with slice_.upkeep:
-        await purge_locked(slice_, forgotten)
+        await purge_locked(slice_, forgotten, is_urgent)
 
 
-async def purge_locked(slice_: Slice, forgotten: Set[bytes] = frozenset()) -> None:
+async def purge_locked(slice_: Slice, forgotten: Set[bytes] = frozenset(), is_urgent: bool = False) -> None:
     with slice_.closing_on_failure():
         await slice_.hide_rest()
         slice_.last_reach = None  # it says whose the records were
@@ -37,7 +41,8 @@ async def purge_locked(slice_: Slice, forgotten: Set[bytes] = frozenset()) -> No
         if slice_.closed:
             return
         # No turn of the event loop comes between the last stub and this, so the files are cut at a whole lineage.
-        shredded_bytes = await slice_.segment_store.shred()
+        shred, is_read = slice_.segment_store.shred, slice_.has_replaced_rows and not is_urgent
+        shredded_bytes = await (shred(slice_.until_confirmed) if is_read else shred())
         slice_.context.env.metrics["efface_purge_bytes_written_total"] += shredded_bytes
         if not slice_.closed:
             await slice_.index.purge()

@@ -16,13 +16,13 @@ from efface.base.environment import Environment
 from efface.base.errors import Refused, Unavailable
 from efface.base.failures import failure_of
 from efface.base.items import Body, Head, Item, Kind, record_detail
-from efface.base.tasks import paced
+from efface.base.tasks import Signal, now_s, paced
 from efface.cluster.control.model import Move, Tenant
 from efface.cluster.control.redactions import Redaction
 from efface.cluster.control.state import ClusterState
 from efface.cluster.keys.replica_keys import manifest_of
 from efface.engine.catalog import Catalog
-from efface.engine.contents import Contents
+from efface.engine.contents import Contents, may_wait
 from efface.engine.cost import STEP_US, parsing_us
 from efface.engine.door import Door, artifact_stub, record_stub
 from efface.engine.heads import Heads, Mask
@@ -55,6 +55,7 @@ _PARSED_ITEMS = 4 * STEP_ITEMS
 _CHUNKLESS_ITEMS = 2 * STEP_ITEMS
 _LEAST_AS_COLUMNS = 100  # fewer records enter sooner one by one
 _SHOWN_CHUNKS = 1024  # of records that are parsed already
+CONFIRM_S = 8.0
 
 T = TypeVar("T")
 
@@ -149,7 +150,7 @@ class Slice:
       its batch is shown.
     - While it `is_hiding`, some of what a tombstone covers is still alive, and the gate must not open.
     - An artifact is shown only while every one of its ancestors is here and alive.
-    - A record that is admitted as `new` is shown only after `confirm`.
+    - What is admitted as `new` or with a `put` is shown only after `confirm`. Until then the version before it is.
     - A redacted version is *staged*, and neither read nor searched, until the log has its redaction.
     - No vector of an earlier model comes out or is searched. While it `is_renewing`, not all their jobs are queued.
     - A dead item keeps its key, seqno and number, so it is never taken for one that is missing.
@@ -179,6 +180,7 @@ class Slice:
         self.writing = asyncio.Lock()
         self.condensing = asyncio.Lock()
         self._confirming = asyncio.Lock()
+        self._confirmed, self._newly_confirmed = (0, 0), Signal()
         self._unhidden: list[bytes] = []
         self._with_old_meta: list[bytes] = []
         self._unrenewed: Iterator[bytes] | None = None
@@ -283,7 +285,9 @@ class Slice:
             self.lineage.note_records(heads.fields["number"].tolist())
             self._enter([], {})
 
-    def admit(self, items: Sequence[Item], new: New | None = None, known: Frames | None = None) -> list[Item]:
+    def admit(
+        self, items: Sequence[Item], new: New | None = None, known: Frames | None = None, put: Put | None = None
+    ) -> list[Item]:
         """Stores each item, or its purged form, in place of the one with its key. Not yet synced.
 
         `known` may have frames of these items. Afterwards it has, for their keys, just the frames of what was stored.
@@ -292,9 +296,13 @@ class Slice:
         if len(parts := self._in_turn(items)) > 1:
             kept: dict[int, Item] = {}
             for part in parts:
-                kept.update(zip(part, self.admit([items[at] for at in part], new, known), strict=True))
+                kept.update(zip(part, self.admit([items[at] for at in part], new, known, put), strict=True))
             return [kept[at] for at in range(len(items))]
         screened = self.context.door.screen(self, [renewed(item, self._known) for item in items])
+        if put and put[1] and put <= self._confirmed:  # no confirmation would follow a change that comes again
+            put = None
+        if put:
+            self._keep_shown(item.head for item in screened if not (new and item.head.key in new))
         try:
             frames = self._frames_of(screened, {} if known is None else known)
             size = len(self.catalog.heads) + len(items)
@@ -305,10 +313,17 @@ class Slice:
                 self.unconfirmed.add_unknown(heads.keys.tolist(), new, zip(screened, locators, strict=True), frames)
                 self._show_descendants(heads)
             else:
-                self._enter(list(zip(screened, self.segment_store.put(screened, filed), strict=True)), {}, new, frames)
+                stored = list(zip(screened, self.segment_store.put(screened, filed), strict=True))
+                self._enter(stored, {}, new, frames, put=put)
         except Exception as error:
             raise self._fail(error) from error
         return screened
+
+    def _keep_shown(self, heads: Iterable[Head]) -> None:
+        """Before these take the places of what readers get now."""
+        for key in (head.key for head in heads if may_wait(head)):
+            if key not in self.unconfirmed and self.catalog.readable(key):
+                self.unconfirmed.shown[key] = self.stored(key)
 
     def _as_new_columns(self, items: list[Item], frames: list[IndexFrame | None], new: New) -> Heads | None:
         """Of a step of an import: many new records, of which the catalog needs nothing but their heads."""
@@ -362,7 +377,7 @@ class Slice:
         return list(filter(None, [records, *revived, *artifacts]))
 
     async def confirm(self, through: Put) -> None:
-        """Shows the new records that are committed."""
+        """Shows the changes that are committed."""
         async with self._confirming:
             while due := self._due(through):
                 if unparsed := [item for (item, _), frame in due if not frame]:
@@ -373,6 +388,27 @@ class Slice:
                     self._show(due)
                 if self.unconfirmed:
                     await asyncio.sleep(0)
+            self._confirmed = max(self._confirmed, through)
+            self._newly_confirmed.notify()
+
+    @property
+    def has_replaced_rows(self) -> bool:
+        """Whether searches read, or are about to read, versions that have been replaced in the files."""
+        return bool(self.context.env.board.serving(self.shard) & 1 and self.unconfirmed.replaced())
+
+    def require_begun_term(self) -> None:
+        """Until then, a change that is here may still be undone by the new primary's copy."""
+        if self.unconfirmed and self.unconfirmed.first <= (self.context.state.shards[self.shard].term, 0):
+            raise Unavailable(f"shard {self.shard} has a new primary, which has yet to compare its replicas")
+
+    async def until_confirmed(self, patience_s: float = CONFIRM_S) -> None:
+        """Returns once the changes that are here now are shown."""
+        last, end_s = self.unconfirmed.last, now_s() + patience_s
+        while self.unconfirmed and self._confirmed < last:
+            self.require_begun_term()
+            if now_s() >= end_s:
+                raise Unavailable(f"a write to shard {self.shard} is not committed yet")
+            await self._newly_confirmed.wait(0.1)
 
     def _due(self, through: Put) -> list[Held]:
         due = [] if self.closed or self._failed else self.unconfirmed.due(through, _PARSED_ITEMS)
@@ -382,11 +418,12 @@ class Slice:
 
     def _show(self, due: list[Held]) -> None:
         with self.closing_on_failure():
-            self.unconfirmed.discard([item.head.key for (item, _), _ in due])
             model, parser = self._known.model_at, self.parser
-            frames = {frame.key: frame for _, frame in due if frame and (frame.model, frame.parser) == (model, parser)}
-            self.index.add(self._renewed(stored for stored, _ in due), frames)
+            frames = [frame if frame and (frame.model, frame.parser) == (model, parser) else None for _, frame in due]
+            self._contents.show(list(zip(self._renewed(stored for stored, _ in due), frames, strict=True)))
             self.context.on_change(self)
+        if not all(item.body for (item, _), _ in due):  # no cached result may hold a deleted artifact
+            self.context.env.board.unsettle(self.shard)
 
     def show_staged(self, former_keys: Mapping[bytes, bytes]) -> None:
         """In the step in which the log has named these keys. The caller then erases those that each replaces."""
@@ -403,6 +440,7 @@ class Slice:
     def _fail(self, error: Exception) -> Refused | Unavailable:
         """Closes the replica until this slice has been loaded afresh from its files. Its peers take over meanwhile."""
         env, self._failed, self._unhidden = self.context.env, True, []
+        self.unconfirmed.clear()
         if not self.closed:
             self.context.on_failure(self, isinstance(error, Corrupt))
         if not isinstance(error, OSError | Corrupt):
@@ -427,8 +465,12 @@ class Slice:
         new: New | None = None,
         frames: Sequence[IndexFrame | None] = (),
         loading: bool = False,
+        put: Put | None = None,
     ) -> None:
-        has_killed = self._contents.enter(stored, refused, new, frames, loading, self._tell_jobs)
+        dead = len(self.dead_numbers)
+        has_killed = self._contents.enter(stored, refused, new, frames, loading, self._tell_jobs, put)
+        if has_killed or len(self.dead_numbers) > dead:
+            has_killed |= self._erase_replaced()
         self.context.on_change(self)
         if has_killed:  # by a write that came after its tombstone, so results cached since the tombstone may hold it
             self.context.env.board.unsettle(self.shard)
@@ -439,7 +481,26 @@ class Slice:
                 self.on_job(self, key)
 
     def _hide(self, keys: list[bytes]) -> set[bytes]:
-        return self._contents.hide(keys, [], self._tell_jobs)
+        reached = self._contents.hide(keys, [], self._tell_jobs)
+        self._erase_replaced()
+        return reached
+
+    def _erase_replaced(self) -> bool:
+        """A version that is still to be shown may have ancestors or subjects that the stored one lacks.
+
+        So it meets the door again whenever something dies. Returns whether readers have lost one.
+        """
+        heads, hidden = self.catalog.heads, []
+        for item in self.unconfirmed.replaced():
+            is_artifact = (head := item.head).kind is Kind.ARTIFACT
+            if is_artifact or not heads[head.key].subjects.startswith(head.subjects):
+                is_orphan = is_artifact and self.lineage.judge(head).is_incomplete
+                is_dead = is_orphan or self.context.door.screen(self, [item])[0].head.purged
+                if is_dead and self.unconfirmed.erase(item):
+                    hidden.append(head.key)
+        if hidden:
+            self._contents.unlist(hidden)
+        return bool(hidden)
 
     def drop(self, keys: Iterable[bytes]) -> None:
         """Forgets items that the shard as a whole does not have. Durable after the next purge."""

@@ -5,6 +5,7 @@ all that they do not show alive, and after an incremental one those that have di
 """
 
 from collections.abc import Callable
+from functools import partial
 from itertools import chain
 from typing import NamedTuple
 
@@ -135,12 +136,18 @@ async def _index_orphans(slice_: Slice, doubtful: Doubtful, audit: bool, baselin
     def has_id(key: bytes) -> bool:
         """An artifact keeps its id while it waits for a worker."""
         head = catalog.heads.get(key)
-        return head is not None and key not in catalog.hidden and (not head.purged or key in catalog.recipes)
+        is_kept = head and (not head.purged or key in catalog.recipes or key in slice_.unconfirmed)
+        return bool(is_kept) and key not in catalog.hidden
 
     found = await slice_.index.inspect(
-        lambda key: catalog.readable(key) is not None, doubtful, audit=audit, baseline=baseline, has_id=has_id
+        partial(_may_be_shown, slice_), doubtful, audit=audit, baseline=baseline, has_id=has_id
     )
     return len(found.keys) + found.orphans + slice_.context.heap.closed_blocks(slice_.shard, slice_.tenant)
+
+
+def _may_be_shown(slice_: Slice, key: bytes) -> bool:
+    """Also until its deletion is committed."""
+    return bool(slice_.catalog.readable(key)) or (key in slice_.unconfirmed and key not in slice_.catalog.hidden)
 
 
 async def _stale_inputs(slice_: Slice) -> int:
@@ -168,7 +175,7 @@ async def _stale_phrases(slice_: Slice, files: Findings, doubtful: Doubtful, aud
 
     def is_stale(key: bytes) -> bool:
         is_for_next_purge = key in phrases.leaving and key in catalog.hidden
-        return key in phrases.by_record and not catalog.readable(key) and not is_for_next_purge
+        return key in phrases.by_record and not _may_be_shown(slice_, key) and not is_for_next_purge
 
     suspects = await supporters(phrases, doubtful) if files.full else []
     async for [dead] in paced(_in_steps(files.dead if phrases.by_record and not files.full else []), 1):

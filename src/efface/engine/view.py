@@ -1,17 +1,20 @@
 """The only way in which content leaves a slice. A replica hands out a view, and each method leaves out what is dead."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Iterator
+from collections.abc import AsyncGenerator, Awaitable, Callable, Collection, Iterator
 from contextlib import aclosing, suppress
+from typing import TypeVar
 
 import numpy as np
 
 from efface.base.errors import Unavailable
-from efface.base.items import Body, Item, Kind, record_detail
+from efface.base.items import Body, Head, Item, Kind, record_detail
+from efface.base.tasks import attempt
 from efface.engine.births import ROW_KEY
-from efface.engine.heads import DELETED, Mask
+from efface.engine.heads import DELETED, Mask, among
 from efface.engine.opened import Opened
 from efface.engine.phrases import Phrases
+from efface.engine.renewal import renewed
 from efface.engine.slice import STEP_ITEMS, Slice
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.parcels import Parcel as Parcel
@@ -20,6 +23,9 @@ from efface.engine.traces import near_tag
 
 BATCH_BYTES = 1 << 20
 CONFIRM_LOOKS, LOOK_S = 500, 0.01
+OF_TWO_S = 0.1
+
+T = TypeVar("T")
 
 
 class PeerView:
@@ -75,12 +81,52 @@ class View(PeerView):
     def get(self, key: bytes) -> Item | None:
         return self._slice.stored(key) if self.catalog.readable(key) else None
 
+    def get_shown(self, key: bytes) -> Item | None:
+        """For a client: the last version that is known to be committed."""
+        if key not in self._slice.unconfirmed:
+            return self.get(key)
+        self._slice.require_open()
+        item = self._slice.unconfirmed.shown.get(key)
+        return item and renewed(item, self.context.state.tenants[self.tenant])
+
+    def shown_head(self, key: bytes) -> Head | None:
+        if key not in self._slice.unconfirmed:
+            return self.catalog.readable(key)
+        return item.head if (item := self._slice.unconfirmed.shown.get(key)) else None
+
+    @property
+    def changing(self) -> Collection[bytes]:
+        """The keys whose stored version is not the one that is shown."""
+        return self._slice.unconfirmed
+
+    async def lasting(self, read: Callable[[], Awaitable[T]]) -> T:
+        """For an answer that comes from the catalog: it is given once all that it may show is committed.
+
+        Of two nodes, nothing is committed while one is away. But neither is ever dropped, so their changes stay.
+        """
+        state, slice_ = self.context.state, self._slice
+        if state.size == 2:
+            answer = await read()
+            await attempt(slice_.until_confirmed(OF_TWO_S))
+            return answer
+        term = state.shards[self.shard].term
+        slice_.require_begun_term()
+        answer = await read()
+        await slice_.until_confirmed()
+        slice_.require_open()
+        if state.shards[self.shard].term != term:
+            raise Unavailable(f"shard {self.shard} has a newer primary")
+        return answer
+
     def allows(self, row_keys: bytes) -> Mask:
         """For each of these concatenated keys of outside rows, whether it is that of a living record."""
         keys, heads, births = np.frombuffer(row_keys, ROW_KEY), self.catalog.heads, self.catalog.births
         rows = heads.find(item_keys := keys["key"].copy())
         is_record = heads.column("kind", rows) == int(Kind.RECORD)
         is_living = heads.column("flags", rows) & (NOT_ALIVE | DELETED) == 0
+        if changing := self._slice.unconfirmed.shown:
+            for at in among(item_keys.tolist(), changing.keys()).nonzero()[0]:
+                is_living[at] = changing[item_keys[at].tobytes()] is not None
         allowed: Mask = is_record & is_living & (keys["birth"] == (births.of_all(item_keys) if births else 0))
         return allowed
 
@@ -88,8 +134,8 @@ class View(PeerView):
         return self.context.door.current_keys(self.tenant, digests)
 
     def is_confirmed(self, key: bytes) -> bool:
-        """Until then it may go into a job, which ends with the term, and not to a client."""
-        return key not in self._slice.unconfirmed and key not in self.catalog.staged
+        """False for a record of which no version is known to be committed."""
+        return not self._slice.unconfirmed.is_new(key) and key not in self.catalog.staged
 
     def unacknowledged(self) -> list[bytes]:
         """New records that a copy can do without, as if they had come after it.
@@ -97,7 +143,7 @@ class View(PeerView):
         A primary acknowledges none before every member shows it. One of an earlier term may have been acknowledged
         while this replica was no member. And all are needed if an artifact was made from any.
         """
-        keys = self._slice.unconfirmed.put_in(self.context.state.shards[self.shard].term)
+        keys = self._slice.unconfirmed.new_in(self.context.state.shards[self.shard].term)
         numbers = self.catalog.living(keys)[1]
         return [] if not keys or any(self.catalog.lineage.reached(numbers[numbers != 0])) else keys
 

@@ -31,11 +31,12 @@ class Change(Struct, array_like=True, gc=False):
     items: list[Item]
     drops: list[bytes]
     new: list[bytes] = []  # the records that the primary did not have
-    ticket: int = 0  # they are shown only once this is confirmed
+    ticket: int = 0  # the items are shown only once this is confirmed
     is_lazy: bool = False  # the drops need not be durable, so the commit waits for no purge
     parcel: Parcel | None = None  # of a copy, in place of the rest. It is durable only after the next `Fingerprints`
     chunks_in_all: int = 0  # that the copy will bring
     frames: Frames = {}  # of the items, so that the member need not parse them
+    is_ahead_of_copy: bool = False  # the member may lack what the items replace, so it holds back only the new ones
 
 
 class Replicate(FromPrimary[Room]):
@@ -46,7 +47,7 @@ class Replicate(FromPrimary[Room]):
 
 
 class Confirm(FromPrimary[None]):
-    """The changes through this ticket are committed. The reply says that their new records are shown."""
+    """The changes through this ticket are committed. The reply says that they are shown."""
 
     ticket: int
 

@@ -7,7 +7,7 @@ import msgspec
 
 from efface.api import schemas as s
 from efface.base.errors import Overloaded
-from efface.base.items import Item, Kind, record_detail
+from efface.base.items import Item, Kind, artifact_detail, record_detail
 from efface.base.tasks import now_s
 from efface.engine.view import View
 from efface.shard import calls
@@ -32,8 +32,8 @@ class Line:
 
 
 def _record(view: View, key: bytes) -> Item | None:
-    item = view.get(key)
-    return item if item and item.head.kind is Kind.RECORD and view.is_confirmed(key) else None
+    item = view.get_shown(key)
+    return item if item and item.head.kind is Kind.RECORD else None
 
 
 def get_record(view: View, call: calls.GetRecord) -> Item | None:
@@ -49,11 +49,16 @@ def stored_record(item: Item) -> s.StoredRecord:
 
 
 def get_artifact(view: View, call: calls.GetArtifact) -> calls.ReadArtifact | None:
-    if (item := view.get(call.key)) is None:
+    if (item := view.get_shown(call.key)) is None:
         return None
     records, artifacts = parents_of(view.catalog, item, body_of(item))
-    records = [key for key in records if key not in view.catalog.markers]
-    parents = [(view.get_id(key), version) for key, version in artifacts]
+    changing, staying, parents = view.changing, dict(artifacts), []
+    records = [key for key in records if (view.shown_head(key) if key in changing else key not in view.catalog.markers)]
+    for key, version in artifact_detail(body_of(item).detail).artifacts:
+        if key in staying:
+            parents.append((view.get_id(key), version))
+        elif parent := view.get_shown(key):  # its deletion is not committed
+            parents.append((body_of(parent).id, version))
     return calls.ReadArtifact(item, view.get_ids(records), parents)
 
 

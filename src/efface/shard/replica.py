@@ -174,18 +174,19 @@ class Replica:
         drops: Sequence[bytes] = (),
         new: New | None = None,
         frames: Frames | None = None,
+        put: Put | None = None,
     ) -> list[Item]:
         """The one way in. Returns the items as the door has let them be stored. They are durable after `sync`."""
         slice_ = self.slice(tenant)
         if drops:
             slice_.drop(drops)
-        stored = slice_.admit(items, new, frames) if items else []
+        stored = slice_.admit(items, new, frames, put) if items else []
         if slice_.unconfirmed:
             self._unconfirmed[slice_] = None
         return stored
 
     async def show(self, through: Put) -> None:
-        """The new records of the changes that are committed, and of earlier terms."""
+        """The changes that are committed, and those of earlier terms."""
         for slice_ in list(self._unconfirmed):
             await slice_.confirm(through)
             if not slice_.unconfirmed:
@@ -387,8 +388,12 @@ class Replica:
                 if not self.state.tenants[change.tenant].gone:
                     slice_ = self.slice(change.tenant)
                     if (*order, at) > self._stored:  # or a second copy of this batch would write over its later steps
-                        self._overwrite(slice_, items, [] if step.start else change.drops, new, frames)
-                        if change.parcel:
+                        # What comes while it does not answer is on every trusted replica before it answers again.
+                        is_read = self.phase.may_read
+                        is_held = is_read or (change.ticket and not change.is_ahead_of_copy)
+                        put = (call.term, change.ticket) if is_held else None
+                        self._overwrite(slice_, items, [] if step.start else change.drops, new, frames, put)
+                        if change.parcel and not is_read:  # or the comparison that follows brings its records
                             slice_.admit_parcel(change.parcel, change.chunks_in_all)
                         self._stored = (*order, at)
                     if change.parcel:
@@ -402,10 +407,12 @@ class Replica:
             self._syncing_copies = asyncio.create_task(attempt(self.sync(copied)))
         self._check_link(call)
 
-    def _overwrite(self, slice_: Slice, items: list[Item], drops: list[bytes], new: New, frames: Frames) -> None:
+    def _overwrite(
+        self, slice_: Slice, items: list[Item], drops: list[bytes], new: New, frames: Frames, put: Put | None
+    ) -> None:
         latest = {item.head.key: item for item in items}
         fresh = [item for item in latest.values() if not slice_.catalog.heads.holds(item.head)]
-        self.apply(slice_.tenant, fresh, drops, new, frames)
+        self.apply(slice_.tenant, fresh, drops, new, frames, put)
 
     async def sync(self, touched: dict[Slice, bool]) -> None:
         """Syncs the slices side by side, and purges those marked."""
@@ -413,7 +420,7 @@ class Replica:
         async def sync_one(slice_: Slice, purging: bool) -> None:
             try:
                 if not slice_.closed:
-                    await (purge(slice_) if purging else slice_.sync())
+                    await (purge(slice_, is_urgent=True) if purging else slice_.sync())
             except Unavailable:
                 if not slice_.closed:  # the erasure of one tenant must not end the wait for the others
                     raise

@@ -18,6 +18,7 @@ from efface.base.items import Item, Kind, record_detail
 from efface.cluster.control.model import SLOTS
 from efface.cluster.control.ranges import slots_owned
 from efface.engine.search import meta_test
+from efface.engine.slice import size_of
 from efface.engine.view import View
 from efface.shard import calls
 from efface.shard.reads import stored_record
@@ -65,9 +66,9 @@ def scan_range(view: View, call: ScanRange) -> Scanned:
         is_full = len(records) >= call.limit or reads >= READS_A_STEP or size >= BYTES_A_STEP
         if is_full and key[:8] != last[:8]:  # a cursor cannot stand between two keys that begin alike
             return Scanned(records, _place_of(key))
-        if (item := view.get(last := key)) is None:
+        if (item := view.get_shown(last := key)) is None:
             continue
-        reads, size = reads + 1, size + view.stored_bytes(key)
+        reads, size = reads + 1, size + (size_of(item) if key in view.changing else view.stored_bytes(key))
         if passes is None or passes(msgspec.json.decode(record_detail(body_of(item).detail).meta)):
             records.append(_as_json(item, call.vectors))
     return Scanned(records, beyond)
@@ -97,10 +98,11 @@ def _candidates(view: View, call: ScanRange) -> tuple[list[bytes], int | None]:
 def _shown(view: View, keys: list[bytes]) -> Iterator[bytes]:
     unacknowledged: set[bytes] | None = None
     for key in keys:
-        if (head := view.catalog.readable(key)) and head.kind is Kind.RECORD:
-            if view.is_confirmed(key):
-                yield key
-            elif key not in (unacknowledged := unacknowledged or set(view.unacknowledged())):
+        if (head := view.shown_head(key)) and head.kind is Kind.RECORD:
+            yield key
+        elif view.catalog.readable(key) and not view.is_confirmed(key):
+            unacknowledged = unacknowledged or set(view.unacknowledged())
+            if key not in unacknowledged:
                 raise Unavailable(f"a record of shard {view.shard} may be acknowledged, and is not shown here yet")
 
 
@@ -122,6 +124,9 @@ def _as_json(item: Item, vectors: Vectors) -> bytes:
 
 def count_records(view: View, _: CountRecords) -> tuple[int, int]:
     catalog = view.catalog
-    others = list(filter(None, map(catalog.readable, view.guests())))
+    guests, changing = view.guests(), set(view.changing).difference(catalog.artifact_keys)
+    shown = list(filter(None, map(view.shown_head, changing - guests)))
+    others = list(filter(None, map(catalog.readable, guests | changing)))
     others += [head for key in catalog.staged if not (head := catalog.heads[key]).deleted]
-    return catalog.records - len(others), catalog.chunks - sum(head.chunks for head in others)
+    chunks = catalog.chunks + sum(head.chunks for head in shown) - sum(head.chunks for head in others)
+    return catalog.records + len(shown) - len(others), chunks

@@ -45,6 +45,13 @@ ToPrimary = TypeVar("ToPrimary", bound=calls.ToPrimary[Any])
 Read = TypeVar("Read", bound=calls.Read[Any])
 
 
+def _lasting(read: Callable[[View, Read], Awaitable[T]]) -> Callable[[View, Read], Awaitable[T]]:
+    async def read_lasting(view: View, call: Read) -> T:
+        return await view.lasting(partial(read, view, call))
+
+    return read_lasting
+
+
 class Store:
     def __init__(self, follower: StateFollower, heap: IndexHeap, sealing: Callable[[int], tuple[Cipher, str]]) -> None:
         """`sealing` gives the cipher of a shard's replica, and the folder in which it has its own."""
@@ -115,10 +122,10 @@ class Store:
         self.as_reader(calls.TopPhrases, reads.top_phrases, lambda _: [])
         self.as_reader(calls.ListPhrases, reads.list_phrases, lambda _: ([], "", 0))
         self.as_reader(calls.CountPhrases, reads.count_phrases, lambda call: [0] * len(call.phrases))
-        self.as_reader(calls.Preview, previews.preview, previews.nothing_previewed)
+        self.as_reader(calls.Preview, _lasting(previews.preview), previews.nothing_previewed)
         self.as_reader(calls.Matched, previews.matched, lambda call: [False] * len(call.targets))
-        self.as_reader(calls.ListNear, previews.list_near, lambda call: [[] for _ in call.questions])
-        self.as_reader(calls.ListReached, previews.list_reached, lambda _: [])
+        self.as_reader(calls.ListNear, _lasting(previews.list_near), lambda call: [[] for _ in call.questions])
+        self.as_reader(calls.ListReached, _lasting(previews.list_reached), lambda _: [])
         replicas = self.replicas.values()
         work = (self._live, startup_comparison.skip_if_alone, regain_subjects)
         chores = self._hiding.run(), self._renewing.run(), self._intake.run(), every(MEET_S, self._meet_peers)

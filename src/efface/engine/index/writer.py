@@ -245,7 +245,9 @@ class SliceIndex:
         parts = [part for part in self._parts if part.training in self.trainings and not part.code.axis]
         return [packed_rule(part.training, part.rule) for part in parts]
 
-    async def list_numbers(self) -> Callable[[Keys, Array], ListNumbers]:
+    async def list_numbers(
+        self, masked: Callable[[Keys], Keys] = lambda keys: keys
+    ) -> Callable[[Keys, Array], ListNumbers]:
         """What gives those of items, from their keys and chunk counts. It holds until the next upkeep or purge."""
         homes: dict[Part, Array] = {}
 
@@ -257,7 +259,7 @@ class SliceIndex:
         def numbers_of(keys: Keys, chunks: Array) -> ListNumbers:
             numbers = ListNumbers(np.zeros(count := int(chunks.sum()), np.uint32), np.zeros(count, np.uint16))
             for part, of_rows in homes.items() if self._published else ():
-                rows = part.rows.of_items(keys.tobytes(), chunks)
+                rows = part.rows.of_items(masked(keys).tobytes(), chunks)
                 known = np.flatnonzero(rows < len(of_rows))
                 known = known[of_rows[rows[known]] != NO_LIST]
                 numbers.trainings[known], numbers.lists[known] = part.training, of_rows[rows[known]]

@@ -5,7 +5,7 @@ that was dropped since the last `shred`, but never one older than that. Corrupt 
 """
 
 import asyncio
-from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import chain
@@ -281,8 +281,11 @@ class SegmentStore:
         """Makes all earlier puts durable."""
         await self._files.sync()
 
-    async def shred(self) -> int:
-        """Syncs, then durably overwrites what was replaced or dropped before the call. Returns the bytes written."""
+    async def shred(self, until_unread: Callable[[], Awaitable[None]] | None = None) -> int:
+        """Syncs, then durably overwrites what was replaced or dropped before the call. Returns the bytes written.
+
+        `until_unread` returns once no reader needs what has been replaced so far.
+        """
         async with self._shredding:
             files = self._files
             emptied = [segment for segment in files.segments.values() if not segment.live_bytes]
@@ -290,6 +293,8 @@ class SegmentStore:
                 files.active = None
             extent, dead = self.extent(), self._dead.take()
             try:
+                if until_unread:
+                    await until_unread()
                 written = await self._shred_places(dead.replaced, list(dead.dropped.values()), dead.stubbed)
             except BaseException:
                 self._dead.put_back(dead)

@@ -77,6 +77,8 @@ class Leasing:
                 )
                 if drafts := list(filter(None, map(Lease.to_read, taken))):
                     await (inputs.read_for_outside if ask.holder else inputs.read_for_builtin)(drafts)
+                if ask.holder and any(map(self._is_changing, taken)):
+                    await self._primary.committed()
                 for lease in taken:
                     if work := self._hand_out(lease, inputs, ask.lease_s):
                         is_done = True
@@ -89,6 +91,13 @@ class Leasing:
                 for lease in taken:
                     if not lease.expires_s:
                         self._jobs.end(lease, "expired", lease.delay_s)
+
+    def _is_changing(self, lease: Lease) -> bool:
+        """Whether an input may not be committed. A built-in worker need not wait: its result is committed after it."""
+        if not (changing := self._primary.slice(lease.job[0]).unconfirmed):
+            return False
+        keys = [*draft.records, *dict(draft.artifacts)] if (draft := lease.draft) else [lease.job[1]]
+        return any(map(changing.__contains__, keys))
 
     def _hand_out(self, lease: Lease, inputs: Inputs, lease_s: float) -> Work | None:
         slice_ = self._primary.slice(lease.job[0])
@@ -263,10 +272,16 @@ class Leasing:
 
     def _embedding(self, slice_: Slice, view: View, lease: Lease) -> Work | None:
         key = lease.job[1]
-        if is_moving(slice_, key) or not self._jobs.stands(slice_, lease) or not (item := view.get(key)):
+        if is_moving(slice_, key) or not self._jobs.stands(slice_, lease):
+            return None
+        item = view.get_shown(key) if lease.holder else view.get(key)
+        if not item or (key in view.changing and not states.places_to_embed(item)):
+            return None
+        lease.seqno, lease.version = item.head.seqno, item.head.version
+        if not self._jobs.stands(slice_, lease):  # the change that is not committed replaces this text
             return None
         body, version, is_record = body_of(item), item.head.version, item.head.kind is Kind.RECORD
-        lease.version, lease.places = version, states.places_to_embed(item)[: self._jobs.failures.width(lease.job)]
+        lease.places = states.places_to_embed(item)[: self._jobs.failures.width(lease.job)]
         lease.texts = [hash(body.chunks[at].text) for at in lease.places] if lease.is_overdue and is_record else []
         inputs = [
             Input(version, body.chunks[at].text, None, 0, body.id, body.label, at if is_record else None)

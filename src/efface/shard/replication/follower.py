@@ -12,6 +12,8 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import aclosing
 from typing import Any, NoReturn, TypeVar
 
+from msgspec.structs import replace
+
 from efface.base.errors import Unavailable
 from efface.base.items import Item
 from efface.base.net.rpc import Call
@@ -67,7 +69,7 @@ class Follower:
         self.is_due_a_copy = True  # false for a spare that takes only new writes
         self.awaits_copy = False  # all that comes before a copy is done, and so is any merge
         self.synced = 0  # the last ticket that the member has synced
-        self.confirmed = 0  # the last ticket whose new records it shows
+        self.confirmed = 0  # the last ticket whose changes it shows
         self.merged = False  # the primary has taken whatever this member had that was newer
         self.is_copied = False  # it has been given all that the primary held
         self.reconciled = False  # and it has been told so
@@ -96,6 +98,8 @@ class Follower:
         return not self.is_down and self._ticks_unanswered * TICK_S < SILENT_S / 2
 
     def push(self, change: calls.Change, size: int, ticket: int = 0) -> None:
+        if change.ticket and not self.is_copied:
+            change = replace(change, is_ahead_of_copy=True)
         # Frames of a usual size ride free, so that a round trip carries as many items with them as without.
         frame_bytes = sum(map(size_of_frame, change.frames.values()))
         self._queue.append((change, max(size, frame_bytes // FRAME_BYTES_A_BYTE), ticket))

@@ -25,6 +25,7 @@ from efface.cluster.control.holders import Role
 from efface.cluster.control.model import merged_from
 from efface.cluster.control.regrouping import have_all_writes
 from efface.engine.catalog import TERM_SHIFT, VERSIONS_A_TERM
+from efface.engine.contents import may_wait
 from efface.engine.parsing import Frames
 from efface.engine.slice import STEP_ITEMS, Slice, size_of, steps
 from efface.engine.view import View
@@ -57,7 +58,7 @@ class Primary:
     - Seqnos, record numbers and versions start from its term, so none that an earlier primary gave out comes again.
     - `committed` returns only when every member but the learners has synced all that was put before it and shows it,
       and every later round will learn who those members are.
-    - No member shows a new record before it is committed (engine/unconfirmed.py).
+    - No member shows a change before it is committed (engine/unconfirmed.py).
     - Each member gets its changes in the order in which they were put.
     """
 
@@ -83,7 +84,7 @@ class Primary:
         self._uncommitted: deque[tuple[calls.Change, int, int]] = deque()
         self._uncommitted_bytes = 0
         self._ticket = self._synced = self._committed = 0
-        self._new: deque[tuple[int, int]] = deque()  # the first and last ticket of uncommitted puts with new records
+        self._held: deque[tuple[int, int]] = deque()  # the first and last ticket of uncommitted puts that are held back
         self._confirmable = self._shown = 0  # the first ticket of the last such put that is committed, and shown here
         self._newly_committed = Signal()
         self._ticks_behind = 0  # of one sync of its own, since the others have ended theirs
@@ -275,7 +276,7 @@ class Primary:
             await insist(partial(self._show_on, link, self._confirmable))
         while True:
             self.env.metrics["efface_items_levelled_total"] += await insist(partial(self._copy, link))
-            self._progress.notify()
+            self._advance()
             # One that is not trusted yet becomes so in the command that drops the silent ones.
             await self._until_trusted_have_all(but_silent=link.node not in self.replica.shard.trusted)
             await insist(link.tell_caught_up)
@@ -513,7 +514,7 @@ class Primary:
         records = (item.head.key for item in items if item.head.kind is Kind.RECORD)
         new = {key: (self.term, first) for key in records if key not in heads}
         frames = frames or {}
-        sent = [*again, *self.replica.apply(slice_.tenant, items, new=new, frames=frames)]
+        sent = [*again, *self.replica.apply(slice_.tenant, items, new=new, frames=frames, put=(self.term, first))]
         for key in list(filter(slice_.catalog.pending.__contains__, frames)):
             del frames[key]  # it repeats the draft, with which the item alone may fill a call
         for step in steps(sent, frames) if sent else ():  # small drafts may stand for large items; a call has a limit
@@ -522,8 +523,8 @@ class Primary:
             its_frames = {key: frames[key] for item in some if (key := item.head.key) in frames}
             size = sum(map(size_of, some))
             self._send(slice_, calls.Change(slice_.tenant, some, [], its_new, first, frames=its_frames), size)
-        if new:
-            self._new.append((first, self._ticket))
+        if any(may_wait(item.head) for item in sent):
+            self._held.append((first, self._ticket))
 
     def drop(self, slice_: Slice, keys: list[bytes]) -> None:
         """Forgets items on every member. Until the next purge, a crash may bring them back as they were last put."""
@@ -556,14 +557,19 @@ class Primary:
             self._committed = max(self._committed, min([self._synced, *(link.synced for link in self._awaited)]))
             while self._uncommitted and self._uncommitted[0][2] <= self._committed:
                 self._uncommitted_bytes -= self._uncommitted.popleft()[1]
-            while self._new and self._new[0][1] <= self._committed:
-                self._confirmable = self._new.popleft()[0]
+            while self._held and self._held[0][1] <= self._committed and self._are_trusted_copied:
+                self._confirmable = self._held.popleft()[0]
                 self._newly_committed.notify()
             self.turns.let_in()
         self._progress.notify()
 
+    @property
+    def _are_trusted_copied(self) -> bool:
+        """A confirmation also shows what earlier terms have left."""
+        return all(link.is_copied or link.node not in self.replica.shard.trusted for link in self._awaited)
+
     async def _confirm(self, show: Callable[[int], Awaitable[None]]) -> NoReturn:
-        """Has one member show the new records as they are committed."""
+        """Has one member show the changes as they are committed."""
         ticket = 0
         while True:
             while ticket == self._confirmable:
@@ -592,12 +598,12 @@ class Primary:
         return all(item.head.seqno != seqno for change in waiting for item in change.items)
 
     @property
-    def _last_new(self) -> int:
-        return self._new[-1][0] if self._new else self._confirmable
+    def _last_held(self) -> int:
+        return self._held[-1][0] if self._held else self._confirmable
 
     async def committed(self) -> None:
         """Returns once all that has been put is on the disk of every member but the learners, and shown there."""
-        ticket, new = self._ticket, self._last_new
+        ticket, new = self._ticket, self._last_held
 
         def is_done() -> bool:
             shown = min([self._shown, *(link.confirmed for link in self._awaited)])
@@ -616,7 +622,7 @@ class Primary:
     async def flush(self, call: calls.Flush) -> int:
         """Before a purge. It waits for the learners too, since their queues here may hold what is to be purged."""
         await self.writable()
-        ticket, new, signer = self._ticket, self._last_new, call.signer
+        ticket, new, signer = self._ticket, self._last_held, call.signer
         await self.committed()
 
         def is_done() -> bool:
