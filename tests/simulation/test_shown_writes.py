@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from efface.api import outside as o
 from efface.api import schemas as s
 from efface.base.tasks import attempt
 from tests.set_up import need
@@ -175,3 +176,15 @@ async def test_a_backup_does_not_show_what_a_restarted_primary_has_copied_to_it_
     await asyncio.sleep(0.6)
     need(members(shop) == [primary, backup, last], "the same members")
     assert await shown(shop.through(backup)) == before
+
+
+@simulated()
+async def test_an_outside_row_passes_until_its_records_deletion_is_committed(shop):
+    await shop.ask("put_custodian", o.Coverage([shop.name]), id="table")
+    [result] = (await shop.put(record("ticket", "text"))).results
+    hold_back(shop, members(shop), 0.9)
+    await begin(shop, s.Record("ticket", deleted=True))
+    primary, keys = shop.through(members(shop)[0]), o.RowKeys([result.key])
+    assert (await primary.once("gate", keys)).allow == [True]
+    await shop.store(s.Record("ticket", deleted=True))
+    assert (await primary.once("gate", keys)).allow == [False]

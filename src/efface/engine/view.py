@@ -9,6 +9,7 @@ import numpy as np
 
 from efface.base.errors import Unavailable
 from efface.base.items import Body, Head, Item, Kind, record_detail
+from efface.base.row_keys import packed_birth
 from efface.base.tasks import attempt
 from efface.engine.births import ROW_KEY
 from efface.engine.heads import DELETED, Mask, among
@@ -124,10 +125,12 @@ class View(PeerView):
         rows = heads.find(item_keys := keys["key"].copy())
         is_record = heads.column("kind", rows) == int(Kind.RECORD)
         is_living = heads.column("flags", rows) & (NOT_ALIVE | DELETED) == 0
+        allowed: Mask = is_record & is_living & (keys["birth"] == (births.of_all(item_keys) if births else 0))
         if changing := self._slice.unconfirmed.shown:
             for at in among(item_keys.tolist(), changing.keys()).nonzero()[0]:
-                is_living[at] = changing[item_keys[at].tobytes()] is not None
-        allowed: Mask = is_record & is_living & (keys["birth"] == (births.of_all(item_keys) if births else 0))
+                item = changing[item_keys[at].tobytes()]
+                detail = record_detail(item.body.detail) if item and item.body else None
+                allowed[at] = bool(detail and packed_birth(detail.birth, detail.life) == keys["birth"][at].tobytes())
         return allowed
 
     def current_keys(self, digests: list[bytes]) -> list[bytes]:
