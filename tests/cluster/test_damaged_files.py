@@ -3,6 +3,7 @@
 import os
 
 from efface.cluster.etcd.binary import find_etcd
+from efface.engine.storage.layout import slot_offset
 from tests.cluster.live import once, own_cluster, ticket, within
 from tests.set_up import need
 
@@ -71,3 +72,16 @@ def test_a_node_with_a_flipped_bit_in_its_note_of_etcds_version_comes_back(tmp_p
         nodes.stop(2)
         flip(note, note.stat().st_size - 1, 2)
         assert comes_back(nodes, 2)
+
+
+def test_replicas_with_a_flipped_bit_in_the_slots_of_different_records_mend_each_other(tmp_path):
+    with own_cluster(tmp_path, 3, shards=1) as (nodes, client):
+        client.put_records("shop", [ticket(f"r{number}", "ada") for number in range(6)])
+        nodes.stop()
+        for node in range(3):
+            [path] = nodes.data(node).rglob("*.seg")
+            flip(path, slot_offset(2 * node) + 20 * node)
+        for node in range(3):
+            nodes.start(node)
+        assert within(45, lambda: once(nodes, "GET", "/v1/tenants/shop/records/r0")[0] == 200)
+        assert all(client.get_record("shop", f"r{number}") for number in range(6))

@@ -7,6 +7,7 @@ import pytest
 from efface.api import schemas as s
 from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
+from efface.engine.storage.layout import SLOT_BYTES, slot_offset
 from tests.damage import DAMAGES, deleted, flipped, zeroed
 from tests.set_up import need
 from tests.simulation.plain import record, summary
@@ -79,6 +80,26 @@ async def test_replicas_that_are_damaged_in_different_places_mend_each_other(sho
     await shop.settle()
     for node in shop.world.machines:
         assert await shop.through(node).found("words") == NAMES
+
+
+@pytest.mark.parametrize(("start", "size"), [(3, 1), (20, 1), (41, 1), (58, 1), (0, SLOT_BYTES), (0, 8 * SLOT_BYTES)])
+def test_replicas_that_are_damaged_in_different_slots_mend_each_other(start, size):
+    slots = iter([10, 20, 30])
+
+    def flipped_in_another_slot(data):
+        at = slot_offset(next(slots)) + start
+        return data[:at] + bytes(byte ^ 0xFF for byte in data[at : at + size]) + data[at + size :]
+
+    @simulated()
+    async def run(shop):
+        await fill(shop)
+        restart_all(shop, flipped_in_another_slot)
+        await reach("the damage to be found", lambda: not shop.shards[0].trusted, 0.001)
+        await shop.settle()
+        for node in shop.world.machines:
+            assert await shop.through(node).found("words") == NAMES
+
+    run()
 
 
 @simulated(nodes=7)

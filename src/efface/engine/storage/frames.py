@@ -201,6 +201,20 @@ def unpack_id(start: bytes, cipher: Cipher, key: bytes) -> str:
     return block.id or ""
 
 
+def items_in(frames: bytes, cipher: Cipher) -> list[tuple[bytes, int]]:
+    """The key and seqno of each of these frames, which need no slots. None at all, unless every byte is of a block."""
+    at, found = 0, list[tuple[bytes, int]]()
+    try:
+        while at < len(frames):
+            size, nonce = BLOCK_PREFIX.unpack_from(frames, at)
+            block = decode_any_block(cipher.open(nonce, frames[at + PREFIX_BYTES : at + size], None))
+            found += [(block.key, block.seqno)] if block.key else []
+            at += size
+    except _BAD_BLOCK:
+        return []
+    return found
+
+
 def _open_blocks(frame: bytes, cipher: Cipher, key: bytes, locator: int = 0) -> tuple[_FirstBlock, Locators]:
     """The first block, holding the chunks of all blocks. Their locators are made only from that of the frame."""
     try:

@@ -12,6 +12,7 @@ of the sealed form, or it would confirm a guess. Each slot says whether it is se
 
 import errno
 import re
+from functools import cache
 from itertools import repeat
 from struct import Struct
 from typing import NamedTuple
@@ -96,6 +97,19 @@ def sound_slots(table: bytes) -> NDArray[np.bool_]:
     if is_sound(table):
         return np.ones(len(table) // SLOT_BYTES, bool)
     return np.array([is_sound(table[at : at + SLOT_BYTES]) for at in range(0, len(table), SLOT_BYTES)])
+
+
+def corrected(slot: bytes) -> bytes | None:
+    """The sound slot that differs from this one in at most one byte, if there is one."""
+    error = _errors().get(crc32(slot, _RESIDUE) ^ _RESIDUE)
+    return None if error is None else (int.from_bytes(slot) ^ error).to_bytes(SLOT_BYTES)
+
+
+@cache
+def _errors() -> dict[int, int]:
+    """Each change to one byte of a slot, by what it does to the checksum. A CRC is linear, and no two do the same."""
+    errors = (byte << 8 * at for at in range(SLOT_BYTES) for byte in range(256))
+    return {crc32(error.to_bytes(SLOT_BYTES)) ^ crc32(EMPTY_SLOT): error for error in errors}
 
 
 def slots_needed(subjects: int) -> int:

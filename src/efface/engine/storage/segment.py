@@ -10,7 +10,7 @@ from efface.base.items import Item
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
-from efface.engine.storage.frames import Locators, unpack_frame
+from efface.engine.storage.frames import Locators, items_in, unpack_frame
 from efface.engine.storage.index_frames import unpack_index_frame
 from efface.engine.storage.layout import EMPTY_SLOT, SHREDDED_SLOT, SLOT, SLOT_BYTES, slot_offset
 from efface.engine.table_rows import Place
@@ -146,7 +146,7 @@ class Recovery:
         self._window, self._window_offset = b"", 0
         # A new file can be left with no header by a power loss, or with part of one by a full disk.
         self.damaged = synced is None and (bool(listed_slots) or (header != EMPTY_SLOT and self._size >= SLOT_BYTES))
-        self.lost: list[tuple[bytes, int]] = []  # the key and seqno of each synced item that only its slot is left of
+        self.lost: list[tuple[bytes, int]] = []  # the key and seqno of each synced item whose slot or frame is bad
         self.has_lost_slots = False  # so nothing says which items those were
         self.junk: list[Place] = []  # slots and bytes that belong to no item
         self.appendable = synced is not None and self._size >= segment.start
@@ -157,6 +157,7 @@ class Recovery:
         self.appendable &= segment.content_start <= segment.end
         segment.content_start = min(segment.content_start, segment.end)
         self._index_ranges: list[Range] = []  # of the sound index frames, newest first
+        self._gaps: dict[range, Range] = {}  # the slots and the bytes between two frames that slots claim
         self._seal_old_slots(synced)
 
     def _seal_old_slots(self, synced: int | None) -> None:
@@ -176,6 +177,7 @@ class Recovery:
         segment, table = self._segment, self._table
         claimed_from = self._size
         next_slot = segment.slots  # the first that has been accounted for
+        claimant = segment.slots  # the slot of the frame at `claimed_from`
         unclaimed: list[int] = []
         for slot in reversed(range(segment.slots)):
             at = slot * SLOT_BYTES
@@ -206,11 +208,13 @@ class Recovery:
                 del unclaimed[1 - count :]
             if 0 < offset + length < claimed_from:
                 self._check_gap(offset + length, claimed_from)
-            claimed_from, next_slot = offset or claimed_from, slot
+                self._gaps[range(slot, claimant)] = offset + length, claimed_from
+            claimed_from, claimant, next_slot = offset or claimed_from, slot if offset else claimant, slot
             key = content[0].head.key if content else layout.opened(slots, self._cipher)[:DIGEST_BYTES]
             if count > own:
                 self._check_index_frame(slot + own, key, seqno)
             yield key, (segment.id, slot, count, offset, length), content
+        self._gaps[range(claimant)] = min(segment.content_start, claimed_from), claimed_from
         for start, end in self._index_ranges:
             self._check_gap(end, claimed_from)
             claimed_from = start
@@ -243,12 +247,22 @@ class Recovery:
         return self._window[at : at + length]
 
     def _note_lost(self, slot: bytes) -> None:
-        self.damaged = True
-        if layout.is_sound(slot):
-            key, _, _, seqno, *_ = SLOT.unpack_from(layout.opened(slot, self._cipher))
+        """Of a sound slot. Only an item's first one stands for it."""
+        key, _, _, seqno, *_, kind, _ = SLOT.unpack_from(layout.opened(slot, self._cipher))
+        if kind < layout.INDEX_FRAME:
+            self.damaged = True
             self.lost.append((key, seqno))
-        else:
-            self.has_lost_slots = True
+
+    def _name_from_frames(self, illegible: set[int]) -> None:
+        """Where sound frames fill the gap that these slots leave, those are their items.
+
+        A stub with no frame may be among them. It has no content, and the log repeats what it says (control/losses.py).
+        """
+        for slots, (start, end) in self._gaps.items():
+            if illegible and not illegible.isdisjoint(slots):
+                self.lost += (named := items_in(self._disk.read(self._segment.path, start, end - start), self._cipher))
+                illegible.difference_update(slots if named else ())
+        self.has_lost_slots = bool(illegible)
 
     def _check_gap(self, start: int, end: int) -> None:
         """Junk is no more than was written, since zeros over a hole would need free space."""
@@ -258,7 +272,7 @@ class Recovery:
                 self.junk.append((self._segment.id, 0, 0, at + blank, len(some.rstrip(b"\0")) - blank))
 
     def _check_slots(self, unclaimed: list[int]) -> None:
-        torn = []
+        torn, illegible = [], set()
         for slot in unclaimed:
             raw = self._table[slot * SLOT_BYTES : (slot + 1) * SLOT_BYTES]
             if raw == SHREDDED_SLOT:
@@ -267,11 +281,13 @@ class Recovery:
             self.junk.append(place)
             if slot >= self._synced:
                 torn.append(place)
-            elif not layout.is_sound(raw) or SLOT.unpack_from(raw)[-2] not in (
-                layout.MORE_SUBJECTS,
-                layout.INDEX_FRAME,
-            ):
-                self._note_lost(raw)
+                continue
+            self.damaged |= not layout.is_sound(raw)
+            if original := layout.corrected(raw):  # only to know what to borrow: no content is taken on a guess
+                self._note_lost(original)
+            else:
+                illegible.add(slot)
+        self._name_from_frames(illegible)
         # At once, or the next sync would count them as synced and the next start would call them damage.
         self._segment.shred_slots(self._disk, torn)
         self.appendable &= not self.junk and not self.damaged
