@@ -39,5 +39,7 @@ None but the last was built, so there are no timings of the others.
 
 - An erasure hides by what is stored, committed or not. Waiting there would risk a leak.
 - A snapshot may hold an uncommitted update. Its call got no answer, and such a call may take effect later.
-- With two nodes a preview waits at most 0.1 s, since nothing is committed while one is away and an erasure needs its
-  preview. Neither node is ever dropped, so what one has synced stays unless its disk is lost.
+- A preview waits four seconds at most, and an erasure's look for its targets and for near ids not at all. At first the
+  preview and the near ids were refused until the commit. But a shard with one whole copy left commits nothing until a
+  spare is filled, and for that long one stuck write held up the command that erases. What they count is what an
+  erasure would reach at that moment.

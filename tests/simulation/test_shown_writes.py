@@ -8,7 +8,7 @@ from efface.api import outside as o
 from efface.api import schemas as s
 from efface.base.tasks import attempt
 from tests.set_up import need
-from tests.simulation.plain import record, summary
+from tests.simulation.plain import Plain, record, summary
 from tests.simulation.scenarios import NEVER_S, delay, is_a
 from tests.simulation.scripted import reach, simulated, within
 
@@ -188,3 +188,28 @@ async def test_an_outside_row_passes_until_its_records_deletion_is_committed(sho
     assert (await primary.once("gate", keys)).allow == [True]
     await shop.store(s.Record("ticket", deleted=True))
     assert (await primary.once("gate", keys)).allow == [False]
+
+
+@simulated(nodes=2, shards=2)
+async def test_of_two_nodes_the_survivor_shows_what_its_dead_primary_has_shown(shop):
+    await shop.spread(2)
+    [led] = [number for number, shard in enumerate(shop.world.etcd.state.shards) if shard.primary == "n2"]
+    name = Plain(shop.clients, shop.name).named_in(led)
+    await shop.store(record(name, "pending"))
+    delay(shop.clients, NEVER_S, lambda _, __, call: is_a(call, "Confirm"))
+    await begin(shop, record(name, "granted"))
+    need(await shop.through("n2").has_text(name, "granted"), "the primary to show the update")
+    shop.world.machines["n2"].kill()
+    assert await within(30, lambda: shop.has_text(name, "granted"))
+
+
+@simulated(nodes=5)
+async def test_a_write_that_cannot_be_committed_keeps_nobody_from_being_erased(shop):
+    await fill(shop)
+    hold_back(shop, shop.world.machines)
+    await begin(shop, CHANGES["update"])
+    shop.lose(*members(shop)[1:])
+    await asyncio.sleep(10)
+    assert await preview(shop)
+    async with asyncio.timeout(1):
+        assert (await shop.once("near", s.Preview([s.Target("Ann")]))).near == [["ann"]]

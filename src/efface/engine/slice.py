@@ -396,17 +396,16 @@ class Slice:
         """Whether searches read, or are about to read, versions that have been replaced in the files."""
         return bool(self.context.env.board.serving(self.shard) & 1 and self.unconfirmed.replaced())
 
-    def require_begun_term(self) -> None:
-        """Until then, a change that is here may still be undone by the new primary's copy."""
-        if self.unconfirmed and self.unconfirmed.first <= (self.context.state.shards[self.shard].term, 0):
-            raise Unavailable(f"shard {self.shard} has a new primary, which has yet to compare its replicas")
+    @property
+    def awaits_new_primary(self) -> bool:
+        """Whether a change that is here may still be undone by the copy with which a term begins."""
+        return bool(self.unconfirmed) and self.unconfirmed.first <= (self.context.state.shards[self.shard].term, 0)
 
     async def until_confirmed(self, patience_s: float = CONFIRM_S) -> None:
         """Returns once the changes that are here now are shown."""
         last, end_s = self.unconfirmed.last, now_s() + patience_s
         while self.unconfirmed and self._confirmed < last:
-            self.require_begun_term()
-            if now_s() >= end_s:
+            if self.awaits_new_primary or now_s() >= end_s:
                 raise Unavailable(f"a write to shard {self.shard} is not committed yet")
             await self._newly_confirmed.wait(0.1)
 

@@ -10,7 +10,7 @@ import numpy as np
 from efface.base.errors import Unavailable
 from efface.base.items import Body, Head, Item, Kind, record_detail
 from efface.base.row_keys import packed_birth
-from efface.base.tasks import attempt
+from efface.base.tasks import attempt, now_s
 from efface.engine.births import ROW_KEY
 from efface.engine.heads import DELETED, Mask, among
 from efface.engine.opened import Opened
@@ -24,7 +24,7 @@ from efface.engine.traces import near_tag
 
 BATCH_BYTES = 1 << 20
 CONFIRM_LOOKS, LOOK_S = 500, 0.01
-OF_TWO_S = 0.1
+STUCK_S = 4.0  # by when a silent member or primary has been replaced, if it can be
 
 T = TypeVar("T")
 
@@ -103,17 +103,15 @@ class View(PeerView):
     async def lasting(self, read: Callable[[], Awaitable[T]]) -> T:
         """For an answer that comes from the catalog: it is given once all that it may show is committed.
 
-        Of two nodes, nothing is committed while one is away. But neither is ever dropped, so their changes stay.
+        A shard that is short of disks may commit nothing for long. An erasure needs its preview, so that is then given
+        all the same.
         """
-        state, slice_ = self.context.state, self._slice
-        if state.size == 2:
-            answer = await read()
-            await attempt(slice_.until_confirmed(OF_TWO_S))
-            return answer
+        state, slice_, end_s = self.context.state, self._slice, now_s() + STUCK_S
+        while slice_.awaits_new_primary and now_s() < end_s:
+            await asyncio.sleep(LOOK_S)
         term = state.shards[self.shard].term
-        slice_.require_begun_term()
         answer = await read()
-        await slice_.until_confirmed()
+        await attempt(slice_.until_confirmed(STUCK_S))
         slice_.require_open()
         if state.shards[self.shard].term != term:
             raise Unavailable(f"shard {self.shard} has a newer primary")

@@ -124,7 +124,7 @@ class Store:
         self.as_reader(calls.CountPhrases, reads.count_phrases, lambda call: [0] * len(call.phrases))
         self.as_reader(calls.Preview, _lasting(previews.preview), previews.nothing_previewed)
         self.as_reader(calls.Matched, previews.matched, lambda call: [False] * len(call.targets))
-        self.as_reader(calls.ListNear, _lasting(previews.list_near), lambda call: [[] for _ in call.questions])
+        self.as_reader(calls.ListNear, previews.list_near, lambda call: [[] for _ in call.questions])
         self.as_reader(calls.ListReached, _lasting(previews.list_reached), lambda _: [])
         replicas = self.replicas.values()
         work = (self._live, startup_comparison.skip_if_alone, regain_subjects)

@@ -177,6 +177,7 @@ class Primary:
             if await insist(partial(step_down_if_old, self.replica, [self.env.node, *self._to_merge()])):
                 return
             has_unchecked_files = False
+            await insist(partial(self._show, 0))  # the shard may have acknowledged what this replica still held back
         self._whole = True
         self._progress.notify()
         while not self.replica.is_compared:
@@ -187,10 +188,10 @@ class Primary:
         self._progress.notify()
         # Of two nodes no spare can copy this one. But it is never dropped either, so the other merges it if it leads.
         await self._until_trusted_have_all(but_silent=self.state.size == 2)
+        await insist(partial(self._show, 0))
         self.replica.note_caught_up()
         while not self._is_caught_up:
             await self._progress.wait(1.0)
-        await insist(partial(self._show, 0))
         await insist(self._kill_orphans)
         await insist(partial(finish_writes, self))
         self._is_tidy = True
