@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from efface.cli.exits import Exit
+from efface.importing.ahead import ROWS_AHEAD
 
 TICKET = {"title": "Late", "body": "Where is my parcel?", "status": "open", "team": "post"}
 META = "--meta-column=status", "--meta-column=team"
@@ -119,3 +120,19 @@ def test_a_row_with_no_text_changes_a_stored_ticket_and_makes_no_empty_one(feed,
 def test_the_last_row_of_a_revision_sets_its_fields_whether_or_not_it_has_a_text(feed):
     for row in {"status": "closed"}, TICKET | {"status": "reopened"}, {"status": "solved"}:
         assert feed(row | {"revision": 2})[1]["status"] == row["status"]
+
+
+@pytest.mark.parametrize("first", ["", "7"])
+@pytest.mark.parametrize(("separator", "late"), [(";", "1.299"), ("\t", "1,299")])
+def test_a_number_with_two_readings_stays_text_however_late_it_comes(efface, client, tenant, first, separator, late):
+    amounts = ["amount", *[first] * ROWS_AHEAD, late, "12"]
+    rows = [(str(n), "ada", "x", cell) if n else ("id", "subjects", "text", cell) for n, cell in enumerate(amounts)]
+    Path("in.csv").write_text("\n".join(map(separator.join, rows)))
+    assert f"{late!r} are not surely numbers" in efface("import", tenant, "in.csv", "--meta-column=amount")
+    assert [client.get_record(tenant, str(ROWS_AHEAD + n)).meta["amount"] for n in (1, 2)] == [late, 12]
+
+
+def test_a_deletions_if_version_is_never_passed_over(feed, efface, client, tenant):
+    Path("in.jsonl").write_text(json.dumps({"id": "1", "deleted": True, "if_version": 99}))
+    assert "--format records" in efface("import", tenant, "in.jsonl", code=Exit.BAD_ROWS)
+    assert client.get_record(tenant, "1")

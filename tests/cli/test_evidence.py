@@ -91,12 +91,16 @@ def test_find_says_what_a_records_id_does_not_find(efface, client, tenant):
     assert "went with its person" in said and "A redaction is in" in said
 
 
-def test_show_names_what_was_abandoned(efface, client, tenant):
+def test_each_command_names_what_was_abandoned(efface, client, tenant):
     client.put_records(tenant, [Record("T-1001", ["ada"])])
     client.put_custodian(store := f"db-{tenant[-8:]}", [tenant])
     client.retire_custodian(store, abandon=True)
     [ada] = client.erase(tenant, "ada").wait()
     assert f"{store} (abandoned" in efface("erasure", "show", ada.id)
+    for command in ("find", tenant, "ada"), ("list", "--tenant", tenant):
+        assert f"not checked: {store}" in efface("erasure", *command)
+    client.put_records(tenant, [Record("T-1002", ["ben"])])
+    assert f"not checked: {store}" in efface("erase", tenant, "ben", "--yes", "--wait")
 
 
 def test_a_key_file_vouches_for_later_certificates_only_for_a_year(efface, client, cluster, tenant, monkeypatch):

@@ -2,6 +2,7 @@
 
 import uuid
 
+import pytest
 from playwright.sync_api import expect
 
 from efface.client import Client
@@ -63,6 +64,23 @@ def test_an_abandoned_store_alone_keeps_an_erasure_from_being_called_verified(pa
     sign_in(page, api.ok("POST", "/v1/tokens", {"role": "audit", "tenant": tenant})["token"])
     page.get_by_role("link", name=erasing.ids[0][:12]).click()
     expect(page.get_by_role("alert").filter(has_text=f"could not check {given_up}.")).to_be_visible()
+    expect_partly_verified(page)
+    page.get_by_role("link", name="Find").click()
+    page.get_by_label("Ids").fill("ann")
+    page.get_by_role("button", name="Find erasures").click()
+    expect(page.get_by_text(f"not checked: {given_up}")).to_be_visible()
+
+
+@pytest.mark.parametrize(("field", "caveat"), [("revoked", "did not inspect n4"), ("abandoned", "could not check n4")])
+def test_a_node_that_was_not_inspected_is_not_called_verified(page, cluster, api, tenant, field, caveat):
+    """The node is added to the real reply."""
+    with Client(cluster.client_toml) as client:
+        [erasure] = client.erase(tenant, "ann", allow_unknown_tenant=True).wait()
+    status = api.ok("GET", path := f"/v1/erasures/{erasure.id}") | {field: ["n4"]}
+    page.route(f"**{path}", lambda route: route.fulfill(json=status))
+    sign_in(page, cluster.token, "Erasures")
+    page.evaluate("hash => location.hash = hash", f"#erasure?id={erasure.id}")
+    expect(page.get_by_text(caveat)).to_be_visible()
     expect_partly_verified(page)
 
 

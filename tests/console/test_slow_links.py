@@ -79,6 +79,32 @@ def test_an_erasure_that_fails_after_its_page_was_left_is_reported(page, cluster
     expect(page.get_by_text("failed after you left its page")).to_be_visible()
 
 
+@pytest.mark.parametrize("fate", ["failed", "on its way", "blocked"])
+def test_a_reload_keeps_the_word_of_an_erasure_that_was_not_seen_to_arrive(page, cluster, tenant, fate):
+    def reload():
+        page.reload()
+        expect(page.get_by_role("link", name="Lineage")).to_be_visible()
+        return page.get_by_text("sent before the reload").count()
+
+    sign_in(page, cluster.token, "New erasure")
+    preview(page, tenant, "omar")
+    late = hold(page, "**/tenants/*/erasures?*")
+    page.get_by_role("button", name="Erase 1 target").click()
+    route = late()
+    page.get_by_role("link", name="Lineage").click()
+    expect(page.get_by_role("heading", name="Lineage")).to_be_visible()
+    if fate == "failed":
+        route.fulfill(**UNAVAILABLE)
+        expect(page.get_by_text("failed after you left its page")).to_be_visible()
+    elif fate == "blocked":
+        release(page, route)
+        page.wait_for_function("() => !sessionStorage['efface-unsettled']")
+    assert [reload(), reload()] == [fate != "blocked"] * 2
+    if fate != "blocked":
+        page.get_by_role("button", name="Dismiss").click()
+        assert not reload()
+
+
 def test_a_late_refusal_does_not_call_a_token_revoked_after_signing_out(page, cluster):
     late = hold(page, "**/v1/lookup/erasures")
     sign_in(page, cluster.token)

@@ -185,6 +185,7 @@ async def test_no_erasure_completes_while_a_node_that_left_while_cut_off_has_its
     for name in shop.shards[0].members:
         await restart(shop, name)
     assert (node, "revoked") in await shop.outcomes(erasure)
+    assert (await shop.ask("get_erasure", id=erasure)).revoked == [node]
     assert store.dead
 
 

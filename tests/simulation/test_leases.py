@@ -49,7 +49,9 @@ async def test_a_cluster_that_is_restored_on_several_machines_does_all_but_ackno
     assert await shop.found("canary") == []
     await asyncio.sleep(LEASE_S / 2)
     erasure = shop.world.digests.of(shop.world.digests.tenant(shop.name), "subject", "ada").hex()
-    for call, request in ("get_erasure", None), ("list_erasures", s.ErasureQuery()), ("events", s.Page()):
+    hers = [s.Target(subject="ada")]
+    calls = {"get_erasure": None, "list_erasures": s.ErasureQuery(), "events": s.Page()}
+    for call, request in (calls | {"find_erasures": s.Find(hers), "preview": s.Preview(hers)}).items():
         with pytest.raises(Unavailable, match="runs out by"):
             await shop.once(call, request, erasure)
     assert (await shop.once("proof_head"))["size"] == 1

@@ -938,7 +938,8 @@ class Erasure(Reply):
 
     With `at_least` it may have removed more. If nothing at all could be counted, `found` is then null.
 
-    `abandoned` names the nodes, archives and outside stores that its certificate lists as unchecked."""
+    `abandoned` names the nodes, archives and outside stores that its certificate lists as unchecked, and
+    `revoked` those that were not inspected either, but whose keys are destroyed."""
 
     id: str
     state: State
@@ -957,6 +958,7 @@ class Erasure(Reply):
     at_least: bool = False
     outside: list[OutsideStore] | UnsetType = UNSET
     abandoned: list[str] | UnsetType = UNSET
+    revoked: list[str] | UnsetType = UNSET
 
 
 class Remains(Reply, omit_defaults=True):

@@ -41,8 +41,9 @@ def sought_stems(words: list[str], language: str) -> list[str]:
 
     def choose(word: str) -> str:
         possible = [stems[each] for each in spellings[word]]
-        is_told = stems[meant[word]] in possible and language != "turkish"  # whose two i are one by now
-        return stems[meant[word]] if is_told else min(possible, key=len)
+        told = stems[meant[word]]
+        is_unread = language == "turkish" and told == spellings[word][0]  # since its two i are one by now
+        return told if told in possible and not is_unread else min(possible, key=len)
 
     return list(map(choose, words))
 

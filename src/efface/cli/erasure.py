@@ -48,7 +48,7 @@ def list_erasures(client: Client, limit: int | None, as_json: bool, **wanted: An
         print_json(found)
         return
     rows = [
-        (e.id, e.tenant, e.target, e.state, _removed(e), e.blocked_at, _time_left(e), _references(e)) for e in found
+        (e.id, e.tenant, e.target, _state(e), _removed(e), e.blocked_at, _time_left(e), _references(e)) for e in found
     ]
     click.echo(table(["ERASURE", "TENANT", "TARGET", "STATE", "REMOVED", "BLOCKED AT", "TIME LEFT", "REFERENCE"], rows))
     if len(found) == limit:
@@ -73,7 +73,9 @@ def find(client: Client, tenant: str, ids: tuple[str, ...], records: bool, as_js
         print_json([{"id": name, "erasure": each} for name, each in zip(ids, found, strict=True)])
         return
     rows = [
-        (name, e.id, e.target, e.state, _removed(e), e.blocked_at, _references(e)) if e else (name, "none", *[None] * 5)
+        (name, e.id, e.target, _state(e), _removed(e), e.blocked_at, _references(e))
+        if e
+        else (name, "none", *[None] * 5)
         for name, e in zip(ids, found, strict=True)
     ]
     click.echo(table(["ID", "ERASURE", "TARGET", "STATE", "REMOVED", "BLOCKED AT", "REFERENCE"], rows))
@@ -194,6 +196,10 @@ def _write(text: str, output: Path) -> None:
     except OSError as error:
         raise Stop(Exit.BAD_INPUT, f"cannot write {output}: {error.strerror}") from error
     remark(f"Wrote {output}.")
+
+
+def _state(erasure: Erasure) -> str:
+    return f"{erasure.state} (not checked: {', '.join(erasure.abandoned)})" if erasure.abandoned else erasure.state
 
 
 def _removed(found: Erasure) -> str | None:

@@ -6,7 +6,7 @@ A search that matches too much shows that at once. A deletion does not, so `expi
 import operator
 import re
 from collections.abc import Iterator, Mapping
-from datetime import date, timedelta
+from datetime import timedelta
 from typing import Any
 
 import msgspec
@@ -20,7 +20,8 @@ _YEAR_OR_MONTH = re.compile(r"[12]\d{3}(-(0[1-9]|1[0-2]))?", re.ASCII)
 _YEAR_FIRST = re.compile(r"[12]\d{3}(\D{1,2}\d{1,2})*", re.ASCII)
 _DAY_AS_NUMBER = re.compile(r"(19|20)\d\d(0[1-9]|1[0-2])([0-3]\d(\d{6})?)?", re.ASCII)
 _YEAR_LAST = re.compile(r"[0-3]\d[0-3]\d(19|20)\d\d", re.ASCII)
-_NEVER = date.min, date(1753, 1, 1), date(1899, 12, 30), date(1900, 1, 1), date(1970, 1, 1)  # programs' first days
+# Programs' first days lie in the years 0 to 1904, or in 1970. A zone can move such a moment to the day before or after.
+_NEVER = re.compile(r"(0\d{3}|1[0-8]\d\d|190[0-4])([-/.]?[0-3]\d){2}|1969\D?12\D?31|1970\D?01(\D?0[12]|$)", re.ASCII)
 _UNIX_UNITS = {"seconds": 1, "milliseconds": 10**3, "microseconds": 10**6, "nanoseconds": 10**9}
 _UNIX_YEARS = 6e8, 4.2e9  # 1989 to 2103
 _PAST_ALL = "~"  # sorts after each sign of a time
@@ -76,7 +77,7 @@ def _doubts(value: Any, condition: Mapping[str, Any]) -> Iterator[str]:
         elif not _COMPARE[side](value, bound):
             yield _ON_BOTH_SIDES
         elif unit := _unit(bound):
-            if value <= 0 and is_open_below:
+            if is_open_below and (value <= 0 or (unit not in _UNIX_UNITS and _NEVER.match(str(int(value))))):
                 yield _MAY_MEAN_NEVER
             if value > 0 and (own := _unit(value)) != unit and list(map(_unit, bounds.values())) != [unit, unit]:
                 reading = f"reads as a time in {own}" if own else "may be in another unit"
@@ -84,8 +85,6 @@ def _doubts(value: Any, condition: Mapping[str, Any]) -> Iterator[str]:
 
 
 def _doubts_of_text(value: str, side: str, bound: str, is_open_below: bool) -> Iterator[str]:
-    if is_open_below and _may_mean_never(value):
-        yield _MAY_MEAN_NEVER
     # A time with no zone may be in UTC, or in the zone of the one that it is compared with.
     for zone in {None, *(time.offset or None for time in map(read_time, (value, bound)) if time)}:
         own, limit = _period(value, zone), _period(bound, zone)
@@ -97,12 +96,8 @@ def _doubts_of_text(value: str, side: str, bound: str, is_open_below: bool) -> I
                 yield _ON_BOTH_SIDES
         elif not _COMPARE[side](own[side not in LOWER], limit[side in ("$gt", "$lte")]):
             yield f"which may lie on either side of {_shown(bound)}; write the bound in the same form and zone"
-
-
-def _may_mean_never(text: str) -> bool:
-    """A zone can move such a moment to the day before or after."""
-    day = read_time(re.sub("[/.]", "-", text[:10]))
-    return day is not None and any(abs(day.clock.date() - never).days <= 1 for never in _NEVER)
+    if is_open_below and _NEVER.match(value) and bound.startswith(("19", "20")):
+        yield _MAY_MEAN_NEVER
 
 
 def _period(text: str, zone: timedelta | None) -> tuple[str, str] | None:

@@ -37,7 +37,7 @@ ROWS_A_STEP = 64
 _EVENT_SHIFT = 14  # a batch has at most 10,000 erasures
 _LAST = 1 << 62
 _HEADS_A_PAGE = 200
-_SHOWING_STATES = calls.GetErasure | calls.ListErasures | calls.GetEvents
+_SHOWING_STATES = calls.GetErasure | calls.FindErasures | calls.ListErasures | calls.GetEvents
 
 
 class Row(NamedTuple):
@@ -71,6 +71,7 @@ class Holders(NamedTuple):
     awaited: list[s.Waiting]
     outside: list[s.OutsideStore]
     abandoned: list[str]
+    revoked: list[str]
 
 
 AWAITS_KEY = "has yet to rotate the key of a disk that was swapped under an earlier release"
@@ -221,6 +222,7 @@ class StatusQueries:
             at_least=bool(row.at_least),
             outside=holders.outside or UNSET,
             abandoned=holders.abandoned or UNSET,
+            revoked=holders.revoked or UNSET,
         )
 
     def _proof(self, row: Row) -> tuple[list[int], list[Custodian]]:
@@ -232,6 +234,7 @@ class StatusQueries:
             self._waiting_on(row),
             [s.OutsideStore(one.name, one.outcome, one.level or None) for one in listed if one.kind == OUTSIDE],
             sorted({one.name for one in listed if one.outcome == "abandoned"}),
+            sorted({one.name for one in listed if one.outcome == "revoked"}),
         )
 
     def _waiting_on(self, row: Row) -> list[s.Waiting]:

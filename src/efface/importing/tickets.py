@@ -189,6 +189,8 @@ def read_json_lines(file: TextIO, layout: Layout) -> Iterator[Parsed]:
         fields = _decode_object(line)
         _refuse_repeats(line)
         for key in fields.keys() - columns:
+            if key == "if_version" and fields[key] is not None:
+                raise ValueError("its `if_version` would not count; pass --format records")
             if (name := heading(key)) in unnamed and name not in fields:
                 raise ValueError(f"it has {key!r}, not {name!r}; pass --{name}-column with that field, or with ''")
         found = {name: _field(fields, name, people if name in people else ()) for name in columns}

@@ -5,6 +5,7 @@ A column is judged by its first rows. In one of codes, such as postcodes with le
 
 import re
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from typing import Any
 
 from efface.importing import ids
@@ -32,17 +33,23 @@ def typed(
     """`tell` is given what the user should know of a column."""
     ahead, rows = read_ahead(rows)
     metas = [record.meta for _, record in ahead if not isinstance(record, str)]
-    readings = {}
+    readings, untold = {}, set[str]()
     for name in columns:
         cells = [cell for meta in metas if meta.get(name) for cell in _listed(meta[name])]
         readings[name], news = _reading(cells, separator)
         if news:
             tell(f"The column {name!r} {news}.")
+        if readings[name] is not str:
+            untold.add(name)
     for line, record in rows:
         if not isinstance(record, str):
             for name in filter(record.meta.get, readings):
                 read, value = readings[name], record.meta[name]
                 record.meta[name] = list(map(read, value)) if isinstance(value, list) else read(value)
+                left = (cell for cell in _listed(record.meta[name]) if isinstance(cell, str))
+                if name in untold and (odd := next(filter(_NUMBER_LIKE.fullmatch, left), None)) in _listed(value):
+                    untold.remove(name)
+                    tell(f"In the column {name!r}, values such as {odd!r} are not surely numbers, and stay text.")
         yield line, record
 
 
@@ -61,16 +68,20 @@ def _reading(cells: list[str], separator: str) -> tuple[Reading, str | None]:
             return lambda cell: _TRUTHS.get(cell.lower(), cell), f"is taken as true or false{as_text}"
         if any(map(_elements, cells)) and all(_elements(cell) is not None for cell in cells):
             return lambda cell: cell if (found := _elements(cell)) is None else found, f"is taken as lists{as_text}"
-        return (str if cells else _with_point), None
+        return (str if cells else partial(_in_either_way, separator)), None
     fitting = [read for read in (_with_point, _with_comma) if not any(isinstance(read(cell), str) for cell in numbers)]
-    # `1,299` and `1.299` fit both ways of writing. Where commas part the cells, a point is the decimal sign.
-    doubtful = [cell for cell in numbers if len({read(cell) for read in fitting}) > 1]
-    if not fitting or (doubtful and (separator == ";" or "," in "".join(doubtful))):
-        odd = doubtful[0] if doubtful else next(cell for cell in numbers if isinstance(_with_point(cell), str))
+    reading: Reading = partial(_in_either_way, separator) if fitting[1:] else fitting[0] if fitting else _with_point
+    if odd := next((cell for cell in numbers if isinstance(reading(cell), str)), None):
         return str, f"is kept as text, which no range of numbers matches, since {odd!r} is not surely a number"
     other = next((cell for cell in cells if not _NUMBER_LIKE.fullmatch(cell)), None)
     exception = f", except values such as {other[:40]!r}, which no range of numbers matches" if other else ""
-    return fitting[0], f"is taken as numbers{exception}{as_text}"
+    return reading, f"is taken as numbers{exception}{as_text}"
+
+
+def _in_either_way(separator: str, cell: str) -> int | float | str:
+    """`1,299` and `1.299` fit both ways of writing. Where commas part the cells, a point is the decimal sign."""
+    number = _with_point(cell)
+    return cell if (separator == ";" or "," in cell) and _with_comma(cell) not in (number, cell) else number
 
 
 def _with_point(cell: str) -> int | float | str:

@@ -45,7 +45,8 @@ class Previewing(Front):
             for place, matched in zip(erased, found, strict=True):
                 reaches.results[place].found = matched
             shown = [self.names.digest(key, "everything"), *digests]
-            await self.follower.bundled(self.tombstones.newest(shown))
+            await self.follower.bundled(position := self.tombstones.newest(shown))
+            await self.follower.unrivalled(position)
         return reaches
 
     def _question(self, tenant: bytes, target: s.Target) -> calls.Question:

@@ -4,6 +4,7 @@ import { inPlainWords } from "./words.js";
 
 const TOKEN = "efface-token";
 const FILTER = "efface-filter";
+const UNSETTLED = "efface-unsettled";
 const POLL_MS = 2000;
 const PATIENCE_MS = 60_000;
 export const POLL_PATIENCE_MS = 10_000;
@@ -20,6 +21,14 @@ export const session = {
   },
   set filter(filter) {
     sessionStorage.setItem(FILTER, JSON.stringify(filter));
+  },
+  /** How many erasures are on their way, or have a report of their failure that nobody has dismissed. */
+  get unsettled() {
+    return Number(sessionStorage.getItem(UNSETTLED));
+  },
+  set unsettled(count) {
+    if (count > 0) sessionStorage.setItem(UNSETTLED, count);
+    else sessionStorage.removeItem(UNSETTLED);
   },
 };
 

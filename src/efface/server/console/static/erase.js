@@ -1,6 +1,6 @@
 // Requests erasures. What is sent is exactly what was previewed: any edit withdraws the preview.
 
-import { post, tenantPath } from "./api.js";
+import { post, session, tenantPath } from "./api.js";
 import { action, answering, badge, card, el, field, fill, input, name, notice, select, table, tenantInput, working } from "./dom.js";
 import { followErasures } from "./erasures.js";
 import { idList, idName, markedList } from "./lists.js";
@@ -181,6 +181,7 @@ function confirmation(request, { results, unknown_tenant }, near, { controls, ou
     // An edit would take this form away, and the answer would then stand under ids that were never sent.
     controls.disabled = own.disabled = true;
     fill(trouble, working("Sending the erasure…"));
+    session.unsettled += 1;
     try {
       const reply = await post(tenantPath(tenant, "erasures"), body).catch(byLine(sent, draft.ids));
       const missed = sent.filter((target, index) => !(reply.erasures[index].found ?? matches.includes(target)));
@@ -193,6 +194,7 @@ function confirmation(request, { results, unknown_tenant }, near, { controls, ou
       if (!own.isConnected) reportLate(["An erasure in ", name(tenant), ` failed after you left its page. ${message}`], anonymous);
       throw new Error(message);
     } finally {
+      setTimeout(() => (session.unsettled -= 1)); // a reload ends the call too, but then no timer runs
       controls.disabled = own.disabled = false;
       button.focus();
     }

@@ -30,11 +30,12 @@ export function erasurePage({ parameters: { id = "" }, watch }) {
 }
 
 /** What the cluster did not see for itself, as at the top of the report. */
-function caveats({ abandoned = [], outside = [] }) {
+function caveats({ abandoned = [], revoked = [], outside = [] }) {
   const attested = outside.filter((store) => store.outcome === "attested").map((store) => store.name);
   return [
     abandoned.length > 0 &&
       notice("warn", `The cluster could not check ${abandoned.join(", ")}. What an operator has abandoned may still hold the data.`),
+    revoked.length > 0 && notice("plain", `The cluster did not inspect ${revoked.join(", ")}, but has destroyed the keys to that data.`),
     attested.length > 0 && notice("plain", `The deletion from ${attested.join(", ")} was reported, and not inspected by the cluster.`),
   ].filter(Boolean);
 }

@@ -9,6 +9,9 @@ const PAGE_SIZE = 25;
 const LATEST_DAY = "9999-12-30";
 const FORGOTTEN = "The reload cleared your filter, so this counts all erasures.";
 
+export const stateOf = ({ state, abandoned = [] }) =>
+  el("span", {}, badge(state), abandoned.map((holder) => [" ", badge(`not checked: ${holder}`, "warn")]));
+
 const listOf = (filter) => ({ filter: Object.fromEntries(Object.entries(filter).filter(([, value]) => value)), cursors: [null] });
 
 /** The filter is kept in memory and sent in a body, since anyone may type a person's id into it. */
@@ -156,7 +159,7 @@ function rows(erasures) {
     ["Erasure", "State", "Tenant", "Target", "Removed", "Reference", "Blocked", "Time"],
     erasures.map((erasure) => [
       erasureLink(erasure),
-      el("span", {}, badge(erasure.state), erasure.abandoned?.map((holder) => [" ", badge(`not checked: ${holder}`, "warn")])),
+      stateOf(erasure),
       name(erasure.tenant),
       TARGETS[erasure.target],
       erasure.found === false ? badge(outcome(erasure), "warn") : outcome(erasure),

@@ -2,7 +2,7 @@
 
 import { post, tenantPath } from "./api.js";
 import { answering, badge, card, el, field, fill, input, name, notice, select, table, tenantInput } from "./dom.js";
-import { erasureLink } from "./erasures.js";
+import { erasureLink, stateOf } from "./erasures.js";
 import { idName } from "./lists.js";
 import { byLine, label, targetsIn } from "./targets.js";
 import { TARGETS, count, number, outcome, time } from "./words.js";
@@ -48,7 +48,7 @@ function answer(targets, { erasures, unknown_tenant }) {
   const ofRecords = "record" in targets[0];
   const cells = (erasure) => [
     erasureLink(erasure),
-    badge(erasure.state),
+    stateOf(erasure),
     erasure.target === "everything" ? "with the whole tenant" : outcome(erasure),
     name(erasure.references.join(", ") || "–"),
     time(erasure.blocked_at),

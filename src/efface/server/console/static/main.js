@@ -11,6 +11,7 @@ import { watchHealth } from "./health.js";
 import { lineagePage } from "./lineage.js";
 
 const WRONG_ROLE = "The console needs a token with the erase, audit or admin role.";
+const UNSETTLED = "An erasure that you sent before the reload has failed, or may not have arrived. Look for it under Find, or send it again.";
 
 const isOneOf = (...roles) => (grant) => roles.includes(grant.role);
 const isOfficer = isOneOf("erase", "audit", "admin");
@@ -70,7 +71,12 @@ function choose(to, from) {
 /** A report stays above every page until it is dismissed. Only its own user may read it: others are told no `details`. */
 const reporterFor = (user) => (details, anonymous) => {
   if (user === grant) {
-    const report = notice("bad", details, " ", el("button", { onclick: () => report.remove() }, "Dismiss"));
+    const onclick = () => {
+      report.remove();
+      session.unsettled -= 1;
+    };
+    const report = notice("bad", details, " ", el("button", { onclick }, "Dismiss"));
+    session.unsettled += 1;
     late.append(report);
   } else if (!grant) {
     main.querySelector("h1").after(notice("bad", anonymous));
@@ -87,6 +93,10 @@ async function signIn() {
   grant = granted;
   const leave = el("button", { onclick: () => signOut() }, "Sign out");
   fill(account, badge(grant.role, "plain"), grant.tenant !== null && name(grant.tenant), leave);
+  if (session.unsettled) {
+    session.unsettled = 0;
+    reporterFor(grant)(UNSETTLED);
+  }
   showPage();
 }
 
