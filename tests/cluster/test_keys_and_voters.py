@@ -6,9 +6,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from efface import Client
+from efface.base.config import layout
+from efface.cluster.keys import keeper
 from efface.cluster.recovery import SECEDED
 from efface.node.local import LocalCluster
-from tests.cluster.test_membership import SMALL, TENANTS, command
+from tests.cluster.test_membership import SMALL, TENANTS, admit, command
 from tests.cluster.traffic import Traffic, record, wait_for
 
 
@@ -74,3 +76,46 @@ def test_the_operator_is_told_how_long_erasures_wait_for_a_removed_node(tmp_path
             wait_for(lambda: len(client.erasure(erasure).waiting_on) <= 1, "the others to sign")
             [waiting] = client.erasure(erasure).waiting_on
             assert waiting.name == name and "in memory" in waiting.reason and "min more" in waiting.reason
+
+
+def outcomes_of_an_erasure(cluster) -> set[tuple[str, str]]:
+    with Client(cluster.client_toml, urls=cluster.urls[:1]) as client:
+        [erasure] = client.erase("a", "u1").ids
+        wait_for(lambda: client.erasure(erasure).state == "complete", "the erasure")
+        return {(one["name"], one["outcome"]) for one in client.certificate(erasure)["custodians"]}
+
+
+def test_erasures_complete_once_two_dead_nodes_of_four_are_replaced(tmp_path):
+    with LocalCluster(tmp_path, nodes=4, shards=1, evict_after_s=8.0, **SMALL) as cluster:
+        cluster.wait_healthy()
+        with Client(cluster.client_toml) as client:
+            client.put_records("a", [record(1)])
+        for node in 3, 2:
+            cluster.kill(node)
+        for name in "n3", "n4":
+            admit(cluster, "replace", "--yes", name)
+        assert {("n3", "abandoned"), ("n4", "abandoned")} <= outcomes_of_an_erasure(cluster)
+
+
+def test_a_cluster_that_grew_while_a_node_was_dead_destroys_the_key_of_a_second(tmp_path):
+    with LocalCluster(tmp_path, shards=1, evict_after_s=8.0, **SMALL) as cluster:
+        cluster.wait_healthy()
+        with Client(cluster.client_toml) as client:
+            client.put_records("a", [record(1)])
+        earlier = [path for node in (0, 1) for path in (cluster.data(node) / keeper.FOLDER).iterdir()]
+        for _ in range(2):
+            command(cluster, "add", cluster.reserve())
+        cluster.kill(2)
+        cluster.configs += layout.load_nodes(cluster.folder)[3:]
+        for node in 3, 4:
+            cluster.start(node)
+        wait_for(lambda: not any(path.exists() for path in earlier), "the earlier shares to go")
+        with Client(cluster.client_toml, urls=cluster.urls[:1]) as client:
+            wait_for(lambda: have_votes(client.cluster(), "n4", "n5"), "the new nodes to vote")
+        cluster.kill(1)
+        assert all(outcome != "abandoned" for _, outcome in outcomes_of_an_erasure(cluster))
+
+
+def have_votes(view, *names) -> bool:
+    is_changing = any("etcd" in problem for problem in view.problems)
+    return not is_changing and {node.name for node in view.nodes if node.control} >= set(names)

@@ -4,23 +4,7 @@ import asyncio
 
 from tests.known_bugs.marks import known_bug
 from tests.simulation.plain import record
-from tests.simulation.scripted import reach, simulated, within
-
-
-@known_bug("added_while_one_is_dead_keeps_keys")
-@simulated(shards=2, evict_after_s=120.0)
-async def test_nodes_that_first_start_while_one_is_dead_can_destroy_keys(shop):
-    await shop.store(record("r1", "text", who="ada"))
-    await shop.spread(2)
-    added = [await shop.admit() for _ in range(2)]
-    shop.lose("n3")
-    for machine in added:
-        machine.start()
-    await reach("n4 and n5 to vote", lambda: {"n1", "n4", "n5"} <= set(shop.world.etcd.state.control))
-    await asyncio.sleep(10)
-    shop.lose("n2")
-    status = await shop.status_after(180, await shop.erase("ada"))
-    assert status.state == "complete", status.waiting_on
+from tests.simulation.scripted import simulated, within
 
 
 @known_bug("two_voters_while_growing", strict=False)

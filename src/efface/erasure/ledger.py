@@ -230,11 +230,11 @@ class Ledger:
                 for receipts in tally.receipts.values():  # a former primary may bring a subject that none of them had
                     receipts.pop(command.shard, None)
             case c.Revoke(abandons=True):
-                listed = Custodian(command.node, "node", "abandoned", [], [], entry.at_ms, [])
-                is_listed = any(one.name == command.node for one in tally.abandoned)
-                if self.state.nodes[command.node].revoked_at == entry.position and not is_listed:
-                    tally.abandoned.append(listed)
-                    tally.receipts.pop(command.node, None)
+                if self.state.nodes[command.node].revoked_at == entry.position:
+                    self._abandon(command.node, entry.at_ms)
+            case c.AbandonShares() if command.keeper in self.state.abandoned_keepers:
+                self._abandon(command.keeper, entry.at_ms)
+                self._swept()
             case c.Revoke() | c.RevokeReplicas():
                 self._revoked(entry, command.node)
             case c.Swept() | c.Lapsed():
@@ -423,14 +423,22 @@ class Ledger:
                         old.secret, old.since, entry.at_ms, shards, old.dealing.keepers, old.dealing.position
                     )
 
+    def _abandon(self, name: str, at_ms: int) -> None:
+        if all(one.name != name for one in self.tally.abandoned):
+            self.tally.abandoned.append(Custodian(name, "node", "abandoned", [], [], at_ms, []))
+            self.tally.receipts.pop(name, None)
+
     def _swept(self) -> None:
         state, tally = self.state, self.tally
         for name, revoking in list(tally.revoking.items()):
             if state.is_destroyed(revoking.secret) and not state.nodes[name].has_lease:
                 keepers = [keeper for keeper in revoking.keepers if state.swept.get(keeper, 0) >= revoking.position]
                 keepers = [k for k in keepers if not state.has_stray_share(k, revoking.dealt_at)] or keepers
-                listed = Custodian(name, "node", "revoked", revoking.shards, [], revoking.at_ms, keepers)
-                tally.departures.append(Departure(state.position, listed))
+                if name in state.abandoned_keepers or (state.abandoned_keepers and not keepers):
+                    self._abandon(name, revoking.at_ms)
+                else:
+                    listed = Custodian(name, "node", "revoked", revoking.shards, [], revoking.at_ms, keepers)
+                    tally.departures.append(Departure(state.position, listed))
                 tally.receipts.pop(name, None)
                 del tally.revoking[name]
 

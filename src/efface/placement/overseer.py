@@ -23,7 +23,7 @@ from efface.placement.absences import AbsenceNotes
 from efface.placement.health import ETCD_MEMBERS, Health
 from efface.placement.load import Meter, Survey
 from efface.shard.replication.crowding import CountTurns, batches_at_once, turns_at
-from efface.shard.replication.recruiting import restart_s
+from efface.shard.replication.recruiting import RESTART_S, restart_s
 
 log = logging.getLogger(__name__)
 
@@ -46,6 +46,7 @@ class Overseer:
         self._health, self._ledger, self._vault = health, ledger, vault
         self._announcer = Announcer(self._env, self._state)
         self._owing_s: dict[tuple[str, tuple[int, ...]], float] = {}  # by node and case
+        self._unswept_since_s: dict[str, float] = {}
         self._etcd_in_step = False
         self._meter = Meter(follower, health)
         self._weights: list[float] = []  # of the shards, at the last survey
@@ -64,6 +65,7 @@ class Overseer:
             voting=lambda: every(1.0, self._look_after_node),
             noting=AbsenceNotes(self._follower, self._health, self._longest_debts).run,
             outwaiting=lambda: every(STEP_S, self._end_leases),
+            abandoning=lambda: every(STEP_S, self._abandon_shares),
             metering=self._meter.run,
             balancing=lambda: every(BALANCE_S, self._balance),
         )
@@ -170,6 +172,17 @@ class Overseer:
         held = [name for name, node in nodes if node.has_lease and state.is_destroyed(node.secret)]
         if lapsed := list(filter(health.is_long_gone, held)):
             await self._follower.propose(*map(c.Lapsed, lapsed))
+
+    async def _abandon_shares(self) -> None:
+        """Half of the keepers may be removed while they are dead. One that only restarts gets time to sweep."""
+        state, health = self._state, self._health
+        names = state.removed_unswept() if state.obsolete and health.leads and self._follower.booted else []
+        self._unswept_since_s = since_s = {name: self._unswept_since_s.get(name, now_s()) for name in names}
+        due_s = now_s() - min(RESTART_S, self._env.settings.evict_after_s)
+        are_gone = all(health.is_long_gone(name) for name in names if state.nodes[name].has_lease)
+        if names and are_gone and max(since_s.values()) <= due_s:
+            log.error("destroy the disks of %s: their key shares are abandoned, as certificates say", ", ".join(names))
+            await self._follower.propose(*map(c.AbandonShares, names))
 
     def _tell_of_stuck_vote(self, lost: Collection[str]) -> None:
         health, notices, spare = self._health, self._env.notices, self._meter.unclaimed_bytes

@@ -3,6 +3,8 @@
 A dealing is *open* from before its first share is sent, *living* once all its keepers have synced theirs, and
 *obsolete* when they are to sweep them. A living dealing becomes obsolete only when its secret is destroyed, or when a
 *full* one takes its place: one that all of today's keepers hold. models/keys.py checks these rules.
+
+A keeper that is away holds a share that is *carried* for it as surely as the earlier share that unmasks it.
 """
 
 from collections.abc import Collection, Iterator
@@ -29,6 +31,7 @@ class Keyring(Membership, Struct):
     obsolete: list[Obsolete] = []
     swept: dict[str, int] = {}
     shares_lost_at: dict[str, int] = {}  # by keeper
+    abandoned_keepers: list[str] = []
 
     @property
     def shareholders(self) -> tuple[str, ...]:
@@ -93,6 +96,18 @@ class Keyring(Membership, Struct):
             lost.update(name for name in old.dealing.keepers if self.has_stray_share(name, old.dealing.position))
         return [name for name in keepers if name in lost]
 
+    def removed_unswept(self) -> list[str]:
+        """The removed nodes whose shares keep a revoked key alive, whatever the members do."""
+        revoked = {owner_of(node.secret) for node in self.nodes.values() if node.revoked_at or node.shed_at}
+        found = set[str]()
+        for old in self.obsolete:
+            keepers = old.dealing.keepers if owner_of(old.secret) in revoked else ()
+            removed = {k for k in keepers if self.nodes[k].state == "removed" and self.swept.get(k, 0) < old.since}
+            stray = (keeper for keeper in keepers if self.has_stray_share(keeper, old.dealing.position))
+            if len(removed.union(stray)) >= old.dealing.threshold:
+                found |= removed
+        return sorted(found.difference(self.abandoned_keepers))
+
     def can_spare_shares_of(self, name: str) -> bool:
         """In version 1 a revoked node lost its shares of the other keys."""
         return self.version > 1 or all(
@@ -107,7 +122,7 @@ class Keyring(Membership, Struct):
 
     def forget_keys(self) -> None:
         self.dealings, self.earlier_dealings, self.open_dealings = {}, {}, {}
-        self.obsolete, self.swept, self.shares_lost_at = [], {}, {}
+        self.obsolete, self.swept, self.shares_lost_at, self.abandoned_keepers = [], {}, {}, []
 
     def apply_to_keys(self, command: c.KeyCommand) -> None:
         match command:
@@ -119,6 +134,9 @@ class Keyring(Membership, Struct):
                 self.shares_lost_at[command.keeper] = max(self.shares_lost_at.get(command.keeper, 0), command.position)
             case c.Swept():
                 self.swept[command.keeper] = max(self.swept.get(command.keeper, 0), command.position)
+                self._forget_destroyed()
+            case c.AbandonShares() if command.keeper in self.removed_unswept():
+                self.abandoned_keepers.append(command.keeper)
                 self._forget_destroyed()
             case c.Deal():
                 self._deal(command)
@@ -135,13 +153,20 @@ class Keyring(Membership, Struct):
         may_deal = secret not in self.dealings if command.is_new else self.living(secret)
         if command.is_new and secret.count("/") == 3:  # a replica's key, which must not come back after its node's
             may_deal = may_deal and self.living(secret.rpartition("/")[0])
-        if may_deal and command.follows == self.dealt_at(secret):
+        if may_deal and command.follows == self.dealt_at(secret) and self._can_unmask(command):
             if given_up := self.open_dealings.get(secret):
                 self.obsolete.append(Obsolete(secret, self.position, given_up))
-            dealing = Dealing(self.position, command.keepers, command.threshold, command.share_hashes)
+            dealing = Dealing(self.position, command.keepers, command.threshold, command.share_hashes, command.carried)
             self.open_dealings[secret] = dealing
             for node in self.nodes.values() if command.is_new else ():
                 node.derives_keys |= node.secret == secret
+
+    def _can_unmask(self, command: c.OpenDealing) -> bool:
+        sources, living = {each.keeper: each.source for each in command.carried}, self.living(command.secret)
+        return all(
+            any(source in dealing.share_hashes and keeper in self.sound_keepers(dealing) for dealing in living)
+            for keeper, source in sources.items()
+        )
 
     def _confirm(self, command: c.ConfirmDealing) -> None:
         secret, dealing = command.secret, self.open_dealings.get(command.secret)
@@ -178,5 +203,6 @@ class Keyring(Membership, Struct):
         """Stray shares that are enough by themselves are beyond help, and waiting for them would never end."""
         dealing = old.dealing
         swept = [keeper for keeper in dealing.keepers if self.swept.get(keeper, 0) >= old.since]
-        stray = sum(self.has_stray_share(keeper, dealing.position) for keeper in swept)
-        return len(dealing.keepers) - len(swept) + min(stray, dealing.threshold - 1)
+        abandoned = sum(keeper in dealing.keepers and keeper not in swept for keeper in self.abandoned_keepers)
+        stray = abandoned + sum(self.has_stray_share(keeper, dealing.position) for keeper in swept)
+        return len(dealing.keepers) - len(swept) - abandoned + min(stray, dealing.threshold - 1)

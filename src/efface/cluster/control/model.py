@@ -262,6 +262,17 @@ def is_last_admin(tokens: Iterable[Token], token: Token) -> bool:
     return token.opens_all and not any(other.opens_all and other is not token for other in tokens)
 
 
+class Carried(Struct, array_like=True, frozen=True):
+    """An absent keeper's share, under a mask that only its share of an earlier dealing lifts."""
+
+    keeper: str
+    source: bytes  # the hash of that earlier share
+    replaces: int
+    index: int
+    salt: bytes
+    masked: bytes
+
+
 class Dealing(Struct, frozen=True):
     """One split of a secret. A destroyed secret has a dealing with no keepers."""
 
@@ -269,6 +280,7 @@ class Dealing(Struct, frozen=True):
     keepers: tuple[str, ...]
     threshold: int
     share_hashes: tuple[bytes, ...]
+    carried: tuple[Carried, ...] = ()
 
 
 class Obsolete(Struct, frozen=True):

@@ -1,8 +1,10 @@
 """A node's shares of the cluster's secrets. They live in files, since etcd keeps deleted values."""
 
 import hashlib
+from collections.abc import Iterable
 
 import msgspec
+from Crypto.Util.strxor import strxor
 from msgspec import Struct
 
 from efface.base.errors import Unavailable
@@ -11,7 +13,7 @@ from efface.base.tasks import every, together
 from efface.cluster.bundling.calls import Keep
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
-from efface.cluster.control.model import Obsolete
+from efface.cluster.control.model import Carried, Obsolete
 
 FORMAT = 1
 FOLDER = "keys"
@@ -32,6 +34,18 @@ class Share(Struct, array_like=True, frozen=True):
     def hash(self) -> bytes:
         return hashlib.sha256(msgspec.msgpack.encode(self)).digest()
 
+    def mask(self, value: bytes, salt: bytes) -> bytes:
+        """Its own inverse."""
+        return strxor(value, hashlib.shake_256(b"efface-carried-share-v1" + salt + self.value).digest(len(value)))
+
+    def carried_on(self, steps: Iterable[Carried]) -> "Share":
+        """The latest share that this one unmasks, or itself."""
+        share = self
+        for step in steps:
+            if step.source == share.hash:
+                share = Share(FORMAT, self.secret, step.replaces, step.index, share.mask(step.masked, step.salt))
+        return share
+
 
 class KeepShare(Call[None]):
     """Answered once the share is synced. Its dealing was opened at this position."""
@@ -46,6 +60,7 @@ class GetShare(Call[Share]):
 
 class MissingShares(Call[list[bytes]]):
     hashes: list[bytes]
+    position: int = 0  # of their dealing
 
 
 class Keeper:
@@ -56,7 +71,7 @@ class Keeper:
         net = self._env.net
         net.handle(KeepShare, self._keep)
         net.handle(GetShare, self._give)
-        net.handle(MissingShares, lambda call: [wanted for wanted in call.hashes if not self._read(wanted.hex())])
+        net.handle(MissingShares, self._missing)
         for name in self._env.disk.listdir(FOLDER):
             if share := self._read(name):
                 self._secrets[share.hash] = share.secret
@@ -90,8 +105,26 @@ class Keeper:
         share = call.share
         if not self._is_wanted(share.hash, share.secret):
             raise Unavailable("the secret has been dealt again or destroyed meanwhile")
+        self._write(share)
+
+    def _write(self, share: Share) -> None:
         self._secrets[share.hash] = share.secret
         self._env.disk.write_file(f"{FOLDER}/{share.hash.hex()}", msgspec.msgpack.encode(share))
+
+    def _take_carried(self) -> None:
+        """Writes the shares that were dealt while this node was away, before any is swept or called missing."""
+        for share_hash, secret in list(self._secrets.items()):
+            for dealing in self._state.living(secret):
+                if any(step.source == share_hash for step in dealing.carried) and (old := self._read(share_hash.hex())):
+                    share = old.carried_on(dealing.carried)
+                    if not self._read(share.hash.hex()):
+                        self._write(share)
+
+    async def _missing(self, call: MissingShares) -> list[bytes]:
+        if call.hashes:
+            await self._follower.reach(call.position)
+            self._take_carried()
+        return [wanted for wanted in call.hashes if not self._read(wanted.hex())]
 
     def _require_booted(self) -> None:
         """Until then the caller may be a node that has been withdrawn."""
@@ -109,6 +142,7 @@ class Keeper:
         env, position = self._env, self._state.position
         if position == self._swept_at:
             return
+        self._take_carried()
         unwanted = [
             share_hash for share_hash, secret in self._secrets.items() if not self._is_wanted(share_hash, secret)
         ]
@@ -124,6 +158,7 @@ class Keeper:
 
     async def _report_losses(self) -> None:
         state, me = self._state, self._env.node
+        self._take_carried()
         mine = [
             dealing.share_hashes[dealing.keepers.index(me)]
             for secret in state.dealings

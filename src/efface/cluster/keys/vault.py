@@ -1,13 +1,16 @@
 """Deals secrets to the keepers and gathers them again. cluster/control/keyring.py has the rules.
 
 A secret is dealt to the keepers that are present, if they are a majority, and again whenever that would reach one more.
+When the cluster has grown, a minority may hold enough of an earlier dealing. So the shares of those that are absent are
+then carried, and the new dealing takes its place at once.
 """
 
 import asyncio
 import os
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 from Crypto.Protocol.SecretSharing import Shamir
+from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
@@ -15,7 +18,7 @@ from efface.base.tasks import attempt, attempt_all, every, now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.keyring import threshold_of
-from efface.cluster.control.model import Dealing, majority
+from efface.cluster.control.model import Carried, Dealing, majority
 from efface.cluster.keys.keeper import FORMAT, KEEPER_S, GetShare, KeepShare, MissingShares, Share
 
 KEY_BYTES = 32
@@ -31,9 +34,12 @@ def split(secret: bytes, threshold: int, count: int) -> list[bytes]:
     return [b"".join(value for _, value in row) for row in zip(*blocks, strict=True)]
 
 
-def combine(shares: Sequence[Share]) -> bytes:
+def combine(shares: Sequence[Share], index: int = 0) -> bytes:
+    """The secret, or the value of another share. In this field `^` subtracts, and so moves that index to 0."""
+    if given := [share.value for share in shares if share.index == index]:
+        return given[0]
     return b"".join(
-        Shamir.combine([(share.index, share.value[at : at + _BLOCK]) for share in shares])
+        Shamir.combine([(share.index ^ index, share.value[at : at + _BLOCK]) for share in shares])
         for at in range(0, len(shares[0].value), _BLOCK)
     )
 
@@ -78,7 +84,9 @@ class Vault:
 
     async def open(self, name: str) -> bytes:
         """A living secret, from whichever of its dealings has enough keepers up."""
-        living = self._state.living(name)
+        return combine(await self._gather(self._state.living(name)))
+
+    async def _gather(self, living: Sequence[Dealing]) -> list[Share]:
         asked = [
             asyncio.ensure_future(attempt(self._fetch(dealing, keeper, wanted)))
             for dealing in living
@@ -90,7 +98,7 @@ class Vault:
                 dealing, share = found
                 given[dealing].append(share)
                 if len(given[dealing]) == dealing.threshold:
-                    return combine(given[dealing])
+                    return given[dealing]
         raise Unavailable("too few keepers gave their share of a key")
 
     async def is_beyond_recall(self, name: str) -> bool:
@@ -99,7 +107,7 @@ class Vault:
             return False
         for dealing in living:
             answers = await attempt_all(
-                self._env.net.call(Address(keeper, "coordinator"), MissingShares([wanted]), KEEPER_S)
+                self._env.net.call(Address(keeper, "coordinator"), MissingShares([wanted], dealing.position), KEEPER_S)
                 for keeper, wanted in zip(dealing.keepers, dealing.share_hashes, strict=True)
             )
             if sum(not missing for missing in answers) >= dealing.threshold:
@@ -129,6 +137,23 @@ class Vault:
         share = await self._env.net.call(Address(keeper, "coordinator"), GetShare(wanted), KEEPER_S)
         return (dealing, share) if share.hash == wanted else None
 
+    def _to_carry(self, name: str, present: Collection[str], keepers: Collection[str]) -> dict[str, Dealing]:
+        """By absent keeper, its newest dealing. Empty unless the threshold is to rise, and each of them has one."""
+        state, living = self._state, self._state.living(name)
+        if all(dealing.threshold >= threshold_of(len(keepers)) for dealing in living):
+            return {}
+        newest = {keeper: dealing for dealing in reversed(living) for keeper in state.sound_keepers(dealing)}
+        absent = [keeper for keeper in keepers if keeper not in present]
+        return {keeper: newest[keeper] for keeper in absent} if newest.keys() >= set(absent) else {}
+
+    async def _shares_of(self, sources: Mapping[str, Dealing]) -> dict[str, Share]:
+        """Each keeper's share of its dealing, worked out from those of others."""
+        found = {}
+        for keeper, dealing in sources.items():
+            others, index = await self._gather([dealing]), dealing.keepers.index(keeper) + 1
+            found[keeper] = replace(others[0], index=index, value=combine(others, index))
+        return found
+
     async def _deal(self, name: str, key: bytes, present: tuple[str, ...], *, is_new: bool) -> None:
         state, net = self._state, self._env.net
         keepers, follows = state.shareholders, state.dealt_at(name)
@@ -136,10 +161,19 @@ class Vault:
         if len(present) < majority(len(keepers)):
             raise Unavailable("a key can be dealt only while a majority of the nodes is up")
         threshold = threshold_of(len(keepers))
-        values = split(key, threshold, len(present))
+        sources = self._to_carry(name, present, keepers)
+        earlier = await attempt(self._shares_of(sources)) or {}
+        dealt_to = (*present, *earlier)
+        values = split(key, threshold, len(dealt_to))
         shares = [Share(FORMAT, name, follows, index, value) for index, value in enumerate(values, 1)]
-        hashes = tuple(share.hash for share in shares)
-        await self._follower.propose(c.OpenDealing(name, follows, is_new, present, threshold, hashes))
+        hashes, carried = tuple(share.hash for share in shares), list[Carried]()
+        for (keeper, old), new in zip(earlier.items(), shares[len(present) :], strict=True):
+            salt = os.urandom(_BLOCK)
+            carried += (step for step in sources[keeper].carried if step.keeper == keeper)
+            carried.append(Carried(keeper, old.hash, follows, new.index, salt, old.mask(new.value, salt)))
+        if sources and not earlier and not self._would_reach_more(name, present, keepers):
+            return
+        await self._follower.propose(c.OpenDealing(name, follows, is_new, dealt_to, threshold, hashes, tuple(carried)))
         if (dealing := state.open_dealings.get(name)) is None or dealing.share_hashes != hashes:
             raise Unavailable("another node is dealing the key, or it has been destroyed")
         self._opened[name] = dealing.position
@@ -170,6 +204,9 @@ class Vault:
                     await self._deal(name, key, present, is_new=False)
 
     def _would_gain(self, name: str, present: Collection[str], keepers: Collection[str]) -> bool:
+        return self._would_reach_more(name, present, keepers) or bool(self._to_carry(name, present, keepers))
+
+    def _would_reach_more(self, name: str, present: Collection[str], keepers: Collection[str]) -> bool:
         return set(present) == set(keepers) or not any(
             dealing.threshold <= threshold_of(len(keepers)) and self._state.sound_keepers(dealing).issuperset(present)
             for dealing in self._state.living(name)

@@ -33,6 +33,10 @@ class Keys:
 
     def _open(self, dealing: c.OpenDealing | c.Deal, shares: dict[bytes, keeper.Share]) -> None:
         self._derives.setdefault(dealing.secret, isinstance(dealing, c.OpenDealing))
+        for step in dealing.carried if isinstance(dealing, c.OpenDealing) else ():
+            if step.source in shares:
+                share = shares[step.source].carried_on([step])
+                shares[share.hash] = share
         found = [shares[name] for name in dealing.share_hashes if name in shares]
         if len(found) >= dealing.threshold:
             self._keys[dealing.secret] = combine(found[: dealing.threshold])

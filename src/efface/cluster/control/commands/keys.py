@@ -1,6 +1,7 @@
 """Commands that deal shares of keys, and destroy them."""
 
 from efface.cluster.control.commands.base import Base
+from efface.cluster.control.model import Carried
 
 
 class OpenDealing(Base):
@@ -12,10 +13,11 @@ class OpenDealing(Base):
     keepers: tuple[str, ...]
     threshold: int
     share_hashes: tuple[bytes, ...]
+    carried: tuple[Carried, ...] = ()  # after those that lead to their sources, if those were carried too
 
 
 class ConfirmDealing(Base):
-    """Every keeper has synced its share of the dealing that was opened at this position."""
+    """Every share of the dealing that was opened at this position is synced by its keeper, or carried."""
 
     secret: str
     position: int
@@ -46,4 +48,12 @@ class Swept(Base):
     position: int
 
 
-KeyCommand = OpenDealing | ConfirmDealing | SharesLost | Deal | Swept
+class AbandonShares(Base):
+    """This removed node will never sweep. No key waits for that any more, and certificates list it as abandoned."""
+
+    since = 5
+
+    keeper: str
+
+
+KeyCommand = OpenDealing | ConfirmDealing | SharesLost | Deal | Swept | AbandonShares

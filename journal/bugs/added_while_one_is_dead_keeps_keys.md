@@ -6,7 +6,7 @@
 
 **Cause.** The first dealing, two of three, stays until every node has a new share, and n2 and n3 hold enough of it.
 
-**Mended in part.** An `add` that would raise the threshold gets 503 while a keeper does not answer, and names the cure: bring it
+**First mended in part.** An `add` that would raise the threshold gets 503 while a keeper does not answer, and names the cure: bring it
 back, or remove or replace it. That ends the script. It costs such an `add` while any keeper is down. A node that dies after the
 `add`, and before the new node starts, still brings the bug.
 
@@ -29,5 +29,17 @@ and must not, in case they are away. A way round the combining is to share out t
 beside the usual three of four. The count would still have to know that the absent node has not swept. It was not built: it changes the
 shares' format and the rule that certificates rest on, and a second loss in the seconds before the dealing would stick as it does now.
 
-**Tests.** `test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_be_destroyed` passes.
-`test_nodes_that_first_start_while_one_is_dead_can_destroy_keys` in `tests/known_bugs/test_stuck_membership.py` shows the rest.
+**Fix.** When a dealing raises the threshold, the dealer works out each absent keeper's earlier share from the others'. It logs that
+keeper's new share, masked by a salted hash of the earlier one (`Carried`). The new dealing is then full, and the earlier one is swept.
+A keeper that returns unmasks its share before it sweeps, and a restore from folders does the same. Only that keeper's disk, or
+whoever has the key already, can lift the mask. So the two dealings do not combine, and the count of shares needs no new rule: the
+absent keeper is unswept in both. `models/keys.py` passes with it, and catches a count that leaves the carried share out.
+The cluster ends as it would have by waiting for the node: three of five.
+
+**Left.** If the second node dies in the seconds before the dealing, the two dead disks do hold the key, and nothing can destroy it.
+Removing or replacing both [ends the wait](half_replaced_never_completes.md).
+
+**Tests.** `tests/simulation/test_absent_keepers.py`, and on real nodes
+`test_a_cluster_that_grew_while_a_node_was_dead_destroys_the_key_of_a_second`.
+
+**Cost.** `OpenDealing` and a checkpoint's dealings have `carried`, about 100 bytes for each absent keeper and key.
