@@ -1,10 +1,12 @@
-"""What `efface cluster add` leaves in DIR when it fails."""
+"""What `efface cluster add` leaves in DIR."""
 
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
 
 from efface.base.config import layout
+from efface.base.config.settings import load
 from efface.cli import membership
 from efface.client import PartlyRefused, Refused
 
@@ -22,3 +24,18 @@ def test_the_folder_of_a_node_that_may_have_been_admitted_is_kept(refusal, is_ke
     with pytest.raises(refusal):
         membership.add.main([str(tmp_path), "127.0.0.1:7700"], standalone_mode=False)
     assert folder.exists() == is_kept
+
+
+@pytest.mark.parametrize(
+    ("folders", "members", "replaces", "signatures"), [(2, ["n2"], "n2", 1), (1, ["n1", "n5"], "", 2)]
+)
+def test_a_node_is_endorsed_for_the_members_that_stay(folders, members, replaces, signatures, tmp_path, monkeypatch):
+    layout.init_cluster(tmp_path, ["127.0.0.1:7700"])
+    for port in range(7750, 7700 + 50 * folders, 50):
+        layout.add_node(tmp_path, f"127.0.0.1:{port}")
+    client = mock.MagicMock()
+    client.cluster().nodes = [SimpleNamespace(name=name, state="active", control=False) for name in members]
+    for name in "_await_second_signer", "_introduce", "_bring_up_to_date":
+        monkeypatch.setattr(membership, name, mock.Mock())
+    added = membership._admit(client, tmp_path, "127.0.0.1:7900", replaces)
+    assert load(tmp_path / added).admissions[added].signatures == signatures

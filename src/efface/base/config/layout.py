@@ -130,10 +130,11 @@ def init_cluster(
     return configs
 
 
-def add_node(root: Path, address: str, control: Sequence[Member] = ()) -> NodeConfig:
+def add_node(root: Path, address: str, control: Sequence[Member] = (), staying: int | None = None) -> NodeConfig:
     """Writes the folder of one more node, with the next name. The running cluster still has to be told of it.
 
     The node finds the cluster through its present `control` nodes, or else through those that founded it.
+    `staying` counts the members that will be there beside it, if the folders in `root` may not show that.
     """
     nodes = load_nodes(root)
     template = nodes[0]
@@ -147,12 +148,12 @@ def add_node(root: Path, address: str, control: Sequence[Member] = ()) -> NodeCo
         raise ConfigError(f"this cluster runs on loopback without TLS, so a node at {member.host} cannot join it")
     seed = secrets.token_bytes(32)
     if template.authority or (root / authority.KEY_FILE).exists():
-        key = authority.read_key(root / authority.KEY_FILE)
+        key, size = authority.read_key(root / authority.KEY_FILE), 1 + (len(nodes) if staying is None else staying)
         template = msgspec.structs.replace(
             template,
             cluster_signing_key=b"",
             authority=authority.describe(key, template.recovery_public_key),
-            admissions=authority.endorse(key, template.cluster_id, {member.name: seed}, len(nodes) + 1),
+            admissions=authority.endorse(key, template.cluster_id, {member.name: seed}, size),
         )
     return _write_node(template.folder.parent, template, member, seed)
 

@@ -165,6 +165,11 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     written_places: dict[str, str] = {}  # as in the file, where a relative one moves with the cluster's folder
 
     @property
+    def founding(self) -> str:
+        """Tells apart the clusters that restores have made under one id."""
+        return self.admin_token_hash[:4].hex()
+
+    @property
     def listening_host(self) -> str:
         """Where the node's name means loopback on its own machine, as on Debian, it listens on every address."""
         if self.settings.listen or self.me.host == "localhost" or _address(self.me.host):

@@ -59,7 +59,7 @@ class EtcdStore(ControlStore):
         self._config, self._slow = config, slow
         self._nodes: dict[str, str] = {}  # by URL
         # A restored cluster has the id of the lost one, whose log the operator's etcd may still hold, but a new token.
-        founding = f"-{config.admin_token_hash[:4].hex()}" if config.settings.etcd_endpoints else ""
+        founding = f"-{config.founding}" if config.settings.etcd_endpoints else ""
         notes = read_notes(config)
         self._keys = Keys(config.cluster_id + founding + notes.control.era.suffix)
         self._loop = asyncio.get_running_loop()

@@ -61,6 +61,9 @@ def _write(config: NodeConfig, kind: str, content: bytes) -> None:
 
 
 def _paths(config: NodeConfig, kind: str) -> list[Path]:
-    """Beside its settings; or where those are read-only, as under systemd, in the cache that the unit gives it."""
+    """Beside its settings; or where those are read-only, as under systemd, in the cache that the unit gives it.
+
+    Two restores may give their nodes the same names. Earlier releases did not tell those apart in the cache.
+    """
     name, cache = f"{config.cluster_id}-{config.me.name}.{kind}", os.environ.get("XDG_CACHE_HOME")
-    return [config.folder / name, *([Path(cache) / name] if cache else [])]
+    return [config.folder / name, *([Path(cache, f"{config.founding}-{name}"), Path(cache, name)] if cache else [])]
