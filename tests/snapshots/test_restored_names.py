@@ -32,7 +32,7 @@ def test_matching_survives_and_only_a_cursor_that_the_bundle_covers_goes_on(tmp_
         client.erase("folding", "lost")
         lost = cursor_of(client)
     places = ["--snapshots", kept / "snapshots", "--bundle", kept / "recovery/bundle", "--key", old / "recovery.key"]
-    with restored(tmp_path / "new", *places) as group, Client(group.client_toml) as client:
+    with restored(tmp_path / "new", *places, "--trust-backup") as group, Client(group.client_toml) as client:
         assert [client.get_tenant(name).subject_match for name in ("folding", "exact")] == ["email", "exact"]
         assert client.put_records("folding", [ticket("late", "Ann Lee <ann@X.org>")])[0].status == "erased"
         [erasure] = client.erase("folding", "BEN@x.org").wait(90)

@@ -139,11 +139,11 @@ class Sites:
 
     async def require_signed_head(self) -> None:
         """The archive's receipts hold only for the head that was logged with them, and for later ones."""
-        site, known = self.at(), self._state.snapshots.version
+        place, known = self._env.settings.bundle_path, self._state.snapshots.version
         if self._state.snapshots.marker:
-            head, _ = await site.head()
-            if head is None or head.version < known:
-                raise ArchiveError(f"the head in {site.bundle.place} is lost, or an old copy")
+            stored = await self._open_store(place).get(HEAD)  # the snapshots' place need not open on this node
+            if stored is None or Head.decode(stored.data, place).version < known:
+                raise ArchiveError(f"the head in {place} is lost, or an old copy")
 
 
 async def for_each(things: Iterable[T], work: Callable[[T], Awaitable[R]]) -> list[R]:
