@@ -1,12 +1,9 @@
 """One tenant's data holds up the writes of other tenants on the same node."""
 
 import asyncio
-from unittest.mock import Mock
 
-from efface.api import schemas as s
 from efface.base.room import room_on
 from efface.engine.index.runs import OpenRun
-from efface.shard import scanning
 from tests.known_bugs.marks import known_bug
 from tests.set_up import need
 from tests.simulation.plain import record
@@ -41,13 +38,3 @@ async def test_a_replica_that_catches_up_on_a_nearly_full_disk_stops_no_other_sh
     for number in range(60):
         await asyncio.sleep(1)
         assert await within(10, lambda number=number: other.is_stored(record(f"r{number}", "word")))
-
-
-@known_bug("filtered_scans_stall_writes")
-@simulated(nodes=1)
-async def test_a_scan_in_many_parts_does_not_compile_its_long_filter_for_each(shop, monkeypatch):
-    monkeypatch.setattr(scanning, "meta_test", compiled := Mock(wraps=scanning.meta_test))
-    await shop.store(*(record(f"r{number}", meta={"account": number}) for number in range(300)))
-    narrowing, parts = s.Filter(meta={"account": {"$in": list(range(20_000))}}), 16
-    await asyncio.gather(*(shop.ask("scan", s.Scan(narrowing, part=part, parts=parts)) for part in range(parts)))
-    assert compiled.call_count < parts

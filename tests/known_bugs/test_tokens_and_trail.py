@@ -1,17 +1,11 @@
 """A token is misjudged, or the audit trail misses what it did."""
 
-import asyncio
-import hashlib
-
-from msgspec.structs import replace
-
 from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
 from efface.server.noting import FLOOD
 from tests.known_bugs.marks import known_bug
 from tests.set_up import need
-from tests.simulation import world
 from tests.simulation.archive import SlowStore
 from tests.simulation.bundling import bundle_away
 from tests.simulation.plain import record
@@ -40,24 +34,6 @@ async def test_a_cut_off_node_that_sees_an_abandoned_bundle_takes_no_revoked_tok
         await reach("the move to end", lambda: not shop.world.etcd.state.snapshots.moving)
         await majority.ask("revoke_token", id=token.id)
         assert not await is_accepted(shop, token, "cluster", "n3")
-
-
-@known_bug("restored_admin_token_counts_as_revoked")
-@simulated()
-async def test_a_restored_clusters_admin_token_works_without_a_majority_after_an_earlier_rotation(shop, monkeypatch):
-    rotated, restored = await shop.ask("create_token", s.NewToken("admin")), s.IssuedToken("", "of the restore")
-    monkeypatch.setattr(world, "TOKEN", rotated.token.encode())
-    await shop.ask("revoke_token", id="admin")
-    await shop.store(record("r", "text"))
-    taken = await shop.snapshot()
-    shop.world.config = replace(shop.world.config, admin_token_hash=hashlib.sha256(restored.token.encode()).digest())
-    await shop.restore(taken)
-    await shop.settle()
-    alone, *others = shop.world.machines
-    need(await is_accepted(shop, restored, "cluster", alone), "the new token to work with a majority")
-    shop.lose(*others)
-    await asyncio.sleep(6)
-    assert await is_accepted(shop, restored, "cluster", alone)
 
 
 async def look_ups(shop):

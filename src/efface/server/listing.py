@@ -3,8 +3,9 @@
 import asyncio
 from bisect import bisect_right
 from collections.abc import Coroutine
-from functools import partial
+from functools import cached_property, partial
 from typing import Any, TypeVar, cast
+from weakref import WeakValueDictionary
 
 import msgspec
 
@@ -23,11 +24,16 @@ T = TypeVar("T")
 
 PAGE_S = 1.0  # after which a page ends, however few records have passed its filter
 PAGE_BYTES = 8 << 20  # and the rest of the last step's
+STEPS_AT_ONCE = 4  # of one tenant's scans. The others wait here, where they hold up no other tenant
 NAMES_A_STEP = 512
 COUNTS_AT_ONCE = 32
 
 
 class Listing(Front):
+    @cached_property
+    def _steps(self) -> WeakValueDictionary[bytes, asyncio.Semaphore]:
+        return WeakValueDictionary()
+
     async def scan(self, tenant: str, request: s.Scan, at: ReadIndex) -> bytes:
         key = self.tenant_key(tenant)
         subject, conditions = b"", b""
@@ -55,9 +61,10 @@ class Listing(Front):
             if (known := self.living(key)) is None:
                 records, place = [], end
                 break
-            some, place = await across_moves(
-                self.follower, known, partial(step, known, place, request.limit - len(records))
-            )
+            async with self._steps.setdefault(key, asyncio.Semaphore(STEPS_AT_ONCE)):
+                some, place = await across_moves(
+                    self.follower, known, partial(step, known, place, request.limit - len(records))
+                )
             records += some
             size += sum(map(len, some))
         cursor = self._cursor(listed, place.to_bytes(8)) if place < end else None

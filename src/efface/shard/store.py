@@ -116,7 +116,7 @@ class Store:
             key_checks.AllowKeysOfTenants, partial(key_checks.allow_each, self.follower, allow_keys)
         )
         self.as_reader(calls.GetRecord, reads.get_record, lambda _: None)
-        self.as_reader(scanning.ScanRange, scanning.scan_range, scanning.nothing_scanned)
+        self.as_reader(scanning.ScanRange, scanning.scan_range, scanning.nothing_scanned, reads.Line())
         self.as_reader(scanning.CountRecords, scanning.count_records, lambda _: (0, 0))
         self.as_reader(calls.GetArtifact, reads.get_artifact, lambda _: None, reads.Line())
         self.as_reader(calls.TopPhrases, reads.top_phrases, lambda _: [])

@@ -55,7 +55,7 @@ class Revocations:
         self._asked = question = self._asked + 1
         self._changed.notify()
         await self._changed.until(lambda: self._answered >= question, PATIENCE_S, CANNOT_TELL)
-        if call.token_id in self._revoked or call.token_id in self._log.state.removed_tokens:
+        if call.token_id in self._revoked or self._log.state.is_removed(call.token_id):
             return True
         if not self._is_known:
             raise Unavailable(CANNOT_TELL)

@@ -45,6 +45,11 @@ class ClusterState(StateFields):
     def decode(cls, raw: bytes) -> "ClusterState":
         return msgspec.msgpack.decode(old_checkpoints.upgraded(raw), type=cls)
 
+    def is_removed(self, token_id: str) -> bool:
+        """A restore gives the founding token's id to a new one."""
+        living = (token.id for token in self.tokens.values())
+        return token_id in self.removed_tokens and not (token_id == FOUNDING_TOKEN and token_id in living)
+
     def can_revoke(self, name: str, absent: Container[str] = ()) -> bool:
         return revocation.can_revoke(self, name, absent)
 

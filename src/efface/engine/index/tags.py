@@ -78,11 +78,21 @@ def meta_conditions(meta: Mapping[str, Any]) -> list[Condition]:
 
 
 def meta_test(asked: Mapping[str, Any]) -> Callable[[Mapping[str, Any]], bool]:
-    """Tells whether an item's `meta` meets the conditions, as the index would."""
-    conditions = [(set(tags), set(without), low, high) for tags, without, low, high in meta_conditions(asked)]
+    """Tells whether an item's `meta` meets the conditions, as the index would. It hashes no list of values."""
+    lists, rest = list[tuple[str, set[object], bool]](), dict(asked)
+    for name, operands in asked.items():
+        if is_operation(operands):
+            rest[name] = {operator: its for operator, its in operands.items() if operator not in ("$in", "$nin")}
+            lists += [(name, _identities(operands[each]), each == "$nin") for each in operands.keys() - rest[name]]
+            if not rest[name]:
+                del rest[name]
+    conditions = [(set(tags), set(without), low, high) for tags, without, low, high in meta_conditions(rest)]
 
     def passes(meta: Mapping[str, Any]) -> bool:
-        own, values = meta_terms({name: meta[name] for name in asked if name in meta})
+        for name, listed, is_negated in lists:
+            if listed.isdisjoint(_identities(meta.get(name, []))) != is_negated:
+                return False
+        own, values = meta_terms({name: meta[name] for name in rest if name in meta})
         return all(
             not tags.isdisjoint(own)
             or (without and without.isdisjoint(own))
@@ -91,6 +101,12 @@ def meta_test(asked: Mapping[str, Any]) -> Callable[[Mapping[str, Any]], bool]:
         )
 
     return passes
+
+
+def _identities(values: object) -> set[object]:
+    """Equal just where the values' tags are."""
+    elements = values if isinstance(values, list) else [values]
+    return {value if type(value) in (str, int, float) else _path(value) for value in elements}
 
 
 def _field_tag(name: str) -> bytes:

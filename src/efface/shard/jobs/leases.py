@@ -72,7 +72,7 @@ class Jobs:
                 self.end(lease, "expired")
 
     def is_revoked(self, lease: Lease) -> bool:
-        return lease.holder is not None and lease.holder in self.primary.state.removed_tokens
+        return lease.holder is not None and self.primary.state.is_removed(lease.holder)
 
     def _changed(self, slice_: Slice, key: bytes) -> None:
         """Follows an item that may have gained or lost a job. A lease that no longer stands is fenced."""
