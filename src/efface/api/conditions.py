@@ -41,6 +41,12 @@ def _check_key(key: str) -> None:
         raise ValueError(f"`{key}` is not understood here; a field's condition may be {', '.join(OPERATORS)}")
 
 
+def _check_values(name: str, values: list[object]) -> None:
+    if not {*map(type, values)} <= {str, int, float, bool}:  # a long list must not hold up the loop
+        for value in values:
+            _check_value(name, value)
+
+
 def _check_value(name: str, value: object) -> None:
     if value is None:
         raise ValueError(f"the filter on `{name}` is null")
@@ -62,8 +68,7 @@ def _check_keys_in(value: object) -> None:
 def _check_choice(name: str, condition: dict[str, Any]) -> None:
     if len(condition) > 1 or not isinstance(condition["$in"], list):
         raise ValueError(f"`$in` on `{name}` takes a list, and no other operator beside it")
-    for value in condition["$in"]:
-        _check_value(name, value)
+    _check_values(name, condition["$in"])
 
 
 def _check_exclusions(name: str, condition: dict[str, Any]) -> None:
@@ -73,8 +78,7 @@ def _check_exclusions(name: str, condition: dict[str, Any]) -> None:
         raise ValueError(f"`$nin` on `{name}` takes a list")
     if isinstance(other := condition.get("$ne", ""), list):
         raise ValueError(f"`$ne` on `{name}` takes one value, and `$nin` a list")
-    for value in other, *excluded:
-        _check_value(name, value)
+    _check_values(name, [other, *excluded])
 
 
 def _check_range(name: str, condition: dict[str, Any]) -> None:
