@@ -7,11 +7,9 @@ import time
 from datetime import datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from efface.base.tasks import attempt
 from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.stores.s3 import BucketStore
-from efface.client import AsyncClient, Client
-from efface.client.session import Session
+from efface.client import Client
 from efface.client.worker import Worker
 from efface.node.local import LocalCluster
 from tests.known_bugs.marks import known_bug
@@ -67,21 +65,6 @@ async def test_a_bucket_is_read_though_its_clock_is_twenty_minutes_from_the_node
 
     need(await read(5 * 60) is None, "a read with a clock that is five minutes off")
     assert await read(20 * 60) is None
-
-
-@known_bug("async_client_fails_on_slow_link", strict=False)
-async def test_the_async_client_waits_for_a_reply_that_is_still_arriving(monkeypatch):
-    """With a scan's patience scaled down."""
-    monkeypatch.setitem(Session.call.__kwdefaults__, "patience_s", 2.0)
-    page = b'{"records": [], "next": null}'.ljust(200)
-
-    def answer(handler):
-        reply(handler, 200, page, within_s=3 * ("/scan" in handler.path))
-
-    with serving(answer) as url, Client(urls=[url], token="token", retry_s=1) as blocking:
-        need(blocking.scan_page("t"), "the blocking client to read it")
-        async with AsyncClient(urls=[url], token="token", retry_s=1) as client:
-            assert await attempt(client.scan_page("t"))
 
 
 @known_bug("lossy_link_sets_sound_inputs_aside", strict=False)

@@ -9,6 +9,7 @@ import asyncio
 import math
 import time
 from collections import deque
+from collections.abc import Callable
 from contextlib import suppress
 from typing import cast
 
@@ -33,8 +34,8 @@ class Connection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.stream = cast(asyncio.Transport, transport)
 
-    def send(self, request: bytes, answered: asyncio.Future[Response]) -> None:
-        self._response, self._answered = Response(), answered
+    def send(self, request: bytes, answered: asyncio.Future[Response], on_part: Callable[[], None]) -> None:
+        self._response, self._answered, self._on_part = Response(), answered, on_part
         if self.stream.is_closing():
             self.connection_lost(None)
         else:
@@ -56,7 +57,9 @@ class Connection(asyncio.Protocol):
             self.fail(error)
             self.stream.abort()
         else:
-            if self._response.complete and not self._answered.done():
+            if not self._response.complete:
+                self._on_part()
+            elif not self._answered.done():
                 self._answered.set_result(self._response)
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -123,11 +126,11 @@ class Pool:
                 self._put(waiter.result())
             raise
 
-    async def exchange(self, connection: Connection, request: bytes) -> Response:
+    async def exchange(self, connection: Connection, request: bytes, on_part: Callable[[], None]) -> Response:
         answered: asyncio.Future[Response] = asyncio.get_running_loop().create_future()
         self._busy += 1
         try:
-            connection.send(request, answered)
+            connection.send(request, answered, on_part)
             response = await answered
         except asyncio.CancelledError:
             self._give_up(connection, request)

@@ -257,14 +257,14 @@ class AsyncioTransport:
             async with limit:
                 if connection := pool.take_idle():
                     try:
-                        return await pool.exchange(connection, request)
+                        return await pool.exchange(connection, request, watch.renew)
                     except OSError as error:
                         pool.close_idle(began)
                         _raise_unless_probe(error, vigil)
                 watch.deadline = loop.time() + min(timeout_s, CONNECT_TIMEOUT_S)
                 connection = await pool.take_next()
-                watch.deadline = loop.time() + timeout_s
-                return await pool.exchange(connection, request)
+                watch.renew()
+                return await pool.exchange(connection, request, watch.renew)
         except TimeoutError:
             if limit.expired():
                 pool.close_idle(began)

@@ -35,12 +35,15 @@ class Vigil(Protocol):
 class Watch:
     """Asks a try's vigil after each tick of the event loop's clock, and calls `expire` when it is time to give up."""
 
-    __slots__ = ("_expire", "_loop", "_timer", "_vigil", "deadline")
+    __slots__ = ("_expire", "_loop", "_timeout_s", "_timer", "_vigil", "deadline")
 
     def __init__(self, timeout_s: float, vigil: Vigil | None, expire: Callable[[], object]) -> None:
         self._vigil, self._expire, self._loop = vigil, expire, asyncio.get_running_loop()
-        self.deadline = (now := self._loop.time()) + timeout_s
+        self._timeout_s, self.deadline = timeout_s, (now := self._loop.time()) + timeout_s
         self._tick_later(now)
+
+    def renew(self) -> None:
+        self.deadline = self._loop.time() + self._timeout_s
 
     def stop(self) -> None:
         self._timer.cancel()
