@@ -1,11 +1,13 @@
 """A nightly summary lies beside its records, and follows them when they move to other shards."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from efface.api import schemas as s
+from efface.shard import previews
 from efface.shard.spread import handover
 from efface.shard.spread.linking import FollowSubjects
 from tests.simulation.bundling import Backup
@@ -38,9 +40,11 @@ async def condensed(shop) -> s.StoredArtifact:
 
 
 async def copies(shop, made: s.StoredArtifact) -> int:
-    """How many shards have it, with its last record."""
+    """How many shards have it, with its last record. The first is not told what the others have counted."""
     query = s.Preview([s.Target(record=made.parents[-1].record)])
-    return (await shop.ask("preview", query)).total.artifacts - bool(await shop.text("digest"))
+    tally = previews._Tally
+    with patch.object(previews, "_Tally", lambda targets, lost, _: tally(targets, lost, set())):
+        return (await shop.ask("preview", query)).total.artifacts - bool(await shop.text("digest"))
 
 
 def known(shop):

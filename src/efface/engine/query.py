@@ -48,6 +48,8 @@ class Query(Struct, array_like=True):
     with_meta: bool = False
     collapse: bool = False  # an item gives only its best hit
     offset: int = 0  # the reply leaves out so many of the `k` hits
+    lists_artifacts: bool = False  # it asks for `Gathered.artifacts`
+    without: bytes = b""  # those of other shards. They are neither found nor counted here
 
 
 class Matches(Struct, array_like=True):
@@ -64,3 +66,4 @@ class Gathered(Struct, array_like=True):
     matches: list[Matches]
     partial: bool
     is_cut: bool = False  # more rows on disk could have been among the nearest than one search may read
+    artifacts: bytes = b""  # the keys of all that were searched, if the query asks

@@ -69,7 +69,7 @@ class Gatherer:
                 for each in gatherings
                 if not each.reply.done()
                 and not (tenant := self._state.tenants[each.key]).gone
-                and max(tenant.model_at, tenant.language_at, tenant.flipped_at) <= each.call.position
+                and max(tenant.model_at, tenant.language_at, tenant.moved_at) <= each.call.position
                 and (view := self._index.view(at, each.key, tenant, each.call.shards, standings))
             ]
             found = self._index.search_plain([(view, each.call.query) for each, view in passed]) if passed else []
@@ -129,4 +129,4 @@ def _overtaken(call: Gather, tenant: Tenant) -> Share | None:
     if call.query.vector and tenant.model_at > call.position:
         raise Unavailable(NEW_MODEL)
     require_language(call.query, tenant)
-    return Share([], flipped_at=tenant.flipped_at) if tenant.flipped_at > call.position else None
+    return Share([], moved_at=tenant.moved_at) if tenant.moved_at > call.position else None

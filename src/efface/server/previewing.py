@@ -1,7 +1,8 @@
 """What an erasure would reach, and what it would leave."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from typing import Any, TypeVar
 
 from efface.api import schemas as s
@@ -73,8 +74,12 @@ class Previewing(Front):
         return s.NearIds(found)
 
     async def survey(self, at: ReadIndex, key: bytes, questions: list[calls.Question], lists: bool) -> s.Reaches:
+        def ask(homes: list[calls.Previewed]) -> Callable[..., Call[calls.Previewed]]:
+            counted = b"".join(home.summaries for home in homes)
+            return partial(calls.Preview, tenant=key, questions=questions, listed=LEFT_LISTED * lists, counted=counted)
+
         known, tenant = self.living(key), self.state.tenants.get(key)
-        by_shard = await self._ask_all(at, known, calls.Preview, key, questions, LEFT_LISTED * lists) if known else []
+        by_shard = await self._ask_homes_first(at, known, ask) if known else []
         targets = [question.target for question in questions]
         erased = set(targets) if tenant and tenant.gone else self.tombstones.among(targets, self.state.position)
         results, (*others, all_others) = [], await count_other_subjects(by_shard, len(targets))
@@ -164,9 +169,10 @@ class Previewing(Front):
         after = _key_in(request.cursor, target)
         if (known := self.living(key)) is None:
             return s.Lineage([], [], 0, s.LineageTotals(0, 0, 0, 0), None)
+        ask = partial(calls.ListReached, tenant=key, target=target, after=after, limit=request.limit + 1)
         surveyed, pages = await asyncio.gather(
             self.survey(at, key, [calls.Question(target)], lists=False),
-            self._ask_all(at, known, calls.ListReached, key, target, after, request.limit + 1),
+            self._ask_homes_first(at, known, lambda _: ask),
         )
         [reach], rows = surveyed.results, sorted({row.key: row for page in pages for row in page}.values())
         shown = rows[: request.limit]
@@ -187,12 +193,25 @@ class Previewing(Front):
         )
 
     async def _ask_all(self, at: ReadIndex, tenant: Tenant, kind: Callable[..., Call[T]], *fields: Any) -> list[T]:
-        def ask() -> Awaitable[list[T | None]]:
-            return attempt_all_for_client(
-                self.readers.read(at, shard, kind, *fields, timeout_s=PREVIEW_S) for shard in tenant.shards
-            )
+        return await across_moves(self.follower, tenant, lambda: self._ask_each(at, tenant.shards, kind, *fields))
 
-        answers = await across_moves(self.follower, tenant, ask)
+    async def _ask_homes_first(
+        self, at: ReadIndex, tenant: Tenant, kind_after: Callable[[list[T]], Callable[..., Call[T]]]
+    ) -> list[T]:
+        """In this order no summary is missed (shard/spread/handover.py). A call may depend on the answers so far."""
+
+        async def ask() -> list[T]:
+            homes = await self._ask_each(at, tenant.shards[1:], kind_after([]))
+            return await self._ask_each(at, tenant.shards[:1], kind_after(homes)) + homes
+
+        return await across_moves(self.follower, tenant, ask)
+
+    async def _ask_each(
+        self, at: ReadIndex, shards: Sequence[int], kind: Callable[..., Call[T]], *fields: Any
+    ) -> list[T]:
+        answers = await attempt_all_for_client(
+            self.readers.read(at, shard, kind, *fields, timeout_s=PREVIEW_S) for shard in shards
+        )
         if None in answers:
             raise Unavailable("a shard of this tenant cannot answer now, and a preview is never partial")
         return [answer for answer in answers if answer is not None]

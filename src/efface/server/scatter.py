@@ -30,7 +30,7 @@ class Share(Struct, array_like=True):
     shards: list[int]
     found: Gathered | None = None
     hits: bytes = b""  # in place of `found`, if these are all of the tenant's shards: the finished JSON array
-    flipped_at: int = 0  # in place of all else: records moved at this position, which the caller had not reached
+    moved_at: int = 0  # in place of all else: the tenant's, if the caller had not reached that position
     is_cut: bool = False  # of `hits`, as in `Gathered`
 
     def size(self) -> int:
@@ -89,7 +89,7 @@ class Scatter:
         a shard out. A light search goes to further replicas as soon as it is later than most, within a budget.
         """
         self._front, self._tenant, self._query, self._sender, self._done = front, tenant, query, sender, done
-        self._whole_count = 0 if own.shards else len(shards)
+        self._whole_count = len(front.state.tenants[tenant].shards)
         self._holding, self._held_bytes = holding, 0
         self._untried = {shard: front.readers.candidates(shard) for shard in shards}  # of the shards still missing
         self._open: dict[asyncio.Future[Share], tuple[str, list[int], float]] = {}
@@ -163,7 +163,7 @@ class Scatter:
             if isinstance(failure, Internal | Overloaded):
                 self._refusal = self._refusal if isinstance(self._refusal, Internal) else failure
             self._front.readers.shun(node)
-        elif share.flipped_at:
+        elif share.moved_at:
             self._shares.append(share)
             self._untried.clear()
         elif all(shard in self._untried for shard in share.shards):

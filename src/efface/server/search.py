@@ -51,6 +51,7 @@ _answer_of = attrgetter("answer")
 
 A = TypeVar("A", bound=Asked)
 _Gated = Sequence[tuple[SearchView, Query]]
+_Shares = list[Share] | Refused | Unavailable
 
 
 class _Search(msgspec.Struct, gc=False):
@@ -72,7 +73,7 @@ class _Search(msgspec.Struct, gc=False):
     has_counted: bool = False
     # As they were when it passed the gate:
     shards: tuple[int, ...] = ()
-    flipped_at: int = 0
+    moved_at: int = 0
 
     @property
     def wide_query(self) -> Query:
@@ -206,7 +207,8 @@ class Searcher:
             if search.at is not at:
                 at, standings, views = search.at, {}, {}
             if (key := search.key) not in views:
-                views[key] = None if tenant.gone else view_of(search.at, key, tenant, tenant.shards, standings)
+                is_usual = not (tenant.gone or tenant.passing)
+                views[key] = view_of(search.at, key, tenant, tenant.shards, standings) if is_usual else None
             is_current = tenant.model_at == search.model_at and tenant.language_at == search.language_at
             if (view := views[key]) and is_current and not search.asked.abandoned:
                 passed.append(search)
@@ -277,12 +279,14 @@ class Searcher:
         if tenant.gone:
             return _NOTHING
         search.require_same_terms()
-        search.shards, search.flipped_at = tenant.shards, tenant.flipped_at
-        if search.awaited > search.flipped_at:
+        search.shards, search.moved_at = tenant.shards, tenant.moved_at
+        if search.awaited > search.moved_at:
             if search.polls > MOVE_POLLS:
                 raise Unavailable("this node lags the control log")
             self._front.follower.chase(search.awaited)
             self._retry_soon(search)
+        elif tenant.passing:
+            self._search_widely(search)
         elif view := self._index.view(search.at, search.key, tenant, tenant.shards):
             if reply := self._replies([(view, search.query)], self._search_singly)[0]:
                 return reply
@@ -323,8 +327,25 @@ class Searcher:
         search.is_counting = (
             needs_counts and not (search.has_counted or search.statistics) and not self._fits_on_a_node(search.shards)
         )
-        own = self._local.share(search.at, search.key, search.tenant, search.shards, search.wide_query, whole=False)
-        self._scatter(search, own)
+        query = search.wide_query
+        if search.tenant.passing:
+            query = msgspec.structs.replace(query, lists_artifacts=bool(query.text))
+            self._ask(search, search.shards[1:], query, Share([]), self._after_homes)
+        else:
+            own = self._local.share(search.at, search.key, search.tenant, search.shards, query, whole=False)
+            self._scatter(search, own)
+
+    def _after_homes(self, search: _Search, homes: _Shares) -> bytes | None:
+        """The first shard has whichever summaries they lacked. A second copy would change the scores of words."""
+        if not isinstance(homes, list) or homes[-1].moved_at:
+            return self._merge(search, homes)
+
+        def merge(search: _Search, first: _Shares) -> bytes | None:
+            return self._merge(search, homes + first if isinstance(first, list) else first)
+
+        met = b"".join([share.found.artifacts for share in homes if share.found])
+        self._ask(search, search.shards[:1], msgspec.structs.replace(search.wide_query, without=met), Share([]), merge)
+        return None
 
     def _fits_on_a_node(self, shards: Sequence[int]) -> bool:
         first, *others = (self._state.shards[shard].trusted for shard in shards)
@@ -332,26 +353,26 @@ class Searcher:
 
     def _scatter(self, search: _Search, own: Share) -> None:
         elsewhere = [shard for shard in search.shards if shard not in own.shards]
-        done = partial(_settle, search, self._merge)
-        Scatter(
-            self._front,
-            search.key,
-            elsewhere,
-            search.wide_query,
-            own,
-            self._holding,
-            self._forwarder,
-            done,
-            is_plain(search.query),
-        )
+        self._ask(search, elsewhere, search.wide_query, own, self._merge)
 
-    def _merge(self, search: _Search, shares: list[Share] | Refused | Unavailable) -> bytes | None:
+    def _ask(
+        self,
+        search: _Search,
+        shards: Sequence[int],
+        query: Query,
+        own: Share,
+        then: Callable[[_Search, _Shares], bytes | None],
+    ) -> None:
+        done = partial(_settle, search, then)
+        Scatter(self._front, search.key, shards, query, own, self._holding, self._forwarder, done, is_plain(query))
+
+    def _merge(self, search: _Search, shares: _Shares) -> bytes | None:
         if not isinstance(shares, list):
             raise shares
         query, search.is_counting = search.wide_query, False
         search.require_same_terms()
-        search.awaited = max(search.tenant.flipped_at, shares[-1].flipped_at)
-        if search.awaited > search.flipped_at:  # the moved records may have been in neither shard when it was asked
+        search.awaited = max(search.tenant.moved_at, shares[-1].moved_at)
+        if search.awaited > search.moved_at:  # the moved records may have been in neither shard when it was asked
             self._again(search)
             return None
         omitted = len(search.shards) - sum([len(share.shards) for share in shares])
@@ -380,14 +401,14 @@ class Searcher:
 
     async def _search_long(self, search: _Search) -> Share:
         await self._local.outwait_lag(search.at, search.tenant, search.shards, LAG_POLLS)
-        if search.tenant.gone or search.tenant.flipped_at > search.flipped_at:
+        if search.tenant.gone or search.tenant.moved_at > search.moved_at:
             return Share([])
         query, whole = search.wide_query, not search.statistics
         return await self._local.long_share(search.at, search.key, search.tenant, search.shards, query, whole)
 
     def _after_long(self, search: _Search, own: asyncio.Future[Share]) -> None:
         share = own.result()
-        if search.tenant.gone or search.tenant.flipped_at > search.flipped_at:
+        if search.tenant.gone or search.tenant.moved_at > search.moved_at:
             self._again(search)
         else:
             self._scatter(search, share)

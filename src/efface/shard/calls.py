@@ -306,6 +306,7 @@ class Previewed(Struct, array_like=True):
     shared: list[str] = []  # the ids of some of what `together` counts, as in the next two
     lost: list[str] = []
     lost_shared: list[str] = []
+    summaries: bytes = b""  # from a home, the keys of the artifacts that it has counted in any way
 
 
 class Preview(ReadRanges[Previewed]):
@@ -313,6 +314,7 @@ class Preview(ReadRanges[Previewed]):
 
     questions: list[Question]
     listed: int  # the most ids in a list
+    counted: bytes = b""  # for the first shard, the homes' `summaries`: it may have taken some of them since
 
 
 class Matched(ReadRanges[list[bool | None]]):

@@ -104,26 +104,43 @@ def nothing_previewed(call: calls.Preview) -> calls.Previewed:
 
 
 async def preview(view: View, call: calls.Preview) -> calls.Previewed:
+    """A home counts a summary for all of the questions, or leaves it to the first shard."""
+    heads, gone = view.catalog.heads, set[bytes]()
+    while True:
+        answer, artifacts = await _preview(view, call)
+        if view.context.state.tenants[view.tenant].shards[0] == view.shard:
+            return answer
+        gone_before = len(gone)
+        async for keys in paced(artifacts, HEADS_A_STEP):
+            gone.update(head.key for head in map(heads.get, keys) if head and head.deleted)
+        if len(gone) == gone_before:
+            return replace(answer, summaries=b"".join(artifacts))
+
+
+async def _preview(view: View, call: calls.Preview) -> tuple[calls.Previewed, set[bytes]]:
+    """With the artifacts that it counts."""
     current = view.current_keys([question.target for question in call.questions])
     call = replace(call, questions=[replace(one, target=key) for one, key in zip(call.questions, current, strict=True)])
     answer, targets = nothing_previewed(call), {question.target for question in call.questions}
-    tally = _Tally(targets, await lost_with(view, targets, OtherShards(view.context, view.tenant).undeleted))
+    lost = await lost_with(view, targets, OtherShards(view.context, view.tenant).undeleted)
+    tally = _Tally(targets, lost, set(unpack(call.counted)))
     async for some in paced(list(zip(call.questions, answer.each, strict=True)), TARGETS_A_STEP):
         for question, reached in some:
             await tally.add(view, question.target, reached)
     if (everything := view.context.env.digests.of(view.tenant, "everything")) in tally.targets:
-        whole = await _whole(view)
+        whole, artifacts = await _whole(view, tally.counted)
         pairs = zip(call.questions, answer.each, strict=True)
         each = [whole if question.target == everything else its for question, its in pairs]
-        return calls.Previewed(each, whole, tally.groups)
+        return calls.Previewed(each, whole, tally.groups), artifacts
     groups = list(range(len(tally.groups)))
     together = calls.Reached(len(tally.records), tally.chunks, len(tally.artifacts), groups)
     together.deleted = len(tally.deleted)
     tally.count_losses(together, tally.shared, tally.artifacts)
-    together.mentions_count, together.named_count = await _add_what_stays(view, call, answer.each, tally)
+    mentioning, naming = await _add_what_stays(view, call, answer.each, tally)
+    together.mentions_count, together.named_count = len(mentioning), len(naming)
     losses = tally.shared, tally.lost.artifacts, tally.lost.shared
-    listed = [await _ids(view, await _first(keys, call.listed)) for keys in losses]
-    return calls.Previewed(answer.each, together, tally.groups, *listed)
+    ids, lost_ids, shared_ids = [await _ids(view, await _first(keys, call.listed)) for keys in losses]
+    return calls.Previewed(answer.each, together, tally.groups, ids, lost_ids, shared_ids), tally.artifacts | naming
 
 
 async def _first(keys: set[bytes], count: int) -> list[bytes]:
@@ -136,8 +153,10 @@ async def _first(keys: set[bytes], count: int) -> list[bytes]:
 class _Tally:
     """What all the targets reach together."""
 
-    def __init__(self, targets: set[bytes], lost: Lost) -> None:
-        self.targets, self.lost, self.shared = targets, lost, set[bytes]()
+    def __init__(self, targets: set[bytes], lost: Lost, counted: set[bytes]) -> None:
+        """Other shards have `counted` some artifacts."""
+        lost = Lost(lost.artifacts - counted, lost.shared - counted)
+        self.targets, self.lost, self.shared, self.counted = targets, lost, set[bytes](), counted
         self.records, self.chunks, self.artifacts = set[bytes](), 0, set(lost.artifacts)
         self.deleted: set[bytes] = set()
         self.groups: list[bytes] = []
@@ -150,8 +169,8 @@ class _Tally:
             heads = [head for head in covered if not head.deleted]
             reached.deleted += len(covered) - len(heads)
             self.deleted.update(head.key for head in covered if head.deleted)
-            artifacts.update(made)
-            self.artifacts.update(made)
+            artifacts |= (own := set(made) - self.counted)
+            self.artifacts |= own
             reached.records += len(heads)
             reached.chunks += sum(head.chunks for head in heads)
             unseen = [head for head in heads if head.key not in self.records]
@@ -182,18 +201,24 @@ class _Tally:
         return len(self.groups) - 1
 
 
-async def _whole(view: View) -> calls.Reached:
+async def _whole(view: View, counted: set[bytes]) -> tuple[calls.Reached, set[bytes]]:
     catalog = view.catalog
     guests = [head.chunks for head in map(catalog.readable, view.guests()) if head]
     records, chunks = catalog.records - len(guests), catalog.chunks - sum(guests)
-    whole = calls.Reached(records, chunks, catalog.artifacts, lost=catalog.artifacts)
+    artifacts = set[bytes]()
+    async for keys in paced(list(catalog.artifact_keys), HEADS_A_STEP):
+        artifacts.update(head.key for head in map(catalog.alive, keys) if head and not head.deleted)
+    artifacts -= counted
+    whole = calls.Reached(records, chunks, len(artifacts), lost=len(artifacts))
     async for keys in paced(list(catalog.markers), HEADS_A_STEP):
         whole.deleted += sum(_own_or_deleted(view, key) is not None for key in keys)
-    return whole
+    return whole, artifacts
 
 
-async def _add_what_stays(view: View, call: calls.Preview, each: list[calls.Reached], tally: _Tally) -> tuple[int, int]:
-    """Returns how many distinct records mention any of the targets, and how many artifacts do."""
+async def _add_what_stays(
+    view: View, call: calls.Preview, each: list[calls.Reached], tally: _Tally
+) -> tuple[set[bytes], set[bytes]]:
+    """Returns the records that mention any of the targets, and the artifacts that do."""
     unparsed = await _parse_the_rest(view, {question.address for question in call.questions if question.address})
     returning = await _named_until_rebuilt(view) if any(question.address for question in call.questions) else {}
     mentioning: set[bytes] = set()
@@ -213,6 +238,7 @@ async def _add_what_stays(view: View, call: calls.Preview, each: list[calls.Reac
             async for keys in paced(candidates, HEADS_A_STEP):
                 staying.update(key for key in keys if key not in tally.records and _own_record(view, key))
                 named.update(key for key in keys if key in view.catalog.artifact_keys and key not in tally.artifacts)
+            named -= tally.counted
             mentioning |= staying
             naming |= named
             reached.mentions_count, reached.named_count = len(staying), len(named)
@@ -223,7 +249,7 @@ async def _add_what_stays(view: View, call: calls.Preview, each: list[calls.Reac
         for ids, keys in lists:
             ids += await _ids(view, keys)
             tally.listed.add_text(ids)
-    return len(mentioning), len(naming)
+    return mentioning, naming
 
 
 async def _named_until_rebuilt(view: View) -> dict[bytes, list[bytes]]:

@@ -78,7 +78,7 @@ class Store:
         self._announcer, self._lookout = Announcer(env, self.state), Lookout(env)
         follower.on_command.append(self._apply)
         follower.on_entry.append(self._publish)
-        flipped_at = max((tenant.flipped_at for tenant in self.state.tenants.values()), default=0)
+        flipped_at = max((tenant.moved_at for tenant in self.state.tenants.values()), default=0)
         flipped_at = max([flipped_at, *(t.shaped_at for t in self.state.tenants.values() if t.move)])
         for number in numbers:
             env.board.set_flipped(number, flipped_at)
@@ -168,6 +168,9 @@ class Store:
             self.env.board.set_flipped(command.move.source, self.state.position)
         elif isinstance(command, c.BeginMove) and command.move.target in self.replicas:
             self.env.board.set_flipped(command.move.target, self.state.position)
+        elif isinstance(command, c.BeginPassing):
+            for shard in self.replicas.keys() & {command.home, self.state.tenants[command.tenant].shards[0]}:
+                self.env.board.set_flipped(shard, self.state.position)
 
     def _publish(self) -> None:
         for number, replica in self.replicas.items():

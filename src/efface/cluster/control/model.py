@@ -209,6 +209,13 @@ class Tenant(Struct, array_like=True, gc=False):
     former_ranges: tuple[tuple[int, int, int], ...] = ()  # the first slot, end and shard of each that has moved on
     erased_before_upgrade: int = 0  # its `erased_at` when the cluster left release 0.2.0 (engine/old_meta.py)
     language_at: int = 0  # the position at which its language last changed
+    passing: tuple[tuple[int, int], ...] = ()  # each home whose summaries may be going to the first shard, since when
+    passing_at: int = 0  # the position at which that last began
+
+    @property
+    def moved_at(self) -> int:
+        """A search of several shards that began before this position may have missed what has moved between them."""
+        return max(self.flipped_at, self.passing_at)
 
     def shard_of(self, record: bytes) -> int:
         return self.owner_of(slot_of(record))

@@ -168,6 +168,13 @@ class ClusterState(StateFields):
                 self._advance_move(command)
             case c.HandedOver() if command.trusted_at == self.losses.trusted_at:
                 self._handed_over(command)
+            case c.BeginPassing():
+                known = self.tenants[command.tenant]
+                known.passing = tuple((dict(known.passing) | {command.home: self.position}).items())
+                known.passing_at = self.position
+            case c.EndPassing():
+                known = self.tenants[command.tenant]
+                known.passing = tuple((n, at) for n, at in known.passing if n != command.home or at > command.seen)
             case c.Aged():
                 self.clock_ms = max(self.clock_ms, command.clock_ms)
             case c.NightsDone():

@@ -19,14 +19,14 @@ import numpy as np
 
 from efface.api.limits import HITS
 from efface.engine.index.arena import ANY_TENANT, GENERATION, LIVE, ROOT, SWAPS, WORDS, Arena, scope_of
-from efface.engine.index.batch import ANY_KIND, RECORD
+from efface.engine.index.batch import ANY_KIND, ARTIFACT, RECORD
 from efface.engine.index.filters import ANY_BUDGET, kinds_of, packed_filter
 from efface.engine.index.hits import BEFORE_META, encode_reply, with_meta
 from efface.engine.index.kernel import SIGNS, Array, Pointer, ffi, lib, u8, u16, u64
 from efface.engine.index.merging import merge, page_of
 from efface.engine.index.on_disk import Chunks, DiskRows, Row
 from efface.engine.index.payloads import ON_DISK
-from efface.engine.index.rows import MOST_ROWS
+from efface.engine.index.rows import MOST_ROWS, ROW
 from efface.engine.index.terms import query_words
 from efface.engine.query import Gathered, Guests, Interrupted, Matches, Query, Statistics, TooLong
 
@@ -76,6 +76,7 @@ class _Found(NamedTuple):
     folders: list[bytes]  # by source
     matches: list[Row]
     counts: bytes
+    artifacts: bytes = b""
 
 
 class IndexReader:
@@ -187,13 +188,14 @@ class IndexReader:
             disk, work = DiskRows(self._reader, self._chunks, found.folders, is_brief), self._work
             rows, matched, counts = disk.nearest(found.nearest, found.estimates, query), found.matches, found.counts
             disk.complete(rows + matched)
+            artifacts = found.artifacts
             if not disk.missed:
                 break
         holders = [weight.holders for weight in work.weights[0 : work.terms]]
         hits, ids = [row.hit for row in matched], [row.id for row in matched]
         matches = Matches(Statistics(work.rows, work.words, holders), hits, ids, counts)
         nearest = [(row.rank, row.id, row.hit) for row in rows if row.hit]
-        return Gathered(nearest, [matches] if holders else [], disk.missed, disk.is_cut)
+        return Gathered(nearest, [matches] if holders else [], disk.missed, disk.is_cut, artifacts)
 
     def generation(self, shard: int, tenant: bytes) -> int:
         """Changes with every add or hide, and never comes back to a value. 0 for a slice that is not open."""
@@ -256,7 +258,7 @@ class IndexReader:
         """A search that overlaps a replacement could see both versions, or neither. So it is made again, of the rows
         that were live at one moment between two. None if the writer leaves no such moment."""
         arena, scopes = self._arena, {scope_of(tenant) for _, tenant in slices}
-        is_steady = guests is not None  # it works on a copy anyway
+        is_steady = bool(guests or query.lists_artifacts or query.without)  # it works on a copy anyway
         spoiled = 0
         while spoiled < self._starts:
             pin = self._enter(min(scopes) if len(scopes) == 1 else ANY_TENANT)
@@ -273,7 +275,12 @@ class IndexReader:
                         self._without(hosts[at], at, live) if at in hosts else live
                         for at, live in zip(entries, lives, strict=True)
                     ]
+                if lives and query.without:
+                    lives = [self._without_artifacts(query.without, *each) for each in zip(entries, lives, strict=True)]
                 found = None if is_steady and lives is None else self._search(entries, lives, query, flags)
+                if lives and query.lists_artifacts and isinstance(found, _Found):
+                    rows = [self._artifacts(*each)[1] for each in zip(entries, lives, strict=True)]
+                    found = found._replace(artifacts=b"".join([some["key"].tobytes() for some in rows]))
                 is_whole = self._are_in_place(slices, entries) and (is_steady or self._is_calm(entries, swaps))
             finally:
                 is_valid = self._leave(pin)
@@ -320,6 +327,19 @@ class IndexReader:
         rows, count = ffi.cast("Row *", self._arena.base + part.rows), min(len(live.marks), part.capacity)
         lib.leave_out(rows, u8(live.marks), count, RECORD, guests.first, guests.end, tally)
         return _Live(live.marks, tally[0], tally[1], live.runs)
+
+    def _without_artifacts(self, keys: bytes, entry: int, live: _Live) -> _Live:
+        numbers, rows = self._artifacts(entry, live)
+        gone = np.isin(rows["key"], np.frombuffer(keys, ROW["key"]))
+        np.frombuffer(live.marks, np.uint8)[numbers[gone]] = 0
+        words = max(0, live.words - int(rows["words"][gone].sum()))  # rows may hold anything once the pin is lost
+        return live._replace(rows=live.rows - int(gone.sum()), words=words)
+
+    def _artifacts(self, entry: int, live: _Live) -> tuple[Array, Array]:
+        """The numbers of their rows, and a copy of those."""
+        part, _ = self._part(entry)
+        numbers = np.flatnonzero(np.frombuffer(live.marks, np.uint8)[: part.capacity] == ARTIFACT)
+        return numbers, self._arena.array(part.rows, part.capacity, ROW)[numbers]
 
     def _part(self, entry: int) -> tuple[Pointer, int]:
         """A copy of it, and where its runs are."""

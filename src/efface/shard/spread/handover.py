@@ -5,6 +5,9 @@
 So an artifact and its parent artifacts always share a shard. Whatever the first shard has under a key outranks the
 home's copy, and each step may be repeated. A failure or a restore can leave both, so each new term of the home begins
 by asking which of its summaries the first shard has. That shard takes none from an earlier term.
+
+A read that asks the homes first, and the first shard afterwards for the rest, meets each summary once. That costs a
+search a second round, so the log says when it is needed: from `BeginPassing` to `EndPassing`.
 """
 
 from collections.abc import Iterable
@@ -12,15 +15,18 @@ from contextlib import suppress
 from functools import partial
 from weakref import WeakKeyDictionary
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from efface.base.duties import keep_up
 from efface.base.errors import Refused, Unavailable
 from efface.base.items import Head, Item, Kind, artifact_detail, encode_detail
-from efface.base.tasks import every, insist, paced, together
+from efface.base.tasks import every, insist, now_s, paced, together
+from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.engine.lineage.sources import parent_numbers
 from efface.engine.slice import Slice
+from efface.gate.witness import Announcer
 from efface.shard import calls
 from efface.shard.jobs import changes, states
 from efface.shard.replication.primary import Primary
@@ -36,6 +42,7 @@ SUMMARIES_A_STEP = 8
 SUMMARIES_A_CALL = 256
 KEYS_A_CALL = 4096
 RETRY_S = 1.0
+LINGER_S = 2.0  # each beginning makes the searches under way start again, so a run of handovers shares one
 
 
 class HandOver(calls.ToPrimary[None]):
@@ -67,42 +74,89 @@ async def gather_on_first_shard(follower: StateFollower, tenant: bytes, artifact
     await ask_each(by_home, ask)
 
 
+class _Passage(Struct):
+    """One tenant's handovers from one primary, for as long as the log may say that there are some."""
+
+    is_logged: bool = False
+    senders: int = 0
+    ends_s: float = 0.0
+    unfinished: dict[bytes, None] = {}
+
+
 class Handovers:
     def __init__(self, store: Store) -> None:
-        self._unfinished = WeakKeyDictionary[Primary, dict[bytes, dict[bytes, None]]]()  # then by tenant
+        self._passages = WeakKeyDictionary[Primary, dict[bytes, _Passage]]()  # then by tenant
+        self._announcer = Announcer(store.env, store.state)
         store.duties.append(lambda primary: keep_up(store.env, handing_over=partial(self._finish_leftovers, primary)))
         store.as_primary(HandOver, lambda primary, call: self._hand_over(primary, call.tenant, call.artifacts))
         store.as_primary(TakeSummaries, _take)
 
+    def _passage(self, primary: Primary, tenant: bytes) -> _Passage:
+        return self._passages.setdefault(primary, {}).setdefault(tenant, _Passage())
+
     async def _hand_over(self, primary: Primary, tenant: bytes, artifacts: list[bytes]) -> None:
         """It goes on by itself after a failure, since the client may never ask again."""
-        try:
-            await _send(primary, tenant, artifacts)
-        except BaseException:
-            if not primary.state.tenants[tenant].gone:
-                self._unfinished.setdefault(primary, {}).setdefault(tenant, {}).update(dict.fromkeys(artifacts))
-            raise
+        await primary.writable()
+        if any(map(partial(_is_here, primary.slice(tenant)), artifacts)):
+            passage = self._passage(primary, tenant)
+            passage.senders += 1
+            try:
+                if not passage.is_logged:
+                    await self._log(primary, c.BeginPassing(tenant, primary.replica.number))
+                    passage.is_logged = True
+                await _send(primary, tenant, artifacts)
+            except BaseException:
+                passage.unfinished.update(dict.fromkeys(artifacts))
+                raise
+            finally:
+                passage.senders, passage.ends_s = passage.senders - 1, now_s() + LINGER_S
+        await primary.committed()
+
+    async def _log(self, primary: Primary, command: c.Command) -> None:
+        await self._announcer.announce(await primary.propose(command))
 
     async def _finish_leftovers(self, primary: Primary) -> None:
+        passages, tenants, shard = self._passages.setdefault(primary, {}), primary.state.tenants, primary.replica.number
+
         async def step() -> None:
-            unfinished = self._unfinished.get(primary, {})
-            for tenant in list(unfinished):
+            for tenant in list(passages):
                 with suppress(Refused, Unavailable):
-                    await self._hand_over(primary, tenant, list(unfinished.pop(tenant)))
+                    await self._finish(primary, tenant, may_end=tenant not in unchecked)
+
+        async def check(slice_: Slice) -> None:
+            await insist(partial(_give_up_duplicates, primary, slice_), RETRY_S)
+            unchecked.remove(slice_.tenant)
 
         await insist(primary.writable)
-        tenants = primary.state.tenants
+        for key, known in tenants.items():
+            if known.passing and shard in dict(known.passing):
+                self._passage(primary, key)
         homes = [
             each
             for each in primary.replica.slices()
-            if each.catalog.recipes and tenants[each.tenant].shards[0] != each.shard
+            if each.catalog.recipes and tenants[each.tenant].shards[0] != shard
         ]
-        checks = (insist(partial(_give_up_duplicates, primary, slice_), RETRY_S) for slice_ in homes)
-        await together(every(RETRY_S, step), *checks)
+        unchecked = {each.tenant for each in homes}
+        await together(every(RETRY_S, step), *map(check, homes))
+
+    async def _finish(self, primary: Primary, tenant: bytes, may_end: bool) -> None:
+        passages = self._passages[primary]
+        passage = passages[tenant]
+        if primary.state.tenants[tenant].gone:
+            del passages[tenant]
+        elif artifacts := list(passage.unfinished):
+            await self._hand_over(primary, tenant, artifacts)
+            for key in artifacts:
+                del passage.unfinished[key]
+        elif may_end and not passage.senders and (ends_s := passage.ends_s) <= now_s():
+            passage.is_logged, end = False, c.EndPassing(tenant, primary.replica.number, primary.state.position)
+            await primary.committed()
+            await self._log(primary, end)
+            if not passage.senders and passage.ends_s == ends_s:
+                del passages[tenant]
 
 
 async def _send(primary: Primary, tenant: bytes, artifacts: list[bytes]) -> None:
-    await primary.writable()
     first = primary.state.tenants[tenant].shards[0]
     async for keys in paced(filter(partial(_is_here, primary.slice(tenant)), artifacts), SUMMARIES_A_STEP):
         slice_ = primary.slice(tenant)
@@ -110,7 +164,6 @@ async def _send(primary: Primary, tenant: bytes, artifacts: list[bytes]) -> None
         await primary.committed()
         await ask_primary(primary.follower, first, TakeSummaries, tenant, slice_.shard, primary.term, summaries)
         _give_up(primary, primary.slice(tenant), keys)
-    await primary.committed()
 
 
 def _is_here(slice_: Slice, artifact: bytes) -> bool:

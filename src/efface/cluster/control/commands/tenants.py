@@ -96,6 +96,23 @@ class HandedOver(Base):
     trusted_at: int
 
 
+class BeginPassing(Base):
+    """Summaries may pass from this shard to the tenant's first one from now on (shard/spread/handover.py)."""
+
+    since: ClassVar[int] = 5
+    tenant: bytes
+    home: int
+
+
+class EndPassing(Base):
+    """None was on its way at the position `seen`. It does not end what has begun since."""
+
+    since: ClassVar[int] = 5
+    tenant: bytes
+    home: int
+    seen: int
+
+
 class AvoidShards(Base):
     """These shards are loaded more than the rest, and new tenants pass them over."""
 
@@ -113,5 +130,7 @@ TenantCommand = (
     | FlipMove
     | EndMove
     | HandedOver
+    | BeginPassing
+    | EndPassing
     | AvoidShards
 )
