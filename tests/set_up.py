@@ -1,5 +1,9 @@
 """Tells a test that broke its promise from one that did not get that far."""
 
+from unittest import mock
+
+from efface.base.config import layout
+
 
 class SetUpFailed(Exception):
     """The test did not get as far as its promise."""
@@ -9,3 +13,9 @@ def need(value, what: str):
     if not value:
         raise SetUpFailed(f"needs {what}")
     return value
+
+
+def init_any_cluster(*arguments, **options):
+    """Also one of two nodes, as earlier releases founded."""
+    with mock.patch.object(layout, "check_count"):
+        return layout.init_cluster(*arguments, **options)

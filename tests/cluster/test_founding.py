@@ -56,11 +56,11 @@ def test_a_node_whose_place_is_made_later_starts_on_the_operators_word(tmp_path)
 
 
 def test_init_leaves_a_token_only_for_a_lone_node_and_says_if_it_cannot(tmp_path):
-    one, other = "--node=127.0.0.1:7700", "--node=127.0.0.1:7750"
+    one, *others = (f"--node=127.0.0.1:{port}" for port in (7700, 7750, 7800))
     assert WAITS not in efface("init", tmp_path / "one", one).output
     assert len(list(tmp_path.glob("one/recovery/bundle/founding-*"))) == 1
-    efface("init", tmp_path / "two", one, other)
-    assert "needs no word" in efface("found", tmp_path / "two").output and not (tmp_path / "two/recovery").exists()
+    efface("init", tmp_path / "three", one, *others)
+    assert "needs no word" in efface("found", tmp_path / "three").output and not (tmp_path / "three/recovery").exists()
     (tmp_path / "file").touch()
     done = efface("init", tmp_path / "later", one, f"--set=bundle_path={tmp_path}/file/bundle")
     assert done.exit_code == 0 and f"{WAITS} {tmp_path}/later/n1" in done.output

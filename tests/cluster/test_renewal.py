@@ -42,7 +42,7 @@ def shown(server, folder):
 
 
 def test_a_pair_that_is_half_copied_leaves_the_earlier_one_in_use(tmp_path):
-    first, second = layout.init_cluster(tmp_path, layout.loopback_addresses(7700, 2))
+    first, second, _ = layout.init_cluster(tmp_path, layout.loopback_addresses(7700, 3))
     server, earlier, key = pki.public_context(first.folder), pki.serial(first.folder), first.folder / "node.key"
     earlier_key = key.read_bytes()
     pki.issue(tmp_path, first.me)

@@ -25,10 +25,14 @@ def efface(*arguments):
 
 
 def test_the_operators_files_match_what_the_nodes_hold(tmp_path):
-    assert efface("init", tmp_path, "--node", "127.0.0.1:7700", "--node", "[::1]:7700@b", "--shards", 3).exit_code == 0
+    nodes = "--node=127.0.0.1:7700", "--node=[::1]:7700@b", "--node=[::1]:7750"
+    assert efface("init", tmp_path, *nodes, "--shards", 3).exit_code == 0
     first, second = load(tmp_path / "n1"), load(tmp_path / "n2")
     client = tomllib.loads((tmp_path / "client.toml").read_text())
-    assert client == {"urls": ["http://127.0.0.1:7700", "http://[::1]:7700"], "token": client["token"]}
+    assert client == {
+        "urls": ["http://127.0.0.1:7700", "http://[::1]:7700", "http://[::1]:7750"],
+        "token": client["token"],
+    }
     assert hashlib.sha256(client["token"].encode()).digest() == second.admin_token_hash
     assert (second.me.zone, second.shards, second.data) == ("b", 3, tmp_path / "n2" / "data")
     public = serialization.load_pem_public_key((tmp_path / "cluster.pub").read_bytes())
@@ -51,7 +55,7 @@ def test_only_the_owner_reads_secrets(tmp_path):
 
 
 def test_tls_is_on_off_loopback(tmp_path):
-    init_cluster(tmp_path, ["127.0.0.1:7700", "db.example:7700"])
+    init_cluster(tmp_path, ["127.0.0.1:7700", "db.example:7700", "127.0.0.1:7750"])
     client = tomllib.loads((tmp_path / "client.toml").read_text())
     assert (client["urls"][1], client["ca"]) == ("https://db.example:7700", "ca.pem")
     certificate = x509.load_pem_x509_certificate((tmp_path / "n2" / "node.pem").read_bytes())
@@ -74,9 +78,7 @@ def test_nodes_on_one_machine_share_its_cores(tmp_path, monkeypatch, cores, work
     assert (settings.workers, settings.stores) == (workers, stores)
 
 
-@pytest.mark.parametrize(
-    ("zones", "control"), [("a", "1"), ("aa", "1"), ("aaaa", "123"), ("aabc", "134"), ("aaaaabcc", "1234678")]
-)
+@pytest.mark.parametrize(("zones", "control"), [("a", "1"), ("aaaa", "123"), ("aabc", "134"), ("aaaaabcc", "1234678")])
 def test_control_nodes_are_spread_over_zones(tmp_path, zones, control):
     addresses = [f"{address}@{zone}" for address, zone in zip(loopback_addresses(7700, 9), zones, strict=False)]
     assert init_cluster(tmp_path, addresses)[0].control == [f"n{digit}" for digit in control]
@@ -97,6 +99,7 @@ def test_control_nodes_are_spread_over_zones(tmp_path, zones, control):
         (["--set", "etcd_endpoints=somewhere"], "etcd_endpoints"),
         (["--shards", "0"], "1 to 1024 shards"),
         (["--node", "127.0.0.1"], "HOST:PORT"),
+        (["--node", "127.0.0.1:7750"], "give three nodes, or one"),
         (["--node", "127.0.0.1:7749"], "too close"),
         (["--node", "127.0.0.1:65530"], "the port must be"),
         (["--node", "0.0.0.0:9000"], "reach this node"),

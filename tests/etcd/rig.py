@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from efface.base.config import pki
-from efface.base.config.layout import add_node, init_cluster
+from efface.base.config.layout import add_node
 from efface.base.config.settings import NodeConfig
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
@@ -24,6 +24,7 @@ from efface.cluster.etcd.gateway import Gateway
 from efface.cluster.etcd.member import EtcdMember
 from efface.cluster.etcd.notes import memory_path
 from efface.cluster.etcd.roster import Registrar, Status, client_url
+from tests.set_up import init_any_cluster
 
 PATIENCE_S = 120
 
@@ -100,7 +101,7 @@ class Node:
 class Rig:
     def __init__(self, root: Path, addresses: list[str], founders: int, **settings: object) -> None:
         self._root, self._spare_addresses = root, addresses[founders:]
-        self.nodes = [Node(config) for config in init_cluster(root, addresses[:founders], settings=settings)]
+        self.nodes = [Node(config) for config in init_any_cluster(root, addresses[:founders], settings=settings)]
         founding.allow(self.nodes[0].config)
         self.control = [node for node in self.nodes if node.config.me.name in node.config.control]
         self.position = 0

@@ -11,7 +11,6 @@ import msgspec
 import pytest
 import uvloop
 
-from efface.base.config.layout import init_cluster
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.net import connection as link
 from efface.base.net import wire
@@ -19,6 +18,7 @@ from efface.base.net.rpc import ANY, Address, Call
 from efface.base.net.tcp import open_network
 from efface.node.logs import JsonFormatter
 from efface.node.ports import reserve_block
+from tests.set_up import init_any_cluster
 
 CALLER, PEER = Address("n1", "coordinator"), Address("n2", "log")
 
@@ -48,7 +48,7 @@ class Rig:
             stack.enter_context(marker)
 
     def init(self, name="a", **settings):
-        return init_cluster(self.folder / name, self.addresses, settings=settings)
+        return init_any_cluster(self.folder / name, self.addresses, settings=settings)
 
     async def open(self, config, address):
         network = await open_network(config, address)

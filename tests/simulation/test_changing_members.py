@@ -172,3 +172,11 @@ async def test_without_encryption_a_node_that_is_restarted_during_its_removal_is
     old.start()
     await reach("n3 to be removed", lambda: shop.world.etcd.state.nodes["n3"].state == "removed")
     assert "abandoned" not in {outcome for _, outcome in await shop.outcomes(await shop.erase("ada"))}
+
+
+@simulated(nodes=1)
+async def test_a_cluster_that_has_grown_to_two_asks_for_a_third(shop):
+    for is_warned in True, False:
+        (await shop.admit()).start()
+        await asyncio.sleep(60)
+        assert ("add a third node" in str((await shop.ask("cluster")).warnings)) == is_warned

@@ -51,6 +51,7 @@ def test_no_slip_harms_a_living_cluster(tmp_path, monkeypatch):
         monkeypatch.setattr(liveness.succession, "WATCH_S", 4.0)
         assert "its node n1 answers" in refusal(*sources(old))
         assert "its node n1 answers" in refusal(*sources(old, snapshots, bundle))
+        assert "give three nodes, or one" in refusal(*sources(old), "--take-over", "--node=127.0.0.1:24050")
         assert "is not HOST:PORT" in refusal(*sources(old), "--take-over", "--node=typo")
         assert "is a copy" in refusal(*sources(old, bundle=bundle), "--take-over")
         assert "lies in one of them" in refusal(*sources(old), "--drill", f"--set=snapshot_dir={old}/snapshots")

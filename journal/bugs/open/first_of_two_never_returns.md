@@ -10,6 +10,11 @@ The manual's section on swapping named this very node, and said to destroy the d
 **Mended in part.** The manual now says not to swap that disk, and what to do instead. The cluster behaves as before.
 On real nodes it came back whole once the disk was put back.
 
+`init`, `up` and `restore` now refuse two nodes, and a removal already left three. A cluster still passes through two as it grows from
+one or replaces its only node. It is then as safe as it was with one, and `efface status` asks for a third. Clusters of two that earlier
+releases founded run on, with the same warning. Tests: `test_bad_input_is_named_in_one_line_and_nothing_is_written` and
+`test_a_cluster_that_has_grown_to_two_asks_for_a_third`.
+
 **Tried in the simulation, and not kept.**
 
 | Option | What happened |

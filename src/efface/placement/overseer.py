@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Collection
 
 from efface.api import schemas as s
+from efface.base.config.voters import TWO_NODES
 from efface.base.duties import keep_up
 from efface.base.net.rpc import Address, Call
 from efface.base.parts import in_parts
@@ -112,6 +113,8 @@ class Overseer:
         changes = plan.changes(state, health.away_s)
         changes = changes or [plan.COMPARING] * (health.balanced_at < self._stirred_at)
         warnings = health.notices(problems=False) + self._ledger.outside.warnings(self._env.wall_ms())
+        if state.size == 2 and not changes:
+            warnings.append(f"{TWO_NODES}: add a third node")
         return s.Cluster(nodes, len(state.shards), not problems, problems, changes, warnings)
 
     async def left_etcd(self) -> None:

@@ -29,7 +29,7 @@ from efface.base.config.settings import (
     parse_settings,
     save,
 )
-from efface.base.config.voters import across_zones, voter_count
+from efface.base.config.voters import TWO_NODES, across_zones, voter_count
 
 CLIENT_FILE = "client.toml"
 REMOVED_FILE = "removed.txt"
@@ -74,6 +74,7 @@ def init_cluster(
     names = (name for number in itertools.count(first) if (name := f"n{number}") not in used)
     members = [parse_member(name, address) for name, address in zip(names, addresses, strict=False)]
     _check_ports(members)
+    check_count(len(members))
     shards = DEFAULT_SHARDS if shards is None else shards
     if not 1 <= shards <= MAX_SHARDS:
         raise ConfigError(f"a cluster has 1 to {MAX_SHARDS} shards")
@@ -211,9 +212,14 @@ def _defaults(members: Sequence[Member], shards: int) -> dict[str, Any]:
     }
 
 
-def _check_ports(members: Sequence[Member]) -> None:
-    if not members:
+def check_count(founders: int) -> None:
+    if not founders:
         raise ConfigError("a cluster needs at least one node")
+    if founders == 2:
+        raise ConfigError(f"{TWO_NODES}: give three nodes, or one")
+
+
+def _check_ports(members: Sequence[Member]) -> None:
     ordered = sorted(members, key=lambda member: (member.host, member.port))
     for low, high in itertools.pairwise(ordered):
         if low.host == high.host and high.port - low.port < NODE_PORTS:

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from efface.base.config.settings import Member
 
 MOST_VOTERS = 9
+TWO_NODES = "a cluster of two nodes has one voter, and is lost with that one disk"
 
 
 def voter_count(nodes: int) -> int:
