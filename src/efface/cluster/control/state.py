@@ -86,6 +86,8 @@ class ClusterState(StateFields):
                 if shard.epoch == command.epoch and node not in shard.members and not self.nodes[node].stray_key:
                     self.note(command.shard, Event.RELEASE, [node])
                     regrouping.strike(self, node, [command.shard])
+                    if self.version >= regrouping.REVOCATIONS_SINCE:  # any damage has gone with the files
+                        self.note(command.shard, Event.FIND_WHOLE, [node])
             case c.Restarted() if command.node in self.nodes:
                 self._restarted(command)
             case c.Away() if self.may_hold_key(command.node):

@@ -4,7 +4,6 @@ import asyncio
 
 from efface.cluster.control.refills import is_emptied
 from efface.cluster.keys import replica_keys
-from tests.known_bugs.marks import known_bug
 from tests.simulation.plain import record
 from tests.simulation.scenarios import NEVER_S, delay, is_a
 from tests.simulation.scripted import reach, simulated
@@ -15,7 +14,6 @@ def lose_replicas(machine):
     machine.disk.remove_tree(replica_keys.FOLDER)
 
 
-@known_bug("reused_spare_counts_as_empty")
 @simulated(nodes=7, evict_after_s=3600.0)
 async def test_a_spare_that_lost_an_earlier_copy_counts_for_the_writes_that_it_has_taken_since(shop):
     await shop.store(record("early", "word"))
