@@ -1,6 +1,6 @@
 # Folders from before the first snapshot have no share of the snapshots' key
 
-**Ended:** `--trust-disk` is gone, and [a restore reads the folders](../folder-restore.md). Test: `test_folders_from_before_the_first_snapshot`. The stall itself stays if a majority of the nodes lose just their shares of that key, as a model tester showed: `tests/known_bugs/test_backup_limits.py`. The rest is as it was found.
+**Ended:** `--trust-disk` is gone, and [a restore reads the folders](../folder-restore.md). Test: `test_folders_from_before_the_first_snapshot`. A key whose shares are lost is [now replaced](lost_snapshot_key.md). The rest is as it was found.
 
 Found by a tester (a model), with the script `trust_disk_before_first_snapshot`. Open, but for its message.
 

@@ -119,3 +119,18 @@ def test_a_cluster_that_grew_while_a_node_was_dead_destroys_the_key_of_a_second(
 def have_votes(view, *names) -> bool:
     is_changing = any("etcd" in problem for problem in view.problems)
     return not is_changing and {node.name for node in view.nodes if node.control} >= set(names)
+
+
+def test_a_cluster_that_has_lost_the_snapshots_key_takes_snapshots_again_once_they_are_abandoned(tmp_path):
+    with LocalCluster(tmp_path / "cluster", shards=1, **SMALL) as cluster, Client(cluster.client_toml) as client:
+        client.put_records("a", [record(1)])
+        assert client.create_snapshot().state == "ready"
+        cluster.stop()
+        for node in range(3):
+            for path in (cluster.data(node) / keeper.FOLDER).iterdir():
+                if b"archive/" in path.read_bytes():
+                    path.unlink()
+            cluster.start(node)
+        client.move_snapshots(str(tmp_path / "new"), abandon=True)
+        assert client.create_snapshot().state == "ready"
+        assert ("snapshots", "verified") in outcomes_of_an_erasure(cluster)

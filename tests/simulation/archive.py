@@ -159,7 +159,7 @@ async def _at_once(work: Callable[[], T]) -> T:
 
 
 def _secret(world: "World") -> bytes:
-    name = f"archive/{world.etcd.state.snapshots.restored_at}"
+    name = world.etcd.state.snapshots.secret
     return (
         world.secrets.get(name)
         or hashlib.blake2b(name.encode(), key=world.config.cluster_secret, digest_size=32).digest()

@@ -49,7 +49,7 @@ SILENT_MAX_S = 72.0  # as far as that grows in slow stores
 SEARCH_S = 10.0  # between two looks for an abandoned archive
 LOST_KEY = (
     "the nodes have lost their shares of the snapshots' key. Restore the cluster from the snapshots, or run"
-    " `efface snapshot move --abandon`, after which erasures go on and no snapshot can be taken"
+    " `efface snapshot move --abandon`, after which erasures go on and new snapshots get a new key"
 )
 
 
@@ -285,13 +285,17 @@ class SnapshotLeader:
             if any(not site.is_own_marker(name) for name in await site.content.names(MARKERS)):
                 raise NotShared(f"{site.content.place} holds another cluster's backups; see `efface snapshot move`")
             await self._election.prove_shared(marker := site.new_marker())
+            name = snapshots.secret
+            if snapshots.taking and await self._is_key_lost():
+                await self._follower.propose(c.RekeyArchive(name))
+                name = snapshots.secret
             await drop_earlier_head(site, self._env.config, self._state, secret := await self._secret())
             archive = await Archive.claim(site, secret, None, snapshots.archive, anew=True)
             await archive.begin(self._state.position)
             await self._follower.propose()  # after the takeover, so no earlier leader can register and write unseen
             if not snapshots.marker:
                 await archive.empty(range(len(self._state.shards)))  # no erasure has reached what it still holds
-                await self._follower.propose(c.OpenArchive(marker, await self._disowning.unmark_copies(found)))
+                await self._follower.propose(c.OpenArchive(marker, await self._disowning.unmark_copies(found), name))
                 await self._election.hold()
         except ArchiveError as failure:
             if not isinstance(failure, NotShared) or not snapshots.taking:
@@ -322,11 +326,7 @@ class SnapshotLeader:
 
     async def _stand_by(self) -> None:
         """Any majority of the voters has one that did."""
-        await self._vault.stand_by(self._secret_name if self._env.node in self._state.usable_voters else None)
-
-    @property
-    def _secret_name(self) -> str:
-        return f"archive/{self._snapshots.restored_at}"
+        await self._vault.stand_by(self._snapshots.secret if self._env.node in self._state.usable_voters else None)
 
     async def _is_key_lost(self) -> bool:
         try:
@@ -336,7 +336,7 @@ class SnapshotLeader:
         return False
 
     async def _secret(self) -> bytes:
-        name, config = self._secret_name, self._env.config
+        name, config = self._snapshots.secret, self._env.config
         if config.settings.encrypt:
             try:
                 return await self._vault.key(name)

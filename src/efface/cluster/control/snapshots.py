@@ -107,6 +107,7 @@ class Snapshots(Struct):
     moves: dict[str, ArchiveMove] = {}  # oldest first
     refills: dict[int, Refill] = {}  # by shard
     given_up: dict[int, GivingUp] = {}  # the latest of each shard since the last restore
+    rekeyed_at: int = 0  # a position
 
     def __post_init__(self) -> None:
         """Works out what a checkpoint of an earlier release lacks."""
@@ -115,6 +116,11 @@ class Snapshots(Struct):
         for move in () if self.abandoned_in else self.moves.values():
             if move.has_switched:
                 self._leave(move.source, [marker for marker, at_ms in self.abandoned.items() if at_ms <= move.at_ms])
+
+    @property
+    def secret(self) -> str:
+        """The name under which the archive's key is dealt."""
+        return f"archive/{max(self.restored_at, self.rekeyed_at)}"
 
     @property
     def own_markers(self) -> list[str]:
@@ -197,7 +203,7 @@ class Snapshots(Struct):
                 self.archive, self.version = command.archive, command.version
             case c.DeleteSnapshot() if not self.in_use(command.id):
                 self.by_id.pop(command.id, None)
-            case c.OpenArchive() if not self.marker:
+            case c.OpenArchive() if not self.marker and command.secret in ("", self.secret):
                 self.marker, self.version, self.unpurged = command.marker, (0, 0), ()
                 self.abandoned = {old: at_ms for old, at_ms in self.abandoned.items() if old not in command.found}
             case c.AbandonArchive() if (command.marker, command.taken) == (self.marker, self.taken) and not self.kept:

@@ -215,6 +215,9 @@ class ClusterState(StateFields):
                 self.snapshots.apply(command)
                 if any(len(shard.wanted) < REPLICAS for shard in self.shards):
                     self.snapshots.apply(c.EndRebuild(command.id, "too few nodes are left to spare a replica"))
+            case c.RekeyArchive() if command.secret == self.snapshots.secret and not self.snapshots.marker:
+                self.destroy(command.secret)
+                self.snapshots.rekeyed_at = self.position
             case c.MoveArchive() | c.AdvanceArchiveMove():
                 if places := self.snapshots.steer_move(command, self.settings.values):
                     self.settings.change(places, self.position)

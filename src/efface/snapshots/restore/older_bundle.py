@@ -21,8 +21,8 @@ async def adopt_earlier_copy(site: Site, config: NodeConfig, state: ClusterState
 
 
 async def drop_earlier_head(site: Site, config: NodeConfig, state: ClusterState, secret: bytes) -> None:
-    """Before a new archive is begun, in a place that may have been abandoned before the restore."""
-    if state.snapshots.restored_at and (stored := await site.bundle.get(HEAD)):
+    """Before a new archive is begun, in a place that may have been abandoned under an earlier key."""
+    if (state.snapshots.restored_at or state.snapshots.rekeyed_at) and (stored := await site.bundle.get(HEAD)):
         try:
             head = site.own_head(stored.data)
         except ArchiveError:  # the claim replaces one that is damaged, and refuses another cluster's

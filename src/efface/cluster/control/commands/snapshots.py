@@ -42,6 +42,15 @@ class OpenArchive(Base):
 
     marker: str
     found: list[str] = []  # the markers of abandoned archives that are back in these places, and have been emptied
+    secret: str = ""  # the name of the key of its head. It does nothing if that has been replaced
+
+
+class RekeyArchive(Base):
+    """Too few shares are left of this key, so the next archive gets another. It does nothing while there is one."""
+
+    since = 5
+
+    secret: str
 
 
 class CloseArchive(Base):
@@ -138,6 +147,7 @@ SnapshotCommand = (
     | EndSnapshot
     | DeleteSnapshot
     | OpenArchive
+    | RekeyArchive
     | CloseArchive
     | AbandonArchive
     | ArchiveCommitted
