@@ -27,4 +27,10 @@ and `test_a_vote_goes_to_a_nearly_full_disk_only_if_a_majority_of_the_nodes_may_
 **Cost.** If no node has room, a shard stays at two replicas. From five nodes up its writes then stop, and a lost holder is not revoked.
 A nearly full node that tries to leave in vain holds up its shards' erasures for about 20 s in ten minutes.
 
-**Left.** A node that holds a copy already may catch up out of its reserve.
+**Catching up.** A node that held a copy already was taken back with no look at its room. It now refuses if the shard has grown by more than
+it has to spare, and the leader sends the replica to a node with room. The shard's erasures wait for that copy.
+Tests: `tests/simulation/test_catching_up.py`, and on real nodes `test_a_replica_with_no_room_to_catch_up_goes_to_another_node`.
+
+**Left.** With three nodes, or if no other has taken its place in a minute, it still catches up out of its reserve. A replica that is behind cannot
+sign, so to refuse for good would stop the shard's erasures, and to destroy it would give up a third copy. The growth also counts no edits,
+whose earlier versions take room until they are compacted.

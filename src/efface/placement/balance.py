@@ -66,11 +66,16 @@ def is_repairing(state: ClusterState, present: Collection[str]) -> bool:
     )
 
 
-def pass_over_full(state: ClusterState, present: Sequence[str], survey: Survey) -> list[c.Want]:
-    """A replica that waits for a node with no room for it goes to another, and first to one that has it already."""
+def pass_over_full(
+    state: ClusterState, present: Sequence[str], survey: Survey, refusing: Collection[str] = ()
+) -> list[c.Want]:
+    """A replica that waits for a node with no room for it goes to another, and first to one that has it already.
+
+    A holder that is behind needs room only for what it lacks, so it is passed over only if it is `refusing` a replica.
+    """
     load, wants = node_loads(state, weights(survey)), []
     for number, shard in enumerate(state.shards):
-        placed = set(shard.holders).difference(shard.cramped)
+        placed = set(shard.holders).difference(shard.cramped, set(refusing).difference(shard.members))
         takers = (name for name in shard.wanted if name not in placed and name in present)
         if full := next((name for name in takers if not survey.has_room(name, number)), None):
             rest = without(shard.wanted, full)

@@ -106,6 +106,9 @@ class Health:
                     nobodys.add(notice.text)
         return sorted(f"{', '.join(sorted(names))}: {text}" for text, names in nodes.items()) + sorted(nobodys)
 
+    def saying(self, name: str) -> list[str]:
+        return [node for node, some in self._all_said().items() if any(notice.name == name for notice in some)]
+
     def memory_problems(self) -> list[str]:
         short = {node for node, some in self._all_said().items() if MEMORY_FULL in some}
         return [

@@ -23,6 +23,7 @@ from efface.placement import balance, plan, voters
 from efface.placement.absences import AbsenceNotes
 from efface.placement.health import ETCD_MEMBERS, Health
 from efface.placement.load import Meter, Survey
+from efface.shard.intake import NO_ROOM
 from efface.shard.replication.crowding import CountTurns, batches_at_once, turns_at
 from efface.shard.replication.recruiting import RESTART_S, restart_s
 
@@ -207,7 +208,7 @@ class Overseer:
             *self._giving_way(wants, present, survey),
             *next(in_parts(spreads, SPREADS_BYTES), ()),
         ]
-        commands += balance.pass_over_full(state, present, survey)
+        commands += balance.pass_over_full(state, present, survey, health.saying(NO_ROOM))
         # A node that has just started may still count as away, and is then yet to be given its share.
         if not wants and not spreads and len(present) == len(plan.staying(state, ())):
             health.balanced_at = position

@@ -7,12 +7,14 @@ from efface.base.room import Room, room_on
 from efface.base.tasks import every, now_s
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Shard
+from efface.cluster.control.placement import REPLICAS
 from efface.cluster.etcd import log_files
 from efface.shard import calls
 from efface.shard.replica import Replica
 
 LOOK_S = 1.0
 OFFER_S = 3.0  # in which a primary takes up an offer, or asks again
+RELIEF_S = 60.0  # in which the leader sends a replica elsewhere, if any node has room
 NO_ROOM = "no_room"
 
 
@@ -26,6 +28,7 @@ class Intake:
         self._follower, self._env, self._replicas = follower, follower.env, replicas
         self._offers: dict[int, tuple[int, float]] = {}  # by shard: its size, and when the offer ends
         self._refused_until_s = 0.0
+        self._unfitting_since_s: dict[int, float] = {}  # by shard that it holds, and has no room to catch up with
 
     async def run(self) -> None:
         await every(LOOK_S, self._look)
@@ -37,13 +40,23 @@ class Intake:
         await self._follower.reach(call.position)
         (replica := self._replicas[call.shard]).require_open()
         me, room, shard = self._env.node, self.room(), replica.shard
-        # A holder may use its reserve to catch up, since erasures wait for it.
         has_place = me in shard.holders and not (me in shard.cramped and call.nbytes)
+        has_place = has_place and not self._awaits_relief(call, room)
         if room.is_exhausted or not (has_place or self._offer(call.shard, call.nbytes, room)):
             if self._is_needed_in(shard) and room.spare_bytes > 0:
                 self._refused_until_s = now_s() + OFFER_S
                 self._env.notices.warning(NO_ROOM, "its disk has no room for a replica that it should hold")
             raise Unavailable(f"the disk of {me} has no room for shard {call.shard}")
+
+    def _awaits_relief(self, call: calls.Probe, room: Room) -> bool:
+        """A holder catches up out of its reserve only if no other node takes its place, since erasures wait for it."""
+        me, state, replica = self._env.node, self._follower.state, self._replicas[call.shard]
+        shard = replica.shard
+        can_wait = len(shard.trusted) >= 2 and len(shard.roomy) >= state.min_disks and state.size > REPLICAS
+        is_behind = me in shard.wanted and me not in (*shard.members, *shard.unmerged)
+        if can_wait and is_behind and 0 < room.spare_bytes <= call.nbytes - replica.nbytes:
+            return now_s() < self._unfitting_since_s.setdefault(call.shard, now_s()) + RELIEF_S
+        return False
 
     def _is_needed_in(self, shard: Shard) -> bool:
         return self._env.node in (*shard.members, *shard.wanted) or len(shard.roomy) < self._follower.state.min_disks
@@ -77,6 +90,8 @@ class Intake:
         for number, replica in self._replicas.items():
             if self._is_copying(replica.shard):
                 self._offers.setdefault(number, (replica.shard.nbytes, 0.0))
+            else:
+                self._unfitting_since_s.pop(number, None)
         for number, (nbytes, ends_s) in list(self._offers.items()):
             replica = self._replicas[number]
             if self._is_copying(replica.shard):  # never 0, which says that its size is unknown
