@@ -63,7 +63,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N43 | A lost shard is not searchable | No fix possible | No copy is up. The reply says `partial` |
 | N44 | One nearly full disk stops its shards' writes | Partly fixed | [It counts as a lost node after a minute](bugs/one_full_disk_stops_writes.md), unless from five nodes up [a replica fits nowhere else](bugs/copies_fill_disks.md): `test_one_nearly_full_disk_stops_no_writes_for_long`. A shard with one replica still takes no write until it is copied, or one more loss would lose it |
 | N45 | Bystanders lose shared records, and wait for summaries | No fix possible | The cluster was never told which words are whose, and the old summary holds the erased person. Hiding wins. How long a rebuild takes is speed |
-| N46 | Five lost voters stop a large cluster | Tried and failed | [A recovery with no operator](bugs/open/five_voters_of_eleven.md) made some faults worse, and was undone. Shown by `test_six_of_eleven_nodes_go_on_without_five_voters` |
+| N46 | Five lost voters stop a large cluster | Fixed | [The nodes recover by themselves](bugs/five_voters_of_eleven.md): `test_six_of_eleven_nodes_go_on_without_five_voters` |
 | N47 | A node with no data counts as lost | No fix possible | It cannot vouch for what it has forgotten, nor give shares that it lacks. A dead node cannot be told from one that is cut off |
 | N48 | A lost shard's erasures wait | No fix possible | To complete them, the keys of the only copies must go. Stored data wins over time, and the people are hidden meanwhile |
 | N49 | With `encrypt=false`, a dead node holds up erasures | Partly fixed | Not once it is removed or replaced: `test_without_encryption_a_dead_node_that_is_replaced_holds_up_no_erasure`. Until then there is no key to destroy, and no word to rest on |

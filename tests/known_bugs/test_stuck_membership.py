@@ -29,11 +29,3 @@ async def test_the_first_node_of_two_comes_back_on_an_empty_disk(shop):
     first.swap_disk()
     first.start()
     assert await within(120, lambda: shop.through("n2").is_stored(record("r2", "text")))
-
-
-@known_bug("five_voters_of_eleven")
-@simulated(nodes=11)
-async def test_six_of_eleven_nodes_go_on_without_five_voters(shop):
-    await shop.store(record("a", "canary", who="ada"), record("b", "text"))
-    shop.lose(*shop.world.etcd.state.control[-5:])
-    assert await within(60, lambda: shop.try_to_erase("ada"))

@@ -9,6 +9,9 @@ The voters may only be cut off, and run on (models/restart.py). So the node that
 
 The others then start again in that era, and the overseer adds voters as usual. Nobody is revoked here.
 A node secedes only for a higher era than it has before, so of two attempts at once at most the later succeeds.
+
+Where a majority of all nodes can outlive the voters, the nodes ask themselves. A secession cannot be taken back, so
+they also begin again after any attempt that has stopped half-way.
 """
 
 import asyncio
@@ -21,7 +24,7 @@ from msgspec import Struct
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Call
-from efface.base.tasks import attempt, attempt_all, every, together
+from efface.base.tasks import attempt, attempt_all, every, now_s, together
 from efface.bundle import succession
 from efface.bundle.stores.objects import ObjectStore
 from efface.bundle.tail import Bundle, Tail
@@ -41,6 +44,9 @@ APPEND_S = 3.0
 BUNDLE_S = 3.0
 OUTSET_S = APPEND_S + BUNDLE_S + NODE_S + 2
 INVITE_S = 1.0
+LOOK_S = 5.0
+UNAIDED_S = 20.0  # for which a node must be stuck before it begins by itself. It doubles with each failed attempt
+TURN_S = 4 * LOOK_S + 2 * OUTSET_S  # that it leaves to each node before it
 NOTICE = "recovering"
 WAITING = "it waits for a new control store. If that lasts, run `efface cluster recover` again"
 MAKING = "it is making a new control store"
@@ -52,6 +58,8 @@ class Stance(Struct, array_like=True):
     era: int  # of its log's last entry
     position: int
     counts: bool  # false if its disk is old or empty, and so may have forgotten what it promised
+    is_stuck: bool = False
+    is_at_work: bool = False  # on a recovery
 
 
 class Secede(Call[Stance]):
@@ -107,13 +115,15 @@ class Recovery:
         self._store, self._disk_is_current = store, disk_is_current
         self._seceded_for = _recall_secession(env)
         self._attempts: asyncio.Queue[tuple[int, dict[str, Stance]]] = asyncio.Queue()
+        self._stuck_since_s: float | None = None
+        self._is_at_work = False
         self._stand_still()
         env.net.handle(Secede, self._secede)
         env.net.handle(TryAppend, self._try_append)
         env.net.handle(Recover, self._begin)
 
     async def run(self) -> None:
-        await together(self._finish_attempts(), every(INVITE_S, self._spread_era))
+        await together(self._finish_attempts(), every(INVITE_S, self._spread_era), every(LOOK_S, self._look))
 
     def _stand_still(self) -> None:
         if self._seceded_for > self._env.era.number:
@@ -125,10 +135,11 @@ class Recovery:
             if call.era <= self._seceded_for:
                 raise Unavailable("another recovery is under way")
             _note_secession(self._env, call.era)
-            self._seceded_for = call.era
+            self._seceded_for, self._stuck_since_s = call.era, now_s()
             self._stand_still()
         counts = self._disk_is_current or self._log.booted
-        return Stance(self._seceded_for, self._state.era.number, self._log.tip.position, counts)
+        plight = self._stuck_since_s is not None, self._is_at_work
+        return Stance(self._seceded_for, self._state.era.number, self._log.tip.position, counts, *plight)
 
     async def _ask(self, names: Sequence[str], era: int) -> dict[str, Stance]:
         answers = await attempt_all(self._env.net.call(Address(name, "log"), Secede(era), NODE_S) for name in names)
@@ -142,6 +153,37 @@ class Recovery:
         return (
             f"only {count} of the {len(members)} nodes answer {self._env.node} with their data. Start some of {missing}"
         )
+
+    async def _is_stuck(self) -> bool:
+        state = self._state
+        if not (state.outnumbers_voters and state.bundle.shared):
+            return False
+        return self._is_half_way or len(await self._ask(state.control, 0)) < majority(len(state.control))
+
+    @property
+    def _is_half_way(self) -> bool:
+        """Whether this node has left its era, and has yet to start in another."""
+        env, state = self._env, self._state
+        is_new = state.era.number < env.era.number or env.node in state.awaited
+        return self._seceded_for > env.era.number or (is_new and not self._log.booted)
+
+    async def _look(self) -> None:
+        """After a start the voters may only be the last to come up. A node then waits as long as a recovery costs."""
+        env, asked_s = self._env, now_s()
+        self._stuck_since_s = (self._stuck_since_s or asked_s) if await self._is_stuck() else None
+        wait_s = UNAIDED_S * 2 ** max(0, self._seceded_for - self._state.era.number)
+        if not (self._log.booted or self._is_half_way):
+            wait_s = max(wait_s, env.settings.bundle_lease_s)
+        if self._stuck_since_s is None or (late_s := now_s() - self._stuck_since_s - wait_s) < 0:
+            return
+        stances = await self._ask(self._state.members, 0)
+        stuck = {name: stance for name, stance in stances.items() if stance.is_stuck}
+        if any(stance.is_at_work for stance in stances.values()):
+            self._stuck_since_s = now_s()
+        elif env.node in stuck and late_s >= TURN_S * list(stuck).index(env.node):
+            has_seceded = self._seceded_for > env.era.number
+            if has_seceded or not (self._shortfall(stuck) or await self._any_can_append()):
+                await self._begin(Recover())
 
     async def _begin(self, _: Recover) -> Outset:
         state, me = self._state, self._env.node
@@ -220,10 +262,12 @@ class Recovery:
     async def _finish_attempts(self) -> NoReturn:
         while True:
             era, stances = await self._attempts.get()
+            self._is_at_work = True
             try:
                 await self._finish(era, stances)
             except Unavailable as failure:
                 self._env.notices.problem(NOTICE, f"{FAILED}: {failure}")
+            self._is_at_work = False
 
     async def _finish(self, era: int, stances: dict[str, Stance]) -> None:
         env, own, state = self._env, self._log, self._state
