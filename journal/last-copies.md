@@ -12,7 +12,7 @@ Three gaps were known, none with a test. Each reproduced in the simulation, and 
 
 ## A record that lacks a logged subject
 
-[No node can tell](bugs/open/bare_majority_with_old_disk.md) that such a disk lacks an ordinary write. But a write that adds a subject
+[No node can tell](bugs/bare_majority_with_old_disk.md) that such a disk lacks an ordinary write. But a write that adds a subject
 is in the control log before it is acknowledged, and is logged only once every trusted replica has committed it. A record keeps its
 subjects, and the marker of a record with logged subjects is never forgotten. So a living record that lacks one proves that its disk is old.
 

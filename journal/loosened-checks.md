@@ -9,7 +9,7 @@ A model that wrote none of these checks compared each with its promise. It made 
 | A planted status that goes back was missed | **Fixed.** It shows only while a node's steward is behind its serving processes, and the old faults rarely made that. The fault `stutter` stops each process in turn: 45 violations in 25 s. `tests/chaos/test_planted.py` runs it. |
 | No bug was planted for restores, the bundle, outages or health | **Fixed.** Four are, and each was caught in 25 s: see below. |
 | A restore could lose a token that was issued since its snapshot | **Fixed.** One checker had been mended. Another still excused a worker's 401, and a 404 for a revocation. The load also revoked each other token at once, so none was there to lose. Each client now keeps 30. The product passes. |
-| A restore may part a new record from a person | **Stays.** The product does that, and it is a known issue. The checkers excuse only the case that [the manual](../docs/chaos.md#the-promises) states. |
+| A restore may part a new record from a person | **Fixed** [in the product](facts.md). Neither `efface chaos` nor the simulation excuses it any more. |
 | An old `shards` folder was at least 2 s old | **Fixed before,** here and in the simulation. A whole disk still was, though the manual excuses only 200 ms. It may now be 0.3 s old. |
 | A swapped disk may be missing from later certificates | **Stricter.** A node whose key was destroyed before an erasure began is no custodian of it. The earlier certificate must now also date the revocation before that erasure. With a skewed clock the times cannot be compared, and only the length of the absence counts. |
 | `--lost-disk` excuses the absence that explains most | **As strict as it can be.** The judge is not told when the disk was lost. If any one absence explains all `revoked`, the cluster may have told the truth, and if none does, the run fails. A run that injects its own faults refuses the option. |

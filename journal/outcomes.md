@@ -26,7 +26,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N6 | A replaced machine whose clock stood still answers for 2 s | Partly fixed | `test_machines_that_resume_from_suspension_answer_nothing_before_they_have_looked`. Where every clock stood still, only a look at the bundle in each request would show it. Shown by `test_a_replaced_machine_whose_clocks_stood_still_serves_nobody_erased` |
 | N7 | An older bundle is put in place | Partly fixed | `test_a_copy_of_the_bundle_that_lacks_only_the_last_erasure_is_refused`. An older head [is purged again](bugs/old_bundle_holds_erased_keys.md). A place that is away cannot be told how far the bundle is. [Refusing erasures meanwhile](bugs/old_bundle_while_snapshots_away.md) ends that, and was kept only [later](bundle-lease.md) |
 | N8 | A fork of etcd, or `recover`, forgets changes | Fixed | `test_cut_off_voters_acknowledge_no_new_member_that_a_recovery_would_forget`, `test_a_request_that_is_held_through_a_restore_of_etcd_loses_no_tenant`. [The voters agree on each entry](outside-etcd.md) before an outside etcd gets it |
-| N9 | A restore forgets whose a new record was | Tried and failed | [Logging each first write](bugs/open/restore_forgets_first_subjects.md) fixes it, and pairs every record with its people for ever, on every node. Shown by `test_a_restore_does_not_part_a_new_record_from_its_person` |
+| N9 | A restore forgets whose a new record was | Tried and failed | [Logging each first write](bugs/restore_forgets_first_subjects.md) fixes it, and pairs every record with its people for ever, on every node. Shown by `test_a_restore_does_not_part_a_new_record_from_its_person` |
 | N10 | `abandoned` custodians are not inspected | No fix possible | The cluster cannot reach them, and holds no key of theirs. The certificate says so |
 | N11 | `revoked` nodes are not inspected | No fix possible | A node that never returns cannot be inspected, and erasures must complete without it. Its key is destroyed, and the certificate says so |
 | N12 | A revoked node keeps its key in memory | Partly fixed | `test_no_erasure_completes_while_a_node_that_left_while_cut_off_has_its_key`, `test_a_child_that_cannot_be_killed_keeps_no_other_alive_and_no_index`. [Nothing can make a frozen process forget](bugs/removed_node_keeps_key.md) |
@@ -51,7 +51,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N31 | Nodes, `fsync` and etcd are trusted | Not reached | A node cannot check its own code or disk. But entries of the log could be signed, and are not |
 | N32 | A minority holds all three replicas | No fix possible | More disks are lost than there are copies. With three replicas on seven nodes, some minority holds them all |
 | N33 | Under five nodes, a write is on two disks | No fix possible | More disks are lost than there are copies, and a majority with them. To ask for three of three would let one loss stop all writes |
-| N34 | A bare majority with one old disk | Tried and failed | To wait for a peer fixed it, and stopped shards that had only lost a minority. [No fix among the nodes can tell the two apart](bugs/open/bare_majority_with_old_disk.md), and a wait for the bundle in each write was not built. Shown by `test_a_bare_majority_with_an_old_disk_misses_no_write` |
+| N34 | A bare majority with one old disk | Tried and failed | To wait for a peer fixed it, and stopped shards that had only lost a minority. [No fix among the nodes can tell the two apart](bugs/bare_majority_with_old_disk.md), and a wait for the bundle in each write was not built. Shown by `test_a_bare_majority_with_an_old_disk_misses_no_write` |
 | N35 | A disk or `shards` folder that is only just old | Partly fixed | `test_files_that_lack_only_the_last_write_do_not_answer_even_with_no_peer_up`. For a whole disk that is 200 ms old, with both peers down, the attempt failed as for N34 |
 | N36 | A restore loses the writes since the snapshot | No fix possible | More disks are lost than there are copies. If a minority could give a key back, a revoked minority could too |
 | N37 | After a restore, an erasure may take too much | No fix possible | The version that an artifact came from, and the fate of the write, were lost with the disks. Hiding wins |

@@ -32,5 +32,5 @@ were away. Such a regrouping, and a `give-up` that keeps copies, now void the sh
 
 **Cost.** A write that adds a subject to a record with a write under way waits for one more commit.
 
-**Left.** Where a disk [really was old](open/bare_majority_with_old_disk.md), the record goes only when its holder returns, and the
+**Left.** Where a disk [really was old](bare_majority_with_old_disk.md), the record goes only when its holder returns, and the
 others' files keep it until the next sweep.

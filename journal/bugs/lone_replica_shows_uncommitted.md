@@ -12,7 +12,7 @@ also save such a record.
 | --- | --- |
 | Sync a mark when records are confirmed | One more fsync in each commit, and a missing mark must mean both "all" and "none" |
 | Write the mark without a sync | After a power cut it would hide acknowledged records |
-| Never answer before a peer is back | [It breaks the promise of a majority](open/bare_majority_with_old_disk.md) |
+| Never answer before a peer is back | [It breaks the promise of a majority](bare_majority_with_old_disk.md) |
 | **Answer once every trusted replica has the same** | Chosen. The record is then committed, whoever leads next |
 
 **Fix.** After a load, a replica answers only once it is level. The primary says so to a member only when all trusted ones have

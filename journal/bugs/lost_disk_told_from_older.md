@@ -24,4 +24,4 @@ no lower, and has not leapt as a replacement's does.
 **Cost.** Two numbers in each start's entry, and in the node's notes.
 
 **Left.** A copy that is younger than the last stamp that anyone heard passes for the disk itself, as it does
-[at any start](open/bare_majority_with_old_disk.md). Two more cases [are fixed](returning_disk_passes_for_whole.md).
+[at any start](bare_majority_with_old_disk.md). Two more cases [are fixed](returning_disk_passes_for_whole.md).

@@ -23,7 +23,7 @@ loss. A node notes on its disk that it was trusted, until the log has that. The 
 so that counts too. The notes have one more field.
 
 **Read, and not run.** `cluster recover` loses no tenant that has records: the first write waits until the bundle or a majority of all
-nodes has the tenant. A [bare majority with an unnoticed old disk](open/bare_majority_with_old_disk.md) can lose one.
+nodes has the tenant. A [bare majority with an unnoticed old disk](bare_majority_with_old_disk.md) can lose one.
 
 **Left.** Releases before 1d888f0 logged no trusted start, and no earlier release logged a merge of damaged replicas. Until every node is
 upgraded, certificates are made as the earlier release makes them.

@@ -755,20 +755,19 @@ def restore_takes_back_a_link(story, bad):
 @breaks("no_resurrection")
 def update_that_listed_only_the_other_person_is_sent_again(story, bad):
     snapshot_at = story.now + 0.1
-    story.put(R3, CY)
-    story.put(R3, BEN, revision=2, status=200 if bad else 503)
+    story.put(R3, CY, status=200 if bad else 503)
+    story.put(R3, BEN, revision=2)
     story.restore(snapshot_at)
     story.erase(CY)
     story.put(R3, BEN, revision=2)
 
 
 @breaks("no_resurrection")
-def id_that_a_complete_erasure_reached_is_free_again(story, bad):
+def restore_parts_a_new_record_from_its_first_person(story, bad):
     snapshot_at = story.now + 0.1
-    story.put(R3, CY)
-    story.erase(CY)
-    story.state(CY, "complete" if bad else "purging")
+    story.put(R3, CY, status=200 if bad else 503)
     story.restore(snapshot_at)
+    story.erase(CY)
     story.put(R3, BEN, revision=2)
 
 
@@ -822,6 +821,12 @@ def closed_node_is_healthy(story, bad):
 def erasure_is_acknowledged_without_the_bundle(story, bad):
     story.event("fault", "absent_bundle", lasts_s=10)
     story.erase(ADA, status=200 if bad else 503)
+
+
+@breaks("the_bundle_comes_first")
+def new_record_is_acknowledged_without_the_bundle(story, bad):
+    story.event("fault", "absent_bundle", lasts_s=10)
+    story.put(R3, CY, status=200 if bad else 503)
 
 
 @breaks("the_bundle_comes_first")

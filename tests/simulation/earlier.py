@@ -3,13 +3,14 @@
 import contextlib
 from collections.abc import Callable
 from typing import Any
-from unittest.mock import AsyncMock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 from msgspec.structs import replace
 
 from efface.cluster.control import commands as c
 from efface.cluster.control import model
 from efface.cluster.control.log import Log
+from efface.shard.facts.saving import Saving
 from efface.shard.spread import linking
 from efface.upgrade import passes
 from tests.simulation.scripted import Tenant, reach, simulated
@@ -17,6 +18,9 @@ from tests.simulation.scripted import Tenant, reach, simulated
 _LEFT_OUT = {1: (c.LogSubjects, c.LogReached), 2: (), 3: ()}
 _FLAGS = {1: ("stray_key", "unvouched", "trusted"), 2: ("trusted",), 3: ()}
 _acting = contextlib.ExitStack()
+
+# Decorates a test in which the bundle knows nothing of the writes that a loss takes, as under an earlier release.
+without_facts = patch.multiple(Saving, admit=AsyncMock(), note=Mock(), vouch=AsyncMock())
 
 
 def _only_on_the_first_shard(tenant: model.Tenant, shard: int, _: bytes) -> bool:
@@ -50,6 +54,7 @@ def founded_by(format: int, **shape: Any) -> Callable[[Callable[..., Any]], Call
                 _acting.enter_context(patch.object(passes, "begin", AsyncMock()))
                 _acting.enter_context(patch.object(model.Tenant, "keeps_remote_record", _only_on_the_first_shard))
                 _acting.enter_context(patch.object(linking, "_tell_former_owners", AsyncMock()))
+                _acting.enter_context(without_facts)
                 run(**parameters)
 
         test.__signature__ = run.__signature__

@@ -37,7 +37,6 @@ class Record:
     tenant: str
     perhaps_subjects: dict[str, None] = field(default_factory=dict)
     subjects: dict[str, float] = field(default_factory=dict)  # when each was acknowledged
-    lists: set[frozenset[str]] = field(default_factory=set)  # of subjects, in the writes that were acknowledged
     acknowledged: list[tuple[float, int]] = field(default_factory=list)  # versions
     shown: int = 0  # the highest version that a reader got
     words: dict[int, str] = field(default_factory=dict)  # of each version that anyone saw
@@ -135,7 +134,7 @@ class History:
     def restored(self, snapshot_began: int) -> None:
         """Writes since the snapshot may be lost, and with them the names of subjects.
 
-        A person's erasure must still reach the record, unless it was lost whole and had one list and no erasure.
+        A person's erasure must still reach the record.
         """
         self.restored_at = self.tick()
         self.posts.clear()
@@ -143,9 +142,6 @@ class History:
             record.acknowledged = [(at, version) for at, version in record.acknowledged if at < snapshot_began]
             record.replaced.clear()
             record.shown = 0
-            if not record.acknowledged and len(record.lists) < 2:
-                record.subjects = {who: at for who, at in record.subjects.items() if self.completed(who) != NEVER}
-                record.lists.clear()
 
     # Judging replies
 
@@ -204,6 +200,5 @@ class History:
             raise Violation(f"version: two writes of {sent.id} replaced version {sent.if_version}")
         self.saw_version(sent.id, version, word)
         record.acknowledged.append((now, version))
-        record.lists.add(frozenset(sent.subjects))
         for subject in sent.subjects:
             record.subjects.setdefault(subject, now)

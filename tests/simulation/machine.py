@@ -240,7 +240,7 @@ class Machine:
             case "coordinator":
                 await roles.run_coordinator(env, self._open_store)
             case "store":
-                await roles.run_store(env, IndexHeap(arena, slot, env.disk.run), self._watched_cipher)
+                await roles.run_store(env, IndexHeap(arena, slot, env.disk.run), self._watched_cipher, self._open_store)
             case "serve":
                 await roles.run_serve(env, lambda *given: IndexReader(arena, slot, *given), listen)
 

@@ -55,7 +55,8 @@ async def test_a_person_whose_record_was_lost_is_not_reported_as_unknown(shop, l
     await shop.store(record("lost", "canary"))
     await (lose_and_give_up(shop) if loss == "give-up" else shop.restore(snapshot))
     await shop.settle()
-    assert await report(shop, "of lost") == ("complete", None, 0, True)
+    assert await report(shop, "of lost") == ("complete", True, 1, False)
+    assert await report(shop, "of a write that was never acknowledged") == ("complete", None, 0, True)
     assert await report(shop, "of kept") == ("complete", True, 1, False)
     await (later := shop.other("later")).store(record("r", "text"))
     is_unsure = loss == "restore"  # which may have lacked a tenant of that name
@@ -71,7 +72,7 @@ async def test_a_person_whose_record_an_earlier_release_gave_up_is_not_reported_
         await lose_and_give_up(shop)
     await shop.settle()
     upgraded_after = len(shop.world.etcd.entries.raw)
-    await report(shop, "of lost")
+    await report(shop, "of a record whose subjects that release has not saved")
     assert lower_bounds_after_upgrade(shop, upgraded_after) == [is_lost]
 
 

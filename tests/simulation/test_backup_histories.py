@@ -46,6 +46,7 @@ def test_a_restore_has_all_that_its_inputs_held(seed):
         for person in rng.sample(NAMES, 3):
             await history.erase(f"of {person}")
         await history.check()
+        await history.check_erased_ids()
 
     run()
 
@@ -55,6 +56,7 @@ class Event:
     kind: str
     revision: int
     position: int  # of the log, when it had been acknowledged
+    left_marker: bool  # it is a deletion, and no later write had come before it
     is_held: bool = False  # by some input
     is_saved: bool = False  # in a snapshot
     is_lost: bool = False  # by a give-up
@@ -67,6 +69,7 @@ class Note:
     is_held: bool = False
     is_saved: bool = False
     is_lost: bool = False
+    is_deleted: bool = False
 
 
 def outcome(events: list[Event]) -> tuple[str, dict[str, int]] | None:
@@ -112,6 +115,9 @@ class History:
             await asyncio.sleep(rng.choice([0, 0.01, 0.03, 2]))
         elif 0.2 <= action < 0.3:
             await self.erase(f"of {rng.choice(NAMES)}")
+        elif 0.3 <= action < 0.5 and self._notes:
+            await shop.store(s.Artifact(name := rng.choice(list(self._notes)), deleted=True))
+            self._notes[name].is_deleted = True
         elif action > 0.93:
             await self._snapshot()
 
@@ -121,7 +127,8 @@ class History:
         revision = self._revision - 41 * (kind != "redact" and self._rng.random() < 0.25)
         [result] = (await self._shop.put(request_for(name, kind, revision))).results
         if result.status in ("stored", "stale"):
-            self._events[name].append(Event(kind, revision, self._shop.world.etcd.state.position))
+            left_marker = kind == "delete" and not await self._read(name)
+            self._events[name].append(Event(kind, revision, self._shop.world.etcd.state.position, left_marker))
 
     async def erase(self, person: str) -> None:
         self._erased.add(person)
@@ -182,22 +189,29 @@ class History:
         for name in NAMES:
             events = self._events[name]
             cuts = ([e for at, e in enumerate(events) if e.is_held or at < cut] for cut in range(len(events) + 1))
-            assert await self._read(name) in [self._expected(name, cut) for cut in cuts], (name, events)
+            assert await self._read(name) in [self._expected(name, cut) for cut in cuts], f"{name} {events}"
         found = await self._shop.found("made")
         for name, one in self._notes.items():
             events = self._events[one.parent]
             later = {event.kind for event in events[one.read :]}
-            if f"of {one.parent}" in self._erased or "redact" in later:
+            if f"of {one.parent}" in self._erased or "redact" in later or one.is_deleted:
                 assert name not in found, (one, events)
             elif one.is_held and all(event.is_held for event in events[: one.read]):
                 is_bereft = "delete" in later or any(event.is_lost and event.kind == "delete" for event in events)
                 assert name in found or is_bereft, (one, events)
+
+    async def check_erased_ids(self) -> None:
+        """They stay barred, also where no input had the record."""
+        for name in (name for name in NAMES if self._events[name] and f"of {name}" in self._erased):
+            [result] = (await self._shop.put(record(name, "text", who="a stranger", revision=10_000))).results
+            assert result.status == "erased", (name, self._events[name])
 
     async def _read(self, name: str) -> tuple[str, dict[str, int]] | None:
         found = await self._shop.ask("get_record", id=name)
         return found and ("".join(chunk.text for chunk in found.chunks), found.meta)
 
     def _expected(self, name: str, events: list[Event]) -> tuple[str, dict[str, int]] | None:
-        """An erasure and a redaction hold whatever the inputs are."""
+        """An erasure, a redaction and a deletion hold whatever the inputs are."""
+        events = events + [event for event in self._events[name] if event.left_marker]
         floor = max((event.revision for event in self._events[name] if event.kind == "redact"), default=0)
         return None if f"of {name}" in self._erased else outcome([e for e in events if e.revision >= floor])

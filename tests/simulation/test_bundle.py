@@ -37,7 +37,9 @@ async def serving(clients) -> list[str]:
 
 
 @scenario()
-async def test_no_reply_shows_an_erasure_that_the_bundle_lacks_and_all_else_goes_on(clients):
+async def test_no_reply_shows_an_erasure_that_the_bundle_lacks_and_searches_and_updates_go_on(clients):
+    other = await write(clients)
+    subjects = list(clients.history.records[other].subjects)
     world, earlier, record = clients.world, await write(clients), await write(clients)
     await clients.wait_complete(done := await clients.erase(earlier))
     digest = world.digests.of(world.digests.tenant(TENANT), "record", record)
@@ -53,8 +55,11 @@ async def test_no_reply_shows_an_erasure_that_the_bundle_lacks_and_all_else_goes
         assert late.status == "unavailable"
         for _ in range(30):  # well past the time that a look lasts
             await asyncio.sleep(1)
-            assert await seconds(clients, write(clients)) < 0.1
+            assert await seconds(clients, clients.write([clients.draft(other, subjects)])) < 0.1
             assert await serving(clients) == list(world.machines)
+        assert len(clients.history.records[other].acknowledged) == 31
+        with pytest.raises(Unavailable, match="recovery bundle"):
+            await clients.write([clients.draft(clients.history.word("r", TENANT), subjects)])
         assert (await clients.follow(done)).state == "complete"
         cluster = await world.ask("cluster")
         assert not cluster.healthy and "does not answer" in " ".join(cluster.problems)

@@ -14,6 +14,7 @@ from efface.shard.calls import LogReached, TakeRecords
 from efface.snapshots.format import content
 from tests.set_up import need
 from tests.simulation.bundling import Backup
+from tests.simulation.earlier import without_facts
 from tests.simulation.folders import restore_folders
 from tests.simulation.scripted import Tenant, reach, simulated, within
 from tests.simulation.test_after_give_ups import lose_and_give_up
@@ -260,6 +261,7 @@ def trust_old_folders(shop, backup):
         machine.start()
 
 
+@without_facts
 @simulated()
 async def test_a_person_whose_record_old_folders_lack_is_not_reported_as_unknown(shop):
     await shop.store(s.Record("early", ["ada"]))
@@ -269,6 +271,7 @@ async def test_a_person_whose_record_old_folders_lack_is_not_reported_as_unknown
     assert await told(shop, await shop.erase("ben")) == UNKNOWN
 
 
+@without_facts
 @simulated()
 async def test_a_person_whose_tenant_old_folders_lack_is_not_reported_as_unknown(shop):
     await shop.store(s.Record("early", ["ada"]))
@@ -279,6 +282,7 @@ async def test_a_person_whose_tenant_old_folders_lack_is_not_reported_as_unknown
     assert await told(young, await young.erase("ben")) == UNKNOWN
 
 
+@without_facts
 @simulated()
 async def test_old_folders_that_an_interrupted_start_trusted_report_nobody_as_unknown(shop):
     await shop.store(s.Record("early", ["ada"]))

@@ -21,6 +21,7 @@ from efface.erasure.custodian import NodeCustodian
 from efface.erasure.ledger import Ledger, Tally
 from efface.erasure.ledger_store import LedgerStore
 from tests.set_up import need
+from tests.simulation.earlier import without_facts
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import SlowLog, Tenant, reach, simulated
 
@@ -220,6 +221,7 @@ async def test_a_restore_does_not_certify_that_an_erasure_found_nothing(shop):
     assert (await shop.ask("preview", s.Preview([s.Target("ada")]))).results[0].found is not False
 
 
+@without_facts
 @simulated()
 async def test_a_restore_does_not_certify_that_records_since_the_snapshot_were_not_found(shop):
     await shop.store(record("other", "text"))
@@ -231,6 +233,7 @@ async def test_a_restore_does_not_certify_that_records_since_the_snapshot_were_n
     assert await told(shop, erasure) == (None, 0, True)
 
 
+@without_facts
 @simulated()
 async def test_a_restore_does_not_certify_that_a_person_of_a_tenant_that_it_lacked_was_not_found(shop):
     await shop.store(record("other", "text"))

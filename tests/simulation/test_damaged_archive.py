@@ -18,6 +18,8 @@ KINDS = [
         ("bundle", kind)
         for kind in ("head", "manifests/*.*-*", "keys/*.*-*", "tail", "entries/*-*", "markers/*-*", "pulses/*")
     ),
+    ("bundle", "facts/*/*-*-new-*"),
+    ("bundle", "facts/gate-*"),
 ]
 
 

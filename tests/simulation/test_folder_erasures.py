@@ -131,7 +131,7 @@ async def test_an_ordinary_restore_takes_nothing_of_one_from_folders_that_came_t
     await shop.settle()
     await shop.snapshot()
     assert await shop.found("secret plain") == ["saved"]
-    assert [item.body.id for item in await saved_items(shop) if item.body] == ["saved"]
+    assert [item.body.id for item in await saved_items(shop) if item.body and not item.head.is_lost] == ["saved"]
 
 
 @simulated()

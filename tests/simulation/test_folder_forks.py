@@ -11,7 +11,7 @@ from tests.simulation.folders import but, remains_on_disks, restore_folders
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated
 from tests.simulation.test_after_give_ups import lose_and_give_up
-from tests.simulation.test_following import deletion, note
+from tests.simulation.test_following import deletion, note, told
 
 
 async def lose(shop, *writes):
@@ -50,9 +50,9 @@ async def test_a_lost_write_outranks_later_events_only_if_they_have_lower_revisi
     await shop.store(*(record(name, "first", revision=1) for name in names))
     gone = s.Record("gone", deleted=True, revision=5)
     restore = await lose(shop, *(record(name, "lost", revision=5) for name in names), gone)
+    assert await told(shop, record("gone", "second", revision=3)) == ["stale"]
     await shop.store(
         record("late", "second", revision=3),
-        record("gone", "second", revision=3),
         record("newer", "second", revision=7),
         record("unordered", "second"),
         deletion("deleted"),

@@ -29,4 +29,4 @@ async def test_writes_that_wait_for_the_bundle_hold_up_no_other_tenant(shop):
         for number in range(4):
             world.spawn(keep_adding_subjects(number))
         await asyncio.sleep(2)
-        assert [await shop.is_stored(record(f"r{n}", "text")) for n in range(3)] == [True] * 3
+        assert [await shop.is_stored(record("first", f"text {n}")) for n in range(3)] == [True] * 3

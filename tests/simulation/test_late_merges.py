@@ -12,7 +12,7 @@ from efface.shard.writes.fence import Fence
 from tests.set_up import need
 from tests.simulation import inspection
 from tests.simulation.bundling import Backup
-from tests.simulation.earlier import entries_of
+from tests.simulation.earlier import entries_of, without_facts
 from tests.simulation.plain import record, summary
 from tests.simulation.scenarios import is_a
 from tests.simulation.scripted import reach, simulated, within
@@ -86,7 +86,9 @@ async def test_an_acknowledged_subject_that_an_old_disk_has_lost_still_takes_its
     behind.kill()
     await shop.store(record("first", "text"))
     backup = Backup(shop.world)
-    with entries_of(3) if is_earlier else contextlib.nullcontext():
+    with contextlib.ExitStack() as release:
+        for habit in (entries_of(3), without_facts) if is_earlier else ():
+            release.enter_context(habit)
         await shop.store(GAINS_BOB)
     for machine in old, whole:
         machine.kill(power=True)

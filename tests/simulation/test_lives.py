@@ -94,7 +94,7 @@ class Life:
             self.people.append(f"{person}'s successor")
             reached = {name for name, subjects in self.subjects.items() if person in subjects}
             erasure = await self.shop.erase(person)
-        certificate, taken = await self.shop.certificate(erasure), len(reached & self.living)
+        certificate, taken = await self.shop.certificate(erasure), len(reached - self.erased)  # lost ones too
         self.erased |= reached
         self.living -= reached
         counted = certificate.get("records", 0)

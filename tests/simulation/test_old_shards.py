@@ -14,6 +14,7 @@ from efface.shard import upkeep
 from efface.shard.replica import Replica
 from tests.simulation import inspection
 from tests.simulation.clients import Clients
+from tests.simulation.earlier import without_facts
 from tests.simulation.engine_faults import put_back, shards_of
 from tests.simulation.faults import Faults
 from tests.simulation.sabotage import KEPT, SECRET, erase, record, run, state_of
@@ -127,6 +128,7 @@ def test_files_that_lack_only_the_last_write_do_not_answer_even_with_no_peer_up(
 
 
 @pytest.mark.parametrize("then", ["stays", "restarts", "hands over"])
+@without_facts
 def test_peers_of_a_copy_that_went_on_alone_are_merged_whoever_leads_when_they_return(then):
     async def script(clients: Clients) -> None:
         world, faults = clients.world, Faults(clients)

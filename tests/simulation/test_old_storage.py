@@ -9,7 +9,7 @@ from efface.base.tasks import attempt, insist
 from efface.cluster.control import commands as c
 from efface.cluster.etcd.calls import Standing
 from tests.simulation.bundling import Backup, bundle_away, bundle_store, bundled, running_on
-from tests.simulation.earlier import entries_of
+from tests.simulation.earlier import entries_of, without_facts
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import TENANT, scenario, summarise, write
 from tests.simulation.scripted import within
@@ -110,6 +110,7 @@ async def test_a_replica_that_was_away_is_waited_for_if_only_it_has_a_logged_sub
     await merge_a_replica_that_was_away(clients, is_earlier=False)
 
 
+@without_facts
 @scenario()
 async def test_a_replica_that_was_away_is_merged_and_not_overwritten(clients):
     """An earlier release's entry does not prove a disk old, so the shard goes on from it."""

@@ -16,6 +16,7 @@ from efface.cluster.control import commands as c
 from efface.outside import StoreError
 from efface.proof.documents import Certificate
 from tests.simulation import inspection
+from tests.simulation.earlier import without_facts
 from tests.simulation.outside import Application
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
@@ -309,6 +310,7 @@ async def test_a_new_tenant_owes_a_sweep_that_no_earlier_token_confirms(shop):
 # The traces of the model
 
 
+@without_facts
 @simulated()
 async def test_a_lost_record_that_is_written_again_has_another_key(shop):
     app, snapshot = await adopted(shop), await shop.snapshot()

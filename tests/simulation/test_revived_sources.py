@@ -4,6 +4,7 @@ import pytest
 
 from efface.api import schemas as s
 from tests.set_up import need
+from tests.simulation.earlier import without_facts
 from tests.simulation.scripted import PATIENCE_S, simulated, within
 from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_counts import no_purge, restart_all
@@ -22,6 +23,7 @@ def ticket(name, person):
 
 @pytest.mark.parametrize("recipe", [None, "summary"])
 @pytest.mark.parametrize("restarts", [False, True])
+@without_facts
 @simulated(**SHAPE)
 async def test_a_summary_stays_erased_when_its_sources_id_is_used_again(shop, restarts, recipe):
     await shop.store(ticket("kept", "cy"))

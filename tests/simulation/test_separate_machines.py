@@ -82,7 +82,7 @@ def test_the_only_node_is_replaced_by_another_machine_once_that_is_safe(apart):
         await admit(world, replaces="n1")
         await asyncio.sleep(30)
         assert world.etcd.state.members == ("n1",) and CURE in await problems(world)
-        await erase(clients, await write(clients))
+        await erase(clients, await insist(partial(write, clients)))  # a try may go to the node that is kept out
         await share_places(clients)
         await world.until(lambda: world.etcd.state.nodes["n1"].state != "removed", 120)
         leave_for_good(clients, world.machines["n1"])

@@ -14,7 +14,7 @@ from efface.shard import regaining
 from tests.set_up import need
 from tests.simulation import inspection
 from tests.simulation.bundling import Backup
-from tests.simulation.earlier import entries_of
+from tests.simulation.earlier import entries_of, without_facts
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_bystanders import NOTHING, restart, trust_old_folders
@@ -33,6 +33,7 @@ async def check_only_hers_are_gone(shop, erasure):
 
 @pytest.mark.parametrize("is_open", [False, True])
 @pytest.mark.parametrize(("nodes", "shards"), [(1, 1), (3, 1), (3, 2)])
+@without_facts
 def test_an_erasure_takes_the_records_that_gained_its_person_after_the_backup(nodes, shards, is_open):
     @simulated(nodes=nodes, shards=2)
     async def run(shop):
@@ -117,6 +118,7 @@ async def test_a_complete_erasure_takes_no_record_that_a_failed_write_named_its_
 
 
 @pytest.mark.parametrize("shards", [1, 2])
+@without_facts
 @simulated(shards=2)
 async def test_an_erasure_that_was_complete_before_the_trusted_start_keeps_the_records_that_it_took(shop, shards):
     backup = await gain_after_a_backup(shop, shards)
@@ -148,6 +150,7 @@ async def test_the_same_folders_bring_nobody_back_when_they_are_trusted_again(sh
     assert await shop.found("secret plain") == ["other"]
 
 
+@without_facts
 @simulated()
 async def test_newer_folders_bring_back_no_record_that_older_ones_lacked_at_its_persons_erasure(shop):
     await shop.store(record("other", "plain", who="ann"))
@@ -163,6 +166,7 @@ async def test_newer_folders_bring_back_no_record_that_older_ones_lacked_at_its_
     assert await shop.found("secret plain") == ["other"]
 
 
+@without_facts
 @simulated(evict_after_s=30.0)
 async def test_trusted_folders_bring_back_no_record_that_a_bare_majority_lacked_at_its_persons_erasure(shop):
     n1, n2, _ = shop.world.machines.values()

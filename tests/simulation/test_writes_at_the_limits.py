@@ -10,7 +10,7 @@ from efface.api import limits
 from efface.api import schemas as s
 from efface.base.errors import Refused
 from efface.engine.index import terms
-from efface.shard.replication import logged_subjects
+from efface.shard.replication import old_replicas
 from tests.simulation import world
 from tests.simulation.loop import current
 from tests.simulation.plain import record
@@ -96,7 +96,7 @@ async def test_one_write_can_give_a_new_or_a_stored_record_all_the_subjects_that
 async def test_a_start_reads_a_records_many_logged_subjects_once(shop):
     for count in 1, 3000:
         await shop.store(s.Record("list", [f"member{n}" for n in range(count)]))
-    with patch.object(logged_subjects, "unpack", wraps=logged_subjects.unpack) as unpack:
+    with patch.object(old_replicas, "unpack", wraps=old_replicas.unpack) as unpack:
         for machine in shop.world.machines.values():
             machine.kill(power=True)
             machine.start()

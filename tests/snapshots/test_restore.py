@@ -45,12 +45,13 @@ def test_an_old_copy_of_the_snapshots_restores_everyone_but_the_erased(tmp_path)
     old, new, kept = tmp_path / "old", tmp_path / "new", tmp_path / "kept"
     with LocalCluster(old, **QUICK) as cluster, Client(cluster.client_toml) as client:
         client.put_tenant("acme", shards=2)
-        client.put_records("acme", [ticket(name, name) for name in ("gone", "joined", "pending", "a", "b")])
+        client.put_records("acme", [ticket(name, name) for name in ("gone", "joined", "pending", "deleted", "a", "b")])
         client.put_artifacts("acme", [summary("mixed", "gone", "a"), summary("clean", "a", "b")])
         until(lambda: client.get_artifact("acme", "mixed") and client.get_artifact("acme", "clean"))
         client.create_snapshot()
         copy_of(old / "snapshots", kept / "snapshots")
         client.put_records("acme", [ticket("joined", "latecomer"), ticket("lost", "u1")])
+        client.put_records("acme", [{"id": "id-deleted-end", "deleted": True}])
         (edit,) = client.put_records("acme", [ticket("b", "b", text="an edit after the snapshot")])
         newest = client.create_snapshot()
         certificates = [erase(client, old, "acme", subject)[0] for subject in ("gone", "latecomer")]
@@ -76,7 +77,7 @@ def test_an_old_copy_of_the_snapshots_restores_everyone_but_the_erased(tmp_path)
         assert not new.exists()
 
     with restored(new, *sources) as group, Client(group.client_toml) as client:
-        names = ("gone", "joined", "pending", "lost", "a", "b")
+        names = ("gone", "joined", "pending", "lost", "deleted", "a", "b")
         assert [name for name in names if client.get_record("acme", f"id-{name}-end")] == ["a", "b"]
         assert client.get_record("acme", "id-b-end").chunks[0].text == "wordsbend"
         assert [hit.record for hit in client.search("acme", "wordsaend wordsgoneend", kinds=["chunk"]).hits] == [
@@ -89,6 +90,8 @@ def test_an_old_copy_of_the_snapshots_restores_everyone_but_the_erased(tmp_path)
         )
         assert [result.status for result in again] == ["erased", "erased", "stored"]
         assert again[2].version > edit.version
+        client.erase("acme", "u1")
+        assert client.put_records("acme", [ticket("lost", "other")])[0].status == "erased"
 
         until(lambda: client.erasure(pending).state == "complete")
         outcomes = {name: one.outcome for name, one in checked(client.certificate(pending), kept).items()}

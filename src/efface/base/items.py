@@ -36,6 +36,11 @@ class Head(Struct, array_like=True, frozen=True, gc=False):
     # A client has deleted it. A record is then a *marker*: alive to lineage and erasures, and absent to every read.
     deleted: bool = False
 
+    @property
+    def is_lost(self) -> bool:
+        """A marker that only keeps the subjects of a record which a loss has taken. Events find the record absent."""
+        return self.deleted and not self.version and self.kind is Kind.RECORD
+
 
 class Chunk(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
     text: str
@@ -86,6 +91,7 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     revived: bool = False  # written again after its deletion, and the nightly job has yet to see that it has a summary
     stamps: bytes = b""  # the order of its parts, unless one event has set them all (shard/writes/drafts.py)
     life: int = 0  # how often it was written again after a deletion, in a tenant with outside rows (row_keys.py)
+    united_from: int = 0  # of a version that a restore has made of several: the last of those (folders/forks.py)
     rewritten_revision: int = 0  # its revision when text was last changed or dropped
 
 

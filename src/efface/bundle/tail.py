@@ -172,6 +172,13 @@ class Bundle:
         if tail.entries and tail.position > after:
             yield tail.entries[after - tail.position :]
 
+    def seal(self, name: str, record: object) -> bytes:
+        """For an object whose name is random. A draft that a crash leaves lacks that name, and so opens with no key."""
+        return twice(seal(self._key(name.encode()), name, record))
+
+    def unseal(self, name: str, data: bytes, kind: type[T]) -> T:
+        return either(name, data, lambda copy: unseal(self._key(name.encode()), name, copy, kind))
+
     def _key(self, salt: bytes) -> bytes:
         return hashlib.blake2b(
             salt, key=self.credentials.cluster_secret, person=b"efface-tail", digest_size=32

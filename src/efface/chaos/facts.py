@@ -247,20 +247,6 @@ class Facts:
                         self.erasure_ids[target].add(result["erasure"])
         return words
 
-    def _loose_subjects(self, record: str) -> set[str]:
-        """Those that a restore may have parted from the record, which was new and is lost with its only list of them.
-
-        The bundle has all of a record's subjects once two writes have listed different ones. It has the record's id
-        once an erasure that reached it is complete.
-        """
-        if self.restore is None:
-            return set()
-        lists = {frozenset(write.item["subjects"]) for write in self.stored(record) if self.is_lost(write.call)}
-        if len(lists) != 1:
-            return set()
-        subjects = set(lists.pop()) - {subject for write in self.owed(record) for subject in write.item["subjects"]}
-        return set() if any(self.completed.get(subject, NEVER) < self.restore.end for subject in subjects) else subjects
-
     def _spread(self, targets: dict[str, float]) -> dict[str, float]:
         """Carries a time from each target to every canary that the target takes with it."""
         times = dict(targets)
@@ -271,15 +257,14 @@ class Facts:
             whole = min(targets.get(record, NEVER), targets.get(writes[0].call.tenant, NEVER))
             for subject in set.intersection(*(set(write.item["subjects"]) for write in writes)):
                 whole = min(whole, targets.get(subject, NEVER))
-            loose = self._loose_subjects(record)
             for write in self.stored(record):
-                for subject in set(write.item["subjects"]) - loose:
+                for subject in write.item["subjects"]:
                     whole = min(whole, max(write.call.end, targets.get(subject, NEVER)))
             times[record] = whole
             for write in writes:
                 subjects = write.item["subjects"]
                 # Whoever shows this revision has taken its subjects too, acknowledged or not.
-                times[write.word] = min([whole, *(targets.get(subject, NEVER) for subject in set(subjects) - loose)])
+                times[write.word] = min([whole, *(targets.get(subject, NEVER) for subject in subjects)])
                 for subject in subjects:
                     _lower(times, subject, targets.get(write.call.tenant, NEVER))
         for artifact, writes in self.artifacts.items():

@@ -27,6 +27,7 @@ from efface.engine.withheld import Withheld
 BUCKETS = 256
 TERM_SHIFT = 32
 VERSIONS_A_TERM = 10**9
+LOST_SEQNO = 1  # of a lost record's marker, so that it gives way if the record turns up in some copy after all
 WATERMARK_KEY = bytes(16)
 RECHECKED_KEY = bytes(15) + b"\2"  # its version is the position of the last loss that the nightly job has made up for
 REFRESHED_KEY = bytes(15) + b"\3"  # the same of the last reload after which the artifacts were checked against edits
@@ -154,6 +155,9 @@ class Catalog:
     def alive(self, key: bytes) -> Head | None:
         """The head, unless an erasure has reached it. A marker is alive, since its lineage and subjects still count."""
         return head if (head := self.heads.get(key)) and not self.is_dead(head) else None
+
+    def lacks(self, record: bytes) -> bool:
+        return record not in self.heads or (record in self.markers and self.heads[record].is_lost)
 
     def deleted_among(self, keys: Iterable[bytes]) -> list[bytes]:
         """Of records and remote records."""

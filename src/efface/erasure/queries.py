@@ -86,10 +86,11 @@ class StatusQueries:
         signer: Signer,
         is_away: Callable[[str], bool],
         is_lost: Callable[[int], bool],
+        lacks_bundle: Callable[[str], bool],
     ) -> None:
         self._follower, self._env, self._state = follower, follower.env, follower.state
         self._ledger, self._db, self._signer, self._is_away = ledger, ledger.book.db, signer, is_away
-        self._is_lost = is_lost
+        self._is_lost, self._lacks_bundle = is_lost, lacks_bundle
         self._announcer = Announcer(follower.env, follower.state)
         self._notary = Notary(follower, ledger.book, signer, is_away)
         self._erasure_cursors = Cursors("erasures", self._erasure_at)
@@ -285,6 +286,8 @@ class StatusQueries:
             reason = "has a replaced disk, whose key is destroyed once the other replicas and the keepers are up"
         elif any(name not in self._state.shards[shard].trusted for shard in shards):
             reason = "must catch up, or delete its copy, before it can sign"
+        elif self._lacks_bundle(name):
+            reason = "has yet to purge and verify, and cannot reach the recovery bundle"
         else:
             reason = "has yet to purge and verify"
         return s.Waiting(name, "node", f"{reason} (shards {', '.join(map(str, shards))})")

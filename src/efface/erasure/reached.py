@@ -14,6 +14,7 @@ from efface.base.tasks import paced
 from efface.cluster.control import commands as c
 from efface.engine.heads import keys_in
 from efface.shard import calls
+from efface.shard.facts.upkeep import purge_facts
 from efface.shard.jobs.reparenting import reparent_all
 from efface.shard.replication.primary import Primary
 from efface.shard.store import Store
@@ -52,6 +53,7 @@ class ReachedRecords:
                             commands, size = [], 0
                 if commands:
                     await self._propose(primary, commands)
+                await purge_facts(primary, call.erasures)
                 primary.check()
                 self._through[call.shard] = call.through
 

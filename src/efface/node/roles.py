@@ -13,6 +13,7 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, insist, together
 from efface.bundle.stores import places
 from efface.bundle.stores.objects import ObjectStore
+from efface.cluster.bundling.lookout import UNSEEN
 from efface.cluster.bundling.revocations import Revocations
 from efface.cluster.bundling.witness import OutsideWitness
 from efface.cluster.control.calls import KeptItsLog, ProvenThrough, Stats
@@ -50,6 +51,7 @@ from efface.placement.overseer import Overseer
 from efface.server.probe import Probe
 from efface.server.service import NodeService
 from efface.shard import upkeep
+from efface.shard.facts.access import Access
 from efface.shard.jobs.service import JobService
 from efface.shard.spread.handover import Handovers
 from efface.shard.spread.moving import Mover
@@ -104,7 +106,9 @@ async def run_coordinator(
     health, keeper = Health(follower), Keeper(follower)
     vault = Vault(follower, lambda: health.leads)
     overseer, lost = Overseer(follower, health, ledger, vault), LostShards(follower, health, ledger, vault)
-    inquiries = StatusQueries(follower, ledger, signer, health.is_away, lost.has)
+    inquiries = StatusQueries(
+        follower, ledger, signer, health.is_away, lost.has, lambda node: node in health.saying(UNSEEN)
+    )
     OutsideQueries(follower, ledger)
     supervisor, checkpointed = Address(env.node, "supervisor"), follower.state.position
 
@@ -166,7 +170,12 @@ async def _data_key(env: Environment) -> DataKey:
     return await insist(lambda: env.net.call(Address(env.node, "coordinator"), GetDataKey(), 5.0), 0.05)
 
 
-async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[bytes | None], Cipher] = Cipher) -> None:
+async def run_store(
+    env: Environment,
+    heap: IndexHeap,
+    make_cipher: Callable[[bytes | None], Cipher] = Cipher,
+    open_store: Callable[[str], ObjectStore] = places.open_store,
+) -> None:
     key = await _data_key(env)
     follower = await StateFollower.open(env)
 
@@ -174,7 +183,7 @@ async def run_store(env: Environment, heap: IndexHeap, make_cipher: Callable[[by
         replica_key, folder = key.of(shard)
         return make_cipher(replica_key), folder
 
-    store = Store(follower, heap, sealing)
+    store = Store(follower, heap, sealing, Access(follower, open_store))
     custody = ReplicaCustodian(store)
     jobs = JobService(store, env.pace.would_slow_a_purge)
     SnapshotService(store)

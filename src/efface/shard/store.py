@@ -26,6 +26,9 @@ from efface.engine.view import View
 from efface.gate.gate import carried
 from efface.gate.witness import Announcer
 from efface.shard import calls, key_checks, previews, reads, refilling, scanning
+from efface.shard.facts.access import Access
+from efface.shard.facts.replay import replay
+from efface.shard.facts.upkeep import keep_facts
 from efface.shard.hiding import Hiding
 from efface.shard.intake import Intake
 from efface.shard.regaining import regain_subjects
@@ -53,10 +56,12 @@ def _lasting(read: Callable[[View, Read], Awaitable[T]]) -> Callable[[View, Read
 
 
 class Store:
-    def __init__(self, follower: StateFollower, heap: IndexHeap, sealing: Callable[[int], tuple[Cipher, str]]) -> None:
+    def __init__(
+        self, follower: StateFollower, heap: IndexHeap, sealing: Callable[[int], tuple[Cipher, str]], sheets: Access
+    ) -> None:
         """`sealing` gives the cipher of a shard's replica, and the folder in which it has its own."""
         self.follower, self.env, self.state = follower, follower.env, follower.state
-        env = self.env
+        env, self._sheets = self.env, sheets
         door = Door(self.state, local_log.Tombstones.of(env))
 
         def context(shard: int) -> EngineContext:
@@ -67,7 +72,7 @@ class Store:
         self.replicas = {number: Replica(follower, context(number), number) for number in numbers}
         self.primaries: dict[int, Primary] = {}
         self.duties: list[Callable[[Primary], Coroutine[Any, Any, object]]] = []  # run beside each primary
-        self.duties += [linking.settle_leftovers, pending.finish_leftovers, markers.forget_markers]
+        self.duties += [linking.settle_leftovers, pending.finish_leftovers, markers.forget_markers, keep_facts]
         self.index_due: dict[Slice, None] = {}
         self.index_stirred = Signal()
         self._hiding = Hiding(env, numbers)
@@ -221,9 +226,9 @@ class Store:
         self._lookout.meet(node for shard in shards if self.env.node in shard.members for node in shard.members)
 
     async def _lead(self, replica: Replica) -> None:
-        primary = Primary(replica, self._announcer, self._lookout, self._probations[replica.number])
+        primary = Primary(replica, self._announcer, self._lookout, self._probations[replica.number], self._sheets)
         async with TaskGroup() as group:
-            work = primary.run(pending.finish_all), *(duty(primary) for duty in self.duties)
+            work = primary.run(pending.finish_all, replay), *(duty(primary) for duty in self.duties)
             tasks = list(map(group.start, work))
             self.primaries[replica.number] = primary
             self._roles_changed.notify()

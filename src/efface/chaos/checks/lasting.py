@@ -40,12 +40,14 @@ def closed_nodes_serve_nothing(facts: Facts, call: Call) -> Iterator[str]:
 
 
 def the_bundle_comes_first(facts: Facts) -> Iterator[str]:
-    """While it is away, no new erasure or revocation is acknowledged. The erased are hidden all the same."""
+    """While it is away, no new erasure, revocation or record is acknowledged. The erased are hidden all the same."""
     asked, revoked = _revocations(facts)
     for away in facts.faults("absent_bundle"):
         spans = [(target, facts.asked[target], at) for target, at in facts.blocked.items()]
         spans += [(token, asked[token], at) for token, at in revoked.items()]
         spans += [(call.about, call.start, call.end) for call in facts.answered(probes.ERASE)]
+        for record, writes in facts.records.items():
+            spans += [(record, min(one.call.start for one in writes), each.call.end) for each in facts.stored(record)]
         for name, start, end in spans:
             if away.start < start and end < away.end:
                 yield f"{name} was asked for at {start:.3f} and acknowledged at {end:.3f}, with the bundle away"

@@ -58,7 +58,7 @@ async def absent_bundle(scene: Scene) -> None:
         await scene.nodes.send(node, [scene.load.probes.erase(record)], _BUNDLE_TIMEOUT_S)
         await asyncio.gather(*(scene.nodes.ask(scene.load.probes.get(record), node) for node in scene.up))
         await asyncio.sleep(UNHEALTHY_S - scene.rng.uniform(2, 4))
-        await scene.until_served(scene.up, [probes.WRITE, probes.SEARCH])
+        await scene.until_served(scene.up, [probes.SEARCH])
     shutil.rmtree(bundle, ignore_errors=True)
     aside.rename(bundle)
 

@@ -10,6 +10,7 @@ from efface.base.items import Head, Item, Kind
 from efface.base.tasks import paced
 from efface.engine.door import artifact_stub
 from efface.engine.slice import Slice
+from efface.shard.facts.items import fact_of
 from efface.shard.jobs import changes, states
 from efface.shard.jobs.fates import Fate, Fates
 from efface.shard.replication.primary import Primary
@@ -21,10 +22,16 @@ ARTIFACTS_A_STEP = 8
 
 def delete(primary: Primary, slice_: Slice, artifact: bytes) -> Item:
     """Returns its stub, which keeps its version and fences late posts."""
+    stub = changes.store(primary, slice_, deletion_of(primary, slice_, artifact))[-1]
+    primary.facts.note(slice_.tenant, [fact_of(stub)])
+    return stub
+
+
+def deletion_of(primary: Primary, slice_: Slice, artifact: bytes) -> list[Item]:
     version = known.version if (known := slice_.catalog.heads.get(artifact)) else 0
     sources = next_sources(primary, slice_, artifact)
     stub = Item(Head(artifact, Kind.ARTIFACT, version=version, sources=sources, purged=True, deleted=True), None)
-    return changes.store(primary, slice_, [*states.children_to_refresh(slice_, artifact, is_posted=False), stub])[-1]
+    return [*states.children_to_refresh(slice_, artifact, is_posted=False), stub]
 
 
 def remove_if_lost(primary: Primary, slice_: Slice, fates: Fates) -> bool:

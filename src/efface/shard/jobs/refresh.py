@@ -43,7 +43,9 @@ async def run_refresh(primary: Primary) -> NoReturn:
     env, last_period, awaiting = primary.env, None, Awaiting(primary)
     due: dict[bytes, None] = {}
     while True:
-        if (period := env.wall_ms() // max(500 * env.settings.refresh_after_s, 1)) != last_period:
+        if (
+            period := env.wall_ms() // max(500 * env.settings.refresh_after_s, 1)
+        ) != last_period and primary.is_writable:
             last_period = period
             slices = primary.replica.slices()
             due |= {each.tenant: None for each in slices if each.catalog.unreported or _unchecked_reload(each)}

@@ -24,7 +24,7 @@ from efface.cluster.control.calls import Term
 from efface.cluster.control.holders import Role
 from efface.cluster.control.model import merged_from
 from efface.cluster.control.regrouping import have_all_writes
-from efface.engine.catalog import TERM_SHIFT, VERSIONS_A_TERM
+from efface.engine.catalog import LOST_SEQNO, TERM_SHIFT, VERSIONS_A_TERM
 from efface.engine.contents import may_wait
 from efface.engine.parsing import Frames
 from efface.engine.slice import STEP_ITEMS, Slice, size_of, steps
@@ -32,11 +32,13 @@ from efface.engine.view import View
 from efface.gate.gate import carried
 from efface.gate.witness import Announcer
 from efface.shard import calls
+from efface.shard.facts.access import Access
+from efface.shard.facts.saving import Saving
 from efface.shard.replica import Replica
 from efface.shard.replication import late_merge, recruiting
 from efface.shard.replication.follower import TICK_S, Follower
-from efface.shard.replication.logged_subjects import step_down_if_old
 from efface.shard.replication.lookout import Lookout
+from efface.shard.replication.old_replicas import step_down_if_old
 from efface.shard.replication.steering import Look, awaited, heirs, needed, steer
 from efface.shard.replication.turns import Publishing, Turns
 from efface.shard.spread.strays import retired, strays
@@ -49,6 +51,8 @@ WINDOW_BYTES = 8 << 20  # no client's write begins while more than this waits fo
 UNCOMMITTED_BYTES = 128 << 20
 SLOW_DISK_S = 3.0  # that its own sync may take longer than the others'
 RECOMPARE_S = 300.0
+
+Step = Callable[["Primary"], Awaitable[None]]
 
 
 class Primary:
@@ -63,13 +67,13 @@ class Primary:
     """
 
     def __init__(
-        self, replica: Replica, announcer: Announcer, lookout: Lookout, probations: dict[str, Probation]
+        self, replica: Replica, announcer: Announcer, lookout: Lookout, probations: dict[str, Probation], sheets: Access
     ) -> None:
         self.replica, self.env, self.state, self.follower = replica, replica.env, replica.state, replica.follower
         self.term = replica.shard.term
         self.on_job: Callable[[Slice, bytes], None] | None = None
         self.turns = Turns(lambda: self._uncommitted_bytes < WINDOW_BYTES or not self.current)
-        self.publishing = Publishing()
+        self.publishing, self.facts = Publishing(), Saving(replica, sheets)
         self.finishing: dict[bytes, asyncio.Event] = {}  # by record, while a write's second half is being stored
         self._announcer, self._lookout = announcer, lookout
         self._recruiter = recruiting.Recruiter(replica, probations)
@@ -105,17 +109,18 @@ class Primary:
     def is_followed(self) -> bool:
         return any(link.is_prompt for link, _ in self._links.values())
 
-    async def run(self, finish_writes: Callable[["Primary"], Awaitable[None]]) -> None:
+    async def run(self, finish_writes: Step, replay_facts: Step) -> None:
         """Until cancelled, which the caller does once it is no longer current.
 
         `finish_writes` completes those that earlier terms have left half made, before any other is taken.
+        `replay_facts` applies what the bundle knows of lost writes, before any replica is trusted again.
         """
         try:
             if not self.replica.shard.trusted:
                 await self._declare_salvage()
             await together(
                 self._keep_links(),
-                self._become_whole(finish_writes),
+                self._become_whole(finish_writes, replay_facts),
                 self._sync_own_disk(),
                 self._steer(),
                 self._confirm(self._show),
@@ -163,7 +168,7 @@ class Primary:
         self._awaited = [link for node, (link, _) in self._links.items() if node in shard.writers]
         self._advance()
 
-    async def _become_whole(self, finish_writes: Callable[["Primary"], Awaitable[None]]) -> None:
+    async def _become_whole(self, finish_writes: Step, replay_facts: Step) -> None:
         """A trusted replica is whole. If none is trusted, each may have lost something else, so all are merged."""
         has_unchecked_files = not self.replica.is_caught_up
         if not self.replica.shard.trusted:
@@ -172,6 +177,7 @@ class Primary:
             while await insist(self._merge_again):
                 pass
             await insist(self._retire_strays)
+            await insist(partial(replay_facts, self))
             while self._synced < self._ticket:
                 await self._progress.wait(1.0)
             if await insist(partial(step_down_if_old, self.replica, [self.env.node, *self._to_merge()])):
@@ -182,7 +188,9 @@ class Primary:
         self._progress.notify()
         while not self.replica.is_compared:
             await self._progress.wait(1.0)
-        if has_unchecked_files and await insist(partial(step_down_if_old, self.replica, [self.env.node])):
+        if has_unchecked_files and await insist(
+            partial(step_down_if_old, self.replica, [self.env.node], self.facts.sheets)
+        ):
             return
         self._is_checked = True
         self._progress.notify()
@@ -219,7 +227,7 @@ class Primary:
         for node in self._to_merge():
             if node not in self._links:
                 raise Unavailable(f"{node} has left shard {self.replica.number}")
-            await self._links[node][0].merge(self._adopt)
+            await self._links[node][0].merge(self.adopt)
         return self._ticket > ticket
 
     async def _retire_strays(self) -> None:
@@ -234,7 +242,7 @@ class Primary:
             async for keys in paced(strays(slice_), STEP_ITEMS):
                 slice_.require_open()
                 numbered = enumerate(retired(slice_, keys), self.last_seqno(slice_) + 1)
-                self._adopt(slice_.tenant, [Item(replace(i.head, seqno=seqno), i.body) for seqno, i in numbered])
+                self.adopt(slice_.tenant, [Item(replace(i.head, seqno=seqno), i.body) for seqno, i in numbered])
 
     async def _kill_orphans(self) -> None:
         """A power cut may keep an unsynced artifact and lose its unsynced source. Until now it was only withheld."""
@@ -260,7 +268,7 @@ class Primary:
 
     async def _reconcile(self, link: Follower) -> NoReturn:
         if link.node in self._to_merge():
-            await insist(lambda: link.merge(self._adopt))
+            await insist(lambda: link.merge(self.adopt))
             self._progress.notify()
         while not self._whole:
             await self._progress.wait(1.0)
@@ -290,7 +298,7 @@ class Primary:
             await asyncio.sleep(to_tick_s(TICK_S))
         return await link.reconcile()
 
-    def _adopt(self, tenant: bytes, items: list[Item]) -> None:
+    def adopt(self, tenant: bytes, items: list[Item]) -> None:
         self.check()
         slice_ = self.slice(tenant)
         if not (newer := list(filter(slice_.is_better, items))):
@@ -309,7 +317,7 @@ class Primary:
     def _adopt_late(self, node: str, artifacts: bool, tenant: bytes, items: list[Item]) -> None:
         items = late_merge.fitting(slice_ := self.slice(tenant), items, artifacts)
         may_be_stale = self.replica.is_compared or node in self.replica.stale_peers
-        self._adopt(tenant, late_merge.harmless(slice_, items) if may_be_stale else items)
+        self.adopt(tenant, late_merge.harmless(slice_, items) if may_be_stale else items)
 
     async def _report_merged(self) -> None:
         reconciled = [node for node, (link, _) in self._links.items() if link.reconciled] + [
@@ -501,7 +509,7 @@ class Primary:
         return max(version, max(self.term, self.state.tenants[tenant].least_term) * VERSIONS_A_TERM) + 1
 
     def last_seqno(self, slice_: Slice) -> int:
-        return max(slice_.catalog.last_seqno, self.term << TERM_SHIFT)
+        return max(slice_.catalog.last_seqno, self.term << TERM_SHIFT, LOST_SEQNO)
 
     def last_number(self, slice_: Slice) -> int:
         return max(slice_.catalog.last_number, self.term << TERM_SHIFT)
@@ -619,6 +627,14 @@ class Primary:
         # A replica that was left out must stop answering, and its next freshness round tells it so.
         await self._announcer.announce(self._configured_at)
         await self.follower.published(self._configured_at)  # or a rebuilt control store might revoke these members
+
+    async def vouched(self, tenant: bytes, keys: Sequence[bytes]) -> None:
+        """As `committed`, before a client is told of its write of these items. The bundle then has their facts."""
+        noted, slice_ = self.facts.last_of(keys), self.replica.find(tenant)
+        seqno = slice_.catalog.last_seqno if slice_ else 0
+        await self.committed()
+        if keys:
+            await self.facts.vouch(noted, tenant, seqno)
 
     async def flush(self, call: calls.Flush) -> int:
         """Before a purge. It waits for the learners too, since their queues here may hold what is to be purged."""

@@ -46,13 +46,13 @@ def differences(primary: Primary, tenant: bytes, keys: list[bytes], versions: li
         raise moved()
     view = primary.view(tenant)
     ours, numbers = slice_.catalog.living(keys)
-    places = np.flatnonzero((ours != np.array(versions, np.uint64)) | (numbers == 0)).tolist()
+    places = np.flatnonzero((ours != np.array(versions, np.uint64)) | (numbers == 0) | (ours == 0)).tolist()
     described, size = calls.Described(len(keys), [], [], [], primary.state.position), 0
     for at in places:
         if size >= STEP_BYTES:  # a record may have most of a megabyte of subjects
             described.used = at
             break
-        if (head := slice_.catalog.heads.get(keys[at])) is None:
+        if (head := slice_.catalog.heads.get(keys[at])) is None or slice_.catalog.lacks(head.key):
             described.unknown.append(keys[at])
         elif (item := slice_.stored(head.key) if head.key in slice_.catalog.markers else view.get(head.key)) is None:
             described.erased.append(head.key)

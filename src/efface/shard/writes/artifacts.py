@@ -43,7 +43,8 @@ async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> calls
         return fence.reply([("erased", None)] * len(call.drafts))
     async with primary.publishing.turn(call.tenant, call.drafts[0].key):
         outcomes = await _publish_all(primary, call, fence)
-    await primary.committed()
+    stored = [draft.key for draft, (status, _) in zip(call.drafts, outcomes, strict=False) if status == "stored"]
+    await primary.vouched(call.tenant, stored)
     return fence.reply(outcomes)
 
 

@@ -21,13 +21,14 @@ from efface.base.duties import keep_up
 from efface.base.environment import Environment
 from efface.base.items import Body, Head, Item, Kind, RecordDetail, encode_detail, record_detail
 from efface.base.tasks import attempt, every, now_s, paced, paced_by
+from efface.bundle.facts import Did, Fact
 from efface.cluster.control import commands as c
 from efface.cluster.control.state import ClusterState
 from efface.engine.catalog import FORGOTTEN_KEY, TERM_SHIFT, Marker, unlogged_key
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
 from efface.shard import calls
 from efface.shard.jobs import changes
-from efface.shard.jobs.watermarks import raise_watermark
+from efface.shard.jobs.watermarks import raise_watermark, watermark_of
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 from efface.shard.spread.citers import ask_each, citers
@@ -157,6 +158,7 @@ class _Forgetting:
             head
             for head in (heads if _has_no_absent_copy(self._primary) else ())
             if head.kind is Kind.RECORD
+            and not head.is_lost
             and head.key in catalog.markers
             and catalog.heads[head.key].seqno == head.seqno
             and not (head.key in staying or head.key in catalog.pending or slice_.context.door.is_named(head.key))
@@ -185,7 +187,7 @@ class _Forgetting:
         async for some in paced_by(heads, STEP_BYTES, _weight_of):
             if unchanged := [head for head in self._unchanged(some) if self._is_due(self._catalog.markers[head.key])]:
                 self._drop(unchanged)
-        await self._primary.committed()
+        await self._primary.vouched(self._tenant, [head.key for head in heads])
 
     def _drop(self, heads: list[Head]) -> None:
         """The watermarks go first, so that no version is given out again."""
@@ -194,8 +196,16 @@ class _Forgetting:
         if not self._state.losses.any_since_restore:
             raise_watermark(self._primary, self._slice, unlogged_key(tenant.flipped_at), highest)
         changes.store(self._primary, self._slice, [_blank(head, self._catalog.markers[head.key]) for head in heads])
-        self._primary.drop(self._slice, [head.key for head in heads])
+        _drop(self._primary, self._slice, [head.key for head in heads])
+        self._primary.facts.note(self._tenant, [Fact(head.key, Did.FORGET, head.version) for head in heads])
         self._primary.env.metrics["efface_markers_forgotten_total"] += len(heads)
+
+
+def _drop(primary: Primary, slice_: Slice, keys: list[bytes]) -> None:
+    """An item that stays takes the last seqno, or the files would seem older than they are (old_replicas.py)."""
+    kept = Head(FORGOTTEN_KEY, Kind.WATERMARK, version=watermark_of(slice_, FORGOTTEN_KEY))
+    changes.store(primary, slice_, [Item(kept, None)])
+    primary.drop(slice_, keys)
 
 
 def _weight_of(head: Head) -> int:
@@ -231,7 +241,7 @@ async def release_sources(primary: Primary, call: ReleaseSources) -> list[bytes]
         # A crash may undo the drop, and must then bring back no subject.
         if remote := [head.key for head in _remote_records(slice_, free)]:
             changes.store(primary, slice_, [Item(Head(key, Kind.REMOTE_RECORD), None) for key in remote])
-            primary.drop(slice_, remote)
+            _drop(primary, slice_, remote)
     await primary.committed()
     return released
 

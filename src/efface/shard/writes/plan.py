@@ -7,18 +7,20 @@ from msgspec.structs import replace
 from efface.base.digests import DIGEST_BYTES, PREFIX_BYTES, united, unpack
 from efface.base.items import Head, Item, record_detail
 from efface.base.row_keys import key_text, life_in, packed_birth
+from efface.bundle.facts import Fact
 from efface.cluster.control.links import Links
-from efface.engine.catalog import SUMMARISED, WATERMARK_KEY
+from efface.engine.catalog import SUMMARISED, TERM_SHIFT, WATERMARK_KEY
 from efface.engine.coverage import covers
 from efface.engine.slice import Slice
 from efface.shard import calls
+from efface.shard.facts.items import fact_of
 from efface.shard.replication.primary import Primary
 from efface.shard.writes.drafts import Draft, encoded_stamps, event_of, under
 from efface.shard.writes.events import LIFE, Event, Record, Verdict, apply
 from efface.shard.writes.fence import Fence, without_content
 from efface.shard.writes.lives import life_of, may_follow_lost_write, may_precede_deletion
 from efface.shard.writes.pending import first_half
-from efface.shard.writes.updates import Reviser, body_of, with_detail, with_write_size
+from efface.shard.writes.updates import Reviser, body_of, with_detail, with_write_size, writes_of
 from efface.shard.writes.working_copy import WorkingCopy
 
 
@@ -58,7 +60,7 @@ class Plan:
         self._reviser = Reviser(self.slice)
         self._seqno, self._number = primary.last_seqno(self.slice), primary.last_number(self.slice)
         catalog, door, heads = self.slice.catalog, self.slice.context.door, [each.item.head for each in drafts]
-        absent = [head.key for head in heads if head.key not in catalog.heads]
+        absent = [head.key for head in heads if catalog.lacks(head.key)]
         self._erased = door.tombstones(tenant, heads) | door.lost_with_a_subject(self.slice, heads, absent)
         self._forgotten = door.forgotten_subjects(heads)
         self._has_outside_rows = primary.state.outside.covers(tenant)
@@ -130,6 +132,22 @@ class Plan:
         ]
 
     @property
+    def facts(self) -> list[Fact]:
+        """Of the deletions, and of the records that this primary has not changed before.
+
+        An earlier one may have committed such a record, and never saved its fact. A redaction's are in the log.
+        """
+        ours, records = (self.slice.shard, self._primary.term), dict(self.changed)
+        for key, copy in self._copies.items():
+            if key in self.rekeyed:
+                del records[self.rekeyed[key]]
+            elif copy.stored:
+                last = [(shard, seqno >> TERM_SHIFT) for shard, seqno, _ in writes_of(copy.stored)[-1:]]
+                if not records.setdefault(key, copy.stored).head.deleted and last == [ours]:
+                    del records[key]
+        return list(map(fact_of, records.values()))
+
+    @property
     def widens_uncommitted(self) -> bool:
         return bool(self.gained) and self._primary.is_uncommitted(self.gained)
 
@@ -162,6 +180,8 @@ class Plan:
             if terms.register and not known:
                 self.unregistered.append(head)
             return "merged" if terms.merge and is_covered else "erased", None
+        if known and known.is_lost:
+            self._forgotten[head.key], known = united(self._forgotten.get(head.key, b""), known.subjects), None
         if self._stuck and (head.key in self._stuck or self._staged.get(head.key[:PREFIX_BYTES]) in self._stuck):
             return "unavailable", None
         if not (known or is_covered or self._is_dry) and self._is_alone(sent):

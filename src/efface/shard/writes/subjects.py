@@ -99,8 +99,7 @@ async def outlived(primary: Primary, tenant: bytes, records: list[bytes]) -> set
     first, *others = primary.state.tenants[tenant].shards
     if primary.replica.number == first or not any(map(primary.state.losses.went_back_at, [first, *others])):
         return set()
-    heads = primary.slice(tenant).catalog.heads
-    absent = [record for record in records if record not in heads]
+    absent = list(filter(primary.slice(tenant).catalog.lacks, records))
     shares = citers(primary.state.tenants[tenant], absent)
     shares.pop(primary.replica.number, None)
     found = await ask_each(shares, lambda n, keys: ask_primary(primary.follower, n, calls.FindSources, tenant, keys))

@@ -34,7 +34,8 @@ async def unite(
             subjects = reduce(united, (side.head.subjects for side in sides))
             alone = joined(records[0], records[0])  # in the same form, so that all of the two can be compared
             is_edited = key in cited or (record.values, record.revision) != (alone.values, alone.revision)
-            if is_edited or (record, subjects) != (alone, sides[0].head.subjects):
+            own, *lost = (set(record_detail(body_of(side).detail).subjects) for side in sides)  # their names
+            if is_edited or not all(map(own.issuperset, lost)) or (record, subjects) != (alone, sides[0].head.subjects):
                 yield _as_item(record, subjects, sides, version, is_edited)
 
 
@@ -69,4 +70,5 @@ def _as_item(record: Record, subjects: bytes, sides: Sequence[Item], version: in
     record = replace(record, subjects={name: b"" for detail in details for name in detail.subjects})
     draft = whole_draft(record, latest.head.key, body_of(latest).id, subjects, latest)
     item = over(latest, draft, version, is_edited, max(detail.deleted_ms for detail in details))
+    item = with_detail(item, united_from=details[0].united_from or latest.head.version)
     return with_detail(item, rewritten=version if is_edited else details[0].rewritten, unreported=True)

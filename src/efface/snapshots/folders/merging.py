@@ -107,7 +107,7 @@ def _newest(
     for key, each in versions.items():
         latest, *earlier = sorted(each, key=partial(_precedence, owner=tenant.shard_of(key)), reverse=True)
         newest[key], living = latest, (one for one in earlier if not (one.head.purged or latest.head.purged))
-        older = (one for one in living if one.head.version < latest.head.version)
+        older = (one for one in living if 0 < one.head.version < latest.head.version)
         if lost := [one.source for one in older if lives.may_be_lost(one.head, one.source, latest.source)]:
             forks[key] = [latest.source, *lost]
     return newest, forks

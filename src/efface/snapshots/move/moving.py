@@ -19,7 +19,7 @@ from typing import NoReturn
 
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
-from efface.bundle import succession
+from efface.bundle import facts, succession
 from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, TakenOver, own_names, takes_any_writer
 from efface.bundle.tail import PARTS, Bundle, Tail
 from efface.cluster.control import commands as c
@@ -275,7 +275,21 @@ class ArchiveMover:
                 await self._require_stage(move, "switching")
 
         if self._moves_tail(target):
-            await succession.move(Bundle.of(self._env.config, self._sites.at().bundle), target.bundle, confirm)
+            source = Bundle.of(self._env.config, self._sites.at().bundle)
+            await self._require_stage(move, "switching")
+            if not move.abandon:  # which has little time for that place, and must above all mark its tail
+                await source.require()
+                await self._copy_facts(source.store, target.bundle, began)
+            await succession.move(source, target.bundle, confirm)
+            if move.abandon:
+                await self._copy_facts(source.store, target.bundle, began)
+            names = await facts.names_in(source.store)
+            await self._require_stage(move, "switching")
+            await source.store.delete(list(map(str, names)))
+
+    async def _copy_facts(self, source: ObjectStore, target: ObjectStore, position: int) -> None:
+        await facts.close(source, self._state.bundle.generation, position)
+        await facts.copy(source, target)
 
     async def _carry_note(self, move: ArchiveMove) -> None:
         """The snapshots' new place must tell a restore of a bundle that was abandoned before, as the old one did."""

@@ -1,7 +1,8 @@
-"""The control log can show a replica to be old when no other disk can.
+"""The control log and the bundle can show a replica to be old when no other disk can.
 
 A subject is logged only once every trusted replica has committed it, and a record never loses a logged subject. So a
-living record that lacks one is from an old disk, and an erasure of that person would miss it.
+living record that lacks one is from an old disk, and an erasure of that person would miss it. So is a slice that
+ends before a seqno which the bundle has as committed.
 """
 
 import logging
@@ -11,6 +12,7 @@ from efface.base.digests import unpack
 from efface.base.items import Head, Kind
 from efface.cluster.control import commands as c
 from efface.engine.slice import Slice
+from efface.shard.facts.sheets import Sheets
 from efface.shard.regaining import keys_in_steps
 from efface.shard.replica import Replica
 
@@ -19,15 +21,30 @@ log = logging.getLogger(__name__)
 COMMITTED_SINCE = 4  # the format of an entry. An earlier release also logged the subjects of writes that then failed
 
 
-async def step_down_if_old(replica: Replica, nodes: list[str]) -> bool:
+async def step_down_if_old(replica: Replica, nodes: list[str], sheets: Sheets | None = None) -> bool:
     """Whether it is. The replica has merged all that `nodes` hold, so the log is told that they are all old."""
-    for slice_ in replica.slices():
-        if await _lacks_a_subject(slice_):
-            log.error("shard %d lacks a write that the control log names, on %s", replica.number, ", ".join(nodes))
-            doubts = (c.Suspect(replica.number, node, True) for node in nodes)
-            await replica.follower.propose(*doubts, c.Outdated(replica.number, tuple(nodes)))
-            return True
-    return False
+    if any([await _lacks_a_subject(slice_) for slice_ in replica.slices()]):
+        witness = "control log"
+    elif sheets and await _lacks_a_commit(replica, sheets):
+        witness = "recovery bundle"
+    else:
+        return False
+    log.error("shard %d lacks a write that the %s names, on %s", replica.number, witness, ", ".join(nodes))
+    doubts = (c.Suspect(replica.number, node, True) for node in nodes)
+    await replica.follower.propose(*doubts, c.Outdated(replica.number, tuple(nodes)))
+    return True
+
+
+async def _lacks_a_commit(replica: Replica, sheets: Sheets) -> bool:
+    """A replica that has been compared with all its peers need not ask."""
+    state, shard = replica.state, replica.shard
+    if not state.bundle.shared or (len(shard.trusted) > 1 and not shard.unmerged):
+        return False
+    seqnos = await sheets.last_seqnos()
+    replica.require_open()
+    held = {slice_.tenant: slice_.catalog.last_seqno for slice_ in replica.slices()}
+    living = (key for key in seqnos if key in state.tenants and not state.tenants[key].gone)
+    return any(held.get(key, 0) < seqnos[key] for key in living)
 
 
 async def _lacks_a_subject(slice_: Slice) -> bool:

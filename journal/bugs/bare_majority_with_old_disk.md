@@ -1,13 +1,13 @@
 # An old disk that nothing shows to be old misses a write
 
-Two documented limits, N34 and N35, shown in the simulation. Open.
+Two documented limits, N34 and N35, shown in the simulation.
 
 **Triggers.** Of three nodes, n2 is down, and n1 and n3 acknowledge a write. All lose power. n2 returns, and n1 returns on a
 copy of its disk that is younger than its stamp in the bundle, which is a few seconds old. n3 stays away. Or, of five nodes, a
 shard's three crash, and one returns on a copy from under 200 ms before.
 
 **What holds.** No erasure is lost. The write returns with a node that has it, unless that node has been revoked.
-A shard [does not answer](../../last-copies.md) without a write that added a subject to a stored record, since the log shows that one.
+A shard [does not answer](../last-copies.md) without a write that added a subject to a stored record, since the log shows that one.
 
 ## The attempt
 
@@ -33,12 +33,13 @@ nodes do not help, since the write must be acknowledged without them. To answer 
 The same holds while a shard has two whole replicas and a spare, with r as either of the two. A second old disk, or an empty one, in R
 changes nothing, since it can be old or empty in both histories.
 
-## What is left to try
+## The fix
 
 Only the bundle can tell A from B, if the write changes it before it is acknowledged. Up to four nodes, that is needed while a
 shard has two members. From five up it is needed always, or whenever the write does not also reach enough other nodes. Each such
 commit would wait for the bundle's store, and writes would stop while it is away. The shard in B would be lost until its node returns.
-That was not built.
+[That is now built](../facts.md): a replica that could not be compared with all its peers checks its seqnos against the bundle's.
+The results of jobs are not noted there, since they can be made again.
 
 **Tests.** `test_a_bare_majority_with_an_old_disk_misses_no_write` and
-`test_a_disk_from_just_before_the_last_write_does_not_answer_alone` in `tests/known_bugs`.
+`test_a_disk_from_just_before_the_last_write_does_not_answer_alone` in `tests/simulation/test_unnoticed_old_disks.py`.

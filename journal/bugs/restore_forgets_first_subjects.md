@@ -1,6 +1,6 @@
 # A restore forgets whose a new record was
 
-Found by a model that read the manual (N9, D19), with no script. Open.
+Found by a model that read the manual (N9, D19), with no script.
 
 **Trigger:** a record of Ada's is first written after the snapshot, and the cluster is lost before her erasure is complete. After the
 restore, the id is written again with her words and without her. Her erasure does not reach it.
@@ -27,7 +27,7 @@ writer that leaves her out:
 - Every node would keep 150 bytes for each record of the whole cluster, and a restore replay them all.
 - No new record could be written while the bundle is away, which `efface chaos` checks.
 
-**Not tried:** a store of those pairs beside the log, which expires with the snapshots and is a custodian like them. That would end
-the first two, and not the third.
+**Fix:** [a store of those pairs beside the log](../facts.md), which expires with the snapshots and which erasures reach. That ends
+the first two. The third is its cost.
 
-**Test:** `test_a_restore_does_not_part_a_new_record_from_its_person` in `tests/known_bugs`.
+**Test:** `test_a_restore_does_not_part_a_new_record_from_its_person` in `tests/simulation/test_facts.py`.

@@ -1,0 +1,150 @@
+"""How a primary reaches the sheets: by its own node's way to the bundle, or through another member if that fails."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from functools import cache
+from typing import Any, Generic, TypeVar, cast
+
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import Call, Reply
+from efface.base.tasks import TaskGroup, now_s
+from efface.bundle import facts
+from efface.bundle.copies import Damaged
+from efface.bundle.facts import Name, Sheet
+from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, takes_any_writer
+from efface.bundle.tail import Bundle
+from efface.cluster.control.follower import StateFollower
+
+T = TypeVar("T")
+
+NEXT_S = 1.0  # then another node is asked too
+CALL_S = 30.0
+DETOUR_S = 60.0  # for which a node that has stood in is asked first
+DAMAGED = Sheet({}, {})
+
+
+class UseSheets(Call[Reply], Generic[Reply]):
+    position: int
+
+
+class ListSheets(UseSheets[list[Name]]):
+    shard: int
+
+
+class ReadSheet(UseSheets[bytes | None]):
+    name: Name
+
+
+class WriteSheet(UseSheets[None]):
+    name: Name
+    data: bytes
+
+
+class DeleteSheets(UseSheets[None]):
+    names: list[Name]
+
+
+class Access:
+    """Of one store process. In each method, `shard` is the one whose members may stand in."""
+
+    def __init__(self, follower: StateFollower, open_store: Callable[[str], ObjectStore]) -> None:
+        self._follower, self._env, self._state = follower, follower.env, follower.state
+        self._open_store = cache(open_store)
+        self._stand_in = "", 0.0  # and until when
+        for kind in UseSheets.__subclasses__():
+            self._env.net.handle(kind, self._serve)
+
+    @property
+    def _bundle(self) -> Bundle:
+        return Bundle.of(self._env.config, self._open_store(self._env.settings.bundle_path))
+
+    async def names(self, shard: int, of_shard: int) -> list[Name]:
+        return await self._ask(shard, ListSheets(self._state.position, of_shard))
+
+    async def read(self, shard: int, name: Name) -> Sheet | None:
+        """None if it has gone."""
+        if (data := await self._ask(shard, ReadSheet(self._state.position, name))) is None:
+            return None
+        try:
+            return self._bundle.unseal(str(name), data, Sheet)
+        except Damaged:
+            harm = "A restore or a give-up that has needed it may have brought deleted records back"
+            self._env.notices.warning("facts_damaged", f"found {name} damaged in the recovery bundle. {harm}")
+            self._env.metrics["efface_corruption_total"] += 1
+            return DAMAGED
+
+    async def write(self, name: Name, sheet: Sheet) -> None:
+        await self._ask(name.shard, WriteSheet(self._state.position, name, self._bundle.seal(str(name), sheet)))
+
+    async def delete(self, shard: int, names: list[Name]) -> None:
+        await self._ask(shard, DeleteSheets(self._state.position, names))
+
+    async def _ask(self, shard: int, call: UseSheets[T]) -> T:
+        env, answers, failures = self._env, dict[str, T](), dict[str, Unavailable]()
+        first = self._stand_in[0] if now_s() < self._stand_in[1] else env.node
+        nodes = list(dict.fromkeys([first, env.node, *self._state.shards[shard].members]))
+
+        async def ask(node: str) -> None:
+            try:
+                asked = self._serve(call) if node == env.node else env.net.call(env.store_of(node, shard), call, CALL_S)
+                answers[node] = cast(T, await asked)
+            except Unavailable as failure:
+                failures[node] = failure
+
+        async with TaskGroup() as group:
+            running = set[asyncio.Task[None]]()
+            while not answers and (nodes or running):
+                running |= {group.start(ask(nodes.pop(0)))} if nodes else set()
+                _, running = await asyncio.wait(running, timeout=NEXT_S, return_when=asyncio.FIRST_COMPLETED)
+            for task in running:
+                task.cancel()
+        if not answers:
+            raise Unavailable(f"the recovery bundle cannot be used: {failures[env.node]}")
+        node, answer = answers.popitem()
+        if node != first:
+            self._stand_in = node, now_s() + DETOUR_S
+        return answer
+
+    async def _serve(self, call: UseSheets[Any]) -> Any:
+        await self._follower.reach(call.position)
+        bundle = self._bundle
+        try:
+            async with asyncio.timeout(CALL_S):
+                while True:
+                    answer = await self._do(bundle, call)
+                    if await self._was_open(bundle):
+                        return answer
+        except TimeoutError:
+            raise ArchiveError(f"{bundle.store.place} does not answer") from None
+
+    async def _do(self, bundle: Bundle, call: UseSheets[Any]) -> object:
+        store = bundle.store
+        if not takes_any_writer(store):  # it may be an empty mount point now, and be mounted by the next look
+            await self._was_open(bundle)
+        match call:
+            case ListSheets():
+                return await facts.names_in(store, call.shard)
+            case ReadSheet():
+                return stored.data if (stored := await store.get(str(call.name))) else None
+            case WriteSheet():
+                await facts.write_once(store, call.name, call.data)
+            case DeleteSheets():
+                await store.delete(list(map(str, call.names)))
+        return None
+
+    async def _was_open(self, bundle: Bundle) -> bool:
+        """If the gate is missing or was left closed, it is opened, provided that this is the bundle in force."""
+        state, store, name = self._state, bundle.store, facts.gate_of(self._state.bundle.generation)
+        if (gate := await store.get(name)) and gate.data == facts.OPEN:
+            return True
+        closed_at = gate.data.removeprefix(facts.OPEN) if gate else b""
+        await self._follower.reach(int(closed_at) if closed_at.isdigit() else 0)
+        if gate and any(move.stage == "switching" for move in state.snapshots.moves.values()):
+            raise ArchiveError("it is being moved")
+        tail = await bundle.require()
+        if tail.moved_to or (tail.origin, tail.generation) != (state.bundle.origin, state.bundle.generation):
+            raise ArchiveError(f"the one in {store.place} is not in force")
+        with contextlib.suppress(Conflict):
+            await store.swap(name, facts.OPEN, gate.tag if gate else None)
+        return False

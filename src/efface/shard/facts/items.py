@@ -1,0 +1,40 @@
+"""Between items and facts."""
+
+from msgspec.structs import replace
+
+from efface.base.items import Body, Head, Item, Kind, RecordDetail, encode_detail
+from efface.bundle.facts import Did, Fact
+from efface.engine.catalog import LOST_SEQNO
+from efface.shard.writes.drafts import record_in
+from efface.shard.writes.events import LIFE, NEVER, UNORDERED, Event, Rank, Record, Stamp, apply
+
+
+def fact_of(item: Item) -> Fact:
+    """Of a record, a marker or a deleted artifact. Only a marker needs its body."""
+    head = item.head
+    if head.kind is Kind.ARTIFACT:
+        return Fact(head.key, Did.DELETE_ARTIFACT, head.version, order=(head.seqno,))
+    if not head.deleted or head.is_lost:
+        return Fact(head.key, Did.WRITE, head.version, head.subjects)
+    marker = record_in(item, (), None, 0)
+    order = marker.life, -1 if marker.revision is None else marker.revision, *marker.stamp_of(LIFE)
+    return Fact(head.key, Did.DELETE, head.version, head.subjects, order)
+
+
+def after(deletion: Fact, record: Record | None) -> Record:
+    """A deletion with a revision leaves what outranks it, as the folders from before a give-up may bring.
+
+    A marker that had been forgotten makes no event late.
+    """
+    if deletion.did is Did.FORGET:
+        return Record(rest=NEVER)
+    life, revision, at = *deletion.order[:2], Stamp(*deletion.order[2:])
+    if record and at > UNORDERED and not at.tick:
+        event = Event(Rank.DELETION, at.revision, {LIFE: None}, {}, is_whole=True)
+        return replace(apply(record, event)[1], life=max(life, record.life))
+    return Record(revision=None if revision < 0 else revision, rest=at, written=at, deleted=at, life=life)
+
+
+def lost_record(key: bytes, subjects: bytes) -> Item:
+    body = Body("", "chunk", [], encode_detail(RecordDetail([], [], b"{}")))
+    return Item(Head(key, Kind.RECORD, LOST_SEQNO, subjects=subjects, deleted=True), body)

@@ -1,0 +1,126 @@
+"""Applies the facts to a shard that has gone back to a snapshot or to old folders, before any replica is trusted.
+
+A record's versions rise across shards and losses, so they tell which facts the shard lacks. It can be repeated.
+"""
+
+import asyncio
+from collections import defaultdict
+from functools import partial
+
+from msgspec.structs import replace
+
+from efface.base.digests import united
+from efface.base.items import Head, Item, Kind, record_detail
+from efface.base.tasks import paced
+from efface.bundle.facts import Did, Fact
+from efface.engine.slice import Slice
+from efface.shard.facts.items import after, lost_record
+from efface.shard.jobs.deleting import deletion_of
+from efface.shard.replica import Replica
+from efface.shard.replication.primary import Primary
+from efface.shard.writes.drafts import record_in, whole_draft
+from efface.shard.writes.updates import Reviser, body_of, over, with_detail
+
+KEYS_A_STEP = 64
+
+Lacking = dict[bytes, dict[bytes, list[Fact]]]  # by tenant and key
+
+
+async def replay(primary: Primary) -> None:
+    state, sheets = primary.state, primary.facts.sheets
+    if primary.replica.number not in state.losses.reloading or not state.bundle.shared:
+        return
+    lacking = await _lacking(primary)
+    # They are saved anew, since their sheets may count as covered by a snapshot that was made of old folders.
+    again = {tenant: [fact for facts in its.values() for fact in facts] for tenant, its in lacking.items()}
+    await primary.follower.bundled(max((state.tenants[tenant].erased_at for tenant in again), default=0))
+    sheets.forget_seqnos()
+    await sheets.add(sheets.screened(again))
+    for tenant, its in lacking.items():
+        async for some in paced(its.values(), KEYS_A_STEP):
+            for facts in some if not state.tenants[tenant].gone else ():
+                slice_ = primary.slice(tenant)
+                numbered = enumerate(_items(primary, slice_, facts), primary.last_seqno(slice_) + 1)
+                primary.adopt(tenant, [_numbered(item, seqno) for seqno, item in numbered])
+
+
+def _numbered(item: Item, seqno: int) -> Item:
+    return item if item.head.is_lost else Item(replace(item.head, seqno=seqno), item.body)
+
+
+async def _lacking(primary: Primary) -> Lacking:
+    """Of each item, its last fact, after its last deletion if that is another. A range may have been any shard's."""
+    number, lacking = primary.replica.number, defaultdict[bytes, dict[bytes, list[Fact]]](dict)
+    tenants = {key: tenant for key, tenant in primary.state.tenants.items() if number in tenant.shards}
+    for shard in sorted({shard for tenant in tenants.values() if not tenant.gone for shard in tenant.shards}):
+        async for sheet in primary.facts.sheets.all_of(shard):
+            for key in (key for key in sheet if key in tenants and not tenants[key].gone):
+                is_lacking = partial(_is_lacking, primary.replica, key, is_own=shard == number)
+                for fact in filter(is_lacking, sheet[key]):
+                    lacking[key][fact.key] = _decisive([*lacking[key].get(fact.key, ()), fact])
+            await asyncio.sleep(0)
+    return lacking
+
+
+def _is_lacking(replica: Replica, tenant: bytes, fact: Fact, is_own: bool) -> bool:
+    slice_ = replica.find(tenant)
+    head = slice_.catalog.heads.get(fact.key) if slice_ else None
+    if fact.did is Did.DELETE_ARTIFACT:
+        return head is not None and _precedes(head, fact, is_own)
+    if replica.state.tenants[tenant].shard_of(fact.key) != replica.number:
+        return False
+    if not (slice_ and head):
+        return True
+    if head.kind is not Kind.RECORD or slice_.is_erased(head):
+        return False
+    if head.version > fact.version and fact.did is not Did.WRITE:
+        return 0 < record_detail(body_of(slice_.stored(head.key)).detail).united_from < fact.version
+    return head.version < fact.version
+
+
+def _precedes(artifact: Head, deletion: Fact, is_own: bool) -> bool:
+    """A nightly summary is handed to the first shard before it is deleted, and has other seqnos there."""
+    is_older_text = bool(artifact.chunks) and artifact.version <= deletion.version
+    return not artifact.deleted and (is_older_text or (is_own and artifact.seqno < deletion.order[0]))
+
+
+def _decisive(facts: list[Fact]) -> list[Fact]:
+    *earlier, last = sorted(facts, key=lambda fact: (fact.version, fact.did, fact.subjects is None, fact.order[2:]))
+    deletions = [fact for fact in earlier if fact.did is not Did.WRITE] if last.did is Did.WRITE else []
+    return [*deletions[-1:], last]
+
+
+def _items(primary: Primary, slice_: Slice, facts: list[Fact]) -> list[Item]:
+    first, last = facts[0], facts[-1]
+    if last.did is Did.DELETE_ARTIFACT:
+        return deletion_of(primary, slice_, last.key) if slice_.has_future(last.key) else []
+    if (head := slice_.catalog.heads.get(last.key)) and slice_.is_erased(head):
+        return []
+    if head and not head.is_lost:
+        return _over_stored(slice_, slice_.stored(head.key), first, last.subjects or b"")
+    if last.subjects is None:
+        return [Item(Head(last.key, Kind.RECORD, purged=True), None)]
+    if first.did is Did.DELETE:
+        return [_new_marker(primary, slice_, first, last.subjects)]
+    # The log has the subjects of a redacted version, and its artifacts await it.
+    is_known = head or slice_.context.door.is_named(last.key)
+    return [lost_record(last.key, last.subjects)] if last.subjects and not is_known else []
+
+
+def _over_stored(slice_: Slice, old: Item, first: Fact, subjects: bytes) -> list[Item]:
+    head, state = old.head, slice_.context.state
+    if first.did is not Did.WRITE:
+        record = record_in(old, (), None, state.tenants[slice_.tenant].model_at)
+        if (left := after(first, record)) != record:
+            draft = whole_draft(left, head.key, body_of(old).id, subjects, old)
+            return [over(old, draft, max(first.version, head.version + 1), True, state.clock_ms)]
+    subjects = united(head.subjects, subjects if head.deleted else b"")  # the log has what a living record gained
+    return [] if subjects == head.subjects else [Item(replace(head, subjects=subjects), old.body)]
+
+
+def _new_marker(primary: Primary, slice_: Slice, deletion: Fact, subjects: bytes) -> Item:
+    """It is reported, since another shard's artifacts may have outlived the record."""
+    draft, version = whole_draft(after(deletion, None), deletion.key, "", subjects, None), deletion.version
+    birth, now_ms = Reviser(slice_).birth, primary.state.clock_ms
+    marker = with_detail(draft, birth=birth, deleted_ms=now_ms, rewritten=version, unreported=True)
+    return Item(replace(marker.head, version=version, number=primary.last_number(slice_) + 1), marker.body)

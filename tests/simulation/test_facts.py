@@ -1,0 +1,252 @@
+"""Deletions and first subjects outlast a restore and a give-up, and erasures reach them in the bundle."""
+
+import asyncio
+
+import pytest
+
+from efface.api import schemas as s
+from efface.bundle.facts import Fact, Sheet
+from efface.bundle.tail import Bundle
+from efface.shard.facts.sheets import SMALL_SHEETS
+from efface.shard.facts.upkeep import TIDY_S
+from tests.set_up import need
+from tests.simulation.archive_faults import move_to
+from tests.simulation.bundling import Backup, bundle_away
+from tests.simulation.folders import restore_folders
+from tests.simulation.plain import record, summary
+from tests.simulation.scripted import simulated, within
+from tests.simulation.test_after_give_ups import lose_and_give_up
+from tests.simulation.test_following import deletion, get, note, patch, told
+from tests.simulation.test_markers import KEEP_S, forgotten
+
+NAMES = [f"r{number}" for number in range(12)]
+
+
+def sheets_of(shop) -> dict[str, bytes]:
+    """In any place, in force or not."""
+    objects = (each for store in shop.world.stores.values() for each in store.objects.items())
+    return {name: data for name, data in objects if name.startswith("facts/") and "gate" not in name}
+
+
+def facts_of(shop) -> list[Fact]:
+    bundle = Bundle.of(shop.world.config, shop.bundle)
+    sheets = (bundle.unseal(name, data, Sheet) for name, data in sheets_of(shop).items())
+    return [fact for sheet in sheets for fact in sheet.facts.get(shop.world.digests.tenant(shop.name), ())]
+
+
+def is_named(shop, person: str) -> bool:
+    digest = shop.world.digests.of(shop.world.digests.tenant(shop.name), "subject", person)
+    return any(digest in (fact.subjects or b"") for fact in facts_of(shop))
+
+
+async def restored(shop, snapshot: str) -> None:
+    await shop.restore(snapshot)
+    await shop.settle()
+
+
+@pytest.mark.parametrize("loss", ["restore", "folders", "give-up"])
+@simulated(nodes=7)
+async def test_nothing_deleted_comes_back_and_late_events_stay_late(shop, loss):
+    await shop.store(record("kept", "canary"), late := record("old", "canary", revision=1), record("expired", "canary"))
+    await shop.store(note("note", "canary", "kept"), summary("summary", ["old"], "made"))
+    taken, backup = await shop.snapshot(), Backup(shop.world)
+    await shop.store(newer := record("new", "canary", revision=1))
+    expiry = deletion("expired", if_version=(await get(shop, "expired")).version)
+    await shop.store(deletion("old", revision=2), deletion("new", revision=2), expiry)
+    await shop.store(s.Artifact("note", deleted=True))
+    if loss == "give-up":
+        await lose_and_give_up(shop)
+    else:
+        await (shop.restore(taken) if loss == "restore" else restore_folders(shop, backup))
+    assert await shop.found("canary") == ["kept"]
+    assert await told(shop, late, newer) == ["stale", "stale"]
+
+    async def is_summary_gone() -> bool:
+        return not await shop.found("made")
+
+    assert await within(60, is_summary_gone)
+    await shop.store(record("new", "again", revision=3))
+    assert (await get(shop, "new")).id == "new"
+
+
+@simulated()
+async def test_the_text_from_before_a_deletion_stays_away_though_its_successor_is_lost(shop):
+    await shop.store(record("a", "canary", revision=1))
+    older = await shop.snapshot()
+    await shop.store(deletion("a", revision=2))
+    await shop.store(again := record("a", "again", revision=3))
+    for _ in range(3):
+        newest = await shop.snapshot()
+        await asyncio.sleep(TIDY_S + 1)
+    await restored(shop, newest)
+    assert await shop.text("a") == "again"
+    await restored(shop, older)
+    assert await shop.text("a") is None
+    assert await told(shop, again) == ["stored"]
+
+
+@pytest.mark.parametrize("erased", ["before the loss", "before the write", "after the write"])
+@simulated(deleted_keep_s=1.0)
+async def test_a_restore_does_not_part_a_new_record_from_its_person(shop, erased):
+    await shop.store(record("b", "text"))
+    taken = await shop.snapshot()
+    await shop.store(record("a", "canary", who="ada"))
+    if erased == "before the loss":
+        await shop.erase("ada")
+    await restored(shop, taken)
+    await shop.snapshot()
+    await shop.ask("delete_snapshot", id=taken)
+    await asyncio.sleep(10)
+    await shop.fail_over(0)
+    if erased == "after the write":
+        assert await told(shop, patch("a", meta={"a": 1})) == ["unknown"]
+        await shop.store(record("a", "canary", who="bob", if_version=0))
+    await shop.certificate(await shop.erase("ada"))
+    assert await told(shop, record("a", "canary", who="bob")) == ["erased"]
+    assert not await shop.found("canary") and not is_named(shop, "ada")
+
+
+@simulated(nodes=7, shards=2)
+async def test_a_give_up_does_not_free_the_id_of_an_erased_record(shop):
+    for each in (shops := [shop, shop.other("other")]):
+        await each.store(record("b", "text"))
+    shop = min(shops, key=lambda each: len({*each.shards[0].members} & {*each.world.etcd.state.control}))
+    await shop.snapshot()
+    await shop.store(record("a", "canary", who="ada"))
+    holders = [shop.world.machines[name] for name in shop.shards[0].members]
+    for machine in holders:
+        machine.kill()
+    erasure = await shop.erase("ada")
+    await shop.give_up_first_shard()
+    for machine in holders:
+        machine.start()
+    await shop.certificate(erasure)
+    await shop.settle()
+    await shop.put(record("a", "canary", who="agent"))
+    assert not await shop.found("canary")
+
+
+@simulated(shards=3)
+async def test_facts_follow_their_records_through_spreads_before_and_after_a_restore(shop):
+    await shop.ask("put_tenant", s.TenantSettings(1))
+    await shop.store(*(record(name, "canary") for name in NAMES))
+    taken = await shop.snapshot()
+    await shop.spread(2)
+    await shop.store(*map(deletion, NAMES), *(record(f"new {name}", "canary", who="ada") for name in NAMES))
+    await restored(shop, taken)
+    await shop.spread(3)
+    assert not await shop.found("canary")
+    await shop.store(*(record(f"new {name}", "canary", who="bob") for name in NAMES))
+    await shop.store(*(note(f"of {name}", "canary", f"new {name}") for name in NAMES))
+    await shop.certificate(await shop.erase("ada"))
+    assert not await shop.found("canary")
+
+
+@simulated()
+async def test_a_write_that_is_sent_again_to_the_next_primary_saves_what_the_first_could_not(shop):
+    await shop.store(record("a", "canary"))
+    taken, writes = await shop.snapshot(), [deletion("a"), record("b", "canary", who="ada")]
+    with bundle_away(shop.world):
+        assert not await within(1, lambda: shop.is_stored(*writes))
+        shop.world.machines[shop.shards[0].primary].kill()
+    await shop.store(*writes)
+    await restored(shop, taken)
+    await shop.erase("ada")
+    assert await told(shop, record("b", "canary", who="bob")) == ["erased"]
+    assert not await shop.found("canary")
+
+
+@pytest.mark.parametrize("unmounted", [False, True])
+@simulated()
+async def test_a_primary_that_cannot_reach_the_bundle_saves_through_another_member(shop, unmounted):
+    await shop.store(record("a", "text"))
+    with bundle_away(shop.world, shop.shards[0].primary, unmounted=unmounted):
+        await shop.store(record("b", "text", who="ada"))
+        assert is_named(shop, "ada")
+        await shop.certificate(await shop.erase("ada"))
+        assert not is_named(shop, "ada")
+
+
+@simulated(deleted_keep_s=KEEP_S)
+async def test_the_id_of_a_forgotten_record_is_still_free_after_a_restore(shop):
+    await shop.store(record("kept", "text"))
+    backup = Backup(shop.world)
+    await shop.store(record("a", "text", who="ada", revision=4), deletion("a", revision=5))
+    need(await forgotten(shop, "a"), "the marker to go")
+    await asyncio.sleep(1)
+    await restore_folders(shop, backup)
+    await shop.store(record("a", "his", who="bob", revision=1))
+    await shop.certificate(await shop.erase("ada"))
+    assert await shop.text("a") == "his"
+
+
+@simulated()
+async def test_sheets_are_merged_and_go_once_every_snapshot_has_their_facts(shop):
+    for number in range(3 * SMALL_SHEETS):
+        await shop.store(record(f"r{number}", "text"))
+    assert await within(5, lambda: len(sheets_of(shop)) <= SMALL_SHEETS)
+    first = await shop.snapshot()
+    await asyncio.sleep(TIDY_S + 1)
+    assert len(facts_of(shop)) == 3 * SMALL_SHEETS
+    await shop.snapshot()
+    await shop.ask("delete_snapshot", id=first)
+    assert await within(2 * TIDY_S, lambda: not facts_of(shop), 5)
+
+
+@simulated()
+async def test_a_sheet_that_comes_back_is_purged_again_and_an_erased_tenant_leaves_none(shop):
+    await shop.store(record("a", "text", who="ada"), record("b", "text", who="bob"))
+    old = sheets_of(shop)
+    await shop.certificate(await shop.erase("ada"))
+    shop.bundle.objects.update(old)
+    assert await within(2 * TIDY_S, lambda: not is_named(shop, "ada"), 5)
+    assert is_named(shop, "bob")
+    await shop.certificate(await shop.erase(everything=True))
+    assert not facts_of(shop)
+
+
+@simulated()
+async def test_a_move_of_the_bundle_takes_along_the_facts_of_writes_that_go_on(shop):
+    await shop.store(*(record(f"r{number}", "canary", who="ada") for number in range(200)))
+    taken, deleted = await shop.snapshot(), list[str]()
+    moving = asyncio.ensure_future(move_to(shop.world, s.Places(None, "/new")))
+    while len(deleted) < 200 and not moving.done():
+        deleted.append(f"r{len(deleted)}")
+        await shop.store(deletion(deleted[-1]))
+    need((await moving).state == "done", "the move")
+    shop.configure(bundle_path="/new")
+    await restored(shop, taken)
+    assert [name for name in deleted if await shop.text(name)] == []
+    await shop.certificate(await shop.erase("ada"))
+    assert not is_named(shop, "ada")
+
+
+@pytest.mark.parametrize("harm", ["lost", "damaged"])
+@simulated()
+async def test_the_primary_saves_again_what_the_bundle_has_lost(shop, harm):
+    await shop.store(record("a", "canary"), record("kept", "text"))
+    await shop.store(note("note", "canary", "kept"))
+    taken = await shop.snapshot()
+    await shop.store(deletion("a"), record("b", "canary", who="ada"))
+    await shop.store(s.Artifact("note", deleted=True))
+    for name in sheets_of(shop):
+        shop.bundle.objects.pop(name) if harm == "lost" else shop.bundle.objects.update({name: b"rubbish"})
+    if harm == "damaged":
+        await shop.fail_over(0)
+    await asyncio.sleep(TIDY_S + 5)
+    await restored(shop, taken)
+    await shop.erase("ada")
+    assert await told(shop, record("b", "canary", who="bob")) == ["erased"]
+    assert not await shop.found("canary")
+
+
+@simulated(nodes=5, evict_after_s=20.0)
+async def test_no_node_is_blamed_for_a_purge_that_waits_for_the_bundle(shop):
+    await shop.store(record("a", "canary", who="ada"))
+    erasure = await shop.erase("ada")
+    with bundle_away(shop.world):
+        await asyncio.sleep(150)
+        status = await shop.ask("get_erasure", id=erasure)
+    assert "recovery bundle" in status.waiting_on[0].reason
+    assert {outcome for _, outcome in await shop.outcomes(erasure)} == {"verified"}
+    assert all(node.incarnation == 1 and not node.revoked_at for node in shop.world.etcd.state.nodes.values())

@@ -1,0 +1,83 @@
+"""An old disk that only the seqnos in the bundle show to be old."""
+
+import asyncio
+
+from efface.api import schemas as s
+from efface.base.tasks import attempt
+from efface.cluster.etcd.calls import Standing
+from tests.set_up import need
+from tests.simulation.bundling import Backup
+from tests.simulation.plain import record
+from tests.simulation.scripted import simulated, within
+from tests.simulation.test_following import deletion
+from tests.simulation.test_markers import KEEP_S, forgotten
+
+
+@simulated()
+async def test_a_bare_majority_with_an_old_disk_misses_no_write(shop):
+    n1, n2, _ = shop.world.machines.values()
+    await shop.store(record("a", "text"))
+    n2.kill()
+    await shop.store(record("b", "text"))
+    backup = Backup(shop.world)
+    await shop.store(record("c", "text"))
+    shop.lose("n3")
+    n1.kill(power=True)
+    n1.disk, n1.databases = backup.images["n1"]
+    for machine in n1, n2:
+        machine.standing = Standing(unvouched=True)
+        machine.start()
+
+    async def is_missing():
+        return await shop.once("get_record", id="c") is None
+
+    assert not await within(60, is_missing)
+
+
+async def found_alone(shop, machine):
+    """None unless a whole search is answered."""
+    machine.start()
+    await asyncio.sleep(30)
+    reply = await attempt(shop.through(machine.name).once("search", s.Search(text="text")))
+    return None if reply is None or reply.partial else sorted(hit.record for hit in reply.hits)
+
+
+@simulated(nodes=5)
+async def test_a_disk_from_just_before_the_last_write_does_not_answer_alone(shop):
+    await shop.store(record("first", "text"))
+    await asyncio.sleep(5)
+    machine, *peers = map(shop.world.machines.get, shop.shards[0].members)
+    image = machine.disk.image(), machine.databases.after_kill()
+    await shop.store(record("last", "text"))
+    for each in machine, *peers:
+        each.kill(power=True)
+    machine.swap_disk(image)
+    machine.disk_is_current = True  # no stamp was written between the two
+    assert await found_alone(shop, machine) in (None, ["first", "last"])
+    for each in peers:
+        each.start()
+    assert await within(120, lambda: shop.has_text("last", "text"))
+
+
+@simulated(nodes=5, deleted_keep_s=KEEP_S)
+async def test_a_current_disk_answers_alone_though_its_last_write_is_forgotten(shop):
+    await shop.store(record("first", "text"), record("last", "text"), deletion("last"))
+    need(await forgotten(shop, "last"), "the marker to go")
+    await shop.certificate(await shop.erase("somebody"))
+    machine, *peers = map(shop.world.machines.get, shop.shards[0].members)
+    for each in machine, *peers:
+        each.kill(power=True)
+    assert await found_alone(shop, machine) == ["first"]
+
+
+@simulated(nodes=5)
+async def test_a_current_disk_answers_alone_though_a_restore_has_lost_the_last_write(shop):
+    await shop.store(record("first", "text"))
+    taken = await shop.snapshot()
+    await shop.store(record("first", "text again"))
+    await shop.restore(taken)
+    await shop.settle()
+    machine, *peers = map(shop.world.machines.get, shop.shards[0].members)
+    for each in machine, *peers:
+        each.kill(power=True)
+    assert await found_alone(shop, machine) == ["first"]
