@@ -24,4 +24,5 @@ asks for one of the former, so a word finds itself whatever the accents, even if
   With it, an accented word that is typed without accents finds 93% of its other forms in Polish (60% before), 98% in Czech (80%),
   90% in Portuguese (80%), 79% in Spanish (72%) and 62% in Italian (60%). The rest are mostly other words too, as `parlo` and `parlò` are.
 - Turkish endings depend on the harmony of vowels, and folding has already made one letter of its two i. So whole words are tried with each
-  kind of vowel, and a query asks for the shortest stem if it has no ending as it is typed: 95% of the pairs meet, against 83% before.
+  kind of vowel, and a query asks for the shortest stem if its own still has the plural's ending.
+- Serbian has other endings for a word with any accent, so each word is also tried with one.

@@ -42,3 +42,16 @@ def test_a_word_of_any_other_language_finds_itself_whatever_its_accents(language
 @pytest.mark.parametrize("text", ["/M%C3%BCller", "/M%c3%bcller", "/people%2fm%C3%bcller", "M=c3=bcller"])
 def test_an_escape_is_read_in_either_letter_case(text):
     assert finds("M\u00fcller", text)
+
+
+@pytest.mark.parametrize(
+    ("language", "one", "other"),
+    [
+        ("dutch", "financi\u00eble", "financieel"),
+        ("romanian", "ora\u0219ele", "ora\u0219"),
+        ("serbian", "\u010dasopis", "\u010dasopisa"),
+        ("hungarian", "n\u0151knek", "n\u0151"),
+    ],
+)
+def test_forms_that_meet_only_by_their_accents_still_do(language, one, other):
+    assert finds(one, other, language) and finds(other, one, language)

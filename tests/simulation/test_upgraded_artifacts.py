@@ -59,3 +59,12 @@ async def test_the_upgrade_spares_a_strangers_artifact_that_was_never_rebuilt(sh
     await erase_and_build_as_then(shop, summary(name := f"topic/{WHO}", ["his"], text))
     await upgrade(shop, monkeypatch)
     assert await shop.has_text(name, "kept")
+
+
+@pytest.mark.parametrize("owner", [f"{WHO}-2", WHO.upper(), f"jo.{WHO}@example.com"])
+@simulated(nodes=1)
+async def test_the_upgrade_spares_an_artifact_of_somebody_whose_id_is_like_hers(shop, monkeypatch, owner):
+    await shop.store(record("third", "also", who=owner))
+    await erase_and_build_as_then(shop, summary(name := f"profile/{owner}", ["hers", "third"], "text"))
+    await upgrade(shop, monkeypatch)
+    assert await shop.has_text(name, "also")

@@ -1,14 +1,23 @@
 """The endings whose accents change a word's stem, by language. journal/accents-and-stems.md has the method."""
 
 ENDINGS = {
+    "basque": """
+        ñi
+    """,
     "catalan": """
-        à ància àssem àveu ábamos án áramos ás ásemos áveu ça è èixer èssiu é éis éramos és ésemos éssem éssiu í
-        íais íamos ían ías ícia ícies íem íeu ís íssim íssima íssimes íssims ístic ívol ïm ïu ò òria òries ó ógica
+        à ància àssem àtiva àveu ábamos án áramos ás ásemos áveu ça è èixer èssiu é éis éramos és ésemos éssem éssiu
+        í íais íamos ían ías ícia ícies íem íeu ís íssim íssima íssimes íssims ístic ívol ïm ïu ò òria òries ó ógica
         ógics ógiques ós ús ües
     """,
     "czech": """
-        ách ám ávce é ého ému í ích ího ím ími ímu ých ým če čem čet či čin čina činu činy čině čtí čí čích čího čím
-        ěte ětem ěti ň štině ští ům ův žete
+        ách ám ávce é ého ému í ích ího ím ími ímu ých ým če čem čet či čin čina činou činu činy čině čtiny čtině
+        čtí čí čích čího čím ěte ětem ěti ň štiny štině ští ům ův žete
+    """,
+    "danish": """
+        ærlig ærlige ærligt øst
+    """,
+    "dutch": """
+        ële ëren
     """,
     "estonian": """
         äeb äed äeks äeksid äeksime äeksin äeksite äeme äen äete äevad ägema ägemata äha ähakse ähti äi äia äiakse
@@ -18,12 +27,19 @@ ENDINGS = {
         õivad ööb ööd öödakse öödi ööks ööksid ööksime ööksin ööksite ööma öömata ööme öön ööte öövad üüa üüakse üüb
         üüd üüdi üüks üüksid üüksime üüksin üüksite üüma üümata üüme üün üüs üüte üüvad
     """,
+    "finnish": """
+        ät
+    """,
     "french": """
-        âmes ât âtes èr ère èrement èrent ères é ée ées és îmes ïque ïques ïs ïsme
+        èr ère èrement èrent ères é ée ées és îmes ïcité ïque ïques ïs ïsme
+    """,
+    "german": """
+        äer
     """,
     "hungarian": """
-        á ád ái áit ák ákat ál ám án ánk át é éd éi ék ékben éke éket ékot él ém én énet ént épp éppen ért ét ít ó
-        óan óban ód ódot ók óka ókat ól óm ón ót öm úk ő őbe őben ően ők őket ől őnek őt ővé
+        á ád ádban ái áit ák ákat ál ám án ánk ánt át é éd éi ék ékben éke ékei éken éket éki ékot ékre ékről ékát
+        él ém én énet ént épp éppen ért ét éttel ít ó óan óban ód ódban ódon ódot ók óka ókai ókat ól óm ón ónak ót
+        óvá öm úk úl ő őbe őben ően ők őke őket őkkel őknek ől őnek őre őt ővé
     """,
     "irish": """
         áibh áil áilíocht áimh áin áire áirí éamh í íoch íocht íochta íochtaí óideacha óidigh úil
@@ -32,41 +48,48 @@ ENDINGS = {
         à é í ò
     """,
     "lithuanian": """
-        č čas čia čiai čiais čiam čiame čiams čiant čiantis čias čiasi čiau čiaus čiausi čiausia čiausiai čiausias
-        čio čioje čioji čiojo čiomis čios čiose čiosios čioti čiu čiui čiuje čiukas čiulis čiuose čiuoti čius čią
-        čių čiųjų čo čus čą čų ė ėj ėja ėjai ėjais ėjams ėjant ėjas ėjau ėjaus ėje ėjo ėjom ėjome ėjomės ėjos ėjosi
-        ėjote ėjui ėjus ėjusi ėją ėję ėjęs ėjų ėl ėliai ėlio ėlis ėliuose ėlius ėlių ėlyje ėlė ėlės ėlį ėm ėme ėmis
-        ėms ėmės ėn ės ėse ėt ėta ėtai ėtas ėte ėti ėties ėtimi ėtinga ėtis ėto ėtoja ėtojai ėtojas ėtojo ėtoją
-        ėtojų ėtos ėtyje ėtės ėtų į ška škai škas škia škiai škio škis škių ško škoji škos škosios škus škyje šką
-        škė škų škųjų št šč ų ųj ųjį ųjų ųs ųsi ž žas žia žiai žiais žiame žiant žiantis žiasi žiau žiausia žiausias
-        žiausią žiausių žio žioje žioji žiojo žiojoje žios žiosios žioti žiu žiui žiuose žius žiąją žių žiųjų žo
+        č čas če čia čiai čiais čiam čiame čiams čiant čiantis čias čiasi čiau čiaus čiausi čiausia čiausiai
+        čiausias čiausio čiausiojo čiausios čio čioje čioji čiojo čiomis čios čiose čiosios čioti čiu čiui čiuje
+        čiukas čiulis čiumi čiuojant čiuose čiuosi čiuoti čius čią čiąją čiąjį čių čiųjų čo čus čą čų ė ėj ėja ėjai
+        ėjais ėjams ėjant ėjas ėjau ėjaus ėje ėjo ėjom ėjome ėjomės ėjos ėjosi ėjote ėjui ėjus ėjusi ėją ėjėjas ėję
+        ėjęs ėjį ėjų ėl ėliai ėlio ėlis ėliuose ėlius ėlių ėlyje ėlė ėlės ėlį ėm ėme ėmis ėms ėmės ėn ės ėse ėt ėta
+        ėtai ėtas ėte ėti ėties ėtimi ėtinga ėtingas ėtis ėto ėtoja ėtojai ėtojas ėtojo ėtoją ėtojų ėtos ėtyje ėtės
+        ėtų į ška škai škas škaus škia škiai škio škis škių ško škoji škos škosios škus škyje šką škė škų škųjų št
+        šč ų ųj ųjį ųjų ųs ųsi ž žas že žia žiai žiais žiame žiant žiantis žiasi žiau žiausia žiausias žiausio
+        žiausios žiausią žiausių žio žioje žioji žiojo žiojoje žios žiosios žioti žiu žiui žiulis žiulė žiulę žiulį
+        žiuose žiuotis žius žiąją žių žiųjų žo
     """,
     "norwegian": """
-        å år ås ær ærs ært ærte
+        å år ås ær ærlig ærlige ærs ært ærte
     """,
     "polish": """
-        ów ą ąc ąca ące ącego ącej ący ących ącym ącymi ącą ąłeś ć ę ęcie ł ła łaby łabym łam łaś łby łbym łbyś łem
-        łeś ło łoby ły łyby łyście łyśmy ś ście śmy ść
+        ów ą ąc ąca ące ącego ącej ący ących ącym ącymi ącą ąłeś ć ę ęcie ęli ł ła łaby łabym łam łaś łby łbym łbyś
+        łem łeś ło łoby ły łyby łyście łyśmy ś ście śmy ść
     """,
     "portuguese": """
         á ária ásseis ássemos ávamos áveis ável ância ãe ães ão ãos ção ções ésseis ência ências êssemos íamos ída
-        ídas ído ídos íeis ísseis íssemos ível
+        ídas ído ídos íeis ísseis íssemos ível õe
     """,
     "romanian": """
-        ând ându ânt ântul ântului ă ăi ăm ăsc ăște ăști ăți șe și șii ște ști ți ția ție ției ții țiile țiilor
-        ților țiune țiunea țiuni țiunii țiunile țiunilor
+        ând ându ânt ântul ântului ă ăi ăm ărea ăsc ăște ăști ăți șe șele șelor și șii ște ști știului ți ția ție
+        ției ții țiile țiilor ților țiune țiunea țiuni țiunii țiunile țiunilor ță
+    """,
+    "serbian": """
+        ćali ćam ćamo ćati ćen ćena ćeni ćeno đaje đaju šan šte
     """,
     "spanish": """
         á ábamos áis éis éramos és ésemos í ía íais íamos ían ías íes ís ó üe
     """,
     "swedish": """
-        ände ändes är å åket ås åt ör öst
+        ände ändes är å åket ås åt ör öst östern
     """,
     "turkish": """
-        çe üm ün ğ ğa ğda ğe ği ğidir ğim ğima ğimda ğimde ğimi ğimiz ğimizi ğin ğina ğince ğinda ğindan ğinde
-        ğinden ğine ğini ğinin ğiniz ğinizi ğiyla ğiyle ğiz ğla ğlari ğu ğum ğumda ğumdan ğumu ğumuz ğun ğuna ğunda
-        ğundan ğunu ğunun ğunuz ğü ğün ğünde ğüne ğünü ş şim şin şina şinde şine şini şinin şlar şlardir şler şsin
-        ştir ştur şun şuna
+        çe önce önde önden öne öte öteki öye öyle öyledir öyleydi öyleyim öyleyse öğle ükten üler üm ümden üme ümle
+        ün ünce ünde ündeki ünden üne ünler ünlerin ünü ünün ürdüler üste üye üzdeki üze üçte üğü ğ ğa ğda ğdan ğde
+        ğdu ğe ği ğidir ğim ğima ğimda ğimde ğimi ğimiz ğimizde ğimizi ğin ğina ğince ğinda ğindan ğinde ğinden ğine
+        ğini ğinin ğiniz ğinizde ğinizi ğiyla ğiyle ğiz ğla ğlari ğmuş ğu ğudur ğum ğumda ğumdan ğumu ğumuz ğumuzu
+        ğun ğuna ğunca ğunda ğundan ğunu ğunun ğunuz ğunuzu ğuz ğü ğümde ğün ğünde ğüne ğünü ş şilerin şim şin şina
+        şinda şinde şinden şine şini şinin şiniz şiyle şlar şlardir şler şlerdir şsin ştir ştur şum şun şuna şunu
     """,
 }
 
@@ -104,8 +127,8 @@ IMPLIED = {
         dência gência iência tência áveis ável ância ão ções ências ível
     """,
     "romanian": """
-        ația ație ației ații ațiile
-        că eți eții iește itară iți iții lară lație nară nește ntară rește sește ză ând ându ști țiilor țiuni
+        ația ație ației ații ațiile că eți eții iește itară iți iții lară lație nară nește ntară rește sește ză ând
+        ându ști țiilor țiuni
     """,
     "spanish": """
         dería dría erían ibió ndía nían ogía omía onía ríamos tería tía uió uía éis

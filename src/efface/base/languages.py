@@ -19,39 +19,44 @@ _ACCENTS = re.compile(r"(?<=[a-z])[\u0300-\u036f]+")
 _PLAIN_LETTERS = str.maketrans(
     {"\u00e6": "ae", "\u0153": "oe", "\u00f8": "o", "\u0142": "l", "\u0111": "d", "\u0131": "i"}
 )
+_TURKISH_PLURAL = re.compile("...l[ae]r")  # a stem keeps it only if the vowels lack their accents
 _TURKISH_VOWELS = str.maketrans("i", "\u0131"), str.maketrans("ou", "\u00f6\u00fc")
 
 
 def stems_of(words: list[str], language: str) -> list[str]:
     """Of a text's words in lower case. Each has a stem for every way in which its ending may be accented."""
+    plain = list(map(_unaccented, words))
     if language not in ENDINGS:
-        plain = list(map(_unaccented, words))
         return list(map(_stems(plain, language).__getitem__, plain))
-    spellings = {word: [word, *_spellings(_unaccented(word), language)] for word in dict.fromkeys(words)}
-    stems = _stems(chain.from_iterable(spellings.values()), language)
-    found = {word: dict.fromkeys(map(stems.__getitem__, its)) for word, its in spellings.items()}
-    return list(chain.from_iterable(map(found.__getitem__, words)))
+    possible, own = _possible_stems(plain, language), _stems(words, language)
+    return [stem for word, bare in zip(words, plain, strict=True) for stem in possible[bare] | {own[word]: None}]
 
 
 def sought_stems(words: list[str], language: str) -> list[str]:
     """One for each word of a query. A text has it for that word whatever its accents are there."""
-    spellings = {word: _spellings(_unaccented(word), language) for word in dict.fromkeys(words)}
-    meant = {word: _with_endings(word, IMPLIED.get(language, ""))[-1] for word in spellings}
-    stems = _stems(chain(meant.values(), *spellings.values()), language)
+    plain = list(map(_unaccented, words))
+    meant = {word: _with_endings(word, IMPLIED.get(language, ""))[-1] for word in words}
+    possible, stems = _possible_stems(plain, language), _stems(chain(words, plain, meant.values()), language)
 
-    def choose(word: str) -> str:
-        possible = [stems[each] for each in spellings[word]]
-        told = stems[meant[word]]
-        is_unread = language == "turkish" and told == spellings[word][0]  # since its two i are one by now
-        return told if told in possible and not is_unread else min(possible, key=len)
+    def choose(word: str, bare: str) -> str:
+        told = next(stems[each] for each in (meant[word], word, bare) if stems[each] in possible[bare])
+        return min(possible[bare], key=len) if language == "turkish" and _TURKISH_PLURAL.search(told) else told
 
-    return list(map(choose, words))
+    return list(map(choose, words, plain))
+
+
+def _possible_stems(plain: list[str], language: str) -> dict[str, dict[str, None]]:
+    spellings = {word: _spellings(word, language) for word in dict.fromkeys(plain)}
+    stems = _stems(chain.from_iterable(spellings.values()), language)
+    return {word: {stems[each]: None for each in its} for word, its in spellings.items()}
 
 
 def _spellings(plain: str, language: str) -> list[str]:
-    found = _with_endings(plain, ENDINGS[language]) if language in ENDINGS else [plain]
+    found = _with_endings(plain, ENDINGS.get(language, ""))
     if language == "turkish":  # whose endings count only if their vowels are in harmony with those before them
         found += [each.translate(vowels) for each in found for vowels in _TURKISH_VOWELS]
+    if language == "serbian":  # which has other endings for a word with any accent
+        found += [plain.replace(*letters, 1) for letters in zip("cszd", "\u010d\u0161\u017e\u0111", strict=True)]
     return found
 
 
@@ -81,7 +86,7 @@ def _stems(words: Iterable[str], language: str) -> dict[str, str]:
     stem = Stemmer.Stemmer(language, 0).stemWords  # with no cache, which an erasure would not reach
     distinct = list(dict.fromkeys(words))
     stems = stem(list(map(_unaccented, distinct if language in _WITHOUT_ACCENTS else stem(distinct))))
-    return {word: its or _unaccented(word) for word, its in zip(distinct, stems, strict=True)}
+    return {word: _unaccented(its or word) for word, its in zip(distinct, stems, strict=True)}
 
 
 def _unaccented(word: str) -> str:

@@ -177,7 +177,7 @@ class Door:
         """The lineage of what an earlier release rebuilt no longer shows whose name it bears."""
         if not (item.body and may_be_rebuilt(item)):
             return item
-        is_named = self.logged.among(inside.namesakes.possible(item.body), through)
+        is_named = self.logged.among(inside.namesakes.plainly_named(item.body), through)
         return artifact_stub(inside, Item(item.head, None)) if is_named else without_old_meta(item)
 
     def _has_erased_namesake(self, item: Item) -> bool:

@@ -17,6 +17,7 @@ from efface.engine.traces import Traces
 
 _PATH_MARK, _MARK = re.compile(r"[/:=#|]"), re.compile(r"[\W_]")
 _LETTER, _DIGIT = re.compile(r"[^\W\d_]"), re.compile(r"\d")
+_CODE_AFTER_A_WORD = re.compile(r"^[^\W\d_]+[-_. ](?=\D*\d)(.*)")
 _PIECES_AN_ID = 10  # unless it ends the name
 _RUNS_A_NAME = 512  # so a name with over 50 marks gets shorter runs, or it would hold up the loop
 
@@ -43,9 +44,13 @@ class Namesakes:
         detail = replace(artifact_detail(body.detail), namesakes=b"".join(self.of(head, body)))
         return replace(body, detail=encode_detail(detail))
 
-    def possible(self, body: Body) -> list[bytes]:
-        """Whatever its lineage."""
-        return [*self._guesses(body), *self._traces.people_named(body)]
+    def plainly_named(self, body: Body) -> list[bytes]:
+        """Whatever its lineage. So it leaves out other spellings, and all that may be a part of somebody's id."""
+        parts = {body.id}
+        for name in names_of(body):
+            parts.update(name[part.start : part.end] for part in _runs(name, _PATH_MARK) if part.start)
+            parts.update(_CODE_AFTER_A_WORD.findall(name))
+        return [self._traces.digest(part) for part in sorted(parts) if _LETTER.search(part)]
 
     def include_any(self, head: Head, body: Body, erased_among: Callable[[list[bytes]], Collection[bytes]]) -> bool:
         """Whether it must not be rebuilt, since one of them is erased, or an address or number in its names."""
