@@ -1,5 +1,6 @@
 """A certificate, or its check, says more than is true."""
 
+import asyncio
 import contextlib
 
 from efface.cluster.control.local_log import DATABASE
@@ -14,7 +15,7 @@ from tests.simulation.scripted import simulated
 async def test_a_revoked_disk_does_not_tell_which_record_an_erased_person_was_in(shop):
     await shop.store(record("ticket", "text", who="ben", revision=1))
     await shop.store(record("ticket", "text", who="ada", revision=2))
-    await shop.settle()
+    await asyncio.sleep(30)  # until the entry is synced, and so outlasts a power cut
     shop.lose(dead := shop.shards[0].primary)
     need((dead, "revoked") in await shop.outcomes(await shop.erase("ada")), "a revoked node")
     digests = shop.world.digests  # their key is in every node's folder
