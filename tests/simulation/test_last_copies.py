@@ -204,9 +204,12 @@ async def test_a_shard_is_lost_if_two_disks_of_a_write_are_emptied_and_the_third
     kill(third)
     third.swap_disk()
     third.start()
-    await reach("a revocation", lambda: shop.world.etcd.state.nodes[third.name].incarnation > 1)
     if revoked == "replica":  # its doubts would count it among those that have lost something, if it were taken on
+        await reach("a revocation", lambda: shop.world.etcd.state.nodes[third.name].revoked_at, 0.0005)
         kill(third)
+        await reach("its successor", lambda: set(shop.shards[0].joining) & set(shop.shards[0].wanted))
+    else:
+        await reach("a revocation", lambda: shop.world.etcd.state.nodes[third.name].incarnation > 1)
     kill(first, second)
     shop.world.wires.taps.clear()
     for machine in first, second:
@@ -235,3 +238,21 @@ async def test_a_regrouping_whose_spare_loses_its_folder_waits_for_a_whole_repli
     assert await within(60, lambda: shop.shards[0].trusted)
     assert await shop.found("word") == ["early", "late", "ticket"]
     second.start()
+
+
+@simulated(nodes=7, evict_after_s=3600.0)
+async def test_two_old_disks_do_not_overwrite_a_replica_that_was_dropped_while_in_sync(shop):
+    await shop.store(record("early", "word"))
+    *others, third = map(shop.world.machines.get, shop.shards[0].in_sync)
+    copies = {machine: shards_of(machine, manifests=True) for machine in others}
+    await shop.store(record("late", "word"), record("early", "edited word"))
+    kill(third)
+    await reach("it to be dropped", lambda: third.name not in shop.shards[0].members, 0.01)
+    kill(*others)
+    for machine, copy in copies.items():
+        put_back(machine, copy)
+        machine.start()
+    await asyncio.sleep(10)
+    third.start()
+    await shop.settle()
+    assert (await shop.found("word"), await shop.found("edited")) == (["early", "late"], ["early"])

@@ -47,10 +47,10 @@ def _distinct(state: StateFields, sets: list[Nodes]) -> list[Nodes]:
 
 
 def writers_while_short(state: StateFields, number: int) -> set[str]:
-    """The nodes that a write may have waited for since too few were trusted. With no sets, any holder may be one."""
+    """The nodes that writes have waited for since just before too few were trusted. With no sets, any holder."""
     shard, sets = state.shards[number], state.losses.write_sets.get(number)
     undoubted = set(shard.holders).difference(shard.doubted(Doubt.LACKING))
-    return set(shard.writers).union(*sets[1:]) if sets else undoubted.union(shard.writers)
+    return set(shard.writers).union(*sets) if sets else undoubted.union(shard.writers)
 
 
 def strike(state: StateFields, node: str, shards: Iterable[int]) -> None:
