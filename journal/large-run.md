@@ -60,6 +60,22 @@ Later, with all 32 cores idle and no `efface chaos`, the same 15 nodes made the 
 | `leave` | 126 | 21 | 94 | 74 |
 | `slow` | 122 | 42 | 95 | 102 |
 
+### Late or lost
+
+The two writes' report could not say what had happened. One search that got no answer for the client's whole patience counted as a write that never
+became searchable, and so did a minute of partial replies. The check now goes on to a whole answer, and reports a write as late, as stored but not searchable,
+as lost, or as never answered.
+
+The rounds were repeated with six nodes on two cores that had other work too, 100,000 chunks, and `efface chaos` beside them. Neither found a write late or
+lost, so the first report's cause stays unproved. About half of all searches failed, which makes unanswered searches the likely one.
+
+| Round | Searches that failed | Searchable p99, s | Records read back | Lost |
+| --- | --- | --- | --- | --- |
+| `zone` | 57% | 13 | 47,577 | 0 |
+| `rebuild` | 48% | 15 | 104,999 | 0 |
+
+The rebuild took 1,392 s, and 37 of 200 erasures had no certificate at the audit. A third run froze all six nodes for 65 s, and lost none of 33,610 records.
+
 ## Known before the run
 
 **A spare must have room for a whole shard,** although it takes only new writes at first. The servers' disks will be 90% full, so a node that

@@ -77,3 +77,40 @@ A model tester's own run once found a summary whose `meta` quoted a ticket that 
 The summary had been rebuilt without that ticket, which only an erasure or a redacting deletion does. `tests/simulation/test_meta_histories.py` mixes both with chains, spreads and restores, and in 100 histories no
 redaction left a quote. An erasure always leaves it, unless the `meta` names the person. So the narrowed check excuses just what [the manual](../docs/workers.md) says, and no check of `efface chaos` was changed.
 The excuse went with [the fix](bugs/artifact_meta_keeps_erased_words.md): an erasure now takes the `meta` too.
+
+## A second reading
+
+Another model, which had loosened none of these, ran each with what ships.
+
+| Check | Outcome |
+| --- | --- |
+| Three tests turned the check of old disks off | **Fixed.** With it on, the shard rightly waits. Each now runs both ways with the check on: with that wait, and with the subject logged in an earlier release's format, which keeps the old scene. |
+| One test stopped its worker | **Fixed.** The worker runs, and each word is judged before and after the rebuild. |
+| Seven tests turned the check of `--abandon` off | **Fixed.** The check runs, and the bundle is unmounted for just that long. |
+| The check of late writes excuses a repeat of an unanswered try | **As strict as it can be.** On a real node with no fence it catches a late write behind such a try, whether that try or its repeat lands. A sound node gives the very history of the old alarm. |
+| No node was lost while another lagged | **Fixed.** A fault aims at three moments of a lag. 46 schedules with only that fault passed, each with a node lost. |
+| Skips | **Fixed.** Only a right that the kernel withholds excuses one in CI. |
+| Expected failures that were not strict | Two are now. The one on pages of hits failed 12 times of 12, but by chance, once only at the 162nd of its 600 queries, and stays. |
+| `check_restore` waited for a whole reply | **Stricter.** A partial one is allowed, but the first whole one went unjudged. It must now be right, and come within 5 s. |
+| The console's test of an abandoned store | **Stricter.** It had an attested store too, and either alone hides the claim. Each is now tested alone. |
+| Eight texts were dropped from the tests of stray quotes, or edited | **Back,** in every order of columns. Such a file can also be read as other rows, so it may be refused with the option named. It is never misread. |
+| `test_a_change_of_another_column…` | **As strict.** A deleted record's row must now survive a change, and `test_an_erased_row_goes_though_it_is_written_before_each_deletion` holds the erasure's case. |
+| The cap on refused redactions counts fewer records | The cap was looser, and the comparison of outcomes stricter. Each refusal now needs a later event that had already arrived. |
+| The burst of redactions | Its p99 is 81 to 95 ms over 16 seeds, and the limit was 90. With the guarded gap back at 25 ms, two seeds of three passed. It now counts entries, which fall from about 175 to 65 with that gap. The 90 ms hold for the p95, with 70 ms for the median and 100 ms for the p99. |
+| The changes to `test_streams.py` and `test_failover.py` | As strict, but with random delays in the scripted nodes, 68 of 744 runs failed. Tests counted hedges and probes that lateness causes, and one showed [a bug](bugs/hedge_makes_search_partial.md). One also never checked that it did not wait out its patience. |
+
+### Five cures on real nodes
+
+`tests/cluster/last_copies.py` plays [those scenes](last-copies.md) on seven nodes. Each ran on the commit before the cure too.
+
+| Scene | Before the cure | Now |
+| --- | --- | --- |
+| `old_primary` | Serves the erased record | Waits, then answers rightly |
+| `dropped_spare` | The write is lost for good | It returns with the spare |
+| `revoked_spare` | Healthy without the write | Shown as lost |
+| `revoked_replica` | Answers with none of the older records | Shown as lost |
+| `emptied_spare` | Answers without the spare's writes | Waits for a whole replica |
+
+The simulation's case of a revoked replica passed without its fix, since it killed the node only after it had been taken on again. It now fails without it.
+The case of a dropped replica that is still being filled could not be held open on real nodes, where the dropped spare stands for it. The attempt found
+[another loss](bugs/old_disks_overwrite_dropped_replica.md).

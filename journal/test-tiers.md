@@ -57,3 +57,17 @@ tier were not tried, since its tests keep time by the wall clock.
 
 The measuring run also had a failure by chance. `efface chaos --fault=restore_frozen` broke no promise, but was judged too idle. Only two of
 the 30 summaries that erasures had hit were owed back at the end, and three are needed. That is not cured.
+
+## When CI had grown to 20 minutes
+
+One run took 1,204 s and another 789 s, of which the real tier had 376 and the rest 312. Neither log had the times of single tests, so these changes come from reading.
+
+| Cause | Change |
+| --- | --- |
+| The S3 servers were installed alone, and the package was built again for the model's libraries | All servers are installed beside the other steps, and the tests are compiled beside the lint |
+| Fifteen restores of recorded clusters took turns with the tests that need the fixed ports | They share the lock, one for each release |
+| The outside stores' files, each on one worker, began last | Slow folders begin first |
+| The last schedule might have nine nodes | The largest begin first |
+
+With `--durations`, as in CI, each tier now prints how many workers were busy, and its longest and last groups. Running the schedules at idle priority
+beside the real tier was rejected: they would still share cores' siblings and memory with tests that keep time by the wall clock.

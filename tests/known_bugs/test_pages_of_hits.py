@@ -7,7 +7,7 @@ from efface.node.local import LocalCluster
 from tests.known_bugs.marks import known_bug
 
 
-@known_bug("hybrid_pages_out_of_step", strict=False)
+@known_bug("hybrid_pages_out_of_step", strict=False)  # the first repeat has come as late as the 162nd query
 def test_the_pages_of_a_hybrid_search_repeat_no_hit_after_a_restart(rng, tmp_path):
     topics = rng.normal(size=(300, 64))
 

@@ -67,7 +67,7 @@ async def test_a_bucket_is_read_though_its_clock_is_twenty_minutes_from_the_node
     assert await read(20 * 60) is None
 
 
-@known_bug("lossy_link_sets_sound_inputs_aside", strict=False)
+@known_bug("lossy_link_sets_sound_inputs_aside")
 def test_a_sound_input_is_not_set_aside_for_leases_that_never_reached_the_worker(tmp_path):
     def forward(handler):
         body = handler.rfile.read(int(handler.headers["Content-Length"] or 0))

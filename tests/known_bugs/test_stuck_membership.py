@@ -1,13 +1,14 @@
 """A change of members sticks, or a node cannot return."""
 
 import asyncio
+import contextlib
 
 from tests.known_bugs.marks import known_bug
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
 
 
-@known_bug("two_voters_while_growing", strict=False)
+@known_bug("two_voters_while_growing")
 async def test_two_of_three_go_on_if_the_second_voter_is_lost_before_the_third_votes(make_rig):
     rig = make_rig(1, spares=2)
     await rig.start()
@@ -16,9 +17,11 @@ async def test_two_of_three_go_on_if_the_second_voter_is_lost_before_the_third_v
     await rig.settle([rig.nodes[0], second])
     await second.kill()
     await third.start()
-    async with asyncio.timeout(20):
-        await rig.settle([rig.nodes[0], third])
-        await rig.append()
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(20) as limit:
+            await rig.settle([rig.nodes[0], third])
+            await rig.append()
+    assert not limit.expired()
 
 
 @known_bug("first_of_two_never_returns")
