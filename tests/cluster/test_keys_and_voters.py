@@ -1,12 +1,16 @@
 """A data key is rotated, and a lost control store made anew, on real nodes by the operator's commands."""
 
+import asyncio
 import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from efface import Client
-from efface.base.config import layout
+from efface.base.config import layout, pki
+from efface.base.tasks import attempt
+from efface.cluster.etcd.gateway import Gateway
+from efface.cluster.etcd.roster import Registrar, client_url
 from efface.cluster.keys import keeper
 from efface.cluster.recovery import SECEDED
 from efface.node.local import LocalCluster
@@ -97,6 +101,14 @@ def test_erasures_complete_once_two_dead_nodes_of_four_are_replaced(tmp_path):
         assert {("n3", "abandoned"), ("n4", "abandoned")} <= outcomes_of_an_erasure(cluster)
 
 
+async def have_votes(*configs) -> bool:
+    """In etcd, which follows the log's list of voters some seconds later."""
+    gateway = Gateway(pki.peer_context(configs[0].folder, server=False))
+    roster = await attempt(Registrar(gateway).glance([client_url(configs[0].founders[0])]))
+    await gateway.close()
+    return all(roster and (found := roster.find(config.me)) and not found.is_learner for config in configs)
+
+
 def test_a_cluster_that_grew_while_a_node_was_dead_destroys_the_key_of_a_second(tmp_path):
     with LocalCluster(tmp_path, shards=1, evict_after_s=8.0, **SMALL) as cluster:
         cluster.wait_healthy()
@@ -110,15 +122,9 @@ def test_a_cluster_that_grew_while_a_node_was_dead_destroys_the_key_of_a_second(
         for node in 3, 4:
             cluster.start(node)
         wait_for(lambda: not any(path.exists() for path in earlier), "the earlier shares to go")
-        with Client(cluster.client_toml, urls=cluster.urls[:1]) as client:
-            wait_for(lambda: have_votes(client.cluster(), "n4", "n5"), "the new nodes to vote")
+        wait_for(lambda: asyncio.run(have_votes(*cluster.configs[3:])), "the new nodes to vote")
         cluster.kill(1)
         assert all(outcome != "abandoned" for _, outcome in outcomes_of_an_erasure(cluster))
-
-
-def have_votes(view, *names) -> bool:
-    is_changing = any("etcd" in problem for problem in view.problems)
-    return not is_changing and {node.name for node in view.nodes if node.control} >= set(names)
 
 
 def test_a_cluster_that_has_lost_the_snapshots_key_takes_snapshots_again_once_they_are_abandoned(tmp_path):

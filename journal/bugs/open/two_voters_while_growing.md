@@ -17,4 +17,6 @@ We tried the ways out on plain members of etcd 3.4.16, with our timings. None wo
 | Kill both voters just after a write, and start the first with `--force-new-cluster` | The acknowledged write was gone in five runs of five. It could be an erasure. |
 | Start the first so just after the third's promotion | It took a write alone, though the other two were a majority. The second then took none, for a reason that we did not trace, so no fork was seen. |
 
+The same showed on real nodes as three grew to five with one dead: a second died after the log named the new voters, and before etcd had promoted them.
+
 **Test.** `test_two_of_three_go_on_if_the_second_voter_is_lost_before_the_third_votes` in `tests/known_bugs/test_stuck_membership.py`.
