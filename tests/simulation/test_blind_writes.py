@@ -78,3 +78,14 @@ async def test_the_id_of_an_artifact_that_an_erasure_removed_is_free(shop):
     await shop.store(s.Artifact("note", "note", [s.Parent(record="other")], text="hers"))
     await shop.erase("of other")
     assert await statuses(shop, NOTE) == ["stored"]
+
+
+@simulated(nodes=1)
+async def test_a_first_content_or_a_first_vector_replaces_nothing(shop):
+    bare = s.Record("ticket", TICKET.subjects, [s.Chunk("new text")], meta=TICKET.meta)
+    for item in s.Record("ticket", TICKET.subjects, register=True), bare, TICKET, summary("note", ["ticket"]), NOTE:
+        assert await statuses(shop, item) == ["stored"]
+    other_vector = s.Record("ticket", TICKET.subjects, [s.Chunk("new text", NOTE.vector)], meta=TICKET.meta)
+    assert await statuses(shop, other_vector) == ["unordered"]
+    await shop.reembed()
+    assert await statuses(shop, other_vector) == ["stored"]

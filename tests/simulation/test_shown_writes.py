@@ -213,3 +213,17 @@ async def test_a_write_that_cannot_be_committed_keeps_nobody_from_being_erased(s
     assert await preview(shop)
     async with asyncio.timeout(1):
         assert (await shop.once("near", s.Preview([s.Target("Ann")]))).near == [["ann"]]
+
+
+@simulated()
+async def test_no_whole_search_misses_the_version_before_a_change_when_the_language_changes(shop):
+    async def misses():
+        hits = await attempt(shop.once("search", s.Search(text="pending")))
+        return hits and not (hits.partial or hits.hits)
+
+    await fill(shop)
+    hold_back(shop, members(shop)[1:], 3)
+    await begin(shop, CHANGES["patch"])
+    await shop.ask("put_tenant", s.TenantSettings(language="english"))
+    assert not await within(10, misses)
+    assert await shop.found("pends") == ["ticket"]

@@ -184,6 +184,7 @@ class Slice:
         self._unhidden: list[bytes] = []
         self._with_old_meta: list[bytes] = []
         self._unrenewed: Iterator[bytes] | None = None
+        self._renewed_beside: Put = (0, 0)
         self.has_old_words = False  # of an earlier language, until it has been renewed
         self.lacked_subjects = False  # at its load, some that the log knows. shard/regaining.py gives them back
         self.closed = self._failed = False
@@ -588,7 +589,11 @@ class Slice:
             with self.closing_on_failure():
                 pairs = zip(found, self._renewed(found), strict=True)
                 self._enter([new for old, new in pairs if self.has_old_words or new[0] is not old[0]], {})
-        if not keys and self._unrenewed is unrenewed:
+        if keys:
+            self._renewed_beside = self.unconfirmed.last
+        elif self.has_old_words and self.unconfirmed.shown and self.unconfirmed.first <= self._renewed_beside:
+            await asyncio.sleep(0.05)  # the version before a change keeps its rows until that is shown
+        elif self._unrenewed is unrenewed:
             self._unrenewed, self.has_old_words = None, False
 
     def read(self, read: Callable[[bytes], T], key: bytes) -> T:

@@ -212,6 +212,8 @@ def _overwrites(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, rem
         return False
     if draft.deleted:
         return not known.deleted
+    if not known.version:  # it was only declared, so its first content replaces none
+        draft = replace(draft, content=None)
     return not _refusal(slice_, draft, remote) and not _repeated(slice_, derive(primary, slice_, draft))
 
 

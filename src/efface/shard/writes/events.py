@@ -136,6 +136,15 @@ def apply(
     return "stored" if is_taken or (event.revision == revision and _says_the_same(after, event)) else "stale", after
 
 
+def replaces(before: Record, after: Record) -> bool:
+    """Whether anything differs but the first vectors of its chunks, or the first content of a registered record."""
+    if before.rest == NEVER and before.stamps.keys() == before.values.keys() == {LIFE}:
+        return False
+    own, new = before.shown.get(CHUNKS, []), after.shown.get(CHUNKS, [])
+    filled = [now if (old.text, old.vector) == (now.text, None) else old for old, now in zip(own, new, strict=False)]
+    return after.shown not in (before.shown, before.shown | {CHUNKS: filled + own[len(filled) :]})
+
+
 def digest_of(values: dict[Part, Any], subjects: Iterable[bytes]) -> bytes:
     """Tells a redaction's repeat from another one at the same revision. Vectors do not count."""
     content = {repr(part): _plain(part, value) for part, value in values.items() if value is not None}

@@ -9,7 +9,7 @@ from efface.base.items import Item, Writes, record_detail
 from efface.cluster.control.redactions import Redaction
 from efface.shard import calls
 from efface.shard.writes.drafts import Draft, meta_in, record_in, whole_draft
-from efface.shard.writes.events import CHUNKS, LIFE, Event, Floor, Record, Verdict
+from efface.shard.writes.events import CHUNKS, LIFE, Event, Floor, Record, Verdict, replaces
 from efface.shard.writes.fence import are_of_one_request
 from efface.shard.writes.updates import body_of
 
@@ -66,7 +66,7 @@ class WorkingCopy:
             return "conflict", shown or None
         if self.record is None:
             return None
-        is_overwrite = terms.is_blind and self.stored and self.record.shown != after.shown
+        is_overwrite = terms.is_blind and self.stored and replaces(self.record, after)
         if is_overwrite and not are_of_one_request(self.writes, terms.write_digest):
             return "unordered", shown or None
         if verdict == "redacted":
