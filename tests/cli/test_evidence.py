@@ -3,6 +3,7 @@
 import json
 import shutil
 import time
+import urllib.request
 import uuid
 from datetime import datetime
 from pathlib import Path
@@ -78,6 +79,15 @@ def test_one_file_proves_a_case_of_500_people(efface, client, cluster, tenant):
     Path("old.json").write_text(json.dumps(earlier | {"certificates": list(map(client.certificate, ids[:2]))}))
     shown = efface("verify", "old.json", *key)
     assert "does NOT prove that the case is whole" in shown and "MINE" not in shown
+    asked = urllib.request.Request(  # as the clients of 0.2.0 ask
+        f"{cluster.urls[0]}/v1/lookup/certificates",
+        json.dumps({"reference": "EARLIER", "tenant": tenant}).encode(),
+        {"Authorization": f"Bearer {cluster.token}", "Content-Type": "application/json"},
+    )
+    with urllib.request.urlopen(asked) as reply:
+        Path("old.json").write_text(json.dumps(unlisted := json.load(reply)))
+    assert unlisted.keys() == earlier.keys() and unlisted["format"] == earlier["format"]
+    assert "does NOT prove that the case is whole" in efface("verify", "old.json", *key)
     efface("erasure", "certificate", "--reference", "EARLIER", "--tenant", tenant, "-o", "part.json")
     assert "all one tenant's erasures" in efface("verify", "part.json", *key)
     efface("erasure", "certificate", "--reference", "no such case", "-o", "none.json", code=Exit.FAILED)

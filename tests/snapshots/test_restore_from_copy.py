@@ -62,6 +62,11 @@ def test_a_copy_of_the_bundle_needs_the_operators_word_and_certificates_say_so(t
     with restored(new, *copies, "--trust-backup", size=1) as group, Client(group.client_toml) as client:
         certificate, _ = erase(client, new, "acme", "a")
         assert LOST_CLUSTER in client.erasure(certificate["erasure"]).abandoned  # which the console shows
+        client.erase("acme", "b", reference="case").wait()
+        (case := tmp_path / "case.json").write_text(json.dumps(client.certificates("case")))
+    assert "may have forgotten erasures" in efface("verify", case, "--key", new / "cluster.pub").output
+    assert f"which was {tmp_path / 'b'}" in refusal(tmp_path / "third", *sources(old, bundle=renamed))
+    assert "would work" in (said := efface("restore", "--check", *copies).output) and "--trust-backup" not in said
     (file := tmp_path / "certificate.json").write_text(json.dumps(certificate))
     assert "restored on the operator's word" in efface("verify", file, "--key", new / "cluster.pub").output
     assert "Restored on trust" in render(certificate)
@@ -77,6 +82,8 @@ def test_places_that_were_abandoned_while_away_and_old_folders_need_the_operator
         cluster.start(0)
         cluster.wait_healthy()
         away = mount.rename(tmp_path / "away")
+        failed = efface("snapshot", "move", "--abandon", "-y", "--bundle", old / "client.toml/b", "-c", old)
+        assert "it failed" in failed.output and not abandonments.read(old)
         moved = efface(
             "snapshot", "move", "--abandon", "-y", "--snapshots", second[0], "--bundle", second[1], "-c", old
         )

@@ -6,10 +6,12 @@ from unittest.mock import AsyncMock
 import pytest
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
+from efface.base.config.abandonments import Abandonment
 from efface.base.config.settings import ConfigError
 from efface.bundle import succession
 from efface.bundle.tail import TAIL
-from efface.snapshots.restore import liveness, restoration, seed
+from efface.cluster.control import commands as c
+from efface.snapshots.restore import doubts, liveness, restoration, seed
 from tests.upgrade import sample
 
 
@@ -67,3 +69,24 @@ async def test_a_cluster_whose_nodes_would_serve_again_is_restored_only_on_the_o
     with pytest.raises(ConfigError, match=r"serve again.*--trust-backup"):
         await restoration.restore(tmp_path / "new", ["127.0.0.1:7700"], {}, source)
     assert not (tmp_path / "recovery/bundle" / TAIL).exists()
+
+
+SWITCHING = c.AdvanceArchiveMove("move", "copying", switches=True)
+
+
+@pytest.mark.parametrize(
+    ("steps", "may_be_left"),
+    [
+        ([], True),
+        ([SWITCHING], True),
+        ([SWITCHING, c.AdvanceArchiveMove("move", "switching", switches=True)], False),
+        ([c.AdvanceArchiveMove("move", "copying", "it failed")], False),
+        ([c.AdvanceArchiveMove("move", "copying", spares=True)], False),
+    ],
+)
+async def test_a_log_answers_for_a_noted_abandonment_only_if_it_has_the_outcome(source, steps, may_be_left):
+    remains = (await restoration.survey(source)).remains
+    request = c.MoveArchive("move", {"bundle_path": "/new"}, True, 0, "admin")
+    last = c.encode(c.Entry(c.FORMAT, remains.state.position + 1, b"", 0, 0, [request, *steps]))
+    await remains.replay(pages_of([*(await log_of(source))[1], last]))
+    assert bool(doubts.of_abandonment(remains, [Abandonment(remains.site.cluster, "move", "/new")])) == may_be_left

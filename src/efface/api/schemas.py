@@ -1019,11 +1019,15 @@ class Found(Reply):
     unknown_tenant: bool = False
 
 
+CaseFormat = Literal["efface-case-1", "efface-case-2"]
+
+
 class CaseQuery(Request):
     reference: Reference
     tenant: Id | None = None
     cursor: Cursor | None = None
     limit: Annotated[int, Meta(ge=1, le=limits.CERTIFICATES)] = limits.CERTIFICATES
+    format: CaseFormat = "efface-case-1"  # only the second proves that the case is whole
 
     def __post_init__(self) -> None:
         if not self.reference.strip():
@@ -1031,13 +1035,13 @@ class CaseQuery(Request):
 
 
 class Case(Reply):
-    """The last page has the signed `lists`. With the `certificates` of all pages, `efface verify` checks it."""
+    """`efface verify` takes the last page with the `certificates` of all. Format 2 has the signed `lists` there."""
 
-    format: Literal["efface-case-2"]
+    format: CaseFormat
     reference: str
     certificates: list[dict[str, Any]]
     next: str | None
-    lists: list[dict[str, Any]]
+    lists: list[dict[str, Any]] | UnsetType = UNSET
 
 
 class Event(Reply):

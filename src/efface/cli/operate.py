@@ -5,10 +5,9 @@ import os
 import click
 
 from efface.api.schemas import State
-from efface.base.config import abandonments
 from efface.base.config.abandonments import Abandonment
-from efface.base.config.settings import ConfigError
 from efface.base.errors import Refused, Unavailable
+from efface.cli import abandoned_bundles
 from efface.cli.exits import Exit, Stop
 from efface.cli.jobs import show_backlogs
 from efface.cli.options import ID, confirm, json_option, tenant_argument, with_client, yes_option
@@ -158,21 +157,16 @@ def move(
     places = [place and (place if "://" in place else os.path.abspath(place)) for place in (snapshots, bundle)]
     run = client.move_snapshots(*places, abandon=abandon, wait=False)
     if abandon and bundle:
-        _note_abandonment(Abandonment(client.keys().cluster, run.id, str(places[1])))
-    run = client.operation(run.id, wait=wait)
+        config = click.get_current_context().params["config"]
+        folder = config if config.is_dir() else config.parent
+        # At once, since the move goes on if this command is interrupted.
+        abandoned_bundles.note(folder, noted := Abandonment(client.keys().cluster, run.id, str(places[1])))
+        if (run := client.operation(run.id, wait=wait)).state == "failed":
+            abandoned_bundles.withdraw(folder, noted)
+    else:
+        run = client.operation(run.id, wait=wait)
     remark = f": {run.detail}" if run.state == "done" and run.detail else ""
     _conclude(run, f"The move (operation {run.id}) is {run.state}{remark}.", run.state, run.detail, as_json)
-
-
-def _note_abandonment(abandonment: Abandonment) -> None:
-    config = click.get_current_context().params["config"]
-    folder = config if config.is_dir() else config.parent
-    try:
-        abandonments.add(folder, abandonment)
-        advice = f"Keep {folder / abandonments.FILE}"
-    except (OSError, ConfigError) as error:
-        advice = f"{error}. Put the line `{' '.join(abandonment)}` into {abandonments.FILE}"
-    click.echo(f"{advice} beside every copy of recovery.key, so that no restore takes the old bundle.", err=True)
 
 
 def _conclude(result: object, sentence: str, state: str, detail: str, as_json: bool) -> None:

@@ -12,6 +12,7 @@ from efface.base.config import abandonments, recovery_key, trust
 from efface.base.config.layout import CLIENT_FILE
 from efface.base.config.settings import ConfigError
 from efface.base.sealing import Sealer
+from efface.cli import abandoned_bundles
 from efface.cli.cluster import split_settings
 from efface.cli.data_folders import read_folders, surviving_log
 from efface.cli.exits import Exit, Stop, reading_input
@@ -110,6 +111,8 @@ def restore(
         raise click.UsageError("give DIR, and --node for each new node")
     mode: restoring.Mode = "drill" if drill else "take over" if take_over else "lost"
     done = asyncio.run(restoring.restore(folder, addresses, split_settings(pairs), source, mode))
+    if done.abandonment:
+        abandoned_bundles.note(key.parent, done.abandonment)
     for config in done.nodes:
         say(f"{config.me.url(config.settings.tls)}  start with: efface node {folder / config.me.name}")
     say(f"Clients connect with {folder / CLIENT_FILE}. No data is served until the snapshot is loaded.")

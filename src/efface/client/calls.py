@@ -429,7 +429,7 @@ class AsyncClient(OutsideCalls):
         """Those of a whole case, as `efface verify` takes them. Refused, with status 409, until all are complete."""
 
         async def page(cursor: str | None) -> schemas.Case:
-            body = encode({"reference": reference, "tenant": tenant, "cursor": cursor})
+            body = encode({"reference": reference, "tenant": tenant, "cursor": cursor, "format": "efface-case-2"})
             return await self._session.call(b"POST", "/v1/lookup/certificates", schemas.Case, body, is_read=True)
 
         case = await page(None)
@@ -437,7 +437,7 @@ class AsyncClient(OutsideCalls):
             more = await page(case.next)
             case.certificates += more.certificates
             case.next, case.lists = more.next, more.lists
-        if case.lists[0]["case"]["count"] != len(case.certificates):
+        if not case.lists or case.lists[0]["case"]["count"] != len(case.certificates):
             raise Refused(409, "not_complete", "the case gained an erasure while it was fetched; ask again")
         return msgspec.structs.asdict(case)
 

@@ -11,14 +11,16 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import TypeVar
 
+from msgspec import UNSET
+
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Call
 from efface.base.tasks import attempt, paced
 from efface.cluster.control import signers
 from efface.cluster.control.follower import StateFollower
-from efface.erasure.ledger_store import LedgerStore
+from efface.erasure.ledger import Ledger
 from efface.proof import certificate
-from efface.proof.documents import CaseList, Signed, SignedHead, SignedList, rfc3339
+from efface.proof.documents import RESTORE, CaseList, Signed, SignedHead, SignedList, rfc3339
 from efface.proof.receipt import Signer
 
 ASK_S = 3.0
@@ -41,11 +43,9 @@ class CosignList(Call[SignedList]):
 
 
 class Notary:
-    def __init__(
-        self, follower: StateFollower, book: LedgerStore, signer: Signer, is_away: Callable[[str], bool]
-    ) -> None:
+    def __init__(self, follower: StateFollower, ledger: Ledger, signer: Signer, is_away: Callable[[str], bool]) -> None:
         self._follower, self._env, self._state = follower, follower.env, follower.state
-        self._book, self._log, self._signer, self._is_away = book, book.merkle, signer, is_away
+        self._ledger, self._log, self._signer, self._is_away = ledger, ledger.book.merkle, signer, is_away
         self._latest: SignedHead | None = None
         self._env.net.handle(Cosign, self._cosign)
         self._env.net.handle(CosignList, self._sign_list)
@@ -79,7 +79,7 @@ class Notary:
     async def _sign_list(self, call: CosignList) -> SignedList:
         await self._follower.reach(call.position)
         by_start, digest = defaultdict[int, set[bytes]](set), hashlib.sha256()  # so that no step sorts them all
-        async for some in paced(self._book.in_case(call.reference, call.tenant), IDS_A_STEP):
+        async for some in paced(self._ledger.book.in_case(call.reference, call.tenant), IDS_A_STEP):
             for erasure in some:
                 by_start[erasure[0]].add(erasure)
         async for some in paced((one for start in sorted(by_start) for one in sorted(by_start[start])), IDS_A_STEP):
@@ -90,6 +90,7 @@ class Notary:
             count=sum(map(len, by_start.values())),
             erasures=digest.hexdigest(),
             at=rfc3339(call.at_ms),
+            restored_on_trust=any(one.kind == RESTORE for one in self._ledger.tally.abandoned) or UNSET,
         )
         return self._signer.sign(SignedList, format="efface-list-1", case=case)
 

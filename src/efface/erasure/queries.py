@@ -92,7 +92,7 @@ class StatusQueries:
         self._ledger, self._db, self._signer, self._is_away = ledger, ledger.book.db, signer, is_away
         self._is_lost, self._lacks_bundle = is_lost, lacks_bundle
         self._announcer = Announcer(follower.env, follower.state)
-        self._notary = Notary(follower, ledger.book, signer, is_away)
+        self._notary = Notary(follower, ledger, signer, is_away)
         self._erasure_cursors = Cursors("erasures", self._erasure_at)
         self._event_cursors = Cursors("events", self._event_at)
         self._env.net.handle(calls.MayHaveLost, self._may_have_lost)

@@ -72,7 +72,7 @@ def check_case(case: Case, trust: Trust) -> str:
             raise Invalid(f"certificate {place}, of erasure {certificate.erasure}: {error}") from error
         seen.add(certificate.erasure)
     if case.format == "efface-case-1" and case.lists is UNSET and not any(one.in_case for one in case.certificates):
-        return "its list is not signed, as in the files of 0.2.0 and earlier"
+        return "it is an efface-case-1, which has no signed list"
     if case.format == "efface-case-1" or not case.lists:
         raise Invalid("it lacks the signed list of its erasures, or names the wrong format")
     listed = case.lists[0].case
@@ -91,6 +91,8 @@ def check_case(case: Case, trust: Trust) -> str:
         if not all(is_vouched(one, trust) for one in case.certificates):
             raise Invalid("its list is signed only by nodes or keys that no longer count")
         return "its list is signed only by nodes or keys that no longer count"
+    if listed.restored_on_trust:
+        return "the cluster was restored on the operator's word, and may have forgotten erasures"
     if trust.charter.has_expired and not trust.is_current:
         return "the key file is over a year old, and nodes that have left since may have signed its list"
     return ""

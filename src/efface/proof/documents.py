@@ -117,6 +117,7 @@ class CaseList(Document, frozen=True, kw_only=True):
     count: Count
     erasures: Hex32  # the SHA-256 of their ids in hex, sorted and joined
     at: Time
+    restored_on_trust: bool | UnsetType = UNSET  # so the cluster may have forgotten some. Left out otherwise
 
 
 class SignedList(Signed, frozen=True, kw_only=True):

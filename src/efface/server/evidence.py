@@ -22,7 +22,9 @@ class Evidence(Erasing):
         query = s.ErasureQuery(request.cursor, request.limit, tenant=request.tenant, reference=request.reference)
         page = await self.list_erasures(grant, query)
         asker, reference = self._asker(grant, request.tenant), query.reference or ""
-        asked = (calls.GetCertificate(*asker, bytes.fromhex(erasure.id), in_case=True) for erasure in page.erasures)
-        certificates = [await self.ask_coordinator(call) for call in asked]
-        lists = [] if page.next else await self.ask_coordinator(calls.GetCaseLists(*asker, reference))
-        return s.Case("efface-case-2", reference, certificates, page.next, lists)
+        is_listed = request.format == "efface-case-2"
+        asked = (calls.GetCertificate(*asker, bytes.fromhex(erasure.id), is_listed) for erasure in page.erasures)
+        case = s.Case(request.format, reference, [await self.ask_coordinator(call) for call in asked], page.next)
+        if is_listed:
+            case.lists = [] if page.next else await self.ask_coordinator(calls.GetCaseLists(*asker, reference))
+        return case

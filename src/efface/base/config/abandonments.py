@@ -1,5 +1,6 @@
 """The operator's own record that bundles were abandoned. One that was away at the time cannot know of it."""
 
+from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -11,7 +12,7 @@ FILE = "abandoned-bundles.txt"
 
 class Abandonment(NamedTuple):
     cluster: str
-    move: str  # the operation's id, which every later bundle has in its log
+    move: str  # the id of a move or a restore, which every later bundle has in its log
     successor: str
 
 
@@ -26,5 +27,15 @@ def read(folder: Path) -> list[Abandonment]:
 
 
 def add(folder: Path, abandonment: Abandonment) -> None:
-    lines = (" ".join(one) + "\n" for one in dict.fromkeys([*read(folder), abandonment]))
-    write_file(folder / FILE, "".join(lines).encode())
+    _write(folder, dict.fromkeys([*read(folder), abandonment]))
+
+
+def remove(folder: Path, abandonment: Abandonment) -> None:
+    if others := [one for one in read(folder) if one.move != abandonment.move]:
+        _write(folder, others)
+    else:
+        (folder / FILE).unlink(missing_ok=True)
+
+
+def _write(folder: Path, abandonments: Iterable[Abandonment]) -> None:
+    write_file(folder / FILE, "".join(" ".join(one) + "\n" for one in abandonments).encode())

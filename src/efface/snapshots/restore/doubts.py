@@ -24,7 +24,8 @@ def of_abandonment(remains: Remains, known: Iterable[Abandonment]) -> str:
         return ""
     return (
         f"{abandonments.FILE} shows that the cluster went on without {remains.site.bundle.place}, and erasures since"
-        f" would be forgotten. Give its last bundle, which was {missed[-1].successor}"
+        f" would be forgotten. Give its last bundle, which was {missed[-1].successor}. Delete the line with"
+        f" {missed[-1].move} only if that move failed, or if the nodes of that restore never start"
     )
 
 

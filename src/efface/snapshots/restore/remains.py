@@ -44,7 +44,7 @@ class Remains:
         self.state, self.last_entry = ClusterState(), b""
         self.unlogged_through = 0  # the number of the last snapshot of a release that logged no subjects
         self.is_of_first_releases = False  # such a release wrote the last entry
-        self.moves: set[str] = set()  # all that the log knows of
+        self.moves: set[str] = set()  # those that cannot have left this bundle behind. Their request does not show that
 
     @classmethod
     async def open(
@@ -115,9 +115,10 @@ class Remains:
                 state.position = entry.position
                 for command in entry.commands:
                     state.apply(command)
-                    if isinstance(command, c.MoveArchive):
-                        self.moves.add(command.id)
-                    elif isinstance(command, c.Restored):
+                    if isinstance(command, c.MoveArchive | c.AdvanceArchiveMove | c.Restored):
+                        moves = state.snapshots.moves.items()
+                        self.moves.update(name for name, move in moves if move.stage == "ended" or not move.abandon)
+                    if isinstance(command, c.Restored):
                         self.moves.update(command.overlooked)
                 self.is_of_first_releases = entry.format == 1
                 if self.is_of_first_releases:

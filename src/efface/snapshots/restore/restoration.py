@@ -90,6 +90,7 @@ class Restoration:
     nodes: list[NodeConfig]
     survey: Survey
     findings: Findings | None  # unless the snapshot is too large to be read while the old cluster is being shut out
+    abandonment: Abandonment | None = None  # of the original bundle, if the restore may have had another
 
 
 async def survey(source: Source, log_file: BinaryIO | None = None) -> Survey:
@@ -209,8 +210,11 @@ async def restore(
         if found.folders:
             found, saving, abandons_ms = await _with_new_snapshot(found, found.folders, mode == "drill")
         nodes = _found(root, addresses, settings, source, found, log_file, mode == "drill")
+        site = found.remains.site
+        own = Abandonment(site.cluster, secrets.token_hex(8), site.bundle.place) if found.doubt else None
         try:
-            founding = _founding(nodes[0], settings, source, found, tail, mode == "drill", abandons_ms)
+            known = [*source.abandonments, *([own] if own else [])]
+            founding = _founding(nodes[0], settings, known, found, tail, mode == "drill", abandons_ms)
             _extend_log(log_file, found, [*saving, *founding])
             for node in nodes:
                 _plant(node.folder, log_file, secret)
@@ -218,7 +222,7 @@ async def restore(
             for node in nodes:  # started without its seed, a node would found an empty cluster under the old name
                 shutil.rmtree(node.folder)
             raise
-    return Restoration(nodes, found, findings)
+    return Restoration(nodes, found, findings, own)
 
 
 async def _with_new_snapshot(
@@ -372,7 +376,7 @@ def _heads(cluster: str, log_file: BinaryIO) -> list[tuple[int, bytes]]:
 def _founding(
     first: NodeConfig,
     given: Mapping[str, Any],
-    source: Source,
+    abandonments: Sequence[Abandonment],
     found: Survey,
     tail: Tail,
     is_drill: bool,
@@ -381,7 +385,7 @@ def _founding(
     state, position = found.remains.state, found.remains.state.position + len(found.unlogged) + 1
     kept, marker = [found.snapshot] if is_drill else list(found.restorable), found.remains.site.new_marker()
     nodes = first.founders, first.control, first.admin_token_hash
-    overlooked = tuple(one.move for one in doubts.overlooked(found.remains, source.abandonments))
+    overlooked = tuple(one.move for one in doubts.overlooked(found.remains, abandonments))
     commands: list[c.Command] = [
         *([c.SeedSettings("", {"encrypt": True})] if found.has_unlogged_encrypt else []),
         c.Restored(*nodes, found.snapshot, kept, marker, is_drill, abandons_ms, bool(found.doubt), overlooked),

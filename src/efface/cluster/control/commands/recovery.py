@@ -97,7 +97,7 @@ class Restored(Base):
     drill: bool = False  # the cluster lives on elsewhere, and this one must never speak for it
     abandons_ms: int = 0  # when the lost cluster's archive was given up, if the restore's places do not hold it
     is_on_trust: bool = False  # only the operator's word says that no erasure is forgotten, and no old node serves
-    overlooked: tuple[str, ...] = ()  # the moves that this log lacks, as the operator knew
+    overlooked: tuple[str, ...] = ()  # the abandonments that the operator has noted and this log lacks, with its own
 
 
 RecoveryCommand = (

@@ -119,7 +119,7 @@ function caseFile(grant, { tenant: filtered, reference }) {
     fill(trouble, working("Fetching the certificates…"));
     const pages = [];
     const unfinished = (error) => Promise.reject(error.status === 409 ? new Error("Some erasures of this case are not complete yet.") : error);
-    do pages.push(await post("/v1/lookup/certificates", { tenant, reference, cursor: pages.at(-1)?.next }).catch(unfinished));
+    do pages.push(await post("/v1/lookup/certificates", { tenant, reference, format: "efface-case-2", cursor: pages.at(-1)?.next }).catch(unfinished));
     while (pages.at(-1).next);
     const certificates = pages.flatMap((page) => page.certificates);
     if (!certificates.length) throw new Error("No erasure has this reference.");
