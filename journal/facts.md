@@ -25,6 +25,17 @@ After a commit, and before its reply, the primary writes one object, a *sheet*, 
 
 ## Cost
 
+One run each, on three nodes with a folder as the bundle, one client and 100,300 small records of 20,000 people. The machine had a
+load of 50 to 80 on 32 cores, so the first two rows show only that the cost is below that noise.
+
+| | Before | With it |
+| --- | --- | --- |
+| A write of one new record, median | 15.4 ms | 9.8 ms |
+| Batches of 1,000 | 2,751 a second, 50.9 s of processor | 3,163 a second, 47.2 s |
+| The bundle's size | 19 KB | 8.1 MB |
+| An erasure of one person, to `complete` | 0.87 s | 1.43 s |
+| Of 500 people | 1.44 s | 2.29 s |
+
 - New records and deletions get 503 while the bundle is away, and for the copy of the sheets in a move. So does every
   write with one node or from five up. `efface chaos` had checked that writes go on then, and now checks that no new
   record is acknowledged.
@@ -33,8 +44,15 @@ After a commit, and before its reply, the primary writes one object, a *sheet*, 
 - A record that is sent again unchanged gets a new fact each time, unless the present primary has changed it. Without
   snapshots nothing removes those.
 
+## Wrong guesses
+
+- Versions alone were to tell whether a record came before its deletion. A restore from folders gives a united record a new one,
+  so that record now keeps the version that it was made from.
+- A lost record's marker first got a new seqno, and then outranked the record itself when an absent holder was merged.
+
 ## Limits
 
+- The check of seqnos is shown only in the simulation. In two trials on real nodes, other checks stopped the old copy first.
 - A PUT that a deposed primary has sent can land after a purge, and an old copy of the bundle brings purged sheets back.
   The next listing purges them, within a minute.
 - Sheets that the bundle loses are written again from the slice only if a running primary had seen them, or one is damaged.
