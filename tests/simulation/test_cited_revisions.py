@@ -9,13 +9,17 @@ from tests.simulation.redactions import open_shop
 from tests.simulation.scripted import simulated
 
 
+@pytest.mark.parametrize("order", [(1, 2, 3), (2, 1), (2, 3, 1)])
 @pytest.mark.parametrize("is_remote", [False, True])
 @pytest.mark.parametrize(("cited", "expected"), [(1, "granted"), (2, "posted"), (3, "posted"), (None, "posted")])
 @simulated(shards=2)
-async def test_a_post_is_rebuilt_only_if_it_cites_a_revision_from_before_an_edit(shop, cited, expected, is_remote):
+async def test_a_post_is_rebuilt_only_if_it_cites_a_revision_from_before_an_edit(
+    shop, cited, expected, is_remote, order
+):
     name = await open_shop(shop, is_remote)
-    for revision, text in enumerate(["denied", "granted", "granted"], 1):
-        await shop.store(replace(record(name, text, revision=revision), meta={"step": revision}))
+    for revision in order:
+        text = "denied" if revision == 1 else "granted"
+        await shop.put(replace(record(name, text, revision=revision), meta={"step": revision}))
     await shop.ask("condense")
     await shop.store(summary("s", [], "posted", s.Parent(record=name, revision=cited)))
     assert await shop.text("s") == "posted"

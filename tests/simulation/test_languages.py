@@ -69,6 +69,18 @@ async def test_a_language_changes_in_place_and_no_whole_reply_lacks_a_record(sho
 
 
 @simulated(nodes=1)
+async def test_a_tenant_is_searched_however_many_others_change_their_language(shop):
+    others = [shop.other(f"other {number}") for number in range(70)]
+    for each in shop, *others:
+        await each.store(record("r", "refunded"))
+    with patch.object(Slice, "renew_some", lambda _: asyncio.sleep(1)):
+        for each in others:
+            await each.ask("put_tenant", s.TenantSettings(language="english"))
+        assert not await attempt(others[-1].once("search", s.Search(text="refunded")))
+        assert (await shop.once("search", s.Search(text="refunded"))).hits
+
+
+@simulated(nodes=1)
 async def test_negative_filters_keep_the_same_in_a_search_and_a_scan(shop):
     metas = {"open": {"status": "open"}, "both": {"status": ["open", "spam"]}, "null": {"status": None}, "none": {}}
     await shop.store(*[record(name, "ticket", meta=meta) for name, meta in metas.items()])

@@ -22,6 +22,7 @@ _DUE = 1536  # one for each store process
 _SERVING = 2048  # one for each shard
 _FLIPPED = 3072  # one for each shard
 _HIDING = 4096  # one for each shard: how many tenants
+_REWORDING = 5120  # one for each shard
 _INCOMING = slice(7168, 8192)  # one for each shard
 _HIDERS = 8192  # the tags of those tenants, from here on
 _HIDERS_A_SHARD = 64
@@ -180,6 +181,14 @@ class SharedCounters:
 
     def set_flipped(self, shard: int, position: int) -> None:
         self._cells[_FLIPPED + shard] = position
+
+    def may_have_old_words(self, shard: int, language_at: int) -> bool:
+        """Of a tenant whose language changed at this position. Ask after `applied`."""
+        return 0 < self._cells[_REWORDING + shard] <= language_at
+
+    def set_rewording(self, shard: int, position: int) -> None:
+        """The oldest change of a language that the shard's index has yet to follow, or 0."""
+        self._cells[_REWORDING + shard] = position
 
     def set_serving(self, shard: int, serving: bool) -> None:
         if self._cells[_SERVING + shard] % 2 != serving:

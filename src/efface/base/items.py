@@ -92,7 +92,7 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     stamps: bytes = b""  # the order of its parts, unless one event has set them all (shard/writes/drafts.py)
     life: int = 0  # how often it was written again after a deletion, in a tenant with outside rows (row_keys.py)
     united_from: int = 0  # of a version that a restore has made of several: the last of those (folders/forks.py)
-    rewritten_revision: int = 0  # its revision when text was last changed or dropped
+    rewritten_revision: int | None = None  # its revision when it was created, or text was last changed or dropped
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):

@@ -18,7 +18,6 @@ class Hiding:
     def __init__(self, env: Environment, shards: range) -> None:
         self._board = env.board
         self._slices: dict[Slice, None] = {}
-        self._unsearched: set[Slice] = set()
         self._changed = Signal()
         for shard in shards:
             self._board.set_serving(shard, False)  # an earlier process may have ended half way
@@ -29,12 +28,6 @@ class Hiding:
         if slice_.is_hiding:
             self._slices[slice_] = None
             self._publish(slice_.shard)
-
-    def hold_searches(self, slices: set[Slice]) -> None:
-        """Of just these besides, whose words are being indexed again. Their other calls go on."""
-        before, self._unsearched = self._unsearched, slices
-        for shard in {slice_.shard for slice_ in before ^ slices}:
-            self._publish(shard)
 
     def has(self, shard: int, tenant: bytes) -> bool:
         return any((slice_.shard, slice_.tenant) == (shard, tenant) for slice_ in self._slices)
@@ -59,7 +52,6 @@ class Hiding:
             self._publish(slice_.shard)
 
     def _publish(self, shard: int) -> None:
-        listed = self._unsearched.union(self._slices)
-        names = [one.context.state.tenants[one.tenant].sealed_name for one in listed if one.shard == shard]
+        names = [one.context.state.tenants[one.tenant].sealed_name for one in self._slices if one.shard == shard]
         self._board.set_hiding(shard, names)
         self._changed.notify()

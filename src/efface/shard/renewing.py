@@ -15,17 +15,16 @@ from efface.base.tasks import Signal, attempt
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.engine.slice import Slice
-from efface.shard.hiding import Hiding
 from efface.shard.replica import Replica
 
 LOADING_S = 0.5
 
 
 class Renewing:
-    def __init__(self, follower: StateFollower, replicas: Mapping[int, Replica], hiding: Hiding) -> None:
+    def __init__(self, follower: StateFollower, replicas: Mapping[int, Replica]) -> None:
         self._state, self._board, self._replicas = follower.state, follower.env.board, replicas
         self._slices: dict[Slice, None] = {}
-        self._hiding, self._stirred = hiding, Signal()
+        self._stirred, self._rewording = Signal(), dict.fromkeys(replicas, 0)
         follower.on_command.append(self._on_command)
         changes = (max(tenant.model_at, tenant.language_at) for tenant in self._state.tenants.values())
         self._tell_readers(max(changes, default=0), replicas)
@@ -49,7 +48,12 @@ class Renewing:
 
     def _take_stock(self) -> None:
         self._slices = {slice_: None for slice_ in self._slices if slice_.is_renewing}
-        self._hiding.hold_searches({slice_ for slice_ in self._slices if slice_.has_old_words})
+        changes = (
+            (self._state.tenants[one.tenant].language_at, one.shard) for one in self._slices if one.has_old_words
+        )
+        before, self._rewording = self._rewording, {shard: at for at, shard in sorted(changes, reverse=True)}
+        for shard in before | self._rewording:
+            self._board.set_rewording(shard, self._rewording.get(shard, 0))
 
     def _tell_readers(self, position: int, shards: Iterable[int]) -> None:
         """A serving process that has not come this far must not score the new vectors against its query."""

@@ -87,7 +87,7 @@ class Store:
         flipped_at = max([flipped_at, *(t.shaped_at for t in self.state.tenants.values() if t.move)])
         for number in numbers:
             env.board.set_flipped(number, flipped_at)
-        self._renewing = Renewing(follower, self.replicas, self._hiding)
+        self._renewing = Renewing(follower, self.replicas)
         self._publish()
 
     async def run(self) -> None:

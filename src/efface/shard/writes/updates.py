@@ -97,6 +97,7 @@ def over(old: Item, draft: Item, version: int, may_have_descendants: bool, now_m
     chunks, kept = with_kept_vectors(before.chunks, after.chunks)
     outdated, set_aside = set(was.outdated), set(was.set_aside)
     is_rewritten = (draft.head.deleted and not old.head.deleted) or _changes_text(before.chunks, chunks)
+    edited_at = was.rewritten_revision if after.revision == before.revision else _rewritten_revision(before, was)
     is_revived = old.head.deleted and not draft.head.deleted
     detail = RecordDetail(
         list(dict.fromkeys(was.subjects + now.subjects)),
@@ -115,7 +116,7 @@ def over(old: Item, draft: Item, version: int, may_have_descendants: bool, now_m
         revived=(was.revived or is_revived) and not draft.head.deleted,
         deleted_ms=now_ms * draft.head.deleted,
         stamps=now.stamps,
-        rewritten_revision=(after.revision or 0) if is_rewritten else was.rewritten_revision,
+        rewritten_revision=after.revision if is_rewritten else edited_at,
         life=now.life,
     )
     if may_have_descendants and len(detail.set_aside) < len(set_aside):
@@ -125,6 +126,11 @@ def over(old: Item, draft: Item, version: int, may_have_descendants: bool, now_m
     subjects = united(old.head.subjects, draft.head.subjects)
     head = replace(old.head, version=version, subjects=subjects, deleted=draft.head.deleted)
     return revised(Item(head, after), chunks, detail)
+
+
+def _rewritten_revision(body: Body, detail: RecordDetail) -> int | None:
+    """A new record stores none, and nor did earlier releases."""
+    return body.revision if detail.rewritten_revision is None else detail.rewritten_revision
 
 
 def _changes_text(before: list[Chunk], after: list[Chunk]) -> bool:
@@ -179,7 +185,7 @@ def edit_in(item: Item) -> RemoteDetail:
     detail = body_of(item).detail
     if item.head.kind is Kind.RECORD:
         own = record_detail(detail)
-        return RemoteDetail(own.rewritten, own.unreported, own.rewritten_revision)
+        return RemoteDetail(own.rewritten, own.unreported, _rewritten_revision(body_of(item), own) or 0)
     return source_detail(detail) if detail else NO_EDIT
 
 

@@ -194,7 +194,8 @@ def _is_cut(item: Item) -> bool:
 
 
 def _edit(item: Item) -> RemoteDetail:
-    return edit_in(item) if item.body and item.head.kind in (Kind.RECORD, Kind.REMOTE_RECORD) else NO_EDIT
+    edit = edit_in(item) if item.body and item.head.kind in (Kind.RECORD, Kind.REMOTE_RECORD) else NO_EDIT
+    return RemoteDetail(edit.rewritten, edit.unreported) if edit.rewritten or edit.unreported else NO_EDIT
 
 
 def _offer(best: Choices, found: Choice) -> None:
