@@ -52,7 +52,6 @@ load of 50 to 80 on 32 cores, so the first two rows show only that the cost is b
 
 ## Limits
 
-- The check of seqnos is shown only in the simulation. In two trials on real nodes, other checks stopped the old copy first.
 - A PUT that a deposed primary has sent can land after a purge, and an old copy of the bundle brings purged sheets back.
   The next listing purges them, within a minute.
 - Sheets that the bundle loses are written again from the slice only if a running primary had seen them, or one is damaged.
