@@ -2,15 +2,14 @@
 
 import numpy as np
 
-from tests.index.harness import numbered, unit
+from tests.index.harness import clustered, numbered, unit
 from tests.known_bugs.marks import known_bug
 
 
-@known_bug("recall_falls_for_new_topics")
-async def test_recall_holds_for_vectors_that_are_unlike_the_earlier_ones(node, rng):
-    topics = rng.normal(size=(100, 64))[rng.integers(100, size=10_000)]
-    earlier, later = unit(topics + 0.2 * rng.normal(size=topics.shape)), unit(rng.normal(size=(8000, 64)))
-    await node.load(numbered(earlier))
-    await node.load(numbered(later, len(earlier)))
-    recall = node.recall(np.vstack([earlier, later]), unit(rng.normal(size=(100, 64))))
-    assert recall >= 0.9
+@known_bug("recall_of_tiny_new_topics")
+async def test_recall_holds_for_tiny_new_topics_among_loose_clusters(node):
+    rng = np.random.default_rng(3)  # most seeds reach 0.95
+    topics = rng.normal(size=(40, 64))
+    new, queries = (unit(rng.choice(topics, count) + 0.7 * rng.normal(size=(count, 64))) for count in (500, 200))
+    await node.load(numbered(vectors := np.vstack([clustered(rng, 16_000, 64, noise=1.5), new])))
+    assert node.recall(vectors, queries) >= 0.95

@@ -6,6 +6,8 @@ sample is in no list and no centroid.
 
 import math
 import struct
+from collections.abc import Iterator
+from itertools import product
 from typing import NamedTuple
 
 import numpy as np
@@ -20,9 +22,15 @@ from efface.engine.index.training import HELD_OUT, lots
 TARGET_RECALL = 0.972  # 0.95 is promised. The rest is for the codes, and for queries unlike the stored rows.
 PART_FORMAT = struct.Struct("2Q6I")  # the start of Part in native/api.h
 
-_RULE_FORMAT = struct.Struct("6f4IQ")  # and its end
+_RULE_FORMAT = struct.Struct("6f4I")  # the start of Rule, which has its bands next. Then the part's axis follows
+_BAND_FORMAT, _END_FORMAT = struct.Struct("4f"), struct.Struct(f"={lib.MAX_BANDS * ffi.sizeof('Band')}sQ")
 _LEAST_QUERIES, _ROWS_A_QUERY, _MOST_QUERIES = 192, 96, 1024  # A large part counts for more.
 _PILOTS, _BEYOND_THE_PILOTS = 24, 2  # The first few scan everything, and the others twice as far as those had to.
+_DRAWN, _MISFITS = 4, 0.25  # times the queries. Of the other rows drawn, those that fit the centroids worst are added.
+_TRAITS = (1, 0), (-1, 0), (1, -1)  # as in `Band`: far from the centroids, near one, or nearer to rows than to any
+# The share of their neighbours that the queries lowest in a trait may miss, by their share of all queries.
+_STRATA, _LEAST_STRATUM = {1 / 16: 0.08, 1 / 8: 0.06, 1 / 4: 0.05}, 8
+_BEYOND_THE_STRATUM = 1.5  # times its share: a kind of query seldom ends just where a stratum does
 _LEAST_GROUPS, _MISSED_BY_GROUPS = 16, 0.005
 _NOT_AVERAGED = 0.12  # of the rows stand for those that will come later, and be in no centroid's mean
 _FIRST_SHARE = 0.3  # of the usual lists are scanned before the rule is first asked
@@ -41,6 +49,16 @@ _NEARLY_ALL = 0.8  # of the rows. Stopping after so many would lose neighbours, 
 _WHEN_SMALL, _SMALL_ROWS = 1.5, 400  # times as far, where that costs next to nothing
 
 
+class Band(NamedTuple):
+    """The rule's constant is at most this one while by_best * (the best centroid's cosine) + by_kth * (the k-th best
+    so far) is no higher than `edge`."""
+
+    by_best: float
+    by_kth: float
+    edge: float
+    constant: float
+
+
 class Rule(NamedTuple):
     """A search stops at a centroid whose cosine is below by_kth * (the k-th best so far) + by_best * (the best
     centroid's, but at most `most_lead` above that) + constant."""
@@ -53,10 +71,12 @@ class Rule(NamedTuple):
     first_lists: int = 1
     groups: int = 0  # only the lists of this many nearest groups are considered
     least_fit: float = -2  # a new row is a stray if no centroid has this cosine with it
+    bands: tuple[Band, ...] = ()
 
     def packed(self, code: Code, rows: int) -> bytes:
         error = code.deviation * (_WHEN_SMALL if rows < _SMALL_ROWS else 1)
-        return _RULE_FORMAT.pack(*self[:4], *[error * each for each in _WINDOWS], *self[4:7], 0, code.axis)
+        start = _RULE_FORMAT.pack(*self[:4], *[error * each for each in _WINDOWS], *self[4:7], len(self.bands))
+        return start + _END_FORMAT.pack(b"".join([_BAND_FORMAT.pack(*band) for band in self.bands]), code.axis)
 
 
 SCAN_ALL = Rule(constant=-4)
@@ -66,7 +86,7 @@ def calibrate(blocks: Blocks, code: Code, layout: Layout, table: Array, before: 
     """A real query may be like the chunks of one stored record, or of none, so both are rehearsed."""
     rows, numbers, places = rows_in(blocks.arena, layout.lanes)
     wanted = min(max(_LEAST_QUERIES, len(rows) // _ROWS_A_QUERY), _MOST_QUERIES)
-    share = min(HELD_OUT, max(4 * wanted / len(rows), 2**-12))
+    share = min(HELD_OUT, max(_DRAWN * wanted / len(rows), 2**-12))
     samples = []
     if wanted / 8 <= np.count_nonzero((items := lots(table) < share)[numbers]) <= len(rows) / 2:
         samples.append(items)
@@ -86,6 +106,7 @@ def calibrate(blocks: Blocks, code: Code, layout: Layout, table: Array, before: 
         first_lists=min(rule.first_lists for rule in rules),
         groups=max(rule.groups for rule in rules),
         least_fit=before.least_fit if before.usual_rows else rules[0].least_fit,  # later samples hold strays
+        bands=tuple(band for rule in rules for band in rule.bands),
     )
 
 
@@ -100,7 +121,8 @@ def _rehearsed(
     flattery: float,
 ) -> Rule:
     arena, count, (rows, numbers, places) = blocks.arena, len(layout.starts) - 2, listed
-    queries = np.random.default_rng(len(rows)).permutation(rows[held_out[numbers]])[:wanted]
+    drawn = np.random.default_rng(len(rows)).permutation(rows[held_out[numbers]])[: _DRAWN * wanted]
+    usual, rest = drawn[:wanted], drawn[wanted:]
     homes = np.full(len(table) + 1, count, np.uint32)  # the last is for a neighbour that was not found
     homes[numbers] = layout.owners()[places]
     sizes = np.bincount(homes[numbers], minlength=count + 1)
@@ -113,34 +135,39 @@ def _rehearsed(
     centroids, layout_at = Centroids(blocks, code, count), without(held_out).store(blocks)
     try:
         centroids.average(without(held_out | (lots(table) > 1 - _NOT_AVERAGED)))
-        cosines = _cosines(blocks, centroids, queries)
         part = PART_FORMAT.pack(0, 0, len(table), *code[:2], 0, 0, 0) + centroids.packed(layout_at, len(layout.lanes))
         work, pin, allowed = ffi.new("Work *"), ffi.new("uint64_t *"), ~held_out
         reader = ffi.new("Reader *", {"arena": arena.base, "pin": pin, "work": work})
 
-        def rehearse(some: slice, lists: int) -> tuple[Array, Array]:
+        def rehearse(queries: Array, lists: int) -> tuple[Array, Array]:
             """The tenth best estimate of each query, and its neighbours' lists."""
-            rule = _RULE_FORMAT.pack(0, 0, 2, 0, 0, 0, 1, lists, 0, 0, code.axis)
-            tenth, neighbours = _rehearse(reader, part + rule, allowed, queries[some])
+            rule = _RULE_FORMAT.pack(0, 0, 2, 0, 0, 0, 1, lists, 0, 0) + _END_FORMAT.pack(b"", code.axis)
+            tenth, neighbours = _rehearse(reader, part + rule, allowed, queries)
             return tenth, homes[np.minimum(neighbours, len(table))]
 
-        pilots, others = slice(_PILOTS), slice(_PILOTS, None)
-        found = rehearse(pilots, count)
-        farthest = _needed(cosines[pilots, :count], found[1]).min(axis=1)
-        reach = max(LANES, int((cosines[pilots, :count] >= farthest[:, None]).sum(axis=1).max()))
-        kth, found_in = map(
-            np.concatenate, zip(found, rehearse(others, min(count, _BEYOND_THE_PILOTS * reach)), strict=True)
-        )
+        def after_pilots(queries: Array, pilots: int) -> tuple[Array, ...]:
+            cosines, found = _cosines(blocks, centroids, queries), rehearse(queries[:pilots], count)
+            farthest = _needed(cosines[:pilots, :count], found[1]).min(axis=1)
+            reach = int((cosines[:pilots, :count] >= farthest[:, None]).sum(axis=1).max(initial=LANES))
+            return cosines, *_joined(found, rehearse(queries[pilots:], min(count, _BEYOND_THE_PILOTS * reach)))
+
+        fits = [_cosines(blocks, centroids, some)[:, :count].max(axis=1) for some in np.array_split(rest, _DRAWN)]
+        misfits = rest[np.sort(np.argsort(np.concatenate(fits))[: int(_MISFITS * wanted)])]
+        cosines, kth, found_in = _joined(after_pilots(usual, _PILOTS), after_pilots(misfits, _PILOTS // 2))
     finally:
         blocks.free(centroids.at)
         blocks.free(layout_at)
     cosines, of_groups = cosines[:, :count], cosines[:, count:]
-    least_fit = _least_fit(cosines)
+    least_fit = _least_fit(cosines[: len(usual)])
     groups = _keep_nearest_groups(of_groups, cosines, found_in) if centroids.groups else 0
     # Items are told apart by their lots, since a sample of every n-th row may hold no item's first chunk.
-    items = min(len(queries), len(np.unique(lots(table)[numbers[held_out[numbers]]])))
+    items = min(len(usual), len(np.unique(lots(table)[numbers[held_out[numbers]]])))
     target = TARGET_RECALL + _SAMPLING_ERROR / math.sqrt(items) + flattery
-    return _fit_rule(kth, cosines, found_in, sizes, target)._replace(groups=groups, least_fit=least_fit)
+    return _fit_rule(kth, cosines, found_in, sizes, target, len(usual))._replace(groups=groups, least_fit=least_fit)
+
+
+def _joined(*columns: tuple[Array, ...]) -> tuple[Array, ...]:
+    return tuple(map(np.concatenate, zip(*columns, strict=True)))
 
 
 def _cosines(blocks: Blocks, centroids: Centroids, queries: Array) -> Array:
@@ -188,14 +215,33 @@ def _least_fit(cosines: Array) -> float:
     return float(min(middle - spreads * (middle - low), middle - 0.05))
 
 
-def _fit_rule(kth: Array, cosines: Array, homes: Array, sizes: Array, target: float) -> Rule:
+def _for_recall(margins: Array, target: float) -> float:
+    """The highest constant at which the rule finds this share of the neighbours."""
+    misses = max(0, int(margins.size * (1 - target)))
+    return float(np.partition(margins.ravel(), misses)[misses])
+
+
+def _bands(margins: Array, best: Array, kth: Array, constant: float, target: float) -> Iterator[Band]:
+    """Where most queries are easy, a good mean leaves all its misses to the rest. So those that are lowest in each
+    trait are judged by themselves, and get a constant of their own if they fall short."""
+    missed = (margins < constant).mean(axis=1)
+    for (by_best, by_kth), (share, most_missed) in product(_TRAITS, _STRATA.items()):
+        trait = by_best * best + by_kth * kth
+        edge, far_edge = np.quantile(trait, [share, _BEYOND_THE_STRATUM * share]).tolist()
+        if np.count_nonzero(stratum := trait <= edge) >= _LEAST_STRATUM and missed[stratum].mean() > most_missed:
+            yield Band(by_best, by_kth, far_edge, _for_recall(margins[stratum], target))
+
+
+def _fit_rule(kth: Array, cosines: Array, homes: Array, sizes: Array, target: float, usual: int) -> Rule:
+    """Only the first `usual` queries are a fair sample."""
     best, needed = cosines.max(axis=1), _needed(cosines, homes)
     needed[needed == best[:, None]] = np.inf
-    misses, lead = max(0, int(needed.size * (1 - target))), float(np.quantile(best - kth, _USUAL_LEADS))
+    lead = float(np.quantile((best - kth)[:usual], _USUAL_LEADS))
     moving = (_BY_KTH * kth + _BY_BEST * np.minimum(best, kth + lead))[:, None]
-    constant = min(np.partition((needed - moving).ravel(), misses)[misses], (best[:, None] - moving).min())
-    scanned = np.count_nonzero(cosines >= moving + constant, axis=0) / len(kth)
+    constant = min(_for_recall((needed - moving)[:usual], target), (best[:, None] - moving)[:usual].min())
+    bands = tuple(_bands(needed - moving, best, kth, constant, target))
+    scanned = np.count_nonzero(cosines[:usual] >= moving[:usual] + constant, axis=0) / usual
     rows, first_lists = int((scanned * sizes[:-1]).sum()), math.ceil(_FIRST_SHARE * scanned.sum())
     if rows > _NEARLY_ALL * sizes[:-1].sum():
         constant = SCAN_ALL.constant
-    return Rule(_BY_KTH, _BY_BEST, float(constant), lead, max(1, rows), max(2, first_lists))
+    return Rule(_BY_KTH, _BY_BEST, float(constant), lead, max(1, rows), max(2, first_lists), bands=bands)

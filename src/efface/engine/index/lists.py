@@ -20,6 +20,7 @@ MOST_FLAT_LISTS = 1024  # More are gathered in groups, whose own centroid is the
 LISTS_FORMAT = struct.Struct("3Q4I")  # Lists in native/api.h
 
 _GROUPS_FOR_A_NEW_ROW = 8
+_LEAST_UNEVEN_ROWS, _NEW_STRAY_SHARE, _UNEVEN_SHARE = 64, 1 / 256, 1 / 32
 
 
 class Layout(NamedTuple):
@@ -89,6 +90,21 @@ class Lists:
         self.slabs: list[int] = []
         self._spare = self.layout.lanes  # blocks that no list has yet
         self.layout_at = 0
+        self.note_sizes()
+
+    def note_sizes(self) -> None:
+        self._noted_sizes, self._noted_arrivals = self.sizes.copy(), int(self.arrivals.sum())
+
+    @property
+    def has_changed_unevenly(self) -> bool:
+        """Since `note_sizes`. Rows of a kind that was new or rare then crowd into some lists, or among the strays."""
+        before, gained = self._noted_sizes, self.sizes - self._noted_sizes
+        shares = before / (rows := max(1, int(before.sum())))
+        if gained[-1] > before[-1] + max(_LEAST_UNEVEN_ROWS, _NEW_STRAY_SHARE * rows):
+            return True
+        by_chance = 2 * np.sqrt(shares * (2 * (self.arrivals.sum() - self._noted_arrivals) - gained.sum()))
+        beyond_chance = np.maximum(gained - shares * gained.sum() - by_chance, 0).sum()
+        return bool(beyond_chance > max(_LEAST_UNEVEN_ROWS, _UNEVEN_SHARE * rows))
 
     def adopt(self, layout: Layout, sizes: Array, slab: int) -> None:
         """In place of the first `insert`: rows that lie in their lists already."""

@@ -420,6 +420,7 @@ class Part:
 
     def _use(self, lists: Lists, rule: Rule, training: int) -> None:
         self.lists, self.proven, self.training, self._has_restored_lists = lists, None, training, False
+        lists.note_sizes()
         lists.store_layout()
         self._follow(rule)
 
@@ -432,11 +433,14 @@ class Part:
     def needs_calibration(self) -> bool:
         is_rewritten = self._changes - self._calibrated_at > _RECALIBRATE_AFTER * self.vectors
         has_its_size = _RECALIBRATE_BELOW <= (self.vectors + 1) / (self._calibrated_rows + 1) <= _RECALIBRATE_ABOVE
-        return self.rule is not _NO_RULE and (is_rewritten or not has_its_size)
+        if self.rule is _NO_RULE or not self.lists:
+            return False
+        return is_rewritten or not has_its_size or self.lists.has_changed_unevenly
 
     async def recalibrate(self, run: OnThread) -> None:
         assert self.lists
         self._calibrated_at, self._calibrated_rows = self._changes, self.vectors
+        self.lists.note_sizes()
         if self.lists.sizes.any():
             for step in self.lists.steps():
                 self.lists.average(*step)

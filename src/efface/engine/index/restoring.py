@@ -34,8 +34,9 @@ def training_of(part: int, lists: Lists) -> int:
 
 
 def packed_rule(training: int, rule: Rule) -> bytes:
-    """It serves a start until the lists have been calibrated again, which takes seconds."""
-    return _RULE.pack(training, *rule)
+    """It serves a start until the lists have been calibrated again, which takes seconds. It goes as far as any band."""
+    farthest = min([rule.constant, *(band.constant for band in rule.bands)])
+    return _RULE.pack(training, *rule._replace(constant=farthest)[:-1])
 
 
 def stored_rule(training: int, packed: Iterable[bytes]) -> Rule | None:

@@ -246,10 +246,11 @@ static void add_axis(Scan *scan, size_t blocks) {
 }
 
 /* Centroids lie across the axis, so the rule needs what a usual row with this score would have there. The neighbours of
-   a query that lies far nearer to the axis than the rows do may be in any list. */
+   a query that lies far nearer to the axis than the rows do, or that points against it, may be in any list. */
 static float for_rule(const Scan *scan, int32_t score) {
     const Probe *probe = &scan->reader->work->probe;
     if (!scan->view->part.axis) return score;
+    if (probe->along < 0) return LOWEST;
     if (!scan->rows || score == LOWEST || 2 * probe->across * scan->rows < scan->across) return LOWEST;
     float rest = (score * scan->rows - ONE * probe->along * scan->along) / (probe->across * scan->across);
     return MAX(-ONE, MIN(ONE, rest - ONE * scan->view->part.rule.scored));
@@ -322,6 +323,15 @@ static void enqueue_list(Scan *scan, uint32_t list) {
     if (lists->starts) enqueue(scan, lists->lanes, LOAD(start[0]), MIN(to, lists->blocks));
 }
 
+INLINE float constant_for(const Rule *rule, float best, float last) {
+    float constant = rule->constant;
+    FOR(i, MIN(rule->band_count, MAX_BANDS)) {
+        Band band = rule->bands[i];
+        if (band.by_best * best + band.by_kth * last <= band.edge * ONE) constant = MIN(constant, band.constant);
+    }
+    return constant;
+}
+
 /* Each round takes more lists, down to the cosine at which the part's rule stops, given the k-th best so far.
    The best centroid counts for only so much more than that row: its own rows may be hidden, or not pass the filter.
    No rehearsal was like such a search, so it also goes on while a round brings many new winners. If the nearest lists
@@ -344,7 +354,8 @@ static void scan_part(Scan *scan, const View *view, Effort effort, Effort astray
         float last = for_rule(scan, bar = kth(scan, scan->k));
         winners = reaching(work->estimates, scan->count, bar);
         bool is_astray = is_gaining && best > last + (rule.most_lead + CROWD) * ONE;
-        float enough = rule.by_kth * last + rule.by_best * MIN(best, last + rule.most_lead * ONE) + rule.constant * ONE;
+        float constant = constant_for(&rule, best, last);
+        float enough = rule.by_kth * last + rule.by_best * MIN(best, last + rule.most_lead * ONE) + constant * ONE;
         if (view->thinned && scan->seen + FEW_ROWS < 0.6f * share * scan->met)
             least_rows = MAX(astray.share * rule.usual_rows, astray.rows);
         int32_t low = is_astray || scan->seen < least_rows ? LOWEST : MAX(LOWEST, MIN(best - CROWD * ONE, enough));
