@@ -6,6 +6,7 @@ callee's gate is at least as fresh. It runs on callbacks, since a Task for each 
 
 import asyncio
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Protocol
 
 from msgspec import Struct
@@ -15,8 +16,9 @@ from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.net.rpc import ANY, Address, Call
 from efface.base.tasks import now_s
 from efface.engine.query import Gathered, Query
+from efface.gate.witness import Witness
 from efface.server.front import Front
-from efface.shard.routing import HEDGE_S
+from efface.shard.routing import HEDGE_S, Readers
 
 GATHER_S = 2.0
 HELD_BYTES = 128 << 20
@@ -70,6 +72,17 @@ class Sender(Protocol):
     def choose(self, nodes: list[str]) -> str: ...
 
 
+class Pin(Struct):
+    """Each replica finds slightly other nearest vectors, and a fusion goes by every rank. So all the pages of a hybrid
+    search are asked of the same replicas, whichever node they come to."""
+
+    readers: Readers  # which shun no node merely for being late
+    seed: int
+
+    def nodes(self, shard: int) -> list[str]:
+        return self.readers.ranked(shard, self.seed)
+
+
 class Scatter:
     def __init__(
         self,
@@ -82,18 +95,22 @@ class Scatter:
         sender: Sender,
         done: Callable[[list[Share] | Refused | Unavailable], object],
         is_light: bool = False,
+        pin: Pin | None = None,
     ) -> None:
         """Calls `done` once, when every shard has been answered for or has no replica left to ask.
 
         `done` gets the shares, `own` first, or the failure: no room for them, or a bug or an overload that left
         a shard out. A light search goes to further replicas as soon as it is later than most, within a budget.
+        One with a `pin` does so only if a node fails, or does not answer a probe either.
         """
         self._front, self._tenant, self._query, self._sender, self._done = front, tenant, query, sender, done
         self._whole_count = len(front.state.tenants[tenant].shards)
         self._holding, self._held_bytes = holding, 0
-        self._untried = {shard: front.readers.candidates(shard) for shard in shards}  # of the shards still missing
+        self._pin, self._readers = pin, pin.readers if pin else front.readers
+        candidates = pin.nodes if pin else front.readers.candidates
+        self._untried = {shard: candidates(shard) for shard in shards}  # of the shards still missing
         self._open: dict[asyncio.Future[Share], tuple[str, list[int], float]] = {}
-        self._is_light = self._may_hedge_early = is_light
+        self._is_light = self._may_hedge_early = is_light and not pin
         self._shares: list[Share] = []
         self._timer: asyncio.TimerHandle | None = None
         self._refusal: Internal | Overloaded | None = None
@@ -109,7 +126,8 @@ class Scatter:
         groups: dict[str, list[int]] = {}
         for shard in shards:
             if untried := self._untried.get(shard):
-                node = next((node for node in untried if node in groups), None) or self._sender.choose(untried)
+                choice = untried[:1] if self._pin else untried
+                node = next((node for node in choice if node in groups), None) or self._sender.choose(choice)
                 untried.remove(node)
                 groups.setdefault(node, []).append(shard)
         position = self._front.state.position
@@ -122,10 +140,10 @@ class Scatter:
             self._doubt_links()
             self._finish(self._refusal if self._refusal and self._untried else self._shares)
         elif groups and self._may_hedge_early:
-            self._may_hedge_early, wait_s = False, self._front.readers.early_hedge_s(Gather, groups)
+            self._may_hedge_early, wait_s = False, self._readers.early_hedge_s(Gather, groups)
             self._timer = asyncio.get_running_loop().call_later(wait_s, self._hedge_early, HEDGE_S - wait_s)
         elif groups and not self._timer:
-            self._timer = asyncio.get_running_loop().call_later(HEDGE_S, self._hedge)
+            self._timer = asyncio.get_running_loop().call_later(HEDGE_S, self._probe if self._pin else self._hedge)
 
     def _doubt_links(self) -> None:
         """So that the next search may find a way to the shards that this one lacks."""
@@ -137,16 +155,28 @@ class Scatter:
     def _hedge_early(self, left_s: float) -> None:
         self._timer = asyncio.get_running_loop().call_later(left_s, self._hedge)
         for node, _, _ in self._open.values():
-            self._front.readers.latencies[Gather].note(node, HEDGE_S)
+            self._readers.latencies[Gather].note(node, HEDGE_S)
         self._is_light = False  # they have been timed
-        if self._front.readers.early_hedges.spend():
+        if self._readers.early_hedges.spend():
             self._ask(list(self._untried))
 
     def _hedge(self) -> None:
         self._timer = None
         for node, _, _ in self._open.values():
-            self._front.readers.shun(node)
+            self._readers.shun(node)
         self._ask(list(self._untried))
+
+    def _probe(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(2 * HEDGE_S, self._probe)
+        for reply, (node, _, _) in self._open.items():
+            probe = self._front.env.net.call(Address(node, "serve", ANY), Witness(0), HEDGE_S)
+            asyncio.ensure_future(probe).add_done_callback(partial(self._probed, reply))
+
+    def _probed(self, reply: asyncio.Future[Share], probe: asyncio.Future[int]) -> None:
+        if not probe.cancelled() and probe.exception() and reply in self._open:
+            node, group, _ = self._open[reply]
+            self._readers.shun(node)
+            self._ask(group)
 
     def _answered(self, reply: asyncio.Future[Share]) -> None:
         share = None if reply.cancelled() or reply.exception() else reply.result()
@@ -154,7 +184,7 @@ class Scatter:
             return
         node, group, began_s = self._open.pop(reply)
         if share and self._is_light:
-            self._front.readers.latencies[Gather].note(node, now_s() - began_s)
+            self._readers.latencies[Gather].note(node, now_s() - began_s)
         if share is None:
             failure = None if reply.cancelled() else reply.exception()
             if isinstance(failure, Refused) and failure.code == TOO_MUCH_TEXT:  # the node is sound
@@ -162,7 +192,7 @@ class Scatter:
                 return
             if isinstance(failure, Internal | Overloaded):
                 self._refusal = self._refusal if isinstance(self._refusal, Internal) else failure
-            self._front.readers.shun(node)
+            self._readers.shun(node)
         elif share.moved_at:
             self._shares.append(share)
             self._untried.clear()

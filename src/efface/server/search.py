@@ -11,6 +11,7 @@ from functools import partial
 from itertools import compress, groupby
 from operator import attrgetter, not_
 from typing import Any, TypeVar
+from zlib import crc32
 
 import msgspec
 
@@ -32,8 +33,9 @@ from efface.server.front import Front
 from efface.server.gathering import NEW_MODEL, Gatherer, Gathering, require_language
 from efface.server.http.balancing import sibling_has_room
 from efface.server.local_shards import LAG_POLL_S, LAG_POLLS, LocalShards
-from efface.server.scatter import NO_ROOM, Holding, Scatter, Share
+from efface.server.scatter import NO_ROOM, Holding, Pin, Scatter, Share
 from efface.server.vectors import check_model, unit
+from efface.shard.routing import Readers
 
 MOVE_POLLS = 4000
 LONG_PATIENCE_S = 5.0  # of a client's long search, for its turn
@@ -65,6 +67,7 @@ class _Search(msgspec.Struct, gc=False):
     model_at: int  # the tenant's, when the search came
     language_at: int
     lacks_vectors: bool  # as `Searcher._lacks_vectors` said then
+    pin: Pin | None
     since_s: float = 0.0
     polls: int = 0
     awaited: int = 0  # the position of a move of the tenant's records that another node has told of
@@ -116,6 +119,7 @@ class Searcher:
         self._local = LocalShards(front, index)
         self._gatherer = Gatherer(front, index, self._local, self._queue)
         self._holding, self._forwarder = Holding(), Forwarder(self._env.detours, self._gatherer.take)
+        self._pinned_readers = Readers(front.follower)
         self._omitting: asyncio.TimerHandle | None = None
         self.cache = ResultCache(index.writes, self._loop.time)
         front.follower.on_command.append(self._on_command)
@@ -159,8 +163,10 @@ class Searcher:
                 check_model(request.model, tenant)
             vector = unit(vector, tenant.dim)
         query = Query(vector, request.text, request.k, request.candidates, request.kinds)
+        pin = None
         if request.text is not None:
             query.language, query.all_words = tenant.language, request.match == "all"
+            pin = Pin(self._pinned_readers, crc32(vector)) if vector else None
         if request.with_meta or request.collapse or request.offset:
             query.with_meta, query.collapse, query.offset = request.with_meta, request.collapse, request.offset
             query.k += request.offset
@@ -171,12 +177,27 @@ class Searcher:
             query.meta = narrowing.meta or None
         lacks_vectors = vector is not None and key in self._state.reembedding
         return _Search(
-            key, tenant, query, at, asked, answer, is_plain(query), tenant.model_at, tenant.language_at, lacks_vectors
+            key,
+            tenant,
+            query,
+            at,
+            asked,
+            answer,
+            is_plain(query),
+            tenant.model_at,
+            tenant.language_at,
+            lacks_vectors,
+            pin,
         )
 
     def _lacks_vectors(self, key: bytes, query: Query) -> bool:
         """Whether it compares vectors, and a change of the tenant's model has yet to make all of them again."""
         return key in self._state.reembedding and query.vector is not None
+
+    def _own(self, search: _Search, shards: tuple[int, ...]) -> tuple[int, ...]:
+        """Those that this node is to search itself if it can."""
+        pin = search.pin
+        return tuple(shard for shard in shards if self._env.node in pin.nodes(shard)[:1]) if pin else shards
 
     # In its turn
 
@@ -210,7 +231,8 @@ class Searcher:
                 is_usual = not (tenant.gone or tenant.passing)
                 views[key] = view_of(search.at, key, tenant, tenant.shards, standings) if is_usual else None
             is_current = tenant.model_at == search.model_at and tenant.language_at == search.language_at
-            if (view := views[key]) and is_current and not search.asked.abandoned:
+            is_own = not search.pin or self._own(search, tenant.shards) == tenant.shards
+            if (view := views[key]) and is_current and is_own and not search.asked.abandoned:
                 passed.append(search)
                 gated.append((view, search.query))
             elif len(tenant.shards) == 1:  # nothing of it can be searched here now, so it needs no turn
@@ -285,7 +307,7 @@ class Searcher:
                 raise Unavailable("this node lags the control log")
             self._front.follower.chase(search.awaited)
             self._retry_soon(search)
-        elif tenant.passing:
+        elif tenant.passing or self._own(search, tenant.shards) != tenant.shards:
             self._search_widely(search)
         elif view := self._index.view(search.at, search.key, tenant, tenant.shards):
             if reply := self._replies([(view, search.query)], self._search_singly)[0]:
@@ -332,7 +354,9 @@ class Searcher:
             query = msgspec.structs.replace(query, lists_artifacts=bool(query.text))
             self._ask(search, search.shards[1:], query, Share([]), self._after_homes)
         else:
-            own = self._local.share(search.at, search.key, search.tenant, search.shards, query, whole=False)
+            own = self._local.share(
+                search.at, search.key, search.tenant, self._own(search, search.shards), query, whole=False
+            )
             self._scatter(search, own)
 
     def _after_homes(self, search: _Search, homes: _Shares) -> bytes | None:
@@ -364,9 +388,24 @@ class Searcher:
         then: Callable[[_Search, _Shares], bytes | None],
     ) -> None:
         done = partial(_settle, search, then)
-        Scatter(self._front, search.key, shards, query, own, self._holding, self._forwarder, done, is_plain(query))
+        Scatter(
+            self._front,
+            search.key,
+            shards,
+            query,
+            own,
+            self._holding,
+            self._forwarder,
+            done,
+            is_plain(query),
+            search.pin,
+        )
 
     def _merge(self, search: _Search, shares: _Shares) -> bytes | None:
+        if search.pin and self._could_add_to(search, shares):  # it has more time here than another node would give it
+            search.pin = None
+            self._again(search)
+            return None
         if not isinstance(shares, list):
             raise shares
         query, search.is_counting = search.wide_query, False
@@ -390,6 +429,12 @@ class Searcher:
         is_cut = shares[-1].is_cut or any(part.is_cut for part in found)
         return (_PARTIAL if omitted or is_cut else _REEMBEDDING if search.lacks_vectors else _REPLY) % hits
 
+    def _could_add_to(self, search: _Search, shares: _Shares) -> bool:
+        answered = [shard for share in shares for shard in share.shards] if isinstance(shares, list) else []
+        is_overtaken = isinstance(shares, list) and shares[-1].moved_at
+        missing = () if is_overtaken else set(search.shards).difference(answered)
+        return any(self._env.node in self._state.shards[shard].trusted for shard in missing)
+
     def _report_omission(self) -> None:
         notices = self._env.notices
         notices.problem("partial_searches", "its searches leave out shards, since none of their replicas answers it")
@@ -404,7 +449,9 @@ class Searcher:
         if search.tenant.gone or search.tenant.moved_at > search.moved_at:
             return Share([])
         query, whole = search.wide_query, not search.statistics
-        return await self._local.long_share(search.at, search.key, search.tenant, search.shards, query, whole)
+        return await self._local.long_share(
+            search.at, search.key, search.tenant, self._own(search, search.shards), query, whole
+        )
 
     def _after_long(self, search: _Search, own: asyncio.Future[Share]) -> None:
         share = own.result()

@@ -4,6 +4,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
+from hashlib import blake2s
 from typing import Any, TypeVar
 
 import numpy as np
@@ -148,6 +149,14 @@ class Readers:
         self._turn = follower.env.me.slot
         self.latencies = defaultdict[object, Latencies[str]](lambda: Latencies(now_s))  # by the kind of call
         self.early_hedges = Budget(SAVED_HEDGES)
+
+    def ranked(self, shard: int, seed: int) -> list[str]:
+        """In the same order for every asker, as far as they agree on who is silent or slow (rendezvous hashing)."""
+        slow, now = self._env.notices.slow, now_s()
+        return sorted(
+            self._state.shards[shard].trusted,
+            key=lambda node: (self.is_shunned(node, now), node in slow, blake2s(f"{seed} {node}".encode()).digest()),
+        )
 
     def candidates(self, shard: int) -> list[str]:
         trusted, me, now = self._state.shards[shard].trusted, self._env.node, now_s()
