@@ -15,7 +15,9 @@ def need(value, what: str):
     return value
 
 
+founding_two_nodes = mock.patch.object(layout, "check_count", lambda *_: None)  # as earlier releases could
+
+
+@founding_two_nodes
 def init_any_cluster(*arguments, **options):
-    """Also one of two nodes, as earlier releases founded."""
-    with mock.patch.object(layout, "check_count"):
-        return layout.init_cluster(*arguments, **options)
+    return layout.init_cluster(*arguments, **options)

@@ -15,6 +15,7 @@ from efface.cluster.etcd.notes import memory_path
 from efface.node.local import LocalCluster
 from tests.cluster.test_membership import SMALL, admit, settled
 from tests.cluster.traffic import wait_for
+from tests.set_up import founding_two_nodes
 
 
 def lose_machine(cluster: LocalCluster) -> None:
@@ -51,6 +52,7 @@ def check_is_back(cluster: LocalCluster) -> None:
 
 
 @pytest.mark.parametrize(("founders", "size"), [(1, 3), (2, 2)])
+@founding_two_nodes
 def test_a_rebuilt_machine_founds_no_second_cluster_while_the_others_are_paused(tmp_path, founders, size):
     with LocalCluster(tmp_path, nodes=founders, shards=1, **SMALL) as cluster:
         forget_own_notes(cluster)

@@ -18,6 +18,7 @@ from efface.proof.receipt import Signer
 from tests.cluster.test_identity import certify, verified
 from tests.cluster.test_membership import SMALL, admit, command, settled
 from tests.cluster.traffic import wait_for
+from tests.set_up import founding_two_nodes
 
 
 def listed_urls(cluster):
@@ -61,6 +62,7 @@ def test_replace_after_add_is_refused(tmp_path):
 
 
 @pytest.mark.parametrize("nodes", [2, 3])
+@founding_two_nodes
 def test_the_client_file_keeps_two_running_nodes_while_all_are_replaced(tmp_path, nodes):
     with LocalCluster(tmp_path, nodes=nodes, shards=1, **SMALL) as cluster:
         command(cluster, "replace", "n1", cluster.reserve(), "--yes")

@@ -23,6 +23,7 @@ from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Unreadable
 from efface.engine.storage.segment_store import SegmentStore
 from efface.node.local import LocalCluster
+from tests.set_up import founding_two_nodes
 from tests.snapshots.living import contents
 
 PATIENCE_S = 120
@@ -164,6 +165,7 @@ def test_a_dead_node_is_revoked_and_its_disk_never_opens_again(tmp_path, nodes):
 
 
 @pytest.mark.parametrize(("nodes", "old_copy"), [(3, False), (3, True), (2, False)])
+@founding_two_nodes
 def test_a_disk_that_was_taken_out_never_opens_once_an_erasure_is_complete(tmp_path, nodes, old_copy):
     gone, kept, taken_out = Person(), Person(), tmp_path / "taken-out"
     with LocalCluster(tmp_path / "c", nodes, shards=1, workers=1, stores=1) as cluster:

@@ -6,6 +6,7 @@ import subprocess
 import pytest
 
 from efface import Client
+from efface.base.errors import Unavailable
 from efface.cluster.etcd.binary import find_etcd, plain_environment
 from efface.node.local import LocalCluster
 from efface.node.ports import reserve_block
@@ -45,7 +46,9 @@ def test_a_cluster_erases_restarts_and_is_restored_onto_the_etcd_that_holds_its_
         cluster.wait_healthy()
         assert not list(old.glob("n*/data/etcd/raft"))
         (old / "recovery").rename(tmp_path / "recovery")
-        client.put_records("unknown-to-the-bundle", [ticket("late", "late")])
+        with Client(cluster.client_toml, retry_s=1) as hasty, pytest.raises(Unavailable):
+            hasty.put_records("unknown-to-the-bundle", [ticket("late", "late")])
+        assert client.get_tenant("unknown-to-the-bundle")
     sources = [
         "--snapshots",
         old / "snapshots",

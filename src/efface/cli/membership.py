@@ -186,7 +186,7 @@ def _admit(client: Client, folder: Path, address: str, replaces: str) -> str:
         config for config in layout.load_nodes(folder) if _is_at(config.me, asked) and config.me.name not in running
     ]
     keys, control = client.keys(), [_member(node) for node in known if node.control]
-    staying = sum(node.name != replaces and not _is_outgoing(keys, node.name) for node in known)
+    staying = sum(not _is_outgoing(keys, node.name) for node in known)
     config = written[0] if written else layout.add_node(folder, address, control, staying)
     me = config.me
     _introduce(folder, known, me)
