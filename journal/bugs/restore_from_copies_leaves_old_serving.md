@@ -7,7 +7,7 @@ person whose erasure the new cluster had completed.
 
 **Cause.** The restore claimed the copy, and could tell that it was one only from an old node that answered.
 
-**Fix.** Each tail says where the cluster wrote it. Any other place [needs the operator's word](../restore-on-trust.md), which certificates list.
+**Fix.** Each tail says where and when the cluster wrote it. Anything else [needs the operator's word](../restore-on-trust.md), which certificates list.
 
 **Test.** `test_a_copy_of_the_bundle_needs_the_operators_word_and_certificates_say_so`.
 

@@ -1,6 +1,6 @@
 """An object store in memory, with conditional writes and a crash that comes after a set number of changes."""
 
-from efface.bundle.stores.objects import ArchiveError, Conflict, Full, Identity, Stored, fetch
+from efface.bundle.stores.objects import ArchiveError, Conflict, Full, Identity, Stored, Times, fetch
 
 
 class MemoryStore:
@@ -22,7 +22,11 @@ class MemoryStore:
         return any(text.encode() in data for data in self.objects.values())
 
     async def identity(self) -> Identity:
-        return Identity(self.place)
+        """It has no clock, and so no use for an anchor."""
+        return Identity(self.place, anchored_ns=1)
+
+    async def times(self, name: str) -> Times:
+        return Times()
 
     async def claim(self) -> None:
         """Tags shut out earlier writers."""

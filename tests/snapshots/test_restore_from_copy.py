@@ -98,3 +98,9 @@ def test_places_that_were_abandoned_while_away_and_old_folders_need_the_operator
     assert "would work" in said and "5 records" in said and "--trust-backup" not in said
     (old / abandonments.FILE).unlink()
     assert "there is no bundle" in refusal(new, *empty, *folders, "--without", "bundle")
+
+    monkeypatch.setattr(succession, "LOOK_LASTS_S", 0)
+    unstarted = tmp_path / "unstarted", "--node=127.0.0.1:24000"
+    assert not efface("restore", *unstarted, *empty, *folders, "--without", "bundle", "--trust-backup").exit_code
+    (old / abandonments.FILE).unlink()
+    assert "a restore that rested on your word" in refusal(new, *empty, *folders)

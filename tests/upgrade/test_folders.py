@@ -15,6 +15,7 @@ from tests.upgrade.test_releases import RELEASES, as_far_as, check_certificates,
 @pytest.mark.parametrize("has_snapshots", [True, False])
 @pytest.mark.parametrize("release", RELEASES)
 @pytest.mark.restores
+@pytest.mark.usefixtures("as_the_release_left_it")
 def test_its_folders_restore_a_cluster(tmp_path, release, has_snapshots):
     answers = sample.unpack(release, old := tmp_path / "old")
     nodes = sorted(old.glob("n?"))

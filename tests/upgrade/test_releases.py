@@ -209,6 +209,7 @@ def word_for(folder):
 
 
 @pytest.mark.restores
+@pytest.mark.usefixtures("as_the_release_left_it")
 def test_its_snapshots_and_bundle_restore_a_cluster(tmp_path, release, answers):
     for folder in tmp_path.glob("n?"):
         shutil.rmtree(folder)

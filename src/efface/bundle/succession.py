@@ -38,7 +38,11 @@ async def advances(bundle: Bundle) -> bool:
 
 
 async def claim(
-    bundle: Bundle, recovers: int | None = None, above: int = 0, snapshots: tuple[ObjectStore, str] | None = None
+    bundle: Bundle,
+    recovers: int | None = None,
+    above: int = 0,
+    snapshots: tuple[ObjectStore, str] | None = None,
+    is_on_trust: bool = False,
 ) -> Tail:
     """Shuts out the cluster that has the bundle, and returns once their last looks at it have run out.
 
@@ -55,6 +59,7 @@ async def claim(
         require_unmoved(bundle, tail)
         if recovers is not None:
             require_recoverable(bundle, tail, recovers)
+        tail = replace(tail, is_on_trust=tail.is_on_trust or is_on_trust)  # once rewritten, no copy looks like one
         return replace(tail, generation=max(tail.generation, above) + 1, writer="", recovers=recovers)
 
     if snapshots:
@@ -125,7 +130,11 @@ def require_unmoved(bundle: Bundle, tail: Tail) -> None:
 
 
 async def begin(
-    bundle: Bundle, pages: AsyncIterable[list[bytes]] | None, origin: str = "", generation: int = 0
+    bundle: Bundle,
+    pages: AsyncIterable[list[bytes]] | None,
+    origin: str = "",
+    generation: int = 0,
+    is_on_trust: bool = False,
 ) -> Tail:
     """Writes these entries, from the log's first, to a place that has no tail or only a stale copy of this one.
 
@@ -139,7 +148,8 @@ async def begin(
             position, link = position + len(page), hashlib.sha256(page[-1]).digest()
             parts.append(await bundle.write_part(page, position))
     tag = old.tag if old else None
-    return await bundle.swap(Tail(origin or new_origin(), generation, position, link, parts=parts, tag=tag))
+    tail = Tail(origin or new_origin(), generation, position, link, parts=parts, is_on_trust=is_on_trust, tag=tag)
+    return await bundle.swap(tail)
 
 
 def _require_replaceable(bundle: Bundle, old: Tail | None, origin: str, generation: int) -> None:
@@ -195,9 +205,8 @@ async def finish_move(source: Bundle, copy: Bundle, incoming: Tail) -> bool:
     """Adds what came between the copy and the mark, and lets the copy count. False if the source is not marked."""
     if tail := await last_tail(source, copy, incoming):
         await _copy_parts(source, tail, copy, await _copied_parts(copy, incoming))
-        home = await copy.store.identity()
         with contextlib.suppress(Conflict):
-            await copy.swap(replace(tail, moved_to="", recovers=None, home=home, tag=incoming.tag))
+            await copy.swap(replace(tail, moved_to="", recovers=None, tag=incoming.tag))
     return tail is not None
 
 

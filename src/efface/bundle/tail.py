@@ -25,7 +25,7 @@ from efface.base.config.layout import Credentials
 from efface.base.config.settings import NodeConfig
 from efface.bundle.copies import Damaged, either, is_twice, twice
 from efface.bundle.sealing import seal, unseal
-from efface.bundle.stores.objects import ArchiveError, Conflict, Identity, ObjectStore, Stored, fetch
+from efface.bundle.stores.objects import ANCHOR, ArchiveError, Conflict, Identity, ObjectStore, Stored, fetch
 
 T = TypeVar("T")
 
@@ -59,7 +59,8 @@ class Tail(Struct, frozen=True):
     entries: list[bytes] = []  # those after the parts
     recovers: int | None = None  # the generation whose own nodes made the latest claim, for a new control store
     is_incoming: bool = False  # a move's copy, which does not count yet: `moved_to` leads back to where it comes from
-    home: Identity | None = None  # where the cluster wrote it, which a copy is not. Earlier releases did not say
+    home: Identity | None = None  # where and when it was written (originals.py). Earlier releases did not say
+    is_on_trust: bool = False  # a restore took it on the operator's word, which its log does not show yet
     tag: str | None = None  # of the object that it was read from
 
 
@@ -129,12 +130,17 @@ class Bundle:
 
     async def swap(self, tail: Tail, name: str = TAIL) -> Tail:
         """Writes it over the object that has its tag, or raises Conflict."""
+        tail = replace(tail, home=await self.store.identity() if name == TAIL else None)
         label = _Label(self.cluster, tail.generation, tail.position, secrets.token_bytes(16), self._sealed_credentials)
         sealed = seal(self._key(msgspec.msgpack.encode(label)), name, replace(tail, tag=None))
         spare = _FORMAT + msgspec.msgpack.encode((label, sealed)) + _SPARE_END
         # Earlier releases skip a further field of the label. Their nodes must read a claim, or they would serve on.
         data = _FORMAT + msgspec.msgpack.encode(((*astuple(label), spare), sealed))
-        return replace(tail, tag=await self.store.swap(name, data, tail.tag))
+        tag = await self.store.swap(name, data, tail.tag)
+        if tail.home and not tail.home.anchored_ns:  # afterwards, so that an empty mount point stays empty
+            with contextlib.suppress(ArchiveError):
+                await self.store.swap(ANCHOR, b"efface-anchor-1\n", None)
+        return replace(tail, tag=tag)
 
     async def write_part(self, entries: list[bytes], last: int) -> Part:
         part = Part(secrets.token_bytes(8), last, sum(map(len, entries)))

@@ -27,9 +27,10 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
+from efface.base.birth_times import birth_ns
 from efface.base.config.files import sync_folder
 from efface.base.reserve import fits_a_backup
-from efface.bundle.stores.objects import ArchiveError, Conflict, Full, Identity, Stored, TakenOver
+from efface.bundle.stores.objects import ANCHOR, ArchiveError, Conflict, Full, Identity, Stored, TakenOver, Times
 from efface.bundle.stores.threads import Threads
 
 T = TypeVar("T")
@@ -37,6 +38,7 @@ T = TypeVar("T")
 TIMEOUT_S = 120.0
 SWAP_TRIES = 12
 PAUSE_S = 0.002  # at most, and doubling, between rivals that have deleted each other's drafts
+PUBLISHED_WITHIN_NS = 30 * 10**9  # from the writing of a draft to its renaming
 
 _FULL = (errno.ENOSPC, errno.EDQUOT)
 _WRITER = "efface-writer-"  # and its turn
@@ -50,9 +52,28 @@ class FolderStore:
         self._threads = threads or Threads()
 
     async def identity(self) -> Identity:
-        """The roots of all volumes may have one inode, so a folder inside counts too."""
-        found = await self._run(lambda: [path.stat() for path in (self._root, self._root / "swaps") if path.exists()])
-        return Identity(self.place, tuple(one.st_ino for one in found), found[0].st_dev if found else 0)
+        """The roots of all volumes may have one inode, so a folder inside counts too. A server's clock may be ahead."""
+
+        def look() -> Identity:
+            root, anchor = Path(os.path.realpath(self._root)), self._root / ANCHOR
+            if not (found := [path.stat() for path in (root, root / "swaps") if path.exists()]):
+                return Identity(self.place)
+            mount = next((str(path) for path in (root, *root.parents) if os.path.ismount(path)), "")
+            anchored_ns = anchor.stat().st_mtime_ns if anchor.exists() else 0
+            at_ns = max(time.time_ns(), found[-1].st_mtime_ns)
+            return Identity(self.place, tuple(one.st_ino for one in found), found[0].st_dev, mount, anchored_ns, at_ns)
+
+        return await self._run(look)
+
+    async def times(self, name: str) -> Times:
+        """With no birth time, the inode's last change stands in. A later `chown` then looks like a copy."""
+
+        def look() -> Times:
+            with open(self._root / name, "rb") as file:  # the name may pass to a newer file at any time
+                found, born_ns = os.fstat(file.fileno()), birth_ns(Path(f"/proc/self/fd/{file.fileno()}"))
+            return Times(found.st_mtime_ns, born_ns or found.st_ctime_ns - PUBLISHED_WITHIN_NS, birth_ns(self._root))
+
+        return await self._run(look)
 
     async def claim(self) -> None:
         self._drafts = await self._run(lambda: self._claim(self._root / "drafts"))

@@ -7,6 +7,7 @@ from efface.base.errors import Unavailable
 
 OWN_NAME = re.compile(r"(entries|keys|log|manifests|content-[0-9a-f]+/[0-9]+-[0-9a-f]+)/[0-9]+(\.[0-9]+)?-[0-9a-f]{16}")
 RESERVED = b"efface-reserved-1\n"
+ANCHOR = "anchor"  # is written once, so that its time tells a place from a copy
 
 
 class ArchiveError(Unavailable):
@@ -34,16 +35,22 @@ class Stored(NamedTuple):
 
 
 class Identity(NamedTuple):
-    """What tells a place from a copy of it."""
+    """A place as its storage shows it at one time. Whatever it does not show is zero or empty."""
 
     place: str
     inodes: tuple[int, ...] = ()  # of a folder. Every client of a network file system sees the same
     device: int = 0  # which differs from one machine to the next
+    mount: str = ""  # where that device is mounted
+    anchored_ns: int = 0  # when ANCHOR was modified
+    at_ns: int = 0
 
-    def is_same(self, other: "Identity") -> bool:
-        """A clone of a volume has the same inodes. Under another path, only the device tells it from the original."""
-        is_renamed = bool(self.inodes) and self.device == other.device
-        return self.inodes == other.inodes and (self.place == other.place or is_renamed)
+
+class Times(NamedTuple):
+    """Of an object, by the storage's clock."""
+
+    modified_ns: int = 0  # which a copy may keep
+    made_ns: int = 0  # which no copy can keep. It was made then or later
+    place_made_ns: int = 0  # the same of the whole place
 
 
 class ObjectStore(Protocol):
@@ -52,6 +59,8 @@ class ObjectStore(Protocol):
     place: str
 
     async def identity(self) -> Identity: ...
+
+    async def times(self, name: str) -> Times: ...
 
     async def claim(self) -> None:
         """Makes this the one writer: once it has replaced an object, no earlier writer can."""

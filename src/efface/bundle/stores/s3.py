@@ -10,18 +10,20 @@ import asyncio
 import contextlib
 import re
 import secrets
+import time
 from collections.abc import Iterator, Mapping
 from datetime import UTC, datetime, timedelta
 
 from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
 from obstore.store import S3Store
 
-from efface.bundle.stores.objects import OWN_NAME, ArchiveError, Conflict, Full, Identity, Stored
+from efface.bundle.stores.objects import ANCHOR, OWN_NAME, ArchiveError, Conflict, Full, Identity, Stored, Times
 from efface.bundle.stores.versions import Bucket
 
 TRIES = 4
 PAUSE_S = 0.05  # doubles with each try
 PARALLEL_WRITES = 16
+ANCHOR_LASTS_S = 10.0  # so that few writes of the tail wait for a second request
 TOMBSTONE_LIFE = timedelta(days=1)  # far beyond the 15 minutes for which S3 accepts a request's signature
 
 _REQUIRED = ("AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
@@ -62,11 +64,19 @@ class BucketStore:
         self._expired: set[str] = set()  # tombstones, which the next burial deletes
         self._probing = asyncio.Lock()
         self._is_probed = False
+        self._anchored_ns, self._anchor_seen_s = 0, 0.0
         self._strips_quotes = False  # some servers refuse a tag in the quotes that they gave it
         self._matches_absent = False  # MinIO takes any tag for an object that does not exist
 
     async def identity(self) -> Identity:
-        return Identity(self.place.rstrip("/"))
+        if not self._anchored_ns or time.monotonic() > self._anchor_seen_s + ANCHOR_LASTS_S:
+            self._anchored_ns, self._anchor_seen_s = (await self.times(ANCHOR)).modified_ns, time.monotonic()
+        return Identity(self.place.rstrip("/"), anchored_ns=self._anchored_ns, at_ns=time.time_ns())
+
+    async def times(self, name: str) -> Times:
+        with self._translated(), contextlib.suppress(FileNotFoundError):
+            return Times(int((await self._s3.head_async(name))["last_modified"].timestamp()) * 10**9)
+        return Times()
 
     async def claim(self) -> None:
         """Tags shut earlier writers out."""

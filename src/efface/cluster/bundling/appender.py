@@ -131,9 +131,10 @@ class Appender:
         tail = replace(
             tail, generation=self._state.bundle.generation, position=position, link=self._log.feed.link(position),
             writer=self._env.node, stamps=tail.stamps | stamps, parts=parts, entries=entries,
+            is_on_trust=tail.is_on_trust and position < self._state.snapshots.restored_at,
         )  # fmt: skip
         async with self._site.within(CALL_S):
-            tail = await bundle.swap(replace(tail, home=await bundle.store.identity()))
+            tail = await bundle.swap(tail)
         self._counted, self.held = (parts, self._counted[1]), max(self.held, position)
         self._env.metrics["efface_bundle_writes_total"] += 1
         self._noting.ask(position)

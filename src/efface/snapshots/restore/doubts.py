@@ -1,11 +1,11 @@
 """What a restore cannot check. It then needs the operator's word, and all later certificates say so."""
 
-import os
 from collections.abc import Iterable
-from pathlib import PurePath
 
 from efface.base.config import abandonments
 from efface.base.config.abandonments import Abandonment
+from efface.bundle.originals import is_original
+from efface.cluster.control import commands as c
 from efface.snapshots.restore.remains import Remains
 
 WORD = "--trust-backup"
@@ -34,9 +34,17 @@ async def of_bundle(remains: Remains, is_destroyed: bool) -> str:
     harm = "so later erasures may be forgotten, and nothing shuts the old nodes out"
     if is_destroyed:
         return f"there is no bundle, {harm}"
-    if original := await _original(remains):
-        return f"{remains.site.bundle.place} may be a copy of the bundle, {harm}. Give the original, at {original}"
-    return ""
+    tail, place = remains.tail, remains.site.bundle.place
+    if tail and tail.is_on_trust:
+        return f"{place} is from a restore that rested on your word, {harm}"
+    setting = str(remains.state.settings.values.get("bundle_path", ""))
+    if await is_original(remains.log, setting, c.decode(remains.last_entry).at_ms):
+        return ""
+    original = tail.home.place if tail and tail.home else setting
+    cure = (
+        "Its files are not those that the cluster wrote" if original == place else f"Give the original, at {original}"
+    )
+    return f"{place} may be a copy of the bundle, {harm}. {cure}"
 
 
 def of_release(remains: Remains) -> str:
@@ -47,17 +55,3 @@ def of_release(remains: Remains) -> str:
         "the cluster ran a release before 1d888f0. Its nodes serve again if they are started, and an erasure may miss"
         " a record that gained its person after the backup"
     )
-
-
-async def _original(remains: Remains) -> str:
-    """Where the cluster kept its bundle, unless that is the one given."""
-    tail, store = remains.tail, remains.site.bundle
-    if tail and tail.moved_to:  # the original has just been marked as moved to this place
-        return ""
-    if tail and tail.home:
-        return "" if tail.home.is_same(await store.identity()) else tail.home.place
-    # An earlier release left only the setting, which may be relative to a node's folder that is gone.
-    setting = str(remains.state.settings.values.get("bundle_path", ""))
-    end = tuple(part for part in PurePath(os.path.normpath(setting)).parts if part != "..")
-    paths = (PurePath(path).parts for path in (store.place, os.path.realpath(store.place)))
-    return setting if end and all(parts[-len(end) :] != end for parts in paths) else ""

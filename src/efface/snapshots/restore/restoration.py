@@ -258,11 +258,14 @@ async def _shut_out(root: Path, source: Source, take_over: bool) -> tuple[Tail, 
     root.mkdir(parents=True, exist_ok=True)
     tempfile.TemporaryFile(dir=root).close()
     if remains.tail is None:
-        await succession.begin(remains.log, remains.pages(() if remains.bundled_through else source.all_logs))
+        pages = remains.pages(() if remains.bundled_through else source.all_logs)
+        await succession.begin(remains.log, pages, is_on_trust=bool(found.doubt))
     elif remains.tail.moved_to:
         await succession.follow_moves(remains.log, open_store)
     snapshots = (remains.site.content, marker) if (marker := remains.state.snapshots.marker) else None
-    claiming = succession.claim(remains.log, above=remains.state.bundle.generation, snapshots=snapshots)
+    claiming = succession.claim(
+        remains.log, above=remains.state.bundle.generation, snapshots=snapshots, is_on_trust=bool(found.doubt)
+    )
     if found.folders:
         return await claiming, None, found
     reading = asyncio.ensure_future(check(remains, found.snapshot))

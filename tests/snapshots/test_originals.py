@@ -1,0 +1,138 @@
+"""A bundle is told from its copies, wherever they lie and however they were made."""
+
+import asyncio
+import os
+import secrets
+import shutil
+import time
+from unittest.mock import AsyncMock, patch
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+from efface.base.birth_times import birth_ns
+from efface.base.config.layout import Credentials
+from efface.bundle import originals
+from efface.bundle.stores import folder
+from efface.bundle.stores.folder import FolderStore
+from efface.bundle.stores.objects import ANCHOR
+from efface.bundle.stores.s3 import BucketStore
+from efface.bundle.tail import TAIL, Bundle, Tail
+from tests.skips import may_not
+from tests.snapshots.servers import SERVERS
+
+OPERATOR_KEY = X25519PrivateKey.generate().public_key().public_bytes_raw()
+
+
+def bundle_in(store):
+    return Bundle(store, "cluster", Credentials(bytes(32), bytes(32), bytes(32)), OPERATOR_KEY)
+
+
+async def write(store):
+    bundle = bundle_in(store)
+    for _ in range(2):
+        await bundle.swap(await bundle.read() or Tail("origin", 0, writer="n1"))
+
+
+async def let_its_clock_pass(store, ns):
+    while not await store.get("clock") or (await store.times("clock")).modified_ns <= ns:
+        await store.delete(["clock"])
+        await store.swap("clock", b"tick", None)
+        await asyncio.sleep(0.01)
+
+
+class Place:
+    """A bundle in the default folder, of this release or of one whose tails had no home."""
+
+    def __init__(self, root, has_home):
+        self.path, self._has_home = root / "recovery/bundle", has_home
+
+    async def write(self):
+        store = FolderStore(self.path)
+        with patch.object(store, "identity", store.identity if self._has_home else AsyncMock(return_value=None)):
+            await write(store)
+        self._last_entry_ms = time.time_ns() // 10**6 + 1
+        await let_its_clock_pass(store, self._last_entry_ms * 10**6)
+
+    async def is_at(self, path):
+        return await originals.is_original(bundle_in(FolderStore(path)), "../recovery/bundle", self._last_entry_ms)
+
+
+@pytest.fixture
+def has_home():
+    return True
+
+
+@pytest.fixture
+async def place(tmp_path, has_home):
+    if not birth_ns(tmp_path):
+        pytest.skip(may_not("see when a file was made"))
+    await (made := Place(tmp_path / "cluster", has_home)).write()
+    return made
+
+
+@pytest.mark.parametrize("has_home", [True, False])
+async def test_the_original_stays_one_when_it_is_renamed_linked_or_given_away(place, tmp_path):
+    for path in (place.path, *place.path.rglob("*")):
+        os.chown(path, os.geteuid(), os.getegid())
+    os.link(place.path / TAIL, tmp_path / "hard")
+    (tmp_path / "soft").symlink_to(place.path)
+    assert await place.is_at(place.path) and await place.is_at(tmp_path / "soft")
+    assert await place.is_at((tmp_path / "cluster").rename(tmp_path / "lost") / "recovery/bundle")
+
+
+@pytest.mark.parametrize("has_home", [True, False])
+@pytest.mark.parametrize("copy", [shutil.copy2, shutil.copy, os.link])
+async def test_a_copy_whose_path_ends_alike_is_no_original(place, tmp_path, copy):
+    assert not await place.is_at(shutil.copytree(place.path, tmp_path / "backup/recovery/bundle", copy_function=copy))
+
+
+@pytest.mark.parametrize(("has_home", "copy"), [(True, shutil.copy2), (True, shutil.copy), (False, shutil.copy2)])
+@pytest.mark.parametrize("is_emptied", [True, False])
+async def test_a_backup_that_is_put_back_is_no_original_until_nodes_write_to_it(place, tmp_path, copy, is_emptied):
+    backup = shutil.copytree(place.path, tmp_path / "backup")
+    await place.write()
+    for name in (TAIL, ANCHOR) if is_emptied else ():
+        (place.path / name).unlink(missing_ok=True)
+    shutil.copytree(backup, place.path, copy_function=copy, dirs_exist_ok=True)
+    assert not await place.is_at(place.path)
+    await place.write()
+    assert await place.is_at(place.path)
+
+
+async def test_an_old_tail_that_is_put_back_alone_is_no_original(place):
+    old = (place.path / TAIL).read_bytes()
+    await place.write()
+    (place.path / TAIL).write_bytes(old)
+    os.utime(place.path / TAIL, (an_hour_on := time.time() + 3600, an_hour_on))
+    assert not await place.is_at(place.path)
+
+
+async def test_with_no_birth_times_an_old_backup_shows_by_the_change_of_its_inode(place, monkeypatch):
+    monkeypatch.setattr(folder, "birth_ns", lambda _: 0)
+    assert await place.is_at(place.path)
+    os.utime(place.path / TAIL, (an_hour_ago := time.time() - 3600, an_hour_ago))
+    assert not await place.is_at(place.path)
+
+
+async def test_a_clone_of_the_volume_that_is_mounted_elsewhere_is_no_original(place, tmp_path, monkeypatch):
+    clone = (tmp_path / "cluster").rename(tmp_path / "clone")  # which has the same inodes, times and device
+    monkeypatch.setattr(os.path, "ismount", lambda path: path == clone)
+    assert not await place.is_at(clone / "recovery/bundle")
+
+
+@pytest.fixture(params=SERVERS)
+def environment(request):
+    return request.getfixturevalue(request.param)
+
+
+async def test_a_bucket_whose_objects_were_copied_is_no_original(environment):
+    url = f"s3://efface/{secrets.token_hex(4)}"
+    await write(store := BucketStore(url, environment))
+    assert await originals.is_original(bundle_in(BucketStore(f"{url}/", environment)), url, 0)
+    await let_its_clock_pass(store, (await store.times(TAIL)).modified_ns)
+    for name in (TAIL, ANCHOR):
+        stored = await store.get(name)
+        await store.delete([name])
+        await store.put(name, stored.data)
+    assert not await originals.is_original(bundle_in(BucketStore(url, environment)), url, 0)
