@@ -5,6 +5,9 @@ import asyncio
 import pytest
 
 from efface.api import schemas as s
+from efface.bundle.tail import Bundle
+from efface.cluster.control import commands as c
+from efface.cluster.control.state import ClusterState
 from tests.set_up import need
 from tests.simulation.archive import SlowStore, places_of
 from tests.simulation.archive_faults import adopt_places, impaired, move_to, unmounted
@@ -42,6 +45,22 @@ async def test_the_command_is_run_again_once_there_is_a_snapshot_in_the_new_plac
     again = await move_to(shop.world, s.Places(*places, abandon=True))
     assert shop.world.etcd.state.snapshots.is_ready(taken)
     assert again.state == "done" and "nothing more was given up" in again.detail
+
+
+@simulated()
+async def test_an_abandonment_is_done_once_the_bundle_has_its_outcome_for_a_restore(shop):
+    world = shop.world
+    await shop.store(record("a", "text"))
+    for _ in ("needed", "needless"):
+        await shop.snapshot()
+        done = await move_to(world, s.Places(None, "/second", abandon=True))
+        bundle, state = Bundle.of(world.config, world.stores["/second"].copy()), ClusterState()
+        async for page in bundle.pages(await bundle.require()):
+            for entry in map(c.decode, page):
+                state.position = entry.position
+                for command in entry.commands:
+                    state.apply(command)
+        assert done.id in state.snapshots.moves and not state.snapshots.moving
 
 
 @simulated()

@@ -11,6 +11,7 @@ from efface.api import schemas as s
 from efface.base.config import shared
 from efface.base.config.settings import PLACE_KEYS, ConfigError
 from efface.base.errors import Overloaded, Refused
+from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
 from efface.cluster.control.placement import REPLICAS
 from efface.cluster.control.snapshots import Snapshot, describe_loss
@@ -91,6 +92,8 @@ class Snapshotting(Front):
     async def get_operation(self, operation: str) -> s.Operation:
         if move := self.state.snapshots.moves.get(operation):
             if move.stage == "ended":
+                if move.was_to_abandon and not move.failure:  # a restore doubts a bundle that lacks the outcome
+                    await attempt(self.follower.bundled(self.state.position))
                 detail = move.failure or (NEEDLESS if move.target and not move.source else "")
                 return await self.settled(s.Operation(operation, "failed" if move.failure else "done", detail))
             return await self.settled(s.Operation(operation, "running", self.state.snapshots.trouble or move.stage))

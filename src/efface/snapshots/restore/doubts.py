@@ -41,9 +41,8 @@ async def of_bundle(remains: Remains, is_destroyed: bool) -> str:
     if await is_original(remains.log, setting, c.decode(remains.last_entry).at_ms):
         return ""
     original = tail.home.place if tail and tail.home else setting
-    cure = (
-        "Its files are not those that the cluster wrote" if original == place else f"Give the original, at {original}"
-    )
+    is_in_place = original == place.rstrip("/")
+    cure = "Its times or inodes are not the original's" if is_in_place else f"Give the original, at {original}"
     return f"{place} may be a copy of the bundle, {harm}. {cure}"
 
 
