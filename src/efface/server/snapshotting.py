@@ -67,10 +67,13 @@ class Snapshotting(Front):
         operation = digest.hexdigest() if request.request_id else secrets.token_hex(8)
         if operation in snapshots.moves:
             return await self.settled(s.OperationStarted(operation))
-        await self.decide(c.MoveArchive(operation, places, request.abandon, self.env.wall_ms(), grant.id, goes_on=True))
+        command = c.MoveArchive(operation, places, request.abandon, self.env.wall_ms(), grant.id, goes_on=True)
+        earlier = snapshots.moving
+        await self.decide(command)
         if operation in snapshots.moves:
             return s.OperationStarted(operation)
-        running = snapshots.moves[name] if (name := snapshots.moving) else None
+        name = snapshots.moving or earlier  # which may have ended just after it kept this one out
+        running = snapshots.moves.get(name) if name else None
         is_alike = running and request.abandon == running.was_to_abandon
         if name and running and is_alike and places.items() <= running.target.items():
             return s.OperationStarted(name)
