@@ -6,7 +6,7 @@ from efface.api import schemas as s
 from efface.outside import stem_of
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
-from tests.simulation.test_outside_stores import adopted, go_back, purged, source, sweep, tasks_of
+from tests.simulation.test_outside_stores import adopted, go_back, is_held, purged, source, sweep, tasks_of
 
 
 async def revive(shop, deleted=None, written=None, who="ann"):
@@ -132,3 +132,32 @@ async def test_a_purger_with_no_fingerprint_is_given_the_very_keys_that_rows_car
     key = await revive(shop)
     await shop.erase("ann")
     assert (await tasks_of(app))[0].keys == [key] == app.rows["row"]["keys"]
+
+
+@pytest.mark.parametrize("is_revived", [False, True])
+@pytest.mark.parametrize("has_own_key", [False, True])
+@simulated()
+async def test_a_row_keeps_the_key_of_a_deleted_record_that_it_does_not_name(shop, is_revived, has_own_key):
+    await (app := await adopted(shop)).publish("row", source(), *[source("b", "bob")] * has_own_key)
+    app.write("row", [source("b", "bob")], app.rows["row"]["keys"])
+    await (revive(shop, 2, 3) if is_revived else shop.store(s.Record("r", deleted=True, revision=2)))
+    assert "does not name" in (await app.purger.run_once(check=True)).why_hidden and not await app.shown()
+    erasure = await shop.erase("ann")
+    await tasks_of(app)
+    assert "does not name" in (await app.purger.run_once()).fault and await is_held(shop, erasure)
+
+
+@simulated()
+async def test_a_row_that_was_copied_from_another_cluster_gets_keys_of_this_one(shop):
+    (app := await adopted(shop)).write("row", [source()], ["ab" * 16 + "00" * 4])
+    await app.purger.run_once(check=True)
+    assert await app.shown() == {"row"}
+
+
+@pytest.mark.parametrize("earlier_lives", [0, 1])
+@simulated()
+async def test_a_publisher_deletes_its_row_if_the_record_is_deleted_and_written_again_meanwhile(shop, earlier_lives):
+    app = await adopted(shop)
+    for _ in range(earlier_lives):
+        await revive(shop)
+    assert not await app.publish("row", source(revision=None), meanwhile=lambda: revive(shop)) and not app.rows

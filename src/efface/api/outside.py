@@ -24,20 +24,27 @@ def condemns(status: str, revision: int | None) -> bool:
 
 
 class RowKeys(Request):
-    """A reader that needs only `allow` sets `with_erased` to false, which spares a question to a primary."""
+    """A reader that needs only `allow` sets `with_erased` to false, which spares a question to a primary.
+
+    `with_known` also asks it for `known` and `ended`."""
 
     keys: Annotated[list[str], Meta(max_length=limits.GATE_KEYS)]
     with_erased: bool = True
+    with_known: bool = False
 
 
 class Verdicts(Reply, omit_defaults=True):
     """`allow` has a value for each key. `erased` lists the indexes of the keys that are refused for good.
 
-    `partial`: a shard did not answer, so some keys are refused, or missing from `erased`, only for now."""
+    `partial`: a shard did not answer, so some keys are refused, or missing from `erased`, only for now.
+    `known` lists the other refused keys whose record the tenant has had, and `ended` those of them that are from
+    before a deletion, after which it was written again."""
 
     allow: list[bool]
     erased: list[int]
     partial: bool = False
+    known: list[int] = field(default_factory=list)
+    ended: list[int] = field(default_factory=list)
 
 
 class Coverage(Request):

@@ -38,6 +38,10 @@ def stem_of(key: str) -> str:
     return key[:STEM_LETTERS]
 
 
+def is_key(text: str) -> bool:
+    return pack_keys([text]) != _NO_KEY
+
+
 def life_in(packed_key: bytes) -> int:
     return int.from_bytes(packed_key[STEM_BYTES:], "little")
 

@@ -90,11 +90,13 @@ class OutsideCalls:
     async def _fate(self, tenant: str, records: Records, keys: list[str]) -> _Fate:
         """The gate refuses a deleted record's key and a lost one's alike, so the records are asked about too."""
         try:
-            verdicts = await self.gate(tenant, keys)
+            verdicts = await self.gate(tenant, keys, with_known=True)
         except Unavailable:
             verdicts = o.Verdicts([False], [], partial=True)
-        if verdicts.erased or all(verdicts.allow):
-            return "condemned" if verdicts.erased else "allowed"
+        if verdicts.erased or verdicts.ended:
+            return "condemned"
+        if all(verdicts.allow):
+            return "allowed"
         given = (msgspec.structs.asdict(each) if isinstance(each, Record) else each for each in records)
         asked = [
             {"id": each["id"], "subjects": each.get("subjects", []), "revision": each.get("revision"), "patch": True}
@@ -103,8 +105,8 @@ class OutsideCalls:
         statuses = [result.status for result in await self.register(tenant, asked)]
         if any(map(o.condemns, statuses, (each["revision"] for each in asked))):
             return "condemned"
-        if verdicts.partial and "stale" in statuses:
-            raise Unavailable("the row is written, but the gate cannot say if it is redacted; publish it again")
+        if verdicts.partial:
+            raise Unavailable("the row is written, but the gate cannot say if it is out of date; publish it again")
         return "hidden"
 
     async def allowed(
@@ -141,7 +143,9 @@ class OutsideCalls:
     async def _write(self, tenant: str, records: Records) -> list[WriteResult]:
         return await self._writer.write(tenant_path(tenant, "/records"), b"records", records, WriteResult, tenant)
 
-    async def gate(self, tenant: str, keys: Sequence[str], *, with_erased: bool = True) -> o.Verdicts:
+    async def gate(
+        self, tenant: str, keys: Sequence[str], *, with_erased: bool = True, with_known: bool = False
+    ) -> o.Verdicts:
         """Whether each of any number of keys may be shown now, and the indexes of those that never will be again."""
         if isinstance(keys, str):
             raise TypeError("give a list of keys")
@@ -151,7 +155,7 @@ class OutsideCalls:
                 b"POST",
                 tenant_path(tenant, "/gate"),
                 o.Verdicts,
-                msgspec.json.encode(o.RowKeys(list(keys[first : first + limits.GATE_KEYS]), with_erased)),
+                msgspec.json.encode(o.RowKeys(list(keys[first : first + limits.GATE_KEYS]), with_erased, with_known)),
                 tenant=tenant,
                 patience_s=READ_PATIENCE_S,
                 is_partial=lambda found: found.partial,
@@ -159,6 +163,8 @@ class OutsideCalls:
             )
             verdicts.allow += part.allow
             verdicts.erased += [first + at for at in part.erased]
+            verdicts.known += [first + at for at in part.known]
+            verdicts.ended += [first + at for at in part.ended]
             verdicts.partial |= part.partial
         return verdicts
 

@@ -2,8 +2,8 @@
 
 A row goes only if an erasure covers it, or a deletion or redaction outranks it. The cluster says which, in its answer
 to a registration of what the row itself names. The row's keys may be out of date, so they serve only to date a row
-where revisions do not. But a row keeps the key of a living or erased record that it does not name, since it may still
-hold that one's text.
+where revisions do not. But a row keeps the key of a record that it does not name, since it may still hold that one's
+text.
 """
 
 from collections.abc import Hashable, Iterable, Iterator
@@ -19,7 +19,7 @@ from efface.api import limits
 from efface.api.outside import condemns
 from efface.api.schemas import Id, Record, Version, WriteResult, check_size
 from efface.base.errors import Refused, Unavailable
-from efface.base.row_keys import record_of
+from efface.base.row_keys import is_key, record_of
 from efface.client import AsyncClient
 from efface.outside.store import Row
 
@@ -30,10 +30,11 @@ _UNDATED = "its record has been redacted, and it has no revision or key to show 
 _TIED = "it has a redaction's own revision and a key from before that, so it may hold the old text; publish it again"
 _RESPELLED = "the store ignores the letter case of its ids, and one of them is erased in another; mend it or delete it"
 _UNNAMED = "it has the key of an erased record that it does not name; publish it again or delete it"
+_OUTLIVED = "it has the key of a deleted or lost record that it does not name; publish it again or delete it"
 _LOST = "its record is redacted and since deleted or lost, and it has no revision; publish it again or delete it"
 _UNPLACED = "nothing shows whether it is older than its record's deletion; publish both again, or delete it"
 
-Verdict = Literal["allowed", "erased", "refused"]
+Verdict = Literal["allowed", "erased", "known", "refused"]
 
 
 class Judged(Struct):
@@ -139,7 +140,7 @@ class Judge:
 
     async def refused(self, rows: list[Row]) -> list[Row]:
         """Those with a key that the gate does not allow."""
-        verdicts = await self._gate((key for row in rows for key in row.keys), with_erased=False)
+        verdicts = await self._gate((key for row in rows for key in row.keys), with_reasons=False)
         refused = {key for key, verdict in verdicts.items() if verdict != "allowed"}
         return [row for row in rows if not refused.isdisjoint(row.keys)]
 
@@ -175,7 +176,7 @@ class Judge:
                 judged.doomed.append(row)
             elif len(row.keys) < len(row.sources):
                 judged.faults[row.id] = _UNDATED
-            elif "refused" in own:
+            elif own - {"allowed"}:
                 judged.hidden[row.id] = _LOST
 
     async def _rekey(self, rekeyed: list[tuple[Row, list[str], list[Record]]], judged: Judged) -> None:
@@ -190,29 +191,34 @@ class Judge:
         results = await self._united_results([record for _, record in probes])
         tied = {id_ for (id_, _), result in zip(probes, results, strict=True) if _status_of(result) == _REDACTED}
         for row, keys, fresh in rekeyed:
-            named = set(map(record_of, keys)) if fresh else ()
-            further = [key for key in row.keys if key not in keys and record_of(key) not in named]
-            living = [key for key in further if verdicts[key] == "allowed"]
+            named = set(map(record_of, keys))
+            unnamed = [key for key in row.keys if record_of(key) not in named]
+            further = unnamed if fresh else [key for key in row.keys if key not in keys]
+            may_be_foreign = unnamed == row.keys  # it may have been copied from another tenant or cluster
+            kept = [key for key in unnamed if is_key(key) and not (may_be_foreign and verdicts[key] == "refused")]
             if "erased" in map(verdicts.get, further):
                 judged.faults[row.id] = _UNNAMED
             elif row.id in tied:
                 judged.faults[row.id] = _TIED
-            elif living and {*keys, *living} == set(row.keys):
+            elif not kept or {*keys, *kept} != set(row.keys):
+                judged.relabelled.append(replace(row, keys=keys + kept))
+            elif all(verdicts[key] == "allowed" for key in kept):
                 judged.unchanged.append(row)
             else:
-                judged.relabelled.append(replace(row, keys=keys + living))
+                judged.hidden[row.id] = _OUTLIVED
 
     async def _is_tenant_erased(self) -> bool:
         """Only then is text that is no key refused for good."""
         return self.tenant != NO_TENANT and await self._gate([""]) == {"": "erased"}
 
-    async def _gate(self, keys: Iterable[str], *, with_erased: bool = True) -> dict[str, Verdict]:
-        verdicts = await self._client.gate(self.tenant, asked := list(dict.fromkeys(keys)), with_erased=with_erased)
+    async def _gate(self, keys: Iterable[str], *, with_reasons: bool = True) -> dict[str, Verdict]:
+        asked = list(dict.fromkeys(keys))
+        verdicts = await self._client.gate(self.tenant, asked, with_erased=with_reasons, with_known=with_reasons)
         if verdicts.partial:
             raise Unavailable("a shard of the tenant cannot judge its keys now")
-        erased = set(verdicts.erased)
+        allow, erased, known = verdicts.allow, set(verdicts.erased), set(verdicts.known)
         return {
-            key: "allowed" if verdicts.allow[at] else "erased" if at in erased else "refused"
+            key: "allowed" if allow[at] else "erased" if at in erased else "known" if at in known else "refused"
             for at, key in enumerate(asked)
         }
 

@@ -10,12 +10,12 @@ from efface.api import outside as o
 from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Unavailable
 from efface.base.read_index import ReadIndex
-from efface.base.row_keys import KEY_BYTES, pack_keys
+from efface.base.row_keys import KEY_BYTES, life_in, pack_keys
 from efface.base.tasks import attempt_all_for_client
 from efface.cluster.control.model import Tenant
 from efface.engine.births import ROW_KEY
 from efface.server.front import Front
-from efface.shard.key_checks import FindErased, KeyBatches
+from efface.shard.key_checks import Fates, FindErased, KeyBatches
 from efface.shard.routing import across_moves, ask_primary, by_shard, owners_of
 
 ERASED_S = 1.0  # the longest that a reply waits to learn which of its refusals are for good
@@ -39,11 +39,17 @@ class KeyGate:
         keys = pack_keys(request.keys)
         allowed, is_partial = await across_moves(self._follower, known, partial(self._allowed, key, known, keys, at))
         verdicts = o.Verdicts(np.frombuffer(allowed, bool).tolist(), [], is_partial)
-        if request.with_erased and 0 in allowed:
+        if (request.with_erased or request.with_known) and 0 in allowed:
             places = [place for place, is_allowed in enumerate(allowed) if not is_allowed]
             refused = [keys[place * KEY_BYTES : place * KEY_BYTES + DIGEST_BYTES] for place in places]
-            erased, is_partial = await self._erased(key, known, refused)
-            verdicts.erased = [place for place, each in zip(places, refused, strict=True) if each in erased]
+            fates, is_partial = await self._fates(key, known, refused, request.with_known)
+            for place, each in zip(places, refused, strict=True):
+                if each in fates.erased:
+                    verdicts.erased.append(place)
+                elif each in fates.lives:
+                    verdicts.known.append(place)
+                    if life_in(keys[place * KEY_BYTES : (place + 1) * KEY_BYTES]) < fates.lives[each]:
+                        verdicts.ended.append(place)
             verdicts.partial |= is_partial
         return verdicts
 
@@ -62,14 +68,16 @@ class KeyGate:
             allowed[own] = np.frombuffer(answer, bool) if answer else False
         return allowed.tobytes(), None in answers
 
-    async def _erased(self, key: bytes, known: Tenant, keys: list[bytes]) -> tuple[set[bytes], bool]:
-        erased = {each for each in keys if key + each in self._known_erased}
-        if not (unknown := [each for each in dict.fromkeys(keys) if each not in erased]):
-            return erased, False
+    async def _fates(self, key: bytes, known: Tenant, keys: list[bytes], with_lives: bool) -> tuple[Fates, bool]:
+        fates = Fates({each for each in keys if key + each in self._known_erased})
+        if not (unknown := [each for each in dict.fromkeys(keys) if each not in fates.erased]):
+            return fates, False
         unanswered = by_shard(known, unknown)
 
         async def ask(shard: int) -> None:
-            erased.update(await ask_primary(self._follower, shard, FindErased, key, b"".join(unanswered[shard])))
+            found = await ask_primary(self._follower, shard, FindErased, key, b"".join(unanswered[shard]), with_lives)
+            fates.erased |= found.erased
+            fates.lives |= found.lives
             del unanswered[shard]
 
         with suppress(TimeoutError):
@@ -77,5 +85,5 @@ class KeyGate:
                 await attempt_all_for_client(map(ask, list(unanswered)))
         if len(self._known_erased) > KNOWN_ERASED:
             self._known_erased.clear()
-        self._known_erased.update(key + each for each in erased)
-        return erased, bool(unanswered)
+        self._known_erased.update(key + each for each in fates.erased)
+        return fates, bool(unanswered)

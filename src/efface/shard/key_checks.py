@@ -16,7 +16,7 @@ from efface.base.digests import unpack
 from efface.base.errors import Refused, Unavailable
 from efface.base.items import Head, Kind
 from efface.base.read_index import ReadIndex
-from efface.base.row_keys import KEY_BYTES
+from efface.base.row_keys import KEY_BYTES, life_in
 from efface.base.tasks import paced
 from efface.cluster.control.follower import StateFollower
 from efface.engine.view import View
@@ -41,10 +41,16 @@ class AllowKeysOfTenants(calls.ToShard[dict[bytes, bytes]]):
     keys: dict[bytes, bytes]
 
 
-class FindErased(calls.ToPrimary[list[bytes]]):
-    """The reply is those of the item keys that are dead, by erasures which the recovery bundle has."""
+class Fates(Struct):
+    """Of some item keys."""
 
+    erased: set[bytes] = set()  # by erasures which the recovery bundle has
+    lives: dict[bytes, int] = {}  # of the other records and markers
+
+
+class FindErased(calls.ToPrimary[Fates]):
     keys: bytes
+    with_lives: bool = False
 
 
 def allow_keys(view: View, call: AllowKeys) -> bytes:
@@ -69,20 +75,25 @@ async def allow_each(
     return answers
 
 
-async def find_erased(primary: Primary, call: FindErased) -> list[bytes]:
+async def find_erased(primary: Primary, call: FindErased) -> Fates:
     await primary.writable()
-    erased, tenant = list[bytes](), primary.state.tenants[call.tenant]
+    erased, lives, tenant = list[bytes](), dict[bytes, int](), primary.state.tenants[call.tenant]
     async for keys in paced(unpack(call.keys), KEYS_A_STEP):
         slice_ = primary.replica.find(call.tenant)
         heads = {key: slice_.catalog.heads.get(key) if slice_ else None for key in keys}
         own = (head for head in heads.values() if head and tenant.shard_of(head.key) == call.shard)
-        erased += [head.key for head in own if head.kind is Kind.RECORD and slice_ and slice_.is_erased(head)]
+        for head in (head for head in own if head.kind is Kind.RECORD):
+            if slice_ and slice_.is_erased(head):
+                erased.append(head.key)
+            elif slice_ and call.with_lives:
+                lives[head.key] = life_in(head.key + slice_.catalog.birth_of(head.key))
         absent = [Head(key, Kind.RECORD) for key, head in heads.items() if head is None]
         erased += primary.replica.context.door.tombstones(call.tenant, absent) if absent else ()
-    if erased:
+    if erased or lives:
         await primary.committed()
+    if erased:
         await primary.follower.bundled(tenant.erased_at)
-    return erased
+    return Fates(set(erased), lives)
 
 
 class _Batch(Struct):
