@@ -17,8 +17,11 @@ async def fill_tenants(shop, count=120):
 
 
 async def fail_a_snapshot(shop):
+    async def has_ended():
+        return (await shop.ask("get_snapshot", id=taken)).state != "running"
+
     taken = (await shop.ask("create_snapshot")).id
-    assert await within(60, lambda: not shop.world.etcd.state.snapshots.taking)
+    assert await within(60, has_ended)
     need((await shop.ask("get_snapshot", id=taken)).state == "failed", "a failed snapshot")
 
 
