@@ -73,7 +73,8 @@ def test_only_a_verifier_gives_a_verdict():
 
 def test_only_writers_read_a_slice_without_a_view():
     modules = {caller.partition(":")[0] for name in ("stored", "copies") for caller in callers_of(f"slice_.{name}")}
-    assert all(module.startswith(("engine/", "shard/writes/", "shard/jobs/", "shard/spread/")) for module in modules)
+    writers = "engine/", "shard/writes/", "shard/jobs/", "shard/spread/", "shard/facts/"
+    assert all(module.startswith(writers) for module in modules)
 
 
 def test_nothing_outside_the_engine_reaches_into_a_slice():

@@ -149,7 +149,7 @@ class ReplicaCustodian:
 
     async def _audit(self, replica: Replica, slice_: Slice) -> None:
         async with slice_.upkeep:
-            if slice_.catalog.hidden:  # its erasure's purge comes first
+            if slice_.catalog.hidden or not replica.phase.may_witness:  # its purge, or its catching up, comes first
                 return
             tenure, before = self._replica(replica.number).tenure, verify_from(slice_)
             await purge_locked(slice_)
