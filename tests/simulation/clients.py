@@ -387,6 +387,8 @@ class Clients:
         self.counts["revoked"] += 1
         # It may have been revoked a second time, and that key may not be destroyed yet.
         last = node.incarnation - (not node.revoked_at or node.incarnation > 1)
+        if last > 1 and not node.revoked_at and not world.etcd.state.is_destroyed(f"node/{name}/{last}"):
+            last -= 1  # likewise if only its replicas were, which begins its next incarnation at once
         vouched = shards if last == 1 else []  # the certificate may be about an earlier key than a later one
         inspection.check_unopenable(world.machines[name], f"node/{name}/{last}", self._sound_machines(), vouched)
 
