@@ -32,6 +32,8 @@ LONG = (
     "simulation/test_schedules.py",
     "simulation/test_writes_at_the_limits.py",
     "simulation/test_planted.py",
+    "test_models.py",
+    "cluster/test_heavy_previews.py",
 )
 # These have files that keep one worker for a minute or more. Started last, each would leave the other workers idle.
 SLOW = ("outside", "cluster", "chaos", "bench", "snapshots", "docs", "fuzz", "etcd", "console", "known_bugs", "client")
