@@ -226,10 +226,11 @@ async def test_a_receipt_for_other_fields_or_with_a_lower_serial_is_void(shop):
     await (app := await adopted(shop)).publish("row", source())
     erasure, client, fingerprint = await shop.erase("ann"), app.client, app.store.fingerprint
     receipts = [o.Attestation((await tasks_of(app))[0].token, 0)]
-    for store, serial in ("", 9), ("other", 9), (fingerprint, 0):
+    for store, serial in ("other", 9), (fingerprint, 0):
         assert await client.custodian_receipts("store", receipts, store=store, serial=serial) == ["void"]
-    with pytest.raises(Refused, match="upgrade the purger"):
-        await client.custodian_receipts("store", receipts)
+    for serial in 0, 9:
+        with pytest.raises(Refused, match="upgrade the purger"):
+            await client.custodian_receipts("store", receipts, serial=serial)
     await client.put_custodian("store", [shop.name], store="other")
     assert (await client.custodian("store")).owes_sweep
     with pytest.raises(WrongStore):

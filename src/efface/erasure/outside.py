@@ -132,7 +132,8 @@ class OutsideLedger:
     def attest(self, entry: c.Entry, command: c.Attested) -> list[Proven]:
         """The cluster state has already taken the receipt for a sweep."""
         name, receipts = command.custodian, list[tuple[bytes, int, Level]]()
-        if not ((custodian := self._state.outside.custodians.get(name)) and custodian.accepts(command)):
+        outside = self._state.outside
+        if not ((custodian := outside.custodians.get(name)) and outside.accepts(custodian, command)):
             return []
         for task, link, level in command.tasks if command.lost_at == self._state.losses.latest_at else ():
             query = "DELETE FROM tasks WHERE id = ? AND link = ? AND custodian = ? RETURNING tenant, position, keys"

@@ -140,11 +140,12 @@ class Custodians(Front):
     async def custodian_receipts(self, name: str, request: o.Receipts) -> o.ReceiptOutcomes:
         """The reply says that the log has the receipts. One that a restore takes back is asked for again."""
         custodian, statuses = self._custodian(name), list[o.ReceiptStatus]()
-        if custodian.store and not (request.store or request.serial):
+        outside = self.state.outside
+        if not request.store and outside.needs_fingerprint(custodian):
             problem = "this custodian's receipts need the `store` and `serial` that a purger of 0.2.0 does not give"
             raise Refused(400, "invalid_request", f"{problem}; upgrade the purger")
         attested = c.Attested(name, self.state.losses.latest_at, [], store=request.store, serial=request.serial)
-        sweep_at, is_accepted = custodian.sweep_at, custodian.accepts(attested)
+        sweep_at, is_accepted = custodian.sweep_at, outside.accepts(custodian, attested)
         async for some in paced(request.results, TOKENS_A_STEP):
             for receipt in some:
                 token = self._open(name, receipt.token)

@@ -14,10 +14,6 @@ class OutsideCustodian(Struct):
     store: str = ""  # the fingerprint that its receipts must have. Until it has one, the first receipt gives it
     serial: int = 0  # of its last receipts. A store that has a lower one has gone back
 
-    def accepts(self, command: c.Attested) -> bool:
-        """The answer is the same before and after the command is applied."""
-        return self.store in ("", command.store) and command.serial >= self.serial
-
     def covers(self, tenant: bytes) -> bool:
         return tenant in self.tenants or ALL_TENANTS in self.tenants
 
@@ -38,6 +34,7 @@ class Outside(Struct):
     abandoned: list[Abandoned] = []
     first_covered_at: dict[bytes, int] = {}  # by tenant: no key of it is older than this position
     losses: list[int] = []  # the positions after which an id may be written anew while a store has its old key
+    with_lives: dict[bytes, None] = {}  # the tenants that have ever had a custodian with a fingerprint
 
     def of(self, tenant: bytes) -> list[str]:
         """The names of the tenant's custodians."""
@@ -47,9 +44,18 @@ class Outside(Struct):
         return bool(self.custodians and self.of(tenant))
 
     def counts_lives(self, tenant: bytes) -> bool:
-        """A purger that gives no fingerprint may look only for its tasks' exact keys, and so miss a later life's."""
-        names = self.of(tenant)
-        return bool(names) and all(self.custodians[name].store for name in names)
+        return tenant in self.with_lives or ALL_TENANTS in self.with_lives
+
+    def needs_fingerprint(self, custodian: OutsideCustodian) -> bool:
+        """A purger that gives none may look only for its tasks' exact keys, and so miss a later life's."""
+        if ALL_TENANTS in custodian.tenants:
+            return bool(self.with_lives)
+        return any(map(self.counts_lives, custodian.tenants))
+
+    def accepts(self, custodian: OutsideCustodian, command: c.Attested) -> bool:
+        """The answer is the same before and after the command is applied."""
+        is_of_its_store = custodian.store in ("", command.store) and command.serial >= custodian.serial
+        return is_of_its_store and bool(command.store or not self.needs_fingerprint(custodian))
 
     def abandoned_of(self, tenant: bytes) -> dict[str, int]:
         """The stores that may still hold rows of the tenant with nobody to purge them, and since when."""
@@ -85,12 +91,14 @@ class Outside(Struct):
                 old = OutsideCustodian({}, position, command.store or "")
             sweep_at = old.sweep_at if all(map(old.covers, command.tenants)) else position
             self.custodians[name] = OutsideCustodian(command.tenants, sweep_at, old.store, old.serial)
+            self.with_lives |= dict.fromkeys(command.tenants if old.store else ())
             self.first_covered_at = dict.fromkeys(command.tenants, position) | self.first_covered_at
         else:
             self.custodians.pop(name, None)
 
     def attest(self, command: c.Attested) -> None:
-        if (custodian := self.custodians.get(command.custodian)) and custodian.accepts(command):
+        if (custodian := self.custodians.get(command.custodian)) and self.accepts(custodian, command):
+            self.with_lives |= dict.fromkeys(custodian.tenants if command.store != custodian.store else ())
             custodian.store, custodian.serial = command.store, command.serial
             if custodian.sweep_at == command.sweep_at:
                 custodian.sweep_at = 0
