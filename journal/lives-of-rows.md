@@ -28,8 +28,11 @@ each row's key with its registration, and `shard/writes/lives.py` places the row
 So the life is a suffix, and tasks and bars go by the stem before it. A purger written for 0.2.0 looks for exact keys, and would attest a row with a suffix.
 Such a purger gives no fingerprint, so lives are counted from a tenant's first custodian that has one, and receipts with none are refused from then on.
 
+A loss can take a revival, so a marker's next life may have been given out already. A later deletion of a marker therefore raises the count too, and a repeat does not.
+
 ## What no key can do
 
+- If a lost life's deletion is never sent, the next write takes up that life, and its rows count as those of an update.
 - A deletion that arrives after a later write ends no life. The rows on both sides of it have one key, so the older ones are shown until the purger deletes them, like those of any update.
 - A Valkey entry that is rewritten byte for byte, keys included, is the entry that was judged. If it has keys, the gate refuses them for good, so nothing that could be shown is lost.
   One with no keys can still be lost in the milliseconds before its deletion. `WATCH` would see that write, but one busy entry would void its whole page's deletions.

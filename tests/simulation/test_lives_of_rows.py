@@ -3,10 +3,11 @@
 import pytest
 
 from efface.api import schemas as s
+from efface.base.errors import Refused
 from efface.outside import stem_of
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
-from tests.simulation.test_outside_stores import adopted, go_back, is_held, purged, source, sweep, tasks_of
+from tests.simulation.test_outside_stores import adopted, confirm, go_back, is_held, purged, source, sweep, tasks_of
 
 
 async def revive(shop, deleted=None, written=None, who="ann"):
@@ -161,3 +162,50 @@ async def test_a_publisher_deletes_its_row_if_the_record_is_deleted_and_written_
     for _ in range(earlier_lives):
         await revive(shop)
     assert not await app.publish("row", source(revision=None), meanwhile=lambda: revive(shop)) and not app.rows
+
+
+@pytest.mark.parametrize("first", ["stays", "is retired", "had all tenants"])
+@simulated()
+async def test_a_purger_with_no_fingerprint_is_refused_once_lives_have_been_counted(shop, first):
+    app = await adopted(shop, tenants=None if first == "had all tenants" else ())
+    key = await revive(shop)
+    if first != "stays":
+        await app.client.retire_custodian(app.name)
+    later = await adopted(shop, "later", swept=False)
+    assert await later.publish("row", source()) and later.rows["row"]["keys"] == [key] != [stem_of(key)]
+    erasure = await shop.erase("ann")
+    with pytest.raises(Refused, match="upgrade the purger"):
+        await confirm(later, (await tasks_of(later))[0].token)
+    if first == "stays":
+        await app.purger.run_once()
+    await purged(shop, later, erasure)
+    assert not later.rows
+
+
+@simulated()
+async def test_a_sweep_that_revives_a_restored_marker_keeps_the_rows_of_a_lost_undeletion(shop):
+    await (app := await adopted(shop)).publish("deleted", source(revision=3))
+    await shop.store(s.Record("r", deleted=True, revision=4))
+    snapshot = await shop.snapshot()
+    assert await app.publish("question", s.Record("r", ["ann"])) and await app.publish("reply", source(revision=5))
+    app.rows["question"]["sources"][0]["revision"] = 3
+    await go_back(shop, snapshot)
+    await sweep(app)
+    assert not (await app.purger.run_once(check=True)).hidden
+    assert set(app.rows) == await app.shown() == {"question", "reply"}
+
+
+@pytest.mark.parametrize("deletions", [[2], [4], [2, 4], [None]], ids=str)
+@simulated()
+async def test_a_lost_lifes_row_outlasts_a_repeat_of_the_deletion_before_it_and_no_later_one(shop, deletions):
+    app, snapshot, last = await adopted(shop), await shop.snapshot(), deletions[-1]
+    app.write("row", [source(revision=None)], [await revive(shop, last and 2, last and 3)])
+    await go_back(shop, snapshot)
+    await sweep(app)
+    for revision in deletions:
+        await shop.store(s.Record("r", deleted=True, revision=revision))
+    if is_repeat := last == 2:
+        await app.purger.run_once(check=True)
+    await shop.store(record("r", "new", who="ann", revision=last and last + 1))
+    await app.purger.run_once(check=True)
+    assert await app.shown() == ({"row"} if is_repeat else set())

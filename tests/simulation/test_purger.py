@@ -158,6 +158,8 @@ async def test_a_deletion_that_a_loss_has_brought_back_condemns_only_older_rows(
     assert (await app.purger.run_once(check=True)).hidden == 2
     assert (set(app.rows), await app.shown()) == ({"tied", "undated", "newer"}, {"newer"})
     await shop.store(record("undated", "back", who="ann"), s.Record("tied", deleted=True, revision=2))
+    assert (await app.purger.run_once(check=True)).hidden == 1
+    await shop.store(s.Record("tied", deleted=True, revision=3))
     await app.purger.run_once(check=True)
     assert set(app.rows) == await app.shown() == {"undated", "newer"}
 

@@ -90,7 +90,7 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     birth: int = 0  # the last loss before it was created, in a tenant that has had a custodian (row_keys.py)
     revived: bool = False  # written again after its deletion, and the nightly job has yet to see that it has a summary
     stamps: bytes = b""  # the order of its parts, unless one event has set them all (shard/writes/drafts.py)
-    life: int = 0  # how often it was written again after a deletion, in a tenant with outside rows (row_keys.py)
+    life: int = 0  # how often it was revived or deleted anew as a marker, in a tenant with outside rows (row_keys.py)
     united_from: int = 0  # of a version that a restore has made of several: the last of those (folders/forks.py)
     rewritten_revision: int | None = None  # its revision when it was created, or text was last changed or dropped
 

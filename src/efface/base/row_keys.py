@@ -3,8 +3,8 @@
 The birth is the position of the last loss before the record was created. Without it, a record that a restore has lost,
 and that is then written for somebody else, would have the key of the first person's rows.
 
-The life counts how often the record has been written again after a deletion, and is left out while it is 0. The rest is
-the key's *stem*. An erasure takes every life, so tasks name stems, and stores bar those.
+The life rises when a deleted record is written again or deleted anew, and is left out while it is 0. The rest is the
+key's *stem*. An erasure takes every life, so tasks name stems, and stores bar those.
 """
 
 from collections.abc import Sequence

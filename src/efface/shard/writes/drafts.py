@@ -52,6 +52,7 @@ class Stamps(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True)
     hidden: _Content | None = None  # a marker's values
     deleted: Stamp = UNORDERED
     is_undeleted: bool = False
+    revived_after: Stamp = UNORDERED
 
 
 _decode_stamps = msgspec.msgpack.Decoder(Stamps).decode
@@ -103,7 +104,8 @@ def record_in(stored: Item, sent: Iterable[Item], floor: Floor | None, model: in
     subjects = {name: digest for item in sent for name, digest in _subjects_in(item).items() if name in names}
     by_part = {part: stamp for stamp, parts in stamps.parts for part in parts}
     order = by_part, stamps.rest, stamps.written, stamps.named, redaction, stamps.deleted, stamps.is_undeleted
-    return Record(values, subjects, body.revision, *order, detail.life, has_more_subjects=len(subjects) < len(names))
+    lives = detail.life, stamps.revived_after
+    return Record(values, subjects, body.revision, *order, *lives, has_more_subjects=len(subjects) < len(names))
 
 
 def whole_draft(record: Record, key: bytes, name: str, subjects: bytes, stored: Item | None) -> Item:
@@ -125,7 +127,8 @@ def encoded_stamps(record: Record) -> bytes:
     is_deleted = LIFE not in record.values
     hidden = _content(record.values) if is_deleted and record.values else None
     order = record.rest, record.written, list(by_stamp.items())
-    stamps = Stamps(*order, record.redaction, record.named, hidden, record.deleted, record.is_undeleted)
+    deletion = record.deleted, record.is_undeleted, record.revived_after
+    stamps = Stamps(*order, record.redaction, record.named, hidden, *deletion)
     return b"" if stamps == _implied_stamps(record.revision, is_deleted) else encode_detail(stamps)
 
 

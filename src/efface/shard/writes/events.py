@@ -78,6 +78,7 @@ class Record(Struct, frozen=True, gc=False):
     deleted: Stamp = UNORDERED  # its last deletion. Older outside rows go even if it lives again
     is_undeleted: bool = False  # a write with no revision has undone that, so a new row may have any revision
     life: int = 0  # no event changes it (base/row_keys.py)
+    revived_after: Stamp = UNORDERED  # the deletion that this life follows, if a loss may have taken its first write
     has_more_subjects: bool = False  # than `subjects` lists
 
     def stamp_of(self, part: Part) -> Stamp:

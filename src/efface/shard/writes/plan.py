@@ -15,10 +15,10 @@ from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.facts.items import fact_of
 from efface.shard.replication.primary import Primary
+from efface.shard.writes import lives
 from efface.shard.writes.drafts import Draft, encoded_stamps, event_of, under
 from efface.shard.writes.events import LIFE, Event, Record, Verdict, apply
 from efface.shard.writes.fence import Fence, without_content
-from efface.shard.writes.lives import life_of, may_follow_lost_write, may_precede_deletion
 from efface.shard.writes.pending import first_half
 from efface.shard.writes.updates import Reviser, body_of, with_detail, with_write_size, writes_of
 from efface.shard.writes.working_copy import WorkingCopy
@@ -191,7 +191,9 @@ class Plan:
             self._registered.append(known)
             return "stored", known.version
         copy, id_digest = self._copy(sent.item, known), self._id_digest(head.key)
-        verdict, after = apply(copy.record, event, copy.floor, self._has_outside_rows)
+        life = lives.life_of(terms.row_key, head.key)
+        before = copy.record and lives.with_lost_undeletion(copy.record, event.revision, life)
+        verdict, after = apply(before, event, copy.floor, self._has_outside_rows)
         # A registration can undo no write, so the fence lets it pass.
         is_fenced = not terms.register and self._fence.refuses(known)
         if is_fenced and not (self._fence.admits_repeat(id_digest) and _is_repeat(copy, verdict, after, terms)):
@@ -209,6 +211,9 @@ class Plan:
             return refusal or ("conflict", None)
         if refusal or self._is_dry:
             return refusal or copy.suppose(sent, verdict, after)
+        if copy.record and not copy.is_living and self._primary.state.outside.counts_lives(self.slice.tenant):
+            is_from_before_loss = bool(copy.stored and self._reviser.is_from_before_loss(copy.stored))
+            after = lives.with_next_life(copy.record, event, after, self._reviser.has_had_loss, is_from_before_loss)
         if verdict == "redacted":
             self._stage(copy, after, sent)
         else:
@@ -238,10 +243,10 @@ class Plan:
         """Whether a row may be on either side of its record's deletion. A purger deletes on `unknown`."""
         if not (copy.stored and copy.record):
             return False
-        row = copy.record, revision, life_of(row_key, copy.stored.head.key)
+        row = copy.record, revision, lives.life_of(row_key, copy.stored.head.key)
         if refusal == ("unknown", None):
-            return self._reviser.is_from_before_loss(copy.stored) and may_follow_lost_write(*row)
-        return not refusal and row_key is not None and may_precede_deletion(*row)
+            return lives.may_follow_lost_write(*row, self._reviser.is_from_before_loss(copy.stored))
+        return not refusal and row_key is not None and lives.may_precede_deletion(*row)
 
     def _is_registered(self, known: Head, event: Event, terms: calls.Terms) -> bool:
         """Whether the head alone shows that a registration changes nothing, so that the record need not be read."""
@@ -285,9 +290,6 @@ class Plan:
             last = copy.version if copy.record else self._reviser.forgotten_version
             copy.version = self._primary.next_version(self.slice.tenant, last)
             copy.writes = self._fence.with_write(copy.writes, self._seqno, terms.write_digest)
-        is_revived = copy.record and not copy.is_living and LIFE in after.values
-        if is_revived and self._primary.state.outside.counts_lives(self.slice.tenant):
-            after = replace(after, life=after.life + 1)
         copy.record, copy.seqno = after, self._seqno
 
     def _stage(self, copy: WorkingCopy, after: Record, sent: Draft) -> None:

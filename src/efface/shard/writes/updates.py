@@ -75,8 +75,12 @@ class Reviser:
             return record  # it has only gained subjects, which does not show that its deletion still stands
         return _after_loss(old if self._may_have_descendants else None, record, self._lost_at)
 
+    @property
+    def has_had_loss(self) -> bool:
+        return bool(self._lost_at)
+
     def is_from_before_loss(self, record: Item) -> bool:
-        return bool(self._lost_at) and record_detail(body_of(record).detail).loss not in (self._lost_at, -self._lost_at)
+        return self.has_had_loss and record_detail(body_of(record).detail).loss not in (self._lost_at, -self._lost_at)
 
     def created(self, draft: Item, version: int, is_outlived: bool) -> Item:
         """An outlived record was lost. Its text may have been other, and its artifacts are still there.

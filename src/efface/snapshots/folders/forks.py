@@ -52,7 +52,8 @@ def joined(later: Record, lost: Record) -> Record:
     by_stamp = sorted([*lost.named.items(), *later.named.items()], key=lambda each: each[1][1])
     named = {name: its for name, its in by_stamp if its[1] > written}
     revision = max((each.revision for each in (later, lost) if each.revision is not None), default=None)
-    lives = *max((each.deleted, each.is_undeleted) for each in (later, lost)), max(later.life, lost.life)
+    deletion = max((each.deleted, each.is_undeleted) for each in (later, lost))
+    lives = *deletion, *max((each.life, each.revived_after) for each in (later, lost))
     return Record(values, {}, revision, stamps, rest, written, named, later.redaction or lost.redaction, *lives)
 
 
