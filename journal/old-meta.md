@@ -16,7 +16,7 @@ snapshots' purge opens the rows that 0.2.0 listed as having `meta`, and runs onc
 Names follow the same rule. An artifact that may have been rebuilt goes if a part of its id, kind or recipe is the id of a person who was erased before the
 upgrade. A first version is spared, so a stranger's `topic/billing` is lost only if it was rebuilt and a person called `billing` was erased.
 
-Two errors remain, and the stored data allows no better.
+Two errors remain. The stored data does not tell their cases apart, so less of one means more of the other. Listing the doubtful artifacts for the operator was not tried.
 
 - An artifact that was rebuilt only for an edit loses its `meta`. So does a first build whose version has jumped, after a failover or in a spread tenant.
 - An artifact that an erasure reached between its post and its first build keeps it. It looks exactly like any other first build. The manual says to post

@@ -23,3 +23,7 @@ another or the auditor passes on the operator's word. `efface verify` prints the
 **What no fix can reach.** Within the year, the forgery verifies. The check has the file, the certificate and a clock. All three are
 the same if those two nodes have stayed and signed truly, so refusing it would refuse every certificate that is newer than the file. A shorter
 life only moves the line, and needs the offline key more often.
+
+That argument covers only the verifier, as a tester (a model) pointed out. Two measures on the signers' side have not been tried. A node that leaves in
+good order could destroy its key, and `efface cluster remove` the copy in the cluster's folder. And a majority could have to sign, instead of two. Neither
+reaches earlier copies of a former majority's folders.

@@ -148,7 +148,7 @@ def _age_of(charter: trust.Charter) -> str:
     day = rfc3339(charter.written_ms)[:10]
     if charter.has_expired:
         return f"only the operator's word says that no node has left since the key file of {day}"
-    return f"its signers had not left by {day}, the date of the key file"
+    return f"its signers had not all left by {day}, the date of the key file"
 
 
 def _unchecked(certificates: list[Certificate]) -> Iterator[str]:
