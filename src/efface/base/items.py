@@ -93,6 +93,8 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     life: int = 0  # how often it was revived or deleted anew as a marker, in a tenant with outside rows (row_keys.py)
     united_from: int = 0  # of a version that a restore has made of several: the last of those (folders/forks.py)
     rewritten_revision: int | None = None  # its revision when it was created, or text was last changed or dropped
+    # Of a marker whose record was written again, in a write that a loss has taken: the version of the deletion.
+    undone: int = 0
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
@@ -101,6 +103,7 @@ class RemoteDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     rewritten: int = 0
     unreported: bool = False  # as in its record, until this shard has queued the artifacts
     rewritten_revision: int = 0
+    undone: int = 0
 
 
 class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from efface.base.items import SET_ASIDE, Head, Item, Kind, RecordDetail, artifact_detail, record_detail
+from efface.base.items import SET_ASIDE, Head, Item, Kind, RecordDetail, artifact_detail, record_detail, source_detail
 from efface.base.row_keys import packed_birth
 from efface.cluster.control.model import Move
 from efface.engine.births import Births
@@ -61,15 +61,24 @@ def _packed(numbers: Numbers | Sequence[int]) -> Numbers:
 
 
 class Marker(Struct, frozen=True, gc=False):
-    """As in `RecordDetail`. A remote record's says nothing."""
+    """As in `RecordDetail`. A remote record's has only `undone`."""
 
     deleted_ms: int = 0
     stamp: tuple[int, int] = (0, 0)
+    undone: int = 0
 
     @classmethod
     def of(cls, detail: RecordDetail) -> "Marker":
         """One that has a time of day counts as written at the upgrade. Its stamp did not say that it was old."""
-        return cls(detail.deleted_ms, detail.stamp) if detail.deleted_ms < _TIMES_OF_DAY_MS else cls()
+        if detail.deleted_ms >= _TIMES_OF_DAY_MS:
+            return cls(undone=detail.undone)
+        return cls(detail.deleted_ms, detail.stamp, detail.undone)
+
+    @classmethod
+    def decode(cls, kind: Kind, detail: bytes) -> "Marker":
+        if kind is Kind.RECORD:
+            return cls.of(record_detail(detail))
+        return cls(undone=source_detail(detail).undone) if detail else cls()
 
 
 class DeadNumbers:
@@ -255,8 +264,7 @@ class Catalog:
                 self.remove(key)
             self.heads.enter(head)
             if head.deleted and item.body:
-                detail = record_detail(item.body.detail) if head.kind is Kind.RECORD else None
-                self.markers[key] = Marker.of(detail) if detail else Marker()
+                self.markers[key] = Marker.decode(head.kind, item.body.detail)
             if head.purged and head.subjects:
                 self.naming_stubs[key] = None
             elif self.naming_stubs:

@@ -9,16 +9,19 @@ from efface.shard.writes.drafts import record_in
 from efface.shard.writes.events import LIFE, NEVER, UNORDERED, Event, Rank, Record, Stamp, apply
 
 
-def fact_of(item: Item) -> Fact:
+def facts_of(item: Item) -> list[Fact]:
     """Of a record, a marker or a deleted artifact. Only a marker needs its body."""
     head = item.head
     if head.kind is Kind.ARTIFACT:
-        return Fact(head.key, Did.DELETE_ARTIFACT, head.version, order=(head.seqno,))
+        return [Fact(head.key, Did.DELETE_ARTIFACT, head.version, order=(head.seqno,))]
     if not head.deleted or head.is_lost:
-        return Fact(head.key, Did.WRITE, head.version, head.subjects)
+        return [Fact(head.key, Did.WRITE, head.version, head.subjects)]
     marker = record_in(item, (), None, 0)
     order = marker.life, -1 if marker.revision is None else marker.revision, *marker.stamp_of(LIFE)
-    return Fact(head.key, Did.DELETE, head.version, head.subjects, order)
+    deletion = Fact(head.key, Did.DELETE, marker.undone or head.version, head.subjects, order)
+    if not marker.undone:
+        return [deletion]
+    return [deletion, Fact(head.key, Did.WRITE, max(head.version, marker.undone + 1), head.subjects)]
 
 
 def after(deletion: Fact, record: Record | None) -> Record:

@@ -97,25 +97,35 @@ def _items(primary: Primary, slice_: Slice, facts: list[Fact]) -> list[Item]:
     if (head := slice_.catalog.heads.get(last.key)) and slice_.is_erased(head):
         return []
     if head and not head.is_lost:
-        return _over_stored(slice_, slice_.stored(head.key), first, last.subjects or b"")
+        old = slice_.stored(head.key)
+        item = _marked_if_undone(first, last, _over_stored(slice_, old, first, last.subjects or b""))
+        return [] if item == old else [item]
     if last.subjects is None:
         return [Item(Head(last.key, Kind.RECORD, purged=True), None)]
     if first.did is Did.DELETE:
-        return [_new_marker(primary, slice_, first, last.subjects)]
+        return [_marked_if_undone(first, last, _new_marker(primary, slice_, first, last.subjects))]
     # The log has the subjects of a redacted version, and its artifacts await it.
     is_known = head or slice_.context.door.is_named(last.key)
     return [lost_record(last.key, last.subjects)] if last.subjects and not is_known else []
 
 
-def _over_stored(slice_: Slice, old: Item, first: Fact, subjects: bytes) -> list[Item]:
+def _marked_if_undone(first: Fact, last: Fact, item: Item) -> Item:
+    """If the record lived in the end, its artifacts must await it, and not go with its marker."""
+    is_undone = item.head.deleted and last.did is Did.WRITE
+    if is_undone and not record_detail(body_of(item).detail).undone:
+        return with_detail(item, undone=max(item.head.version, 0 if first is last else first.version))
+    return item
+
+
+def _over_stored(slice_: Slice, old: Item, first: Fact, subjects: bytes) -> Item:
     head, state = old.head, slice_.context.state
     if first.did is not Did.WRITE:
         record = record_in(old, (), None, state.tenants[slice_.tenant].model_at)
         if (left := after(first, record)) != record:
             draft = whole_draft(left, head.key, body_of(old).id, subjects, old)
-            return [over(old, draft, max(first.version, head.version + 1), True, state.clock_ms)]
+            return over(old, draft, max(first.version, head.version + 1), True, state.clock_ms)
     subjects = united(head.subjects, subjects if head.deleted else b"")  # the log has what a living record gained
-    return [] if subjects == head.subjects else [Item(replace(head, subjects=subjects), old.body)]
+    return Item(replace(head, subjects=subjects), old.body)
 
 
 def _new_marker(primary: Primary, slice_: Slice, deletion: Fact, subjects: bytes) -> Item:

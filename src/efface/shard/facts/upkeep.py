@@ -3,7 +3,7 @@
 from efface.base.duties import keep_up
 from efface.base.items import Head, Item, Kind
 from efface.base.tasks import every, insist
-from efface.shard.facts.items import fact_of
+from efface.shard.facts.items import facts_of
 from efface.shard.regaining import keys_in_steps
 from efface.shard.replication.primary import Primary
 
@@ -48,7 +48,7 @@ async def _save_again(primary: Primary, tenant: bytes) -> None:
     async for keys in keys_in_steps(slice_):
         heads = filter(has_fact, map(slice_.catalog.heads.__getitem__, keys))
         items = (slice_.stored(head.key) if head.deleted else Item(head, None) for head in heads)
-        primary.facts.note(tenant, list(map(fact_of, items)))
+        primary.facts.note(tenant, [fact for item in items for fact in facts_of(item)])
         await _save_all(primary)
 
 

@@ -48,7 +48,7 @@ async def _has_news(primary: Primary, tenant: bytes, artifact: bytes) -> bool:
         return False
     reparent(primary, primary.slice(tenant), artifact)
     fates = Fates(primary.slice(tenant), artifact)
-    keys = filter(None, map(fates.records[Fate.LIVING].get, awaited_by(fates.item)))
+    keys = filter(None, map((fates.records[Fate.LIVING] | fates.records[Fate.AWAITED]).get, awaited_by(fates.item)))
     remote = await RemoteParents(primary, tenant).describe(keys)
     if remote.unreachable:
         raise Unavailable("a shard with an awaited record cannot be reached")

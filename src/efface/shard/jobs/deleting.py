@@ -10,7 +10,7 @@ from efface.base.items import Head, Item, Kind
 from efface.base.tasks import paced
 from efface.engine.door import artifact_stub
 from efface.engine.slice import Slice
-from efface.shard.facts.items import fact_of
+from efface.shard.facts.items import facts_of
 from efface.shard.jobs import changes, states
 from efface.shard.jobs.fates import Fate, Fates
 from efface.shard.replication.primary import Primary
@@ -23,7 +23,7 @@ ARTIFACTS_A_STEP = 8
 def delete(primary: Primary, slice_: Slice, artifact: bytes) -> Item:
     """Returns its stub, which keeps its version and fences late posts."""
     stub = changes.store(primary, slice_, deletion_of(primary, slice_, artifact))[-1]
-    primary.facts.note(slice_.tenant, [fact_of(stub)])
+    primary.facts.note(slice_.tenant, facts_of(stub))
     return stub
 
 

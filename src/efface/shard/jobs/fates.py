@@ -45,7 +45,7 @@ class Fates:
         if ((head := catalog.heads.get(key)) and catalog.is_dead(head)) or said == "erased":
             return Fate.ERASED
         if key in catalog.markers:
-            return Fate.DELETED
+            return Fate.AWAITED if catalog.markers[key].undone else Fate.DELETED
         is_own = slice_.context.state.tenants[slice_.tenant].shard_of(key) == slice_.shard
         if said != "unknown_parent" and (head or not is_own):
             return Fate.LIVING

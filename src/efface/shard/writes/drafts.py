@@ -105,7 +105,7 @@ def record_in(stored: Item, sent: Iterable[Item], floor: Floor | None, model: in
     by_part = {part: stamp for stamp, parts in stamps.parts for part in parts}
     order = by_part, stamps.rest, stamps.written, stamps.named, redaction, stamps.deleted, stamps.is_undeleted
     lives = detail.life, stamps.revived_after
-    return Record(values, subjects, body.revision, *order, *lives, has_more_subjects=len(subjects) < len(names))
+    return Record(values, subjects, body.revision, *order, *lives, len(subjects) < len(names), detail.undone)
 
 
 def whole_draft(record: Record, key: bytes, name: str, subjects: bytes, stored: Item | None) -> Item:
@@ -116,7 +116,8 @@ def whole_draft(record: Record, key: bytes, name: str, subjects: bytes, stored: 
         chunks = [replace(chunk, vector=None) if id(chunk) in kept else chunk for chunk in chunks]
     job = "" if all(chunk.vector for chunk in chunks) else EMBED
     head = Head(key, Kind.RECORD, subjects=subjects, chunks=len(chunks), job=job, deleted=not is_living)
-    detail = RecordDetail(list(record.subjects), suggest, meta, stamps=encoded_stamps(record), life=record.life)
+    stamps = encoded_stamps(record)
+    detail = RecordDetail(list(record.subjects), suggest, meta, stamps=stamps, life=record.life, undone=record.undone)
     return Item(head, Body(name, "chunk", chunks, encode_detail(detail), record.revision))
 
 

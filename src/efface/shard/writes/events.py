@@ -80,6 +80,7 @@ class Record(Struct, frozen=True, gc=False):
     life: int = 0  # no event changes it (base/row_keys.py)
     revived_after: Stamp = UNORDERED  # the deletion that this life follows, if a loss may have taken its first write
     has_more_subjects: bool = False  # than `subjects` lists
+    undone: int = 0  # as in `RecordDetail`, until it lives or is deleted anew
 
     def stamp_of(self, part: Part) -> Stamp:
         return self.stamps.get(part, self.rest)
@@ -238,6 +239,9 @@ def _merged(record: Record, event: Event, at: Stamp) -> Record:
         after = replace(after, deleted=at, is_undeleted=False)
     elif at.tick and LIFE in values and LIFE not in record.values:
         after = replace(after, is_undeleted=True)
+    is_new_deletion = event.rank >= Rank.DELETION and (event.revision is None or at > record.deleted)
+    if record.undone and (is_new_deletion or LIFE in values):
+        after = replace(after, undone=0)
     if at > record.written and (event.is_whole or CHUNKS in event.values or event.is_registration):
         after = replace(after, written=at, named={name: its for name, its in record.named.items() if its[1] > at})
     if not event.is_whole and any(value is None for value in given.values()):

@@ -13,7 +13,7 @@ from efface.engine.catalog import SUMMARISED, TERM_SHIFT, WATERMARK_KEY
 from efface.engine.coverage import covers
 from efface.engine.slice import Slice
 from efface.shard import calls
-from efface.shard.facts.items import fact_of
+from efface.shard.facts.items import facts_of
 from efface.shard.replication.primary import Primary
 from efface.shard.writes import lives
 from efface.shard.writes.drafts import Draft, encoded_stamps, event_of, under
@@ -133,19 +133,24 @@ class Plan:
 
     @property
     def facts(self) -> list[Fact]:
-        """Of the deletions, and of the records that this primary has not changed before.
+        """Of the deletions and the writes that undo one, and of the records that this primary has not changed before.
 
         An earlier one may have committed such a record, and never saved its fact. A redaction's are in the log.
         """
-        ours, records = (self.slice.shard, self._primary.term), dict(self.changed)
+        records = dict(self.changed)
         for key, copy in self._copies.items():
             if key in self.rekeyed:
                 del records[self.rekeyed[key]]
-            elif copy.stored:
-                last = [(shard, seqno >> TERM_SHIFT) for shard, seqno, _ in writes_of(copy.stored)[-1:]]
-                if not records.setdefault(key, copy.stored).head.deleted and last == [ours]:
+            elif stored := copy.stored:
+                lives = not records.setdefault(key, stored).head.deleted
+                if lives and self._is_known_to_live(stored):
                     del records[key]
-        return list(map(fact_of, records.values()))
+        return [fact for record in records.values() for fact in facts_of(record)]
+
+    def _is_known_to_live(self, stored: Item) -> bool:
+        """Whether this primary has noted that fact."""
+        last = [(shard, seqno >> TERM_SHIFT) for shard, seqno, _ in writes_of(stored)[-1:]]
+        return not stored.head.deleted and last == [(self.slice.shard, self._primary.term)]
 
     @property
     def widens_uncommitted(self) -> bool:

@@ -71,7 +71,7 @@ class Reviser:
     def updated(self, old: Item, draft: Item, version: int) -> Item:
         record = over(old, draft, version, self._may_have_descendants, self._now_ms)
         is_as_deleted = old.head.deleted and draft.head.deleted and body_of(old).revision == body_of(draft).revision
-        if is_as_deleted and version != old.head.version:
+        if is_as_deleted and version not in (old.head.version, rewritten_in(record)):
             return record  # it has only gained subjects, which does not show that its deletion still stands
         return _after_loss(old if self._may_have_descendants else None, record, self._lost_at)
 
@@ -100,7 +100,8 @@ def over(old: Item, draft: Item, version: int, may_have_descendants: bool, now_m
     was, now = record_detail(before.detail), record_detail(after.detail)
     chunks, kept = with_kept_vectors(before.chunks, after.chunks)
     outdated, set_aside = set(was.outdated), set(was.set_aside)
-    is_rewritten = (draft.head.deleted and not old.head.deleted) or _changes_text(before.chunks, chunks)
+    is_deleted = draft.head.deleted and (not old.head.deleted or was.undone != now.undone)
+    is_rewritten = is_deleted or _changes_text(before.chunks, chunks)
     edited_at = was.rewritten_revision if after.revision == before.revision else _rewritten_revision(before, was)
     is_revived = old.head.deleted and not draft.head.deleted
     detail = RecordDetail(
@@ -122,6 +123,7 @@ def over(old: Item, draft: Item, version: int, may_have_descendants: bool, now_m
         stamps=now.stamps,
         rewritten_revision=after.revision if is_rewritten else edited_at,
         life=now.life,
+        undone=now.undone,
     )
     if may_have_descendants and len(detail.set_aside) < len(set_aside):
         detail = replace(detail, unreported=True, retried=old.head.seqno)
@@ -189,7 +191,7 @@ def edit_in(item: Item) -> RemoteDetail:
     detail = body_of(item).detail
     if item.head.kind is Kind.RECORD:
         own = record_detail(detail)
-        return RemoteDetail(own.rewritten, own.unreported, _rewritten_revision(body_of(item), own) or 0)
+        return RemoteDetail(own.rewritten, own.unreported, _rewritten_revision(body_of(item), own) or 0, own.undone)
     return source_detail(detail) if detail else NO_EDIT
 
 

@@ -41,7 +41,7 @@ class WorkingCopy:
         before = self.record
         if before is None or (before.revision, len(before.subjects)) != (after.revision, len(after.subjects)):
             return True
-        return before.shown != after.shown
+        return before.shown != after.shown or before.undone != after.undone
 
     def lacking(self, subjects: bytes) -> dict[bytes, None]:
         return {subject: None for subject in unpack(subjects) if subject not in self.subjects}

@@ -10,7 +10,7 @@ from efface.base.digests import united
 from efface.base.items import Item, record_detail
 from efface.base.tasks import paced
 from efface.shard.writes.drafts import record_in, whole_draft
-from efface.shard.writes.events import UNORDERED, Record, Stamp
+from efface.shard.writes.events import LIFE, UNORDERED, Record, Stamp
 from efface.shard.writes.updates import body_of, over, with_detail
 from efface.snapshots.folders.sources import Source
 
@@ -29,14 +29,20 @@ async def unite(
         items = {(source, item.head.key): item for source, some in wanted.items() async for item in source.fetch(some)}
         for key in keys:
             sides = [items[source, key] for source in forks[key]]
-            records = [record_in(side, (), None, model) for side in sides]
-            record = reduce(joined, records)
+            latest = record_in(sides[0], (), None, model)
+            in_order = sorted(sides, key=_last_changed_in, reverse=True)
+            record = reduce(joined, (record_in(side, (), None, model) for side in in_order))
             subjects = reduce(united, (side.head.subjects for side in sides))
-            alone = joined(records[0], records[0])  # in the same form, so that all of the two can be compared
+            alone = joined(latest, latest)  # in the same form, so that all of the two can be compared
             is_edited = key in cited or (record.values, record.revision) != (alone.values, alone.revision)
             own, *lost = (set(record_detail(body_of(side).detail).subjects) for side in sides)  # their names
             if is_edited or not all(map(own.issuperset, lost)) or (record, subjects) != (alone, sides[0].head.subjects):
                 yield _as_item(record, subjects, sides, version, is_edited)
+
+
+def _last_changed_in(side: Item) -> int:
+    """A stale event gives a marker a new version, which does not put its deletion after the write that undid it."""
+    return record_detail(body_of(side).detail).undone or side.head.version
 
 
 def joined(later: Record, lost: Record) -> Record:
@@ -54,7 +60,8 @@ def joined(later: Record, lost: Record) -> Record:
     revision = max((each.revision for each in (later, lost) if each.revision is not None), default=None)
     deletion = max((each.deleted, each.is_undeleted) for each in (later, lost))
     lives = *deletion, *max((each.life, each.revived_after) for each in (later, lost))
-    return Record(values, {}, revision, stamps, rest, written, named, later.redaction or lost.redaction, *lives)
+    redaction, undone = later.redaction or lost.redaction, 0 if LIFE in values else later.undone
+    return Record(values, {}, revision, stamps, rest, written, named, redaction, *lives, undone=undone)
 
 
 def _placed(later: Stamp, lost: Stamp) -> Stamp:
