@@ -69,12 +69,14 @@ async def test_nothing_deleted_comes_back_and_late_events_stay_late(shop, loss):
     assert (await get(shop, "new")).id == "new"
 
 
+@pytest.mark.parametrize("in_one_call", [False, True])
 @simulated()
-async def test_the_text_from_before_a_deletion_stays_away_though_its_successor_is_lost(shop):
+async def test_the_text_from_before_a_deletion_stays_away_though_its_successor_is_lost(shop, in_one_call):
     await shop.store(record("a", "canary", revision=1))
     older = await shop.snapshot()
-    await shop.store(deletion("a", revision=2))
-    await shop.store(again := record("a", "again", revision=3))
+    gone, again = deletion("a", revision=2), record("a", "again", revision=3)
+    for events in [[gone, again]] if in_one_call else [[gone], [again]]:
+        await shop.store(*events)
     for _ in range(3):
         newest = await shop.snapshot()
         await asyncio.sleep(TIDY_S + 1)
@@ -142,10 +144,13 @@ async def test_facts_follow_their_records_through_spreads_before_and_after_a_res
     assert not await shop.found("canary")
 
 
+@pytest.mark.parametrize(
+    "new", [record("b", "canary", who="ada"), s.Record("b", ["ada"], register=True)], ids=["write", "registration"]
+)
 @simulated()
-async def test_a_write_that_is_sent_again_to_the_next_primary_saves_what_the_first_could_not(shop):
+async def test_a_write_that_is_sent_again_to_the_next_primary_saves_what_the_first_could_not(shop, new):
     await shop.store(record("a", "canary"))
-    taken, writes = await shop.snapshot(), [deletion("a"), record("b", "canary", who="ada")]
+    taken, writes = await shop.snapshot(), [deletion("a"), new]
     with bundle_away(shop.world):
         assert not await within(1, lambda: shop.is_stored(*writes))
         shop.world.machines[shop.shards[0].primary].kill()

@@ -9,6 +9,7 @@ from tests.set_up import need
 from tests.simulation.bundling import Backup
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
+from tests.simulation.test_facts import sheets_of
 from tests.simulation.test_following import deletion
 from tests.simulation.test_markers import KEEP_S, forgotten
 
@@ -80,4 +81,25 @@ async def test_a_current_disk_answers_alone_though_a_restore_has_lost_the_last_w
     machine, *peers = map(shop.world.machines.get, shop.shards[0].members)
     for each in machine, *peers:
         each.kill(power=True)
+    assert await found_alone(shop, machine) == ["first"]
+
+
+@simulated(nodes=7)
+async def test_a_current_disk_answers_alone_though_the_bundle_has_gone_back_to_before_a_give_up(shop):
+    await shop.store(record("first", "text"))
+    await shop.snapshot()
+    await shop.store(record("first", "text again"))
+    old = sheets_of(shop)
+    for machine in (holders := [shop.world.machines[name] for name in shop.shards[0].members]):
+        machine.kill()
+    await shop.give_up_first_shard()
+    for machine in holders:
+        machine.start()
+    await shop.settle()
+    machine, *peers = map(shop.world.machines.get, shop.shards[0].members)
+    for each in machine, *peers:
+        each.kill(power=True)
+    for name in sheets_of(shop):
+        del shop.bundle.objects[name]
+    shop.bundle.objects.update(old)
     assert await found_alone(shop, machine) == ["first"]

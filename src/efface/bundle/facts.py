@@ -48,6 +48,7 @@ Facts = dict[bytes, list[Fact]]  # by tenant
 class Sheet(Struct, array_like=True, frozen=True):
     facts: Facts
     seqnos: dict[bytes, int]  # committed ones, of the tenants that were written last. Only the last sheet's count
+    reloaded_at: int = 0  # the position at which the shard had last begun again. The next time voids the seqnos
 
 
 class Name(NamedTuple):

@@ -17,11 +17,15 @@ def facts_of(item: Item) -> list[Fact]:
     if not head.deleted or head.is_lost:
         return [Fact(head.key, Did.WRITE, head.version, head.subjects)]
     marker = record_in(item, (), None, 0)
-    order = marker.life, -1 if marker.revision is None else marker.revision, *marker.stamp_of(LIFE)
-    deletion = Fact(head.key, Did.DELETE, marker.undone or head.version, head.subjects, order)
+    deletion = deletion_in(marker, head.key, head.version, head.subjects)
     if not marker.undone:
         return [deletion]
     return [deletion, Fact(head.key, Did.WRITE, max(head.version, marker.undone + 1), head.subjects)]
+
+
+def deletion_in(marker: Record, key: bytes, version: int, subjects: bytes) -> Fact:
+    order = marker.life, -1 if marker.revision is None else marker.revision, *marker.stamp_of(LIFE)
+    return Fact(key, Did.DELETE, marker.undone or version, subjects, order)
 
 
 def after(deletion: Fact, record: Record | None) -> Record:

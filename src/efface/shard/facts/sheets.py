@@ -66,6 +66,10 @@ class Sheets:
         self._turn = asyncio.Lock()
         self.bereft: set[bytes] = set()  # the tenants of which the bundle has lost facts
 
+    @property
+    def _reloaded_at(self) -> int:
+        return self._state.losses.reloaded_at.get(self._shard, 0)
+
     # Reading
 
     async def read(self, names: Iterable[Name]) -> AsyncIterator[tuple[Name, Sheet | None]]:
@@ -89,7 +93,7 @@ class Sheets:
     async def last_seqnos(self) -> dict[bytes, int]:
         while names := await self._access.names(self._shard, self._shard):
             if sheet := await self._access.read(self._shard, names[-1]):
-                return sheet.seqnos
+                return sheet.seqnos if sheet.reloaded_at >= self._reloaded_at else {}
         return {}
 
     # Adding
@@ -123,7 +127,7 @@ class Sheets:
         self._serial += 1
         name = Name.new(self._shard, self._term, self._serial, taken)
         try:
-            await self._access.write(name, Sheet(facts, self._seqnos))
+            await self._access.write(name, Sheet(facts, self._seqnos, self._reloaded_at))
         except BaseException:  # it may have landed
             self._knows_all = False
             raise

@@ -13,7 +13,7 @@ from efface.engine.catalog import SUMMARISED, TERM_SHIFT, WATERMARK_KEY
 from efface.engine.coverage import covers
 from efface.engine.slice import Slice
 from efface.shard import calls
-from efface.shard.facts.items import facts_of
+from efface.shard.facts.items import deletion_in, facts_of
 from efface.shard.replication.primary import Primary
 from efface.shard.writes import lives
 from efface.shard.writes.drafts import Draft, encoded_stamps, event_of, under
@@ -72,6 +72,7 @@ class Plan:
         self._halves: dict[bytes, Item] = {}  # the first ones, of stored records that gain subjects
         self._relisted: dict[bytes, None] = {}
         self._registered: list[Head] = []  # records that had all of a registration's subjects
+        self._undone: dict[bytes, Fact] = {}  # the deletions that a later draft undoes
         self._staged = {key[:PREFIX_BYTES]: key for key in catalog.staged}  # by earlier redactions
         self._summarised = 0  # how many of this plan's redactions are of records that the nightly job has taken
         self._dropped: dict[bytes, bytes] = {}  # by new key: the digest of its id, and the subjects that it drops
@@ -143,9 +144,13 @@ class Plan:
                 del records[self.rekeyed[key]]
             elif stored := copy.stored:
                 lives = not records.setdefault(key, stored).head.deleted
-                if lives and self._is_known_to_live(stored):
+                if lives and key not in self._undone and self._is_known_to_live(stored):
                     del records[key]
-        return [fact for record in records.values() for fact in facts_of(record)]
+        for head in (head for head in self._registered if head.key not in self._copies):
+            is_of_this_term = head.seqno >> TERM_SHIFT == self._primary.term  # if not, it need not be read
+            if not (is_of_this_term and self._is_known_to_live(self.slice.stored(head.key))):
+                records[head.key] = Item(head, None)
+        return [*self._undone.values(), *(fact for record in records.values() for fact in facts_of(record))]
 
     def _is_known_to_live(self, stored: Item) -> bool:
         """Whether this primary has noted that fact."""
@@ -287,6 +292,8 @@ class Plan:
         is_changed = bool(lacking) or copy.is_changed_by(after)
         copy.subjects |= lacking
         copy.is_written |= is_write or is_changed
+        if copy.seqno and copy.record and not copy.is_living and LIFE in after.values:
+            self._undone[key] = deletion_in(copy.record, key, copy.version, b"".join(copy.subjects))
         self._take(copy, after, sent.terms, is_changed)
 
     def _take(self, copy: WorkingCopy, after: Record, terms: calls.Terms, is_changed: bool) -> None:
