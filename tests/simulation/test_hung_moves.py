@@ -57,11 +57,12 @@ async def test_no_switch_waits_for_a_leader_whose_mount_of_a_place_in_force_hang
 
 
 @pytest.mark.parametrize("node", ["n1", "n2", "n3"])
+@pytest.mark.parametrize("store", ["archive", "bundle"])
 @simulated(encrypt=False)
-async def test_no_plain_file_is_written_through_a_mount_that_hangs_already(shop, node):
+async def test_no_plain_file_is_written_through_a_mount_that_hangs_already(shop, store, node):
     await shop.store(record("a", "text", who="ada"), record("b", "text"))
     await shop.snapshot()
-    with impaired(shop.world.machines[node], shop.archive.place, hangs=True):
+    with impaired(shop.world.machines[node], getattr(shop, store).place, hangs=True):
         assert (await shop.status_after(90, await shop.erase("ada"))).state == "complete"
 
 

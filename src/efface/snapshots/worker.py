@@ -51,7 +51,7 @@ EXPORT_KEYS = 512
 
 
 async def _require_answer(store: ObjectStore) -> None:
-    """Erasures wait for a write of plain text for as long as it hangs. So one that changes nothing goes first."""
+    """Erasures wait for as long as a task with plain text hangs. So a write that changes nothing goes first."""
     try:
         async with asyncio.timeout(HEARTBEAT_READ_S):
             await store.delete(["probe"])
@@ -122,7 +122,8 @@ class SnapshotWorker:
     async def _claim(self, ticket: Ticket) -> Section:
         """The last claim wins, so one that comes after a move's would put plain text where nobody looks again."""
         if (site := self._site()).holds_plain:
-            await _require_answer(site.content)
+            for store in site.stores:
+                await _require_answer(store)
         section = await Section.claim(site, ticket)
         if site.holds_plain:
             await self._follower.propose()
