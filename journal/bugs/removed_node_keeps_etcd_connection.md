@@ -21,10 +21,7 @@ if the disk has no room for etcd to start.
 **Cost.** A removal takes about two seconds more for each voter. With a bare majority up, appends wait for each restart. After a
 restore, each voter starts its etcd once more.
 
-**Two cases beside it.** A node that was down during a removal accepts the removed node until it has caught up. No whole fix is possible:
-all that it holds is the same whether or not the removal took place, and it must give its log to a recovery. But it gives no key
-share until the log has its start, and a node that is cut off starts again when its lease ends
-(`test_a_node_that_has_missed_a_removal_gives_the_removed_node_no_key_share`). An earlier release's
+**Two cases beside it.** A node that was down during a removal [accepted the removed node](lagging_node_accepts_removed_node.md). An earlier release's
 certificate that was not in DIR at `rotate-keys` has a serial that nobody knows, so only a new authority would bar it.
 
 **Tests.** `test_a_removal_ends_only_once_the_nodes_open_connections_to_etcd_are_closed` holds both ports of all three voters open.

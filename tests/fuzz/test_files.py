@@ -93,9 +93,9 @@ def test_a_key_share(raw):
     disk, handlers = MemoryDisk(0), {}
     disk.write_file(f"{keeper.FOLDER}/{SHARE.hash.hex()}", raw)
     env = SimpleNamespace(node="n1", disk=disk, net=SimpleNamespace(handle=handlers.__setitem__))
-    keeper.Keeper(SimpleNamespace(env=env, state=SimpleNamespace(dealings={}), booted=True))
+    keeper.Keeper(SimpleNamespace(env=env, state=SimpleNamespace(dealings={}), booted=True), lambda: None)
     try:
-        assert handlers[keeper.GetShare](keeper.GetShare(SHARE.hash)) == SHARE
+        assert asyncio.run(handlers[keeper.GetShare](keeper.GetShare(SHARE.hash))) == SHARE
     except Unavailable:
         assert not disk.listdir(keeper.FOLDER)
 

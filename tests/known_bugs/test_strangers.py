@@ -9,32 +9,14 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from efface.api import schemas as s
-from efface.base.net.rpc import Address
-from efface.base.tasks import attempt
 from efface.cli.main import main
 from efface.client import Client, Refused, Unavailable
 from efface.cluster.control import commands as c
-from efface.cluster.control.calls import Follow
-from efface.cluster.keys.keeper import GetShare
 from efface.node.local import LocalCluster
 from tests.known_bugs.marks import known_bug
 from tests.known_bugs.test_tokens_and_trail import is_accepted
 from tests.set_up import need
 from tests.simulation.scripted import reach, simulated, within
-
-
-@known_bug("lagging_node_accepts_removed_node")
-@simulated(nodes=6)
-async def test_a_node_that_has_missed_a_removal_gives_the_removed_node_nothing(shop):
-    world = shop.world
-    await shop.ask("remove_node", id="n6")
-    await reach("n6 to be removed", lambda: world.etcd.state.nodes["n6"].state == "removed", 0.1)
-    world.machines["n5"].kill()
-    await reach("n6 to be withdrawn", lambda: "n6" in world.etcd.state.admissions.withdrawn)
-    removed = world.machines["n6"].ends[Address("n6", "supervisor")]
-    shop.lose("n1", "n2", "n3", "n4")
-    world.machines["n5"].start()
-    assert not await within(30, lambda: attempt(removed.call(Address("n5", "log"), Follow(0, 0), 1.0)))
 
 
 @known_bug("token_goes_to_whoever_listens")
@@ -69,15 +51,6 @@ async def test_a_token_that_a_removed_node_appends_to_an_outside_etcd_is_not_tak
     raw = c.encode(replace(last, position=tip.position + 1, previous=tip.link, commands=[added], proposals=()))
     etcd.entries.swap(tip, raw, c.link_of(raw))
     assert not await within(10, lambda: is_accepted(shop, token, "whoami"))
-
-
-@known_bug("any_member_gets_key_shares")
-@simulated()
-async def test_a_member_is_given_no_share_of_another_nodes_key(shop):
-    [dealing] = [each for name, each in shop.world.etcd.state.dealings.items() if "n1" in name]
-    wanted = GetShare(dealing.share_hashes[dealing.keepers.index("n3")])
-    other = shop.world.machines["n2"].ends[Address("n2", "coordinator")]
-    assert not await attempt(other.call(Address("n3", "coordinator"), wanted, 1.0))
 
 
 @known_bug("recovery_by_url_checks_no_node")

@@ -1,15 +1,21 @@
 """Nodes that are removed."""
 
 import asyncio
+import math
+
+import pytest
 
 from efface.api import schemas as s
 from efface.base.errors import Refused
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt
+from efface.cluster.control import commands as c
+from efface.cluster.control.calls import Beyond, Follow, Forward
 from efface.cluster.control.doorkeeper import GRACE_S
 from efface.cluster.etcd.calls import Bar
 from efface.cluster.keys.keeper import FOLDER, GetShare
 from tests.set_up import need
+from tests.simulation.bundling import bundle_away
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_lost_shards import bare
 
@@ -72,3 +78,85 @@ async def test_a_node_that_has_missed_a_removal_gives_the_removed_node_no_key_sh
     shop.lose("n1", "n2", "n3", "n4")
     lagging.start()
     assert not await within(30, gets_a_share)
+
+
+@simulated(nodes=6)
+async def test_a_node_that_has_missed_a_removal_gives_the_removed_node_nothing(shop):
+    world = shop.world
+    await shop.ask("remove_node", id="n6")
+    await reach("n6 to be removed", lambda: world.etcd.state.nodes["n6"].state == "removed", 0.1)
+    world.machines["n5"].kill()
+    await reach("n6 to be withdrawn", lambda: "n6" in world.etcd.state.admissions.withdrawn)
+    removed = world.machines["n6"].ends[Address("n6", "supervisor")]
+    shop.lose("n1", "n2", "n3", "n4")
+    world.machines["n5"].start()
+    assert not await within(30, lambda: attempt(removed.call(Address("n5", "log"), Follow(0, 0), 1.0)))
+
+
+@simulated()
+async def test_a_member_is_given_no_share_of_another_nodes_key(shop):
+    [dealing] = [each for name, each in shop.world.etcd.state.dealings.items() if "n1" in name]
+    wanted = GetShare(dealing.share_hashes[dealing.keepers.index("n3")])
+    other = shop.world.machines["n2"].ends[Address("n2", "coordinator")]
+    assert not await attempt(other.call(Address("n3", "coordinator"), wanted, 1.0))
+
+
+async def is_given_anything(shop, removed, lagging):
+    end, shares = shop.world.machines[removed].ends[Address(removed, "supervisor")], shop.world.machines[lagging].disk
+    calls = [("log", Follow(0, 0)), ("log", Beyond(0, b"", 0))]
+    calls += [("coordinator", GetShare(bytes.fromhex(name))) for name in shares.listdir(FOLDER)]
+    return [call for role, call in calls if await attempt(end.call(Address(lagging, role), call, 3.0))]
+
+
+async def remove_n6_behind_n5(shop):
+    """The two run on, and reach only each other."""
+    world = shop.world
+    await shop.settle()
+    need({type(call) for call in await is_given_anything(shop, "n6", "n5")} == {Follow, Beyond, GetShare}, "replies")
+    world.wires.cuts.append(lambda one, other: (one.node in ("n5", "n6")) != (other.node in ("n5", "n6")))
+    await shop.through("n1").ask("remove_node", id="n6")
+    await reach("n6 to be withdrawn", lambda: "n6" in world.etcd.state.admissions.withdrawn)
+
+
+@simulated(nodes=6, evict_after_s=600)
+async def test_a_node_that_is_cut_off_gives_a_node_that_was_removed_meanwhile_nothing(shop):
+    await remove_n6_behind_n5(shop)
+    assert not await within(30, lambda: is_given_anything(shop, "n6", "n5"))
+
+
+@simulated(nodes=6, evict_after_s=600)
+async def test_what_a_removed_node_left_with_a_lagging_one_is_not_appended(shop):
+    await remove_n6_behind_n5(shop)
+    removed = shop.world.machines["n6"].ends[Address("n6", "supervisor")]
+    forward = Forward([c.AddToken("tok-removed", b"hash", "admin", None, "admin")], 0, 1, math.inf)
+    reply = removed.call(Address("n5", "log"), forward, 10.0)
+    await asyncio.sleep(0.1)
+    need(not reply.done(), "the proposal to wait")
+    shop.world.wires.cuts.clear()
+    assert not await attempt(reply)
+    assert b"hash" not in shop.world.etcd.state.tokens
+
+
+@pytest.mark.parametrize("witness", ["n1", "bundle"])
+@simulated(nodes=4, evict_after_s=60)
+async def test_a_removed_node_and_one_that_missed_its_removal_are_no_majority_of_three(shop, witness):
+    world = shop.world
+    await shop.settle()
+    world.machines["n2"].kill()
+    await shop.through("n1").ask("remove_node", id="n3")
+    await reach(
+        "n3 to lose its vote", lambda: "n3" not in (*world.etcd.state.control, *world.etcd.state.former_control)
+    )
+    world.machines["n3"].kill()
+    await reach("n3 to be revoked", lambda: world.etcd.state.nodes["n3"].revoked_at)
+    world.machines["n3"].start()
+    await reach("n3 to be withdrawn", lambda: "n3" in world.etcd.state.admissions.withdrawn)
+    await asyncio.sleep(GRACE_S)
+    near = {"n2", "n3", witness}
+    world.wires.cuts.append(lambda one, other: "n2" in (both := {one.node, other.node}) and not both <= near)
+    world.wires.taps.append(
+        lambda one, to, call: 1e6 * (one.node == "n2" != to.node and isinstance(call, Follow | Beyond))
+    )
+    with bundle_away(world, "n2" if witness == "n1" else "n3"):
+        world.machines["n2"].start()
+        assert not await within(30, lambda: is_given_anything(shop, "n3", "n2"))

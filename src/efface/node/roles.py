@@ -16,6 +16,7 @@ from efface.bundle.stores.objects import ObjectStore
 from efface.cluster.bundling.lookout import UNSEEN
 from efface.cluster.bundling.revocations import Revocations
 from efface.cluster.bundling.witness import OutsideWitness
+from efface.cluster.control.callers import Callers
 from efface.cluster.control.calls import KeptItsLog, ProvenThrough, Stats
 from efface.cluster.control.doorkeeper import Doorkeeper
 from efface.cluster.control.follower import StateFollower
@@ -86,7 +87,7 @@ async def run_log(
     async def show_state() -> None:
         on_state(log.state)
 
-    following = log.run(witness, Announcer(env, log.state).announce)
+    following = log.run(witness, Announcer(env, log.state).announce, Callers(env, log.state, revocations.withdraws))
     await together(every(1.0, show_state), following, witness.run(), recovery.run(), revocations.run())
 
 
@@ -103,7 +104,8 @@ async def run_coordinator(
     ledger = Ledger(follower.state, msgspec.msgpack.decode(saved[1], type=Tally) if saved else Tally(), erasures)
     follower.on_command.append(ledger.apply)
     signer = signer_of(follower)
-    health, keeper = Health(follower), Keeper(follower)
+    health = Health(follower)
+    keeper = Keeper(follower, lambda: health.leader)
     vault = Vault(follower, lambda: health.leads)
     overseer, lost = Overseer(follower, health, ledger, vault), LostShards(follower, health, ledger, vault)
     inquiries = StatusQueries(

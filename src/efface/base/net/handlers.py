@@ -11,7 +11,7 @@ import msgspec
 from efface.base.errors import Overloaded, Unavailable
 from efface.base.failures import failure_of
 from efface.base.net import wire
-from efface.base.net.rpc import Call
+from efface.base.net.rpc import Call, caller
 
 Answer = Callable[[int, bytes], None]
 
@@ -43,6 +43,7 @@ class Handlers:
             call = decoder.decode(body)
             if peer and not call.may_come_from(peer):
                 raise Unavailable(f"{peer} may not speak for another node")
+            caller.set(peer)
             reply = handler(call)
             if not isinstance(reply, _AWAITABLES):
                 return answer(wire.OK, _encoded(reply))

@@ -1,6 +1,7 @@
 """What the rules know of the network: typed calls that return, are refused, or end as unknown."""
 
 from collections.abc import Awaitable, Callable
+from contextvars import ContextVar
 from typing import Any, ClassVar, Generic, Literal, NamedTuple, Protocol, TypeVar
 
 from msgspec import Struct
@@ -12,6 +13,8 @@ Reply = TypeVar("Reply")
 Role = Literal["supervisor", "log", "coordinator", "store", "serve"]
 
 ANY = -1
+
+caller = ContextVar[str | None]("caller", default=None)  # in a handler: the node that has called, unless it is this one
 
 
 class Address(NamedTuple):

@@ -1,4 +1,4 @@
-"""Lets a node with no majority find out whether a token has been revoked, by asking the recovery bundle.
+"""Lets a node with no majority find out from the recovery bundle whether a token is revoked, or a node withdrawn.
 
 No revocation is acknowledged before the bundle has it. So a look that begins after a request has arrived is as good
 as a freshness round for judging that request's token.
@@ -19,6 +19,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
 
 PATIENCE_S = 3.0
+GLANCE_S = 0.3  # for another node's call, which must not fail for a bundle that hangs
 LOOK_S = 60.0
 CANNOT_TELL = (
     "this node reaches neither a majority of the control nodes nor the recovery bundle, so it cannot tell whether the"
@@ -36,6 +37,7 @@ class Revocations:
     def __init__(self, env: Environment, log: Log, open_store: Callable[[str], ObjectStore]) -> None:
         self._env, self._log, self._open_store = env, log, cache(open_store)
         self._revoked: set[str] = set()  # by entries that this node's log lacked
+        self._withdrawn: set[str] = set()
         self._read: tuple[str, int] = ("", 0)  # a bundle's origin, and how far it has been read
         self._asked = self._answered = 0  # counts of questions
         self._is_known = False
@@ -51,10 +53,18 @@ class Revocations:
             self._is_known, self._answered = bool(await attempt(self._look())), asked
             self._changed.notify()
 
-    async def _answer(self, call: IsRevoked) -> bool:
+    async def _await_look(self, timeout_s: float) -> None:
         self._asked = question = self._asked + 1
         self._changed.notify()
-        await self._changed.until(lambda: self._answered >= question, PATIENCE_S, CANNOT_TELL)
+        await self._changed.until(lambda: self._answered >= question, timeout_s, CANNOT_TELL)
+
+    async def withdraws(self, node: str) -> bool:
+        """False too if the bundle cannot be read."""
+        await attempt(self._await_look(GLANCE_S))
+        return node in self._withdrawn
+
+    async def _answer(self, call: IsRevoked) -> bool:
+        await self._await_look(PATIENCE_S)
         if call.token_id in self._revoked or self._log.state.is_removed(call.token_id):
             return True
         if not self._is_known:
@@ -81,6 +91,7 @@ class Revocations:
         """An entry that this node has applied is left to its state, which may have refused the revocation."""
         for raw in page:
             entry = c.decode(raw)
+            self._withdrawn |= {command.node for command in entry.commands if isinstance(command, c.Withdraw)}
             revoked = {command.id for command in entry.commands if isinstance(command, c.RemoveToken)}
             if revoked and self._log.local_log.link(entry.position) != c.link_of(raw):
                 self._revoked |= revoked

@@ -15,12 +15,13 @@ from typing import Protocol
 from efface.base.config import ownership, shared
 from efface.base.environment import Environment, Reboot
 from efface.base.errors import Unavailable
-from efface.base.net.rpc import Address
+from efface.base.net.rpc import Address, caller
 from efface.base.tasks import Signal, attempt, attempt_all, every, insist, now_s, together
 from efface.cluster.control import calls, local_log, rescue
 from efface.cluster.control import commands as c
 from efface.cluster.control.admissions import Admissions, entrusting
 from efface.cluster.control.ballots import Acceptor, Poll, Proposer
+from efface.cluster.control.callers import Callers
 from efface.cluster.control.feed import Feed
 from efface.cluster.control.follower import apply, learn_members
 from efface.cluster.control.images import Images
@@ -82,7 +83,8 @@ class Log:
         self.grown, self.feed = Signal(), Feed(env, self.state, self.local_log)
         self._known_head = 0
         self._behind = Signal()
-        self._proposals, self._proposal_ids = Proposals(self._is_over), itertools.count(env.boot)
+        self._proposals = Proposals(self._is_over, lambda node: node in self.state.admissions.withdrawn)
+        self._proposal_ids = itertools.count(env.boot)
         self._queued, self._spacing = Signal(), Spacing()
         self.appenders = LogAppenders(env, self.state)
         self._appending_since_s = math.inf
@@ -94,12 +96,16 @@ class Log:
         learn_members(env, self.state)
         env.adopt(self.state.settings.values)
 
-    async def run(self, outside: Outside, announce: Step) -> None:
+    async def run(self, outside: Outside, announce: Step, callers: Callers) -> None:
+        self._callers = callers
         self._leave_earlier_era()
         self._settling = Settling(self._env.board, self._spacing, announce, partial(outside.hold, is_noted=True))
         net = self._env.net
         net.handle(calls.GetState, Images(self.state).part)
-        net.handle(calls.Follow, self.feed.follow)
+        net.handle(
+            calls.Follow,
+            lambda call: self._for_caller(self.feed.page(call.after)) if caller.get() else self.feed.follow(call),
+        )
         net.handle(calls.Beyond, self._beyond)
         net.handle(Poll, self._acceptor.answer)
         net.handle(calls.Chase, self._chase_for)
@@ -245,9 +251,14 @@ class Log:
             self._helpful = node
         return page
 
-    def _beyond(self, call: calls.Beyond) -> list[bytes] | None:
+    async def _for_caller(self, page: list[bytes]) -> list[bytes]:
+        if page and (node := caller.get()):
+            await self._callers.require_admitted(node)
+        return page
+
+    async def _beyond(self, call: calls.Beyond) -> list[bytes] | None:
         if call.position < self.tip.position and self.local_log.link(call.position) == call.link:
-            return self.local_log.read(call.position)
+            return await self._for_caller(self.local_log.read(call.position))
         return [] if self._can_vote and self._introductions.shares_store(call.boot) else None
 
     @property
@@ -324,9 +335,10 @@ class Log:
         deadline_s: float,
         term: calls.Term | None,
         may_move: bool = False,
+        sender: str | None = None,
     ) -> int | None:
         """Returns None at the deadline, and 0 for a proposal that may move and should be forwarded after all."""
-        position = self._proposals.add(proposal, commands, size, deadline_s, may_move, term)
+        position = self._proposals.add(proposal, commands, size, deadline_s, may_move, term, sender)
         came_s, wait_s = now_s(), self._spacing.wait_s
         self._spacing.add(commands, size)
         if not TIMER_S <= wait_s < self._spacing.wait_s + TIMER_S:  # or the appender's timer comes soon enough
@@ -352,7 +364,8 @@ class Log:
         if node is None or node.boot != self._env.boot:  # until then the caller may be a node that has been withdrawn
             raise Unavailable("this node is starting")
         size = self._check(call.commands, deadline_s := min(call.deadline_s, now_s() + PROPOSAL_S))
-        if not (position := await self._queue(call.proposal, call.commands, size, deadline_s, call.term)):
+        position = await self._queue(call.proposal, call.commands, size, deadline_s, call.term, sender=caller.get())
+        if not position:
             raise Unavailable("the control log cannot be written now")
         settled = position <= self._env.board.announced(), position <= self._env.board.bundled()
         page = self.feed.page(call.after)

@@ -15,6 +15,7 @@ from typing import NamedTuple
 from efface.base.errors import Internal, Overloaded, Refused
 from efface.base.tasks import now_s
 from efface.cluster.control import commands as c
+from efface.cluster.control.callers import withdrawn
 from efface.cluster.control.calls import Term
 
 log = logging.getLogger(__name__)
@@ -34,6 +35,7 @@ class Proposal(NamedTuple):
     position: asyncio.Future[int]  # it is 0 if the proposal should go to the log appender after all
     may_move: bool = False
     term: Term | None = None
+    sender: str | None = None  # the node that has forwarded it
 
 
 def checked_size(commands: list[c.Command]) -> int:
@@ -46,8 +48,8 @@ def checked_size(commands: list[c.Command]) -> int:
 
 
 class Proposals:
-    def __init__(self, is_over: Callable[[Term], bool]) -> None:
-        self._is_over = is_over
+    def __init__(self, is_over: Callable[[Term], bool], is_withdrawn: Callable[[str], bool]) -> None:
+        self._is_over, self._is_withdrawn = is_over, is_withdrawn
         self._queue: deque[Proposal] = deque()
         self._landed: OrderedDict[int, tuple[int, float]] = OrderedDict()  # by id: where, and when that was learnt
 
@@ -55,12 +57,19 @@ class Proposals:
         return bool(self._queue)
 
     def add(
-        self, id: int, commands: list[c.Command], size: int, deadline_s: float, may_move: bool, term: Term | None
+        self,
+        id: int,
+        commands: list[c.Command],
+        size: int,
+        deadline_s: float,
+        may_move: bool,
+        term: Term | None,
+        sender: str | None = None,
     ) -> asyncio.Future[int]:
         if len(self._queue) >= QUEUED:
             raise Overloaded("too many changes wait for the control log")
         self._queue.append(
-            Proposal(id, commands, size, deadline_s, asyncio.get_running_loop().create_future(), may_move, term)
+            Proposal(id, commands, size, deadline_s, asyncio.get_running_loop().create_future(), may_move, term, sender)
         )
         return self._queue[-1].position
 
@@ -86,7 +95,9 @@ class Proposals:
         for proposal in batch:
             if proposal.position.done():
                 continue
-            if landed := self._landed.get(proposal.id):
+            if proposal.sender and self._is_withdrawn(proposal.sender):
+                proposal.position.set_exception(withdrawn(proposal.sender))
+            elif landed := self._landed.get(proposal.id):
                 proposal.position.set_result(landed[0])
             elif (term := proposal.term) and self._is_over(term):
                 proposal.position.set_exception(Refused(409, "conflict", f"shard {term.shard} has a newer primary"))

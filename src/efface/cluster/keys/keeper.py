@@ -1,19 +1,20 @@
 """A node's shares of the cluster's secrets. They live in files, since etcd keeps deleted values."""
 
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import msgspec
 from Crypto.Util.strxor import strxor
 from msgspec import Struct
 
 from efface.base.errors import Unavailable
-from efface.base.net.rpc import Address, Call
+from efface.base.net.rpc import Address, Call, caller
 from efface.base.tasks import every, together
 from efface.cluster.bundling.calls import Keep
 from efface.cluster.control import commands as c
+from efface.cluster.control.callers import RequireAdmitted
 from efface.cluster.control.follower import StateFollower
-from efface.cluster.control.model import Carried, Obsolete
+from efface.cluster.control.model import Carried, Obsolete, owner_of
 
 FORMAT = 1
 FOLDER = "keys"
@@ -64,10 +65,10 @@ class MissingShares(Call[list[bytes]]):
 
 
 class Keeper:
-    def __init__(self, follower: StateFollower) -> None:
+    def __init__(self, follower: StateFollower, leader: Callable[[], str | None]) -> None:
         self._follower, self._env, self._state = follower, follower.env, follower.state
         self._secrets: dict[bytes, str] = {}  # by the hash of each share, whose value is read from the disk each time
-        self._swept_at = 0
+        self._leader, self._swept_at = leader, 0
         net = self._env.net
         net.handle(KeepShare, self._keep)
         net.handle(GetShare, self._give)
@@ -126,17 +127,29 @@ class Keeper:
             self._take_carried()
         return [wanted for wanted in call.hashes if not self._read(wanted.hex())]
 
-    def _require_booted(self) -> None:
-        """Until then the caller may be a node that has been withdrawn."""
+    async def _give(self, call: GetShare) -> Share:
         if not self._follower.booted:
             raise Unavailable(f"{self._env.node} is starting")
-
-    def _give(self, call: GetShare) -> Share:
-        self._require_booted()
+        if node := caller.get():
+            await self._env.net.call(Address(self._env.node, "log"), RequireAdmitted(node), KEEPER_S)
         share = self._read(call.hash.hex())
         if share is None or (share.secret in self._state.dealings and not self._state.living(share.secret)):
             raise Unavailable(f"{self._env.node} does not hold that share")
+        if node and not self._has_use_for(node, share.secret):
+            raise Unavailable(f"{node} has no use for that key")
         return share
+
+    def _has_use_for(self, node: str, secret: str) -> bool:
+        """Voters use the snapshots' key. The leader deals another node's key again, or sets aside its replicas' keys.
+
+        Nodes may differ on who leads, so any voter will do while the log itself shows that such work may be due.
+        """
+        state = self._state
+        owner = next((name for name, one in state.nodes.items() if owner_of(one.secret) == owner_of(secret)), None)
+        if node == owner or node not in state.usable_voters:
+            return node == owner
+        is_unsettled = secret in state.dealings and not state.is_settled(secret, state.shareholders)
+        return owner is None or node == self._leader() or is_unsettled or owner in state.absences.marks
 
     async def _sweep(self) -> None:
         env, position = self._env, self._state.position
