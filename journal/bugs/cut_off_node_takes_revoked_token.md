@@ -24,7 +24,13 @@ The look begins after the request has arrived, and one look serves all requests 
 **Cost.** A node that reaches neither a majority nor the bundle shows no status and no metrics. Its reply says so, its log names
 its problems, and Prometheus reports it as down. Each scrape of a node with no majority costs one read of the bundle.
 
-**Left.** A bundle that the operator has abandoned, and that the cut-off node still sees, lacks later revocations. A cluster that has
+**An abandoned bundle** (B44) lacks later revocations, and a node that still saw it took its word. The look now first reads the two notes
+in the snapshots' place that a restore reads, and takes no bundle that is behind them
+(`test_a_cut_off_node_that_sees_an_abandoned_bundle_takes_no_revoked_token`). That costs two more reads a look, and a second if that place hangs.
+
+**Left.** A node that does not see the snapshots' place in force still takes the abandoned bundle's word. To refuse whenever that place is away
+would make `cluster recover` need it, and would not help if both places were abandoned: the node then sees just what it would see if the
+others were dead. Only the operator's signature would do, at the price in the table. A cluster that has
 no bundle yet judges the token by the node's own log.
 
 **Found later,** by a model tester: the node took the word of any bundle that it could read. A founder that starts before the shared

@@ -22,20 +22,6 @@ async def is_accepted(shop, token, call, node="n1"):
     return True
 
 
-@known_bug("cut_off_node_takes_revoked_token")
-@simulated()
-async def test_a_cut_off_node_that_sees_an_abandoned_bundle_takes_no_revoked_token(shop):
-    token, majority = await shop.ask("create_token", s.NewToken("admin")), shop.through("n1")
-    need(await is_accepted(shop, token, "cluster", "n3"), "n3 to know the token")
-    cut_off(shop, "n3")
-    shop.world.stores["/new"] = SlowStore("/new", shop.world.random)
-    with bundle_away(shop.world, "n1", "n2"):
-        await majority.ask("move_snapshots", s.Places(None, "/new", abandon=True))
-        await reach("the move to end", lambda: not shop.world.etcd.state.snapshots.moving)
-        await majority.ask("revoke_token", id=token.id)
-        assert not await is_accepted(shop, token, "cluster", "n3")
-
-
 async def look_ups(shop):
     return [detail for _, action, _, detail in await trail(shop.clients) if action == "look_up"]
 
@@ -56,3 +42,17 @@ async def test_the_audit_trail_counts_a_flood_of_look_ups_though_its_process_is_
         await shop.ask("preview", s.Preview([s.Target("ada")]))
     shop.world.machines["n1"].kill_process(Address("n1", "serve", 0))
     assert sum(int(line.split()[-4]) for line in await look_ups(shop)) >= calls
+
+
+@simulated()
+async def test_a_cut_off_node_that_sees_only_an_abandoned_bundle_takes_no_revoked_token(shop):
+    token, majority = await shop.ask("create_token", s.NewToken("admin")), shop.through("n1")
+    need(await is_accepted(shop, token, "cluster", "n3"), "n3 to know the token")
+    cut_off(shop, "n3")
+    shop.world.machines["n3"].mounts[shop.archive.place] = SlowStore(shop.archive.place, shop.world.random)
+    shop.world.stores["/new"] = SlowStore("/new", shop.world.random)
+    with bundle_away(shop.world, "n1", "n2"):
+        await majority.ask("move_snapshots", s.Places(None, "/new", abandon=True))
+        await reach("the move to end", lambda: not shop.world.etcd.state.snapshots.moving)
+        await majority.ask("revoke_token", id=token.id)
+        assert not await is_accepted(shop, token, "cluster", "n3")

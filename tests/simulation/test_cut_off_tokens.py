@@ -71,3 +71,20 @@ async def test_a_node_that_is_cut_off_follows_the_bundle_to_its_new_place(shop):
     await reach("the move", lambda: shop.world.etcd.state.settings.values["bundle_path"] == "/new")
     await shop.through("n1").ask("revoke_token", id=token.id)
     assert await refusal(ask_as(shop.clients, token, "cluster", node="n3")) == "unauthorized"
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True])
+@simulated()
+async def test_a_cut_off_node_that_sees_an_abandoned_bundle_takes_no_revoked_token(shop, has_snapshot):
+    token, majority = await shop.ask("create_token", s.NewToken("admin")), shop.through("n1")
+    if has_snapshot:
+        await shop.snapshot()
+    await ask_as(shop.clients, token, "cluster", node="n3")
+    cut_off(shop, "n3")
+    shop.world.stores["/new"] = SlowStore("/new", shop.world.random)
+    with bundle_away(shop.world, "n1", "n2"):
+        await majority.ask("move_snapshots", s.Places(None, "/new", abandon=True))
+        await reach("the move to end", lambda: not shop.world.etcd.state.snapshots.moving)
+        await majority.ask("revoke_token", id=token.id)
+        with pytest.raises(Unavailable, match=r"neither a majority .* nor the recovery bundle"):
+            await ask_as(shop.clients, token, "cluster", node="n3")

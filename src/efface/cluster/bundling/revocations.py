@@ -1,10 +1,11 @@
 """Lets a node with no majority find out from the recovery bundle whether a token is revoked, or a node withdrawn.
 
 No revocation is acknowledged before the bundle has it. So a look that begins after a request has arrived is as good
-as a freshness round for judging that request's token.
+as a freshness round for judging that request's token, unless the snapshots' place shows that the log went on elsewhere.
 """
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from functools import cache
 
@@ -13,13 +14,14 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Call
 from efface.base.tasks import Signal, attempt
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
-from efface.bundle.succession import follow_moves
+from efface.bundle.succession import ABANDONMENT, POSITION, follow_moves
 from efface.bundle.tail import Bundle
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
 
 PATIENCE_S = 3.0
 GLANCE_S = 0.3  # for another node's call, which must not fail for a bundle that hangs
+NOTES_S = 1.0
 LOOK_S = 60.0
 CANNOT_TELL = (
     "this node reaches neither a majority of the control nodes nor the recovery bundle, so it cannot tell whether the"
@@ -72,7 +74,7 @@ class Revocations:
         return False
 
     async def _look(self) -> bool:
-        known = self._log.state.bundle
+        known, noted = self._log.state.bundle, await self._noted_position()
         try:
             async with asyncio.timeout(LOOK_S):
                 first = Bundle.of(self._env.config, self._open_store(self._env.settings.bundle_path))
@@ -85,7 +87,18 @@ class Revocations:
                     self._read = tail.origin, (after := after + len(page))
         except (ArchiveError, TimeoutError):
             return not known.shared
-        return True
+        return tail.position >= noted
+
+    async def _noted_position(self) -> int:
+        """How far the snapshots' place says that the log has come. A recovery must not need that place."""
+        env, position = self._env, 0
+        with contextlib.suppress(ArchiveError, TimeoutError):
+            async with asyncio.timeout(NOTES_S):
+                beside = Bundle.of(env.config, self._open_store(env.settings.snapshot_dir))
+                for name in POSITION, ABANDONMENT:
+                    if (note := await beside.read(name)) and note.origin == self._log.state.bundle.origin:
+                        position = max(position, note.position)
+        return position
 
     def _note(self, page: list[bytes]) -> None:
         """An entry that this node has applied is left to its state, which may have refused the revocation."""
