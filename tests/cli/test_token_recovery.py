@@ -80,3 +80,18 @@ def test_a_proof_ends_with_the_run_of_its_node_so_no_copy_of_its_folder_can_make
         nodes.wait_ready()
         assert once(nodes, "POST", earlier)[0] == 403
         assert once(nodes, "POST", open_challenge())[0] == 200
+
+
+def test_a_recovery_by_url_answers_no_node_that_the_operator_has_not_named(efface, cluster, client, tmp_path):
+    """A drill at that URL may have passed on the real cluster's challenge."""
+    before, key = client.tokens(), cluster.folder / "recovery.key"
+    command = "token", "recover", tmp_path, "--key", key, "--url", cluster.urls[0]
+    assert "--node" in efface(*command, code=Exit.BAD_INPUT)
+    assert "not one of n65021" in efface(*command, "--node", "n65021", code=Exit.BAD_INPUT)
+    for unnamed in [], "n10":
+        with pytest.raises(ValueError, match="names of the nodes"):
+            client.recover_token(key, unnamed)
+    assert client.tokens() == before
+    efface(*command, "--node", "n1")
+    with Client(tmp_path) as recovered:
+        client.revoke_token(recovered.whoami().id)

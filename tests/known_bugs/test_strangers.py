@@ -5,17 +5,14 @@ import hashlib
 import http.server
 import threading
 
-from click.testing import CliRunner
 from msgspec.structs import replace
 
 from efface.api import schemas as s
-from efface.cli.main import main
 from efface.client import Client, Refused, Unavailable
 from efface.cluster.control import commands as c
 from efface.node.local import LocalCluster
 from tests.known_bugs.marks import known_bug
 from tests.known_bugs.test_tokens_and_trail import is_accepted
-from tests.set_up import need
 from tests.simulation.scripted import reach, simulated, within
 
 
@@ -51,14 +48,3 @@ async def test_a_token_that_a_removed_node_appends_to_an_outside_etcd_is_not_tak
     raw = c.encode(replace(last, position=tip.position + 1, previous=tip.link, commands=[added], proposals=()))
     etcd.entries.swap(tip, raw, c.link_of(raw))
     assert not await within(10, lambda: is_accepted(shop, token, "whoami"))
-
-
-@known_bug("recovery_by_url_checks_no_node")
-def test_a_recovery_by_url_answers_no_node_that_the_operator_has_not_named(cluster, client, tmp_path):
-    """A drill at that URL may have passed on the real cluster's challenge."""
-    need((key := cluster.folder / "recovery.key").exists(), "the recovery key")
-    arguments = ["token", "recover", str(tmp_path), "--key", str(key), "--url", cluster.urls[0]]
-    if is_answered := not CliRunner().invoke(main, arguments, catch_exceptions=False).exit_code:
-        with Client(tmp_path / "client.toml") as recovered:
-            client.revoke_token(recovered.whoami().id)
-    assert not is_answered

@@ -102,17 +102,23 @@ def rotate(client: Client, token_id: str | None, keep_old: bool, yes: bool, as_j
 @click.argument("folder", metavar="DIR", type=click.Path(exists=True, file_okay=False, path_type=Path))
 @click.option("--key", required=True, type=click.Path(path_type=Path), help="The cluster's recovery.key.")
 @click.option("--url", "urls", multiple=True, help="A node's URL. Repeatable.  [default: those of the nodes in DIR]")
-def recover(folder: Path, key: Path, urls: tuple[str, ...]) -> None:
+@click.option("--node", "names", multiple=True, help="A node's name. Repeatable.  [default: those of the nodes in DIR]")
+def recover(folder: Path, key: Path, urls: tuple[str, ...], names: tuple[str, ...]) -> None:
     """Write a new DIR/client.toml with a new admin token, when the old one is lost.
 
     The nodes must be running. No other token is revoked.
     """
     with reading_input():
-        nodes = [] if urls else layout.load_nodes(folder)
+        if urls and not names and not any(folder.glob("*/node.toml")):
+            advice = (
+                "Name the nodes at those URLs with --node, so that a drill cannot pass on another cluster's challenge."
+            )
+            raise Stop(Exit.BAD_INPUT, f"{folder} holds no node's folder", advice)
+        nodes = [] if urls and names else layout.load_nodes(folder)
         urls = urls or tuple(node.me.url(node.settings.tls) for node in nodes)
         tls = {"ca": "ca.pem"} if any(url.startswith("https:") for url in urls) and (folder / "ca.pem").exists() else {}
         with connected(None, RETRY_S, list(urls), "lost", folder / "ca.pem" if tls else None) as client:
-            issued = client.recover_token(key, [node.me.name for node in nodes])
+            issued = client.recover_token(key, names or [node.me.name for node in nodes])
     path = folder / layout.CLIENT_FILE
     try:
         write_file(path, msgspec.toml.encode({"urls": urls, "token": issued.token, **tls}), secret=True)

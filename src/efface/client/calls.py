@@ -670,19 +670,21 @@ class AsyncClient(OutsideCalls):
         body = encode(schemas.NewToken(role, tenant))
         return await self._session.call(b"POST", "/v1/tokens", schemas.IssuedToken, body)
 
-    async def recover_token(self, key: StrPath, nodes: Sequence[str] = ()) -> schemas.IssuedToken:
+    async def recover_token(self, key: StrPath, nodes: Sequence[str]) -> schemas.IssuedToken:
         """Issues an admin token to whoever has the file recovery.key. This client's own token need not be valid.
 
-        If `nodes` are named, it answers the challenge of no other, such as one that a drill has passed on.
+        `nodes` are the names of the cluster's nodes. It answers no other's challenge, which a drill may have passed on.
         """
         from efface.base.config import recovery_key  # loads the cryptography library, which no other call needs
 
+        if isinstance(nodes, str) or not nodes:
+            raise ValueError('`nodes` must list the names of the nodes, such as ["n1", "n2", "n3"]')
         private_key, token = recovery_key.read(Path(key)), f"efface-{secrets.token_urlsafe(32)}"
         token_hash = hashlib.sha256(token.encode()).digest()
         challenge = await self._get(
             with_query("/v1/recovery/challenge", token_hash=token_hash.hex()), recovery.Challenge
         )
-        if nodes and challenge.node not in nodes:
+        if challenge.node not in nodes:
             raise ConfigError(f"the challenge is from {challenge.node!r}, which is not one of {', '.join(nodes)}")
         proof = recovery_key.open_proof(private_key, bytes.fromhex(challenge.sealed), token_hash, challenge.node)
         path = with_query("/v1/recovery/token", token_hash=token_hash.hex(), node=challenge.node, proof=proof.hex())
