@@ -196,3 +196,14 @@ def test_a_write_that_timed_out_on_a_frozen_node_does_not_undo_a_later_one(tmp_p
             eventually(lambda: "write_records" in cluster._get(2, "/metrics").decode())
             cluster.wait_healthy()
             assert client.get_record("t", "r").version == last.version
+
+
+def test_a_search_by_subject_is_in_the_audit_trail(cluster, connect, tenant):
+    def look_ups():
+        return [one.detail for one in client.audit() if (one.action, one.tenant) == ("look_up", tenant)]
+
+    client = connect(cluster.client_toml)
+    client.put_records(tenant, [Record("r", ["ada"])])
+    client.search(tenant, "text")
+    client.search(tenant, "text", subject="ada")
+    assert eventually(look_ups)[0].startswith("search: at least")

@@ -26,14 +26,6 @@ async def look_ups(shop):
     return [detail for _, action, _, detail in await trail(shop.clients) if action == "look_up"]
 
 
-@known_bug("search_by_subject_is_not_audited")
-@simulated(nodes=1)
-async def test_a_search_by_subject_is_in_the_audit_trail(shop):
-    await shop.store(record("r", "text", who="ada"))
-    need((await shop.ask("search", s.Search(text="text", filter=s.Filter(subject="ada")))).hits, "a hit")
-    assert await look_ups(shop)
-
-
 @known_bug("kill_loses_counts_of_look_ups")
 @simulated(nodes=1)
 async def test_the_audit_trail_counts_a_flood_of_look_ups_though_its_process_is_killed(shop):

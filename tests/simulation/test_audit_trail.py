@@ -6,6 +6,7 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.net.rpc import Address
+from efface.server import noting
 from efface.server.noting import FLOOD
 from tests.set_up import need
 from tests.simulation.plain import record
@@ -37,3 +38,29 @@ async def test_a_count_of_look_ups_is_exact_or_says_that_it_is_a_lower_bound(sho
     lines = [one.detail for one in (await shop.ask("audit", s.Period(limit=1000))).entries if one.action == "look_up"]
     assert sum(int(line.split()[-4]) for line in lines) >= min(calls, FLOOD)
     assert ("at least" in lines[0]) == (calls >= FLOOD) and "at least" not in "".join(lines[1 - FLOOD :])
+
+
+@simulated(nodes=1)
+async def test_searches_by_subject_are_all_counted_in_few_lines(shop):
+    await shop.store(record("r", "text", who="ada"))
+    for _ in range(200):
+        await shop.ask("search", s.Search(text="text"))
+        await shop.ask("search", s.Search(text="text", filter=s.Filter(subject="ada")))
+        await asyncio.sleep(0.1)
+    lines = [one.detail for one in (await shop.ask("audit", s.Period())).entries if one.action == "look_up"]
+    assert sum(int(line.split()[-4]) for line in lines) == 200
+    assert len(lines) < 12 and all(line.startswith("search: at least") for line in lines)
+
+
+@simulated(nodes=1)
+async def test_searches_in_many_tenants_crowd_out_no_other_look_up(shop, monkeypatch):
+    monkeypatch.setattr(noting, "TALLIES_A_NOTE", 3)
+    tenants = [shop.other(f"t{number}") for number in range(5)]
+    for tenant in shop, *tenants:
+        await tenant.store(record("r", "text", who="ada"))
+    for tenant in 20 * tenants:
+        await tenant.ask("search", s.Search(text="text", filter=s.Filter(subject="ada")))
+        await asyncio.sleep(0.1)
+    await shop.ask("preview", s.Preview([s.Target("ada")]))
+    lines = [(one.tenant, one.detail) for one in (await shop.ask("audit", s.Period())).entries]
+    assert (shop.name, "preview: 1 call, 1 target") in lines

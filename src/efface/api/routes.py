@@ -148,6 +148,12 @@ def _erase(service: Service, call: Call) -> Any:
     return service.erase(call.grant, call.tenant, call.request)
 
 
+def _search(service: Service, call: Call) -> Any:
+    if call.request.filter and call.request.filter.subject:
+        service.note_search(call.grant, call.tenant)
+    return service.search(call.tenant, call.request, call.at)
+
+
 def _scan(service: Service, call: Call) -> Any:
     """The audit trail lists a scan once, by its first page."""
 
@@ -231,7 +237,7 @@ SECTIONS: dict[str, list[Route]] = {
     ],
     "Search": [
         Route("search", "POST /v1/tenants/{tenant}/search", "Search by vector, words or both",
-              ("read",), lambda v, c: v.search(c.tenant, c.request, c.at), s.Hits, s.Search, reads_only=True),
+              ("read",), _search, s.Hits, s.Search, reads_only=True),
         Route("suggest", "GET /v1/tenants/{tenant}/suggest", "Phrases that begin with a prefix",
               ("read",), lambda v, c: v.suggest(c.tenant, c.request, c.at), s.Suggestions, query=s.Suggest),
         Route("look_up_phrases", "POST /v1/tenants/{tenant}/suggest", "The same, with the prefix in the body",

@@ -175,6 +175,9 @@ class Service(Protocol):
         Returns the number of the note that its reply must wait for, or 0.
         """
 
+    def note_search(self, grant: Grant, tenant: str) -> None:
+        """For the audit trail: a search by subject. Its reply waits for no note."""
+
     async def until_noted(self, note: int, timeout_s: float) -> None: ...
 
     def create_token(self, grant: Grant, request: s.NewToken) -> Answer[s.IssuedToken]: ...

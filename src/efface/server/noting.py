@@ -7,7 +7,7 @@ that count, so the lines of a flood say "at least", and the first of them is not
 
 import asyncio
 import secrets
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from dataclasses import astuple, dataclass, field
 from typing import NoReturn
 
@@ -23,6 +23,7 @@ TALLIES_A_NOTE = 500
 FLOOD = 60  # calls of one token in a minute: its refusals, or one kind of look-up
 HURRIES = 10  # the notes that a flood can call for in a minute, by lines that the last minute lacks
 SEVERAL = "several"  # in place of a token, a route or a reason
+SEARCH = "search"
 
 Line = tuple[str, str, str, str]  # a token, a route, a tenant, and why it was refused
 
@@ -56,6 +57,7 @@ class Noting(Front):
     def __init__(self, follower: StateFollower) -> None:
         super().__init__(follower)
         self._tallies: dict[Line, _Count] = {}
+        self._lines = Counter[bool]()  # those of searches apart, so that they crowd out no other look-up
         self._unsent: tuple[c.Note, list[Line]] | None = None
         self._noted_s: dict[Line, float] = {}
         self._callers = defaultdict[tuple[str, str], _Caller](_Caller)  # by token and route; no route for refusals
@@ -63,20 +65,31 @@ class Noting(Front):
         self._made = self._landed = self._awaited = 0  # notes, by their numbers
         self._counted, self._hurried, self._noted, self._sending = Signal(), Signal(), Signal(), asyncio.Lock()
 
-    def note_call(self, grant: s.Grant, route: str, tenant: str, targets: int = 0, refusal: str = "") -> int:
+    def _add_to_tally(self, grant: s.Grant, route: str, tenant: str, targets: int, refusal: str) -> Line:
         """A tenant is named only if it exists or is the token's own: any other text in a path might be anything."""
         named = grant.tenant or (tenant if tenant and self.tenant_key(tenant) in self.state.tenants else "")
         line = grant.id, route, named, refusal
-        if line not in self._tallies and len(self._tallies) >= TALLIES_A_NOTE:
-            is_full = len(self._tallies) >= 2 * TALLIES_A_NOTE
-            line = SEVERAL if is_full else grant.id, SEVERAL, "", refusal and SEVERAL
-        tally, caller = self._tallies.setdefault(line, _Count()), self._callers[grant.id, "" if refusal else route]
-        is_flood = caller.calls.is_full
-        caller.calls.times_s.append(now_s())
+        is_search = route == SEARCH and not refusal
+        if line not in self._tallies and self._lines[is_search] >= TALLIES_A_NOTE:
+            is_full = self._lines[is_search] >= 2 * TALLIES_A_NOTE
+            line = SEVERAL if is_full else grant.id, route if is_search else SEVERAL, "", refusal and SEVERAL
+        self._lines[is_search] += line not in self._tallies
+        tally = self._tallies.setdefault(line, _Count())
         tally.calls += 1
         tally.targets += targets
-        tally.at_least |= caller.calls.is_full
         self._counted.notify()
+        return line
+
+    def note_search(self, grant: s.Grant, tenant: str) -> None:
+        """A search must not need the control store, so each is counted as in a flood."""
+        self._tallies[self._add_to_tally(grant, SEARCH, tenant, 1, "")].at_least = True
+
+    def note_call(self, grant: s.Grant, route: str, tenant: str, targets: int = 0, refusal: str = "") -> int:
+        line = self._add_to_tally(grant, route, tenant, targets, refusal)
+        caller = self._callers[grant.id, "" if refusal else route]
+        is_flood = caller.calls.is_full
+        caller.calls.times_s.append(now_s())
+        self._tallies[line].at_least |= caller.calls.is_full
         if is_flood:
             since_s = now_s() - LONGEST_GAP_S
             if self._noted_s.get(line, since_s) > since_s or caller.hurries.is_full:
@@ -119,6 +132,7 @@ class Noting(Front):
                     await self._hurried.wait(self._sent_s + FIRST_GAP_S - now_s())
                 self._sent_s = now_s()
                 counted, self._tallies = self._tallies, {}
+                self._lines.clear()
                 tallies = [
                     c.Tally(by, route, self.sealer.seal_name(tenant) if tenant else None, refusal, *astuple(count))
                     for (by, route, tenant, refusal), count in counted.items()

@@ -112,8 +112,9 @@ class Batches:
                     allowed = SEARCH.authorize(grant, match.tenant)
                 if not search.abandoned:
                     search.tenant, search.request = match.tenant, match.decode(search.body, search.vector)
-                    passed.append(search)
-                    continue
+                    if not (search.request.filter and search.request.filter.subject):  # the route audits those
+                        passed.append(search)
+                        continue
             except Exception:  # the exchange meets it again, and answers for it
                 pass
             rest.append(search)
