@@ -10,5 +10,10 @@ pass the limit by what they have on their way.
 
 **Test.** `test_a_tenant_at_its_limit_of_tokens_gets_no_more_and_still_erases`.
 
-**What is left.** Tombstones have no limit: an erasure must never be refused, and its tombstone must stay for ever. A revoked token
-leaves its id, so that no restore brings it back. A limit on those would one day stop a tenant that changes its tokens often.
+**What is left.** Tombstones have no limit: an erasure must never be refused, and its tombstone must stay for ever.
+
+**Revoked tokens** (B56) each left an id in every process for good. A limit would one day stop a tenant that changes its tokens often, and
+a table in `log.db` would make the state's `apply` read a disk. But no restore needs the id, since it replays the revocation itself. The id only
+stops a repeated `AddToken`, which lands within seconds or never. So the state keeps two generations, each of at least 10,000 ids and
+10,000 entries. A recovered token's id stays, since its proof can be sent again. The cost is that a revocation which is repeated that much later
+gets 404. The test is `test_the_ids_of_revoked_tokens_do_not_pile_up_and_no_repeat_brings_one_back`.

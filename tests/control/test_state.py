@@ -4,6 +4,7 @@ import pytest
 
 from efface.base.config.settings import Member
 from efface.cluster.control import commands as c
+from efface.cluster.control import revoked_tokens
 from efface.cluster.control.state import ClusterState
 from efface.proof.receipt import Receipt
 
@@ -83,3 +84,14 @@ def test_the_only_keeper_has_no_key_that_could_be_destroyed():
     found = c.Found([Member("n1", "127.0.0.1", 7000)], ["n1"], 1, b"admin")
     state = apply(ClusterState(), found, c.Restarted("n1", 1, False), c.Restarted("n1", 2, True, True))
     assert not state.nodes["n1"].stray_key
+
+
+def test_the_ids_of_revoked_tokens_do_not_pile_up_and_no_repeat_brings_one_back(state, monkeypatch):
+    monkeypatch.setattr(revoked_tokens, "GENERATION", 50)
+    recovered = c.AddToken(revoked_tokens.recovered_id(b"hash"), b"hash", "admin", None, "recovery.key")
+    issued = [c.AddToken(f"tok-{number:03}", b"%d" % number, "read", None, "admin") for number in range(501)]
+    for add in recovered, *issued:
+        apply(state, add, c.RemoveToken(add.id, "admin"))
+    assert state.encode().count(b"tok-") <= 101
+    state = apply(ClusterState.decode(state.encode()), recovered, *issued[-50:])
+    assert [token.id for token in state.tokens.values()] == ["admin"]

@@ -17,6 +17,7 @@ from efface.cluster.bundling.revocations import PATIENCE_S, IsRevoked
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Token, is_last_admin
+from efface.cluster.control.revoked_tokens import recovered_id
 from efface.erasure.audit import BY_RECOVERY_KEY
 from efface.server.front import Front, not_found
 
@@ -88,7 +89,7 @@ class Access(Front):
 
     async def recover_token(self, request: recovery.RecoverToken) -> s.Grant:
         """The token's id follows from its hash, so that a repeat adds no other, and does not undo its revocation."""
-        token_hash, token_id = bytes.fromhex(request.token_hash), f"tok-{request.token_hash[:12]}"
+        token_id = recovered_id(token_hash := bytes.fromhex(request.token_hash))
         if request.node != self.env.node:
             raise Refused(409, "other_node", "send the proof to the node that made the challenge")
         if not self.follower.booted:
@@ -99,7 +100,7 @@ class Access(Front):
         await self.follower.bundled(self.state.position)  # as for any other token
         if token_hash in self.state.tokens:
             await self._announcer.announce(self.state.position)
-        elif token_id not in self.state.removed_tokens:
+        elif not self.state.is_removed(token_id):
             await self.decide(c.AddToken(token_id, token_hash, "admin", None, BY_RECOVERY_KEY))
         if token_hash not in self.state.tokens:
             raise Refused(409, "revoked", "this token has been revoked; recover with a new one")
@@ -115,7 +116,7 @@ class Access(Front):
         if token is None or grant.tenant not in (None, self._describe(token).tenant):
             await self._announcer.announce(self.state.position)
             await self.follower.bundled(self.state.bundle.irrevocable_at)
-            if grant.tenant or token_id not in self.state.removed_tokens:
+            if grant.tenant or not self.state.is_removed(token_id):
                 raise not_found("token")
             return s.Empty()
         # A refused revocation must stay out of the log, or a restore that unites two logs would carry it out.

@@ -53,7 +53,10 @@ class StateFields(Keyring, Struct):
     avoided_shards: tuple[int, ...] = ()
     spreading: dict[bytes, None] = {}  # the tenants that have ranges to move, or records to hand over
     tokens: dict[bytes, Token] = {}  # by the hash of their text
-    removed_tokens: set[str] = set()
+    removed_tokens: set[str] = set()  # this and the next three are revoked_tokens.py's
+    earlier_removed_tokens: set[str] = set()
+    tokens_aged_at: int = 0
+    spent_recoveries: set[str] = set()
     snapshots: Snapshots = msgspec.field(default_factory=Snapshots)
     links: dict[bytes, Links] = {}  # by tenant
     admissions: Admissions = msgspec.field(default_factory=Admissions)

@@ -19,6 +19,7 @@ from efface.cluster.control import (
     refills,
     regrouping,
     revocation,
+    revoked_tokens,
     upgrade,
 )
 from efface.cluster.control import commands as c
@@ -48,7 +49,7 @@ class ClusterState(StateFields):
     def is_removed(self, token_id: str) -> bool:
         """A restore gives the founding token's id to a new one."""
         living = (token.id for token in self.tokens.values())
-        return token_id in self.removed_tokens and not (token_id == FOUNDING_TOKEN and token_id in living)
+        return revoked_tokens.has(self, token_id) and not (token_id == FOUNDING_TOKEN and token_id in living)
 
     def can_revoke(self, name: str, absent: Container[str] = ()) -> bool:
         return revocation.can_revoke(self, name, absent)
@@ -132,7 +133,7 @@ class ClusterState(StateFields):
             case _ if isinstance(command, c.KeyCommand):
                 self.apply_to_keys(command)
                 revocation.release_destroyed(self)
-            case c.AddToken() if command.id not in self.removed_tokens:
+            case c.AddToken() if not revoked_tokens.has(self, command.id):
                 if not command.custodian or command.custodian in self.outside.custodians:
                     token = Token(command.id, command.role, command.sealed_tenant, command.custodian)
                     self.tokens[command.token_hash] = token
@@ -502,4 +503,4 @@ class ClusterState(StateFields):
         token_hash = command.token_hash or next(named, b"")
         if token_hash in self.tokens and not is_last_admin(self.tokens.values(), self.tokens[token_hash]):
             del self.tokens[token_hash]
-            self.removed_tokens.add(command.id)
+            revoked_tokens.add(self, command.id, token_hash)
