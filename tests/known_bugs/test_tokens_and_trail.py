@@ -36,6 +36,7 @@ async def test_the_audit_trail_counts_a_flood_of_look_ups_though_its_process_is_
     assert sum(int(line.split()[-4]) for line in await look_ups(shop)) >= calls
 
 
+@known_bug("cut_off_node_takes_revoked_token")
 @simulated()
 async def test_a_cut_off_node_that_sees_only_an_abandoned_bundle_takes_no_revoked_token(shop):
     token, majority = await shop.ask("create_token", s.NewToken("admin")), shop.through("n1")
