@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from efface.base.tasks import attempt
 from efface.cluster.recovery import SECEDED
 from tests.simulation.faults import Faults
 from tests.simulation.plain import record
@@ -39,7 +40,16 @@ async def check_all_serve(shop, but=()):
 async def test_six_of_eleven_nodes_go_on_without_five_voters(shop):
     await shop.store(record("a", "canary", who="ada"), record("b", "text"))
     shop.lose(*shop.world.etcd.state.control[-5:])
-    assert await within(60, lambda: shop.try_to_erase("ada"))
+
+    async def erase_unless_a_node_restarts():
+        """A real client would find its connection closed, where a simulated one waits for 20 s."""
+        serving = [process for each in shop.world.machines.values() for process, _ in each.services.values()]
+        erasing = asyncio.ensure_future(attempt(shop.try_to_erase("ada")))
+        while not (erasing.done() or any(process.dead for process in serving)):
+            await asyncio.wait([erasing], timeout=0.1)
+        return not erasing.cancel() and erasing.result()
+
+    assert await within(60, erase_unless_a_node_restarts)
 
 
 @pytest.mark.usefixtures("three_voters")
