@@ -160,6 +160,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Checks that had been loosened](loosened-checks.md)
 - [Bugs found by testing](bugs.md)
 - [A reading of the server against its invariants](review.md)
+- [Checking the limits that were given up](limits.md)
 
 ## Bugs
 

@@ -1,0 +1,184 @@
+# Checking the limits that were given up
+
+A loss or a wrong answer may be given up only if no fix is possible. A reviewer (a model) that wrote none of the arguments checked them by
+reading the code and this journal. It ran no cluster, and **none of the fixes below has been tried**. Paths are under `src/efface`.
+
+| Verdict | Means | Of the 22 limits that [known issues](../docs/known-issues.md) listed |
+| --- | --- | --- |
+| Impossible | The fact or the copy is out of reach, or any fix breaks a promise that matters more | 6 |
+| Can be narrowed | The argument holds for only a part. The rest is an open bug again | 11 |
+| Merely costly | A sound fix exists, and the argument gives only its price. It is an open bug again | 5 |
+
+Three open bugs that had also been thought to have no fix are checked too: stopped clocks, an outside etcd and a captured member.
+
+## Lost writes
+
+### From seven nodes up, a minority holds all replicas of a shard
+
+- **Argument** ([N32](outcomes.md)). A shard has three replicas by design, so more disks are lost than there are copies.
+- **Merely costly.** That fixes the number of replicas, and not where else a write is kept. From five nodes up every write already
+  waits for [a sheet in the bundle](facts.md), which holds no content (`bundle/facts.py`).
+- **Fix.** Put the sealed items into that sheet, and replay them over the snapshot. It adds no round trip. The bundle then holds all
+  content since the last snapshot, and each erasure must purge and verify it there.
+
+### A lost shard's erasures wait, and so does a shard whose only whole copy is gone
+
+- **Argument** ([N48](outcomes.md), [a lost shard](lost-shards.md)). Completing would destroy the keys of the only copies. A lagging replica
+  may lack acknowledged writes, and a node that is gone looks like one that is cut off.
+- **Both can be narrowed.** The waits are right while those are the only copies (`guarded` in `cluster/control/revocation.py`).
+  They are the only ones because of the limit above.
+- **Fix.** With the writes in the sheets, rebuild the shard with no operator and then revoke as usual. The waits stay if the snapshot or a
+  sheet is lost too, so a missing sheet must first be made detectable.
+
+### After a restore, an erasure takes the artifacts of a record that stays
+
+- **Argument** ([N37](outcomes.md)). The version that they were made from is lost, and may have named the person.
+- **Impossible.** Nothing that is left shows such an artifact to be free of her words. The door already gives a record every subject
+  that was logged (`gained_subjects` in `engine/door.py`), so no evidence goes unused there.
+
+## Proofs that say too much
+
+### Former nodes sign under an old `cluster.pub`
+
+- **Argument** ([the bug](bugs/former_nodes_sign_under_old_key_file.md)). An offline check has the same input whether the signers have left or stayed.
+- **Can be narrowed.** That holds for the verifier alone. Two signatures suffice at any size (`base/config/authority.py`), and a removed
+  node wipes its shares and replicas but not the key with which it signs (`wipe` in `node/enrolment.py`).
+- **Fix.** Shred that key as the node leaves, and its copy in the cluster's folder. Then ask for a majority's signatures, and let a file
+  with no date need `--trust-old-key`. Earlier copies of a former majority's folders stay out of reach.
+
+### A cluster from before 1d888f0 is lost before its upgrade's pass has ended
+
+- **Argument** ([what a restore cannot check](restore-on-trust.md)). That release recorded a gained subject only on the disks that were lost.
+- **Can be narrowed.** The subject is gone for good, but the doubt is known. Once an upgraded node has written the tail, `of_release` in
+  `snapshots/restore/doubts.py` reports none. An erasure may then miss a record, and its certificate does not say so.
+- **Fix.** Log such a restore as resting on trust while the pass still owes subjects. It need not be refused for that.
+
+### A clone or a rollback of the bundle passes for the original
+
+- **Argument** ([what a restore cannot check](restore-on-trust.md)). Nothing that a restore can read differs, and an ordinary loss must restore with one command.
+- **Can be narrowed.** It holds for a true clone, since asking for the operator's word at every restore would tell nothing apart. But
+  a restore can see that 0.2.0 or earlier wrote the tail, and so that it lacks the evidence which its own rule demands.
+  That entry also admits an untried fix for a tail that is put back alone within 16 minutes.
+- **Fix.** Ask for `--trust-backup` for those releases' bundles, or at least list the doubt in certificates. Write an anchor with each tail.
+
+### An erasure completes beside an abandoned custodian, a drill or a plain copy
+
+- **Argument** ([N10, N14 and N16](outcomes.md)). The cluster cannot reach them, holds no key of theirs, and is never told of a drill.
+- **Can be narrowed.** It holds for plain copies, and for abandoned custodians, which the status and the certificate name. But a drill
+  is made by our own command, which chooses not to tell (`snapshots/restore/drill.py`).
+- **Fix.** A drill first leaves a note in the real bundle, and certificates list it until the operator says that it is destroyed. It
+  then needs the right to write there.
+
+### Erased text stays in freed memory, swap and old blocks
+
+- **Argument** ([N17 and N18](outcomes.md)). A program cannot reach those copies.
+- **Can be narrowed.** It need not reach a copy that it never makes, or whose key it destroys. A node that can swap only warns (`node/swap.py`).
+  Data keys rotate only on command. A failed append is truncated or removed with no overwrite (`_take_back` in `engine/storage/files.py`).
+- **Fix.** Refuse to start where memory can swap, overwrite a failed append, and rotate data keys on a schedule, which also restarts the processes
+  that hold them. Each rotation copies the node's replicas. The time until then, clusters of one or two nodes, and the kernel's memory remain.
+
+### A frozen node keeps its key
+
+- **Argument** ([the bug](bugs/removed_node_keeps_key.md)). It can wipe nothing, it looks dead, and erasures must complete without a dead node.
+- **Can be narrowed,** in what is said of it. The memory is out of reach. But the report says that a revoked disk's copies "can no longer be read"
+  (`proof/report.html`), and `_unchecked` in `cli/verify.py` has no line for `revoked`.
+- **Fix.** Have both say that this holds unless the machine was frozen with its key in memory.
+
+### Verification cannot see a skipped `fsync` or overwrite
+
+- **Argument** ([verification](verification.md)). A file reads the same either way, and a deleted one cannot be read.
+- **Can be narrowed.** It can be read before it is deleted, and `remove` in `engine/storage/files.py` takes it on trust that an emptied segment holds
+  only zeros. A sync need not be seen if the verifier makes its own. Only a disk that lies is beyond both.
+- **Fix.** Read an emptied segment's frames back with `is_zero` before deleting it, and let the verifier sync each file that it has read.
+
+## Erased people who are served
+
+### A replaced machine whose clocks stood still answers
+
+- **Argument** ([N6](outcomes.md), [the lease](bundle-lease.md)). Only a look at the bundle in each request would show it, and then every outage of the bundle would stop searches at once.
+- **Merely costly.** The two seconds can go without that: look first, and fall back on the lease only if the look fails. The rest of the
+  lease does trade against outages, but only while the bundle is one place.
+- **Fix.** Each batch of reads waits for a look that began after it arrived (`cluster/bundling/lookout.py`). That adds the bundle's latency
+  to every search. With the mirrors below, the fallback can go too.
+
+### Nodes of a release before 1d888f0 serve again after a restore
+
+- **Argument** ([the bug](bugs/takeover_of_old_release.md)). Those releases never look for a claim.
+- **Impossible.** Their programs cannot be changed, and a stopped one shows no sign of life. The restore needs the operator's word, and certificates say so.
+
+## Who is believed
+
+### A writer of an outside etcd appends an admin token
+
+- **Argument** ([who signs](identity.md), [N31](outcomes.md)). The nodes and etcd are trusted.
+- **Merely costly.** That is an assumption, and N31 admits that entries could be signed. Each node already has an endorsed key.
+- **Fix.** The appender signs each entry with its place in the chain, and readers take only a present member's. A MAC under the cluster's
+  secret is cheaper, but a removed node keeps that secret. Such a writer could still stop the log.
+
+### A captured member appends to the log and reads other nodes' key shares
+
+- **Argument.** The same.
+- **Can be narrowed.** A member holds plain text and a vote, so it cannot be made harmless. Shares [now go only to those with a use for them](bugs/any_member_gets_key_shares.md),
+  but `_has_use_for` in `cluster/keys/keeper.py` goes by the log, to which that member can append.
+- **Fix.** Have the operator's key sign new admin tokens. Let a keeper take an owner for away only if it has itself missed that owner.
+
+### A node that has missed a removal gives the removed node its log and key shares
+
+- **Argument** ([the bug](bugs/lagging_node_accepts_removed_node.md)). It sees just what it would if the others were dead and the bundle away, when its peers need its log to answer searches.
+- **Can be narrowed.** That holds for the log, which the caller could read as a member. A peer that runs on has its data key, and needs no share to answer.
+- **Fix.** For a share, count the caller towards the majority only after a look at the bundle. A node of a bare majority that restarts while
+  the bundle is away then waits for it or for another node.
+
+## Waits and refusals
+
+### Searches stop, and erasures wait, while the bundle or the snapshots' place is away
+
+- **Argument** ([the lease](bundle-lease.md), [N50 and N51](outcomes.md)). The cluster cannot tell whether a restore has replaced it. A restore could take an
+  erasure back, and a copy out of reach cannot be verified.
+- **Both are merely costly.** The cluster and every restore must meet in some place, but any two majorities of three places meet too. The
+  snapshots' keys are in the bundle, so a purge could do without their place if the bundle also said whose each row is.
+- **Fix.** Keep three mirrors of the bundle, with the rows' heads, and let leases, acknowledgements and claims each need two. That is a new protocol.
+  Completion still waits for an absent mirror, unless the keys are split among them. With one place, the present rules are right.
+
+### An erasure passes 24 hours for a purger, a faulty row or a dead plain node
+
+- **Argument** ([the bug](bugs/plain_node_holds_erasures.md)). Its certificate would be false.
+- **Impossible.** In each case a readable copy may exist, with no key to destroy. Deleting a row in doubt could take a bystander's. A timer that
+  abandoned the custodian would meet the 24 hours only by weakening `complete`.
+
+### Erasures wait until an absent node's replicas are copied
+
+- **Argument** ([N52](outcomes.md)). Its key may open one of the last copies.
+- **Impossible.** `placement/plan.py` waits for as many copies as a write needs. With fewer, the cluster would itself destroy a disk that an acknowledgement counted on.
+
+### A nearly full disk stops its shards' writes
+
+- **Argument** ([the bug](bugs/copies_fill_disks.md)). A write needs three disks, and erasures would wait for that node if it left.
+- **Can be narrowed.** [A cramped spare](cramped-spares.md) now gives a third disk with no room for a copy, but `_is_missed` in `placement/full_disk.py` counts only
+  roomy members. Erasures have 24 hours, and need the node only to catch up and sign.
+- **Fix.** Stay out while a cramped spare takes the writes, and go back to sign when an erasure is owed. Writes still stop for that time, or if
+  catching up would not fit in the reserve.
+
+### A `give-up` waits for shares of the snapshots' key
+
+- **Argument** ([the bug](bugs/give_up_without_shares.md)). No minority's disks may open a key.
+- **Merely costly.** Shares are not the only way to it. The bundle's head has that secret under the recovery key, as a restore relies on, and an operator is present.
+- **Fix.** Let `give-up` take `recovery.key`, open the secret and have it dealt again. Today the only way on without the node destroys sound snapshots.
+
+### A node without data or shares, or a dead one, counts against the majority
+
+- **Argument** ([N47](outcomes.md)). It cannot vouch for what it lacks, and a dead node looks like one that is cut off.
+- **Impossible.** If it counted for a majority, two majorities could meet only in a node that has forgotten. If it were left out of the total, both sides of a partition could go on.
+
+### A broken worker with no name gets a sound input set aside
+
+- **Argument** ([the bug](bugs/broken_worker_sets_input_aside.md)). To the cluster, that looks just like a bad input.
+- **Merely costly.** It looks so because a suspect is leased alone, and a nameless worker borrows its token's standing (`shard/jobs/failures.py`).
+- **Fix.** [Lease the suspect with another job](bugs/open/nameless_workers_without_probes.md), and count a strike only if that one was done. Or count strikes only from a named
+  worker that has itself succeeded, at the price of retrying the others' bad inputs for ever.
+
+### Nothing bounds a tenant's tombstones
+
+- **Argument** ([the bug](bugs/unbounded_tokens.md)). A bound must refuse an erasure or forget one.
+- **Impossible.** An exact set grows with its members, and a filter of fixed size would come to hide bystanders. A quota on ids that match
+  nothing would refuse an erasure that has overtaken its write. Keeping them on fewer nodes would save space, and bound nothing.
