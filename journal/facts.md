@@ -41,8 +41,8 @@ load of 50 to 80 on 32 cores, so the first two rows show only that the cost is b
   record is acknowledged.
 - A purge that concerns a sheet waits for the bundle, and rewrites up to 256 KiB for each. A burst may rewrite them all.
 - In a bucket, a group of commits costs a PUT and a GET, and each shard lists its sheets once a minute and at each purge.
-- A record that is sent again unchanged gets a new fact each time, unless the present primary has changed it. Without
-  snapshots nothing removes those.
+- A record that is sent or registered again unchanged gets a new fact each time, unless the present primary has changed it.
+  Without snapshots nothing removes those.
 
 ## Wrong guesses
 
@@ -54,6 +54,7 @@ load of 50 to 80 on 32 cores, so the first two rows show only that the cost is b
 
 - A PUT that a deposed primary has sent can land after a purge, and an old copy of the bundle brings purged sheets back.
   The next listing purges them, within a minute.
+- A PUT that is held up until a move has cleared its bucket stays there, if its sender has died or given it up.
 - Sheets that the bundle loses are written again from the slice only if a running primary had seen them, or one is damaged.
 - A restore cannot tell that a sheet is missing. Of one that is damaged in both copies, `efface status` warns.
 - Writes under earlier releases have no facts.

@@ -226,6 +226,39 @@ async def test_a_move_of_the_bundle_takes_along_the_facts_of_writes_that_go_on(s
     assert not is_named(shop, "ada")
 
 
+@pytest.mark.parametrize("lands", ["as the old sheets go", "after the move"])
+@pytest.mark.parametrize("has_snapshot", [False, True])
+@simulated()
+async def test_a_sheet_that_lands_late_does_not_stay_in_the_bucket_that_a_move_has_left(shop, has_snapshot, lands):
+    await shop.store(record("a", "text"))
+    if has_snapshot:
+        await shop.snapshot()
+    need((await move_to(shop.world, s.Places(None, "s3://old"))).state == "done", "the first move")
+    old, is_held, may_land = shop.world.stores["s3://old"], asyncio.Event(), []
+    swap, delete = old.swap, old.delete
+
+    async def swap_late(name, *arguments):
+        if name.startswith("facts/0/"):
+            is_held.set()
+            await within(60, lambda: may_land, 0.001)
+        return await swap(name, *arguments)
+
+    async def delete_slowly(names):
+        await delete(names)
+        if lands == "as the old sheets go" and any(name.startswith("facts/") for name in names):
+            may_land.append(True)
+            await asyncio.sleep(1)
+
+    old.swap, old.delete = swap_late, delete_slowly
+    writing = asyncio.ensure_future(shop.store(record("b", "text", who="ada")))
+    await is_held.wait()
+    need((await move_to(shop.world, s.Places(None, "s3://new"))).state == "done", "the second move")
+    may_land.append(True)
+    await writing
+    await shop.certificate(await shop.erase("ada"))
+    assert not is_named(shop, "ada")
+
+
 @pytest.mark.parametrize("harm", ["lost", "damaged"])
 @simulated()
 async def test_the_primary_saves_again_what_the_bundle_has_lost(shop, harm):

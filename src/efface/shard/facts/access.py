@@ -52,6 +52,7 @@ class Access:
         self._follower, self._env, self._state = follower, follower.env, follower.state
         self._open_store = cache(open_store)
         self._stand_in = "", 0.0  # and until when
+        self._found_closed = False  # the gate, at the last look
         for kind in UseSheets.__subclasses__():
             self._env.net.handle(kind, self._serve)
 
@@ -113,14 +114,15 @@ class Access:
             async with asyncio.timeout(CALL_S):
                 while True:
                     answer = await self._do(bundle, call)
-                    if await self._was_open(bundle):
+                    if await self._counts(bundle, call):
                         return answer
         except TimeoutError:
             raise ArchiveError(f"{bundle.store.place} does not answer") from None
 
     async def _do(self, bundle: Bundle, call: UseSheets[Any]) -> object:
         store = bundle.store
-        if not takes_any_writer(store):  # it may be an empty mount point now, and be mounted by the next look
+        # A folder may be an empty mount point now, and be mounted by the next look.
+        if self._found_closed or not takes_any_writer(store):
             await self._was_open(bundle)
         match call:
             case ListSheets():
@@ -133,14 +135,32 @@ class Access:
                 await store.delete(list(map(str, call.names)))
         return None
 
+    async def _counts(self, bundle: Bundle, call: UseSheets[Any]) -> bool:
+        """A move deletes the sheets that land until it has switched. No purge would find one that landed later."""
+        try:
+            return await self._was_open(bundle)
+        except Unavailable:
+            if isinstance(call, WriteSheet):
+                if self._found_closed:
+                    await self._follower.propose()
+                if not self._is_switching and self._bundle.store.place != bundle.store.place:
+                    await bundle.store.delete([str(call.name)])
+            raise
+
+    @property
+    def _is_switching(self) -> bool:
+        return any(move.stage == "switching" for move in self._state.snapshots.moves.values())
+
     async def _was_open(self, bundle: Bundle) -> bool:
         """If the gate is missing or was left closed, it is opened, provided that this is the bundle in force."""
         state, store, name = self._state, bundle.store, facts.gate_of(self._state.bundle.generation)
-        if (gate := await store.get(name)) and gate.data == facts.OPEN:
+        gate = await store.get(name)
+        self._found_closed = gate is not None and gate.data != facts.OPEN
+        if gate and not self._found_closed:
             return True
         closed_at = gate.data.removeprefix(facts.OPEN) if gate else b""
         await self._follower.reach(int(closed_at) if closed_at.isdigit() else 0)
-        if gate and any(move.stage == "switching" for move in state.snapshots.moves.values()):
+        if gate and self._is_switching:
             raise ArchiveError("it is being moved")
         tail = await bundle.require()
         if tail.moved_to or (tail.origin, tail.generation) != (state.bundle.origin, state.bundle.generation):

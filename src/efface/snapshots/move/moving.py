@@ -283,9 +283,13 @@ class ArchiveMover:
             await succession.move(source, target.bundle, confirm)
             if move.abandon:
                 await self._copy_facts(source.store, target.bundle, began)
-            names = await facts.names_in(source.store)
-            await self._require_stage(move, "switching")
-            await source.store.delete(list(map(str, names)))
+            await self._delete_facts(move, "switching", source.store)
+
+    async def _delete_facts(self, move: ArchiveMove, stage: c.MoveStage, store: ObjectStore) -> None:
+        """It is done again after the switch, since a primary writes to a bucket before it looks at the gate."""
+        names = await facts.names_in(store)
+        await self._require_stage(move, stage)
+        await store.delete(list(map(str, names)))
 
     async def _copy_facts(self, source: ObjectStore, target: ObjectStore, position: int) -> None:
         await facts.close(source, self._state.bundle.generation, position)
@@ -335,6 +339,8 @@ class ArchiveMover:
                 async with _if_it_answers():  # or a move back would take it for another cluster's
                     ours = filter(here.is_own_marker, await store.names(MARKERS))
                     await store.delete([name for name in ours if name not in self._snapshots.abandoned])
+                    if store is left.bundle:
+                        await self._delete_facts(move, "clearing", store)
         if not archive:
             return
         if move.failure:  # the copied content may have filled a disk that the bundle shares
@@ -365,6 +371,8 @@ class ArchiveMover:
         await self._require_stage(move, "clearing")
         await store.swap(HEAD, signpost.encode(), old.tag if old else None)
         await _require_no_history(store, HEAD)
+        if not move.failure:
+            await self._delete_facts(move, "clearing", store)
         await self._discard_keys(move, store)
         await self._discard(move, store, [self._snapshots.marker, heartbeats.name_of(signpost.cluster)])
 
