@@ -154,10 +154,10 @@ def held_swap(lands_first: bool, is_announced: bool = True):
             world.etcd.restore(backup.entries.tip.position)
 
             async def racing(name, data, tag):
-                store.swap = swap
-                if lands_first:
+                if lands_first:  # both nodes' swaps wait, or the second could overtake n3's
                     released.set()
                     await asyncio.sleep(0.1)
+                store.swap = swap
                 return await swap(name, data, tag)
 
             store.swap = racing
@@ -166,6 +166,7 @@ def held_swap(lands_first: bool, is_announced: bool = True):
             await insist(lambda: clients.search(TENANT, "n1"), 0.01)
             released.set()
             acknowledged = await asking
+            assert held.has_landed == lands_first
             assert bool(acknowledged) == (lands_first and is_announced)
             assert bool(await clients.get_record(erased, "n1")) != lands_first
             await asyncio.sleep(5)
@@ -180,6 +181,7 @@ class Held:
 
     def __init__(self, store, released: asyncio.Event) -> None:
         self._store, self._swap, self._released, self.reached = store, store.swap, released, asyncio.Event()
+        self.has_landed = False
 
     def __getattr__(self, name: str):
         return getattr(self._store, name)
@@ -187,7 +189,9 @@ class Held:
     async def swap(self, name: str, data: bytes, tag: str | None) -> str:
         self.reached.set()
         await self._released.wait()
-        return await self._swap(name, data, tag)
+        new_tag = await self._swap(name, data, tag)
+        self.has_landed = True
+        return new_tag
 
 
 test_a_write_to_the_bundle_that_is_under_way_fails_once_a_bare_majority_serves = held_swap(lands_first=False)
