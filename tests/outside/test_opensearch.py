@@ -347,3 +347,11 @@ def test_a_field_ignores_case_unless_one_of_its_forms_is_exact(db, own, field, i
     db.index(index="own", body=entry("a"))
     assert own.ignores_case() == is_blind
     assert [sorted(row.caseless) for row in rows_of(own)] == [["a", "ann", "bob"] * is_blind]
+
+
+def test_a_document_that_was_read_with_an_empty_list_of_keys_is_not_deleted_once_it_has_some(rig):
+    (store := rig.open(FIELDS)).prepare()
+    rig.put({"a": entry("a") | {FIELDS.keys: []}})
+    [row] = [row for rows in store.pages() for row in rows]
+    rig.put({"a": entry("a", key(1))})
+    assert not store.delete([replace(row, version=None)])

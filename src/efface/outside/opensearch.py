@@ -62,7 +62,8 @@ boolean holds(def own, def part) {
     if (part instanceof Map) {
         return own instanceof Map && ((Map) part).keySet().stream().allMatch(name -> holds(own[name], part[name]));
     } else if (part instanceof List) {
-        return own instanceof List && ((List) part).stream().allMatch(its -> holdsOne(own, its));
+        if (!(own instanceof List) || own.isEmpty() != part.isEmpty()) { return false; }
+        return ((List) part).stream().allMatch(its -> holdsOne(own, its));
     }
     return own == part;
 }
