@@ -69,6 +69,18 @@ def files_holding(server, db, text):
 
 
 class TestJourneys(Journeys):
+    def test_a_row_that_gains_a_person_is_hidden_until_it_is_swept(self, operator, database, rig, where):
+        def shown():
+            rows = database[1].execute("SELECT ticket, efface_keys FROM chunks").fetchall()
+            return [ticket for ticket, _ in operator.client.allowed(operator.name, lambda _: rows, keys=itemgetter(1))]
+
+        rig.put({name: entry(name, tenant=operator.name) for name in ("cy", "di")})
+        operator.add(*where, *LINEAGE, "--yes")
+        database[1].execute("UPDATE chunks SET people = people || ticket")
+        assert not shown()
+        operator.erase("cy")
+        assert shown() == tickets_in(rig) == ["di"]
+
     def test_physical_means_that_no_file_of_the_database_holds_the_rows(self, operator, server, database, rig, where):
         db = database[1]
         for name in "ann", "bob", "cy":
@@ -528,3 +540,28 @@ def test_the_example_goes_from_a_table_to_a_certificate(database):
     assert "nearest: Please refund the fee. | The invoice is missing." in after
     for line in "T-5 is refused", "left in the table: T-2 T-3 T-4", "valid: erasure", "tickets-db attested (physical)":
         assert line in after
+
+
+@pytest.mark.parametrize(
+    ("change", "is_hidden"),
+    [
+        ("people = people || 'cy'::text", True),
+        ("cc = 'cy'", True),
+        ("ticket = 'b'", True),
+        ("""made_of = '[{"id": "a", "subjects": ["ann", "cy"]}]'""", True),
+        ("""made_of = '[{"id": "a", "subjects": ["ann"], "revision": 4}]'""", False),
+        ("people = people || 'cy'::text, efface_keys = efface_keys", False),
+        ("people = '{bob,NULL}', cc = 'ann', revision = 4, body = 'other'", False),
+    ],
+)
+def test_a_row_that_gains_a_person_or_a_record_without_its_keys_gets_one_that_no_gate_allows(
+    database, rig, change, is_hidden
+):
+    db, fields = database[1], replace(FIELDS, subjects=("people", "cc"))
+    db.execute("""ALTER TABLE chunks ADD cc text, ADD made_of json DEFAULT '[{"id": "a", "subjects": ["ann"]}]'""")
+    rig.open(Fields(tenant="acme", sources="made_of") if "made_of" in change else fields).prepare()
+    rig.put({"a": entry("a", key(1))})
+    assert db.execute(f"UPDATE chunks SET {change} RETURNING efface_keys").fetchall() == [
+        ([key(1)] + ["changed"] * is_hidden,)
+    ]
+    db.execute("ALTER TABLE chunks DROP cc, DROP made_of; UPDATE chunks SET body = 'no write is stopped'")

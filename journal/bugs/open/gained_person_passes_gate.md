@@ -7,11 +7,19 @@ deletes it before the certificate.
 
 **Cause.** The gate gets only keys, and nobody has told the cluster that she is in that record.
 
-**Why it stays.** With and without that update, the cluster has had the same calls and the gate gets the same request, so
+**The cluster alone cannot fix it.** With and without that update, the cluster has had the same calls and the gate gets the same request, so
 no change of the cluster can answer the two differently. It could refuse all of a tenant's keys from each erasure until the
-purger's receipt, which would blank every search meanwhile. Readers could send each row's subjects, but `allowed` sees only
-what `keys` returns, so every program would have to change.
-PostgreSQL's trigger could clear the keys when the subjects change, but it cannot tell such an update from a `publish`,
-which writes the same keys, and the other two stores have no trigger.
+purger's receipt, which would blank every search meanwhile.
+
+**Fixed for PostgreSQL.** This file once said that a trigger cannot tell such an update from a `publish`. A tester (a model)
+showed with `gained_person_trigger_demo` that it can, since `UPDATE OF` fires whenever a column is set, even to its old value.
+A row that gains a person or a record, without its keys being set, now gets a key of no record, which the next sweep drops.
+That hides an innocent row until then, for up to a day, and each update of a row with keys calls a function, which was not timed.
+The test is `test_a_row_that_gains_a_person_is_hidden_until_it_is_swept`.
+
+**What is left.** Valkey and OpenSearch have no trigger. In PostgreSQL, a program that writes every column back looks like a
+publisher, and the trigger sees neither a generated column nor what a later trigger changes.
+
+**Not tried.** `allowed` could take each row's subjects as an option. No program would have to change, and those that gave them would be safe in every store.
 
 **Test.** `test_the_gate_hides_a_row_that_has_gained_an_erased_person`, which is expected to fail.

@@ -174,7 +174,7 @@ class Judge:
         for row in rows:
             if "erased" in (own := {verdicts[key] for key in row.keys}):
                 judged.doomed.append(row)
-            elif len(row.keys) < len(row.sources):
+            elif sum(map(is_key, row.keys)) < len(row.sources):
                 judged.faults[row.id] = _UNDATED
             elif own - {"allowed"}:
                 judged.hidden[row.id] = _LOST

@@ -1,6 +1,6 @@
 """A table of PostgreSQL, with or without pgvector's columns and indexes. It needs the extra `postgres`.
 
-`prepare` adds the column of keys, a trigger that refuses erased keys, and two small tables.
+`prepare` adds the column of keys, two small tables, and triggers that refuse erased keys and hide outdated ones.
 """
 
 import logging
@@ -89,8 +89,26 @@ CREATE TABLE IF NOT EXISTS {notes} (name text PRIMARY KEY, note text NOT NULL);
 CREATE TABLE IF NOT EXISTS {erased} (key text PRIMARY KEY);
 CREATE OR REPLACE FUNCTION {refuse}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS {body};
 CREATE OR REPLACE TRIGGER efface_refuse_erased {when} INSERT OR UPDATE OF {keys} ON {table} FOR EACH ROW
-WHEN (NEW.{keys} IS NOT NULL AND current_setting('efface.labelling', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION {refuse}()
+WHEN (NEW.{keys} IS NOT NULL AND current_setting('efface.labelling', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION {refuse}();
+CREATE OR REPLACE FUNCTION {mark}() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {marking};
+CREATE OR REPLACE TRIGGER efface_mark BEFORE UPDATE ON {table} FOR EACH ROW
+WHEN (cardinality(NEW.{keys}) > 0 AND current_setting('efface.labelling', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION {mark}();
+CREATE OR REPLACE TRIGGER efface_mark_undo BEFORE UPDATE OF {keys} ON {table} FOR EACH ROW
+WHEN (NEW.{keys}[cardinality(NEW.{keys})] = 'changed') EXECUTE FUNCTION {mark}('undo')
 """  # noqa: E501
+# The cluster has not heard of what a row has gained, so the row gets a key of no record until it is swept. A publisher
+# has told it, and differs only in that it sets the keys, perhaps to what they were. That fires the second trigger.
+_MARK = """
+BEGIN
+    IF NOT (SELECT {ids} FROM (SELECT OLD.*) t) @> (SELECT {ids} FROM (SELECT NEW.*) t) THEN
+        NEW.{keys} := CASE TG_NARGS WHEN 0 THEN NEW.{keys} || 'changed'::text ELSE trim_array(NEW.{keys}, 1) END;
+    END IF;
+    RETURN NEW;
+EXCEPTION
+    WHEN syntax_error_or_access_rule_violation OR data_exception THEN RETURN NEW;
+END
+"""
+_IDS = """jsonb_build_object('records', {}, 'subjects', '[null, ""]'::jsonb || {})"""
 # A transaction with one snapshot cannot read the keys that were barred since, but the unique index knows them.
 # A renamed column stops no write. It stops the purger until `add` names it, and a sweep follows that.
 _REFUSE = """
@@ -124,7 +142,7 @@ SELECT bool_and(tgenabled IN ('O', 'A')) FROM pg_trigger JOIN pg_proc p ON p.oid
 """  # noqa: E501
 _HAS_UPDATE_TRIGGERS = f"""
 SELECT EXISTS (
-    SELECT FROM pg_trigger WHERE tgrelid IN {_TREE} AND NOT tgisinternal AND tgtype & 16 > 0 AND tgname <> 'efface_refuse_erased'
+    SELECT FROM pg_trigger WHERE tgrelid IN {_TREE} AND NOT tgisinternal AND tgtype & 16 > 0 AND tgname NOT IN ('efface_refuse_erased', 'efface_mark', 'efface_mark_undo')
 )
 """  # noqa: E501
 _NAMES = "SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
@@ -303,6 +321,15 @@ class PostgresTable(Store):
         def listed(names: Sequence[str], cast: str = "") -> Composable:
             return SQL(", ").join(Identifier("t", column) + SQL(cast) for column in names)
 
+        def ids_in(names: Sequence[str | None], path: str = "$[*]") -> Composable:
+            """A generated column has no value yet for a trigger."""
+            found = SQL("jsonb_path_query_array(coalesce(to_jsonb({}), '[]'), {})")
+            plain = (column for column, _, _, how, *_ in columns if column in names and not how)
+            return SQL(" || ").join([SQL("'[]'::jsonb"), *(found.format(as_id(each), path) for each in sorted(plain))])
+
+        ids = ids_in([fields.record]), ids_in(fields.subjects)
+        if fields.sources:
+            ids = ids_in([fields.sources], "$[*].id"), ids_in([fields.sources], "$[*].subjects[*]")
         others = [column for column in types if column != fields.keys]
         read = SQL(", ").join([*map(as_id, fields.lineage), Identifier("t", fields.keys)])
         stamp = SQL("json_build_array({})::text").format(read)
@@ -312,6 +339,8 @@ class PostgresTable(Store):
             "notes": Identifier(schema, "efface_notes"),
             "erased": Identifier(schema, "efface_erased_keys"),
             "refuse": Identifier(schema, f"efface_refuse_{crc32(name.encode()):08x}"),
+            "mark": Identifier(schema, f"efface_mark_{crc32(name.encode()):08x}"),
+            "ids": SQL(_IDS).format(*ids),
             "tenant": Literal(fields.tenant)
             if fields.tenant
             else SQL("to_jsonb({}) #>> ARRAY[]::text[]").format(as_id(fields.tenant_field or "")),
@@ -363,8 +392,13 @@ class PostgresTable(Store):
 
     @_in_session
     def prepare(self) -> None:
-        self._run(_SET_UP, body=Literal(self._refusal()))
+        self._set_up()
         self._run(_CLAIM, self._current()[1].name, self.address)
+
+    def _set_up(self) -> None:
+        db, table = self._current()
+        marking = SQL(_MARK).format(**table.parts).as_string(db)
+        self._run(_SET_UP, body=Literal(self._refusal()), marking=Literal(marking))
 
     def _refusal(self) -> str:
         db, table = self._current()
@@ -447,10 +481,10 @@ class PostgresTable(Store):
     def bar(self, keys: frozenset[str]) -> bool:
         """The trigger may be an earlier release's, or have gone in a restore. One that is disabled stays so."""
         db, table = self._current()
-        if (is_guarded := self._ask(_IS_GUARDED, table.oid, body := self._refusal())) is None:
+        if (is_guarded := self._ask(_IS_GUARDED, table.oid, self._refusal())) is None:
             try:
                 with db.transaction():
-                    self._run(_SET_UP, body=Literal(body))
+                    self._set_up()
             except psycopg.errors.InsufficientPrivilege:
                 log.warning("%s may take erased keys until its owner runs `efface custodian add` again", self._name)
                 is_guarded = False
