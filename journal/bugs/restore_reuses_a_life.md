@@ -12,5 +12,7 @@ loss. No deletion condemns a row whose key is of a later life than the record's.
 
 **Test.** `test_a_lost_lifes_row_outlasts_a_repeat_of_the_deletion_before_it_and_no_later_one`.
 
+A row may have its keys in any order, so the purger tries each key of a later life before it deletes for a deletion.
+
 **Cost.** To repeat a deletion no longer removes the rows that were published after it. That takes a higher revision, or
 none.

@@ -209,3 +209,15 @@ async def test_a_lost_lifes_row_outlasts_a_repeat_of_the_deletion_before_it_and_
     await shop.store(record("r", "new", who="ann", revision=last and last + 1))
     await app.purger.run_once(check=True)
     assert await app.shown() == ({"row"} if is_repeat else set())
+
+
+@simulated()
+async def test_a_lost_lifes_key_spares_its_row_in_whatever_order_that_has_its_keys(shop):
+    app, snapshot = await adopted(shop), await shop.snapshot()
+    await revive(shop, 2, 3)
+    await app.publish("row", source(revision=None), source("b", "bob"))
+    app.rows["row"]["keys"].reverse()
+    await go_back(shop, snapshot)
+    await shop.store(s.Record("r", deleted=True, revision=2))
+    await sweep(app)
+    assert app.rows

@@ -19,7 +19,7 @@ from efface.api import limits
 from efface.api.outside import condemns
 from efface.api.schemas import Id, Record, Version, WriteResult, check_size
 from efface.base.errors import Refused, Unavailable
-from efface.base.row_keys import is_key, record_of
+from efface.base.row_keys import is_key, record_of, stem_of
 from efface.client import AsyncClient
 from efface.outside.store import Row
 
@@ -107,6 +107,7 @@ class Judge:
         sourced = [(row, sources) for row in rows if (sources := self._sources(row, records, judged))]
         results = dict(zip(records, await self._united_results(list(records.values())), strict=True))
         await self._match_keys(sourced, results)
+        await self._try_later_lives(sourced, results)
         undated, rekeyed = list[Row](), list[tuple[Row, list[str], list[Record]]]()
         doubted = await self._erased_in_another_case(sourced)
         for row, sources in sourced:
@@ -156,6 +157,24 @@ class Judge:
                 sources[:] = _keyed(sources, keys)
                 again |= {source: _registration(source) for source in sources if source not in results}
         results.update(zip(again, await self._united_results(list(again.values())), strict=True))
+
+    async def _try_later_lives(
+        self, sourced: list[tuple[Row, list[_Keyed]]], results: dict[_Keyed, WriteResult | str]
+    ) -> None:
+        """A deletion's result does not show which key is its record's, and one of a later life may spare the row."""
+        tries = [
+            (sources, at, replace(source, key=key))
+            for row, sources in sourced
+            for at, source in enumerate(sources)
+            if _status_of(results[source]) == _DELETED
+            for key in row.keys
+            if key != stem_of(key) and is_key(key)
+        ]
+        again = {source: _registration(source) for *_, source in tries if source not in results}
+        results.update(zip(again, await self._united_results(list(again.values())), strict=True))
+        for sources, at, source in tries:
+            if _status_of(results[source]) != _DELETED:
+                sources[at] = source
 
     async def _erased_in_another_case(self, sourced: list[tuple[Row, list[_Keyed]]]) -> set[str]:
         """The rows' ids. The cluster has only digests of what is erased, so it is asked about the usual spellings."""
