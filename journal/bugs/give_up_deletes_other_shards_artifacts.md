@@ -13,6 +13,9 @@ had changed the record before.
 artifacts await such a parent. A write or a new deletion clears it. To report the marker as unknown would have left out
 the artifacts of its own shard, and would have left the deleted text in those that have other parents.
 
-**Test.** `test_a_give_up_leaves_another_shards_artifact_to_await_the_record` and the next one.
+At first an artifact that was rebuilt from its other parents never got the record back, since the marker was forgotten, or
+its record took a new number. Such a marker now keeps its number, and stays while any artifact awaits a record.
+
+**Test.** `tests/simulation/test_lost_revivals.py`.
 
 **Cost.** A write of a deleted record waits for the bundle. The details of records and remote records have one more field.

@@ -13,3 +13,6 @@ has yet to copy. Until the gate is open again, it looks first.
 **Test.** `test_a_sheet_that_lands_late_does_not_stay_in_the_bucket_that_a_move_has_left`.
 
 **Cost.** One more listing in a move, and an entry of the log for each write that meets the closed gate.
+
+**Left open.** A PUT that lands after the move stays if its sender has died or given it up. Only a duty that goes on listing the
+places that the bundle has left would find it.

@@ -197,8 +197,7 @@ class History:
             if f"of {one.parent}" in self._erased or "redact" in later or one.is_deleted:
                 assert name not in found, (one, events)
             elif one.is_held and all(event.is_held for event in events[: one.read]):
-                is_bereft = "delete" in later or any(event.is_lost and event.kind == "delete" for event in events)
-                assert name in found or is_bereft, (one, events)
+                assert name in found or "delete" in later, (one, events)
 
     async def check_erased_ids(self) -> None:
         """They stay barred, also where no input had the record."""

@@ -288,3 +288,14 @@ async def test_no_node_is_blamed_for_a_purge_that_waits_for_the_bundle(shop):
     assert "recovery bundle" in status.waiting_on[0].reason
     assert {outcome for _, outcome in await shop.outcomes(erasure)} == {"verified"}
     assert all(node.incarnation == 1 and not node.revoked_at for node in shop.world.etcd.state.nodes.values())
+
+
+@simulated()
+async def test_no_late_post_brings_back_a_deleted_artifact_that_the_snapshot_lacked(shop):
+    seen = (await shop.put(record("a", "text"), seen="")).seen
+    taken = await shop.snapshot()
+    await shop.put(post := note("note", "canary", "a"), seen=seen)
+    await shop.store(s.Artifact("note", deleted=True))
+    await restored(shop, taken)
+    await shop.put(post, seen=seen)
+    assert not await shop.found("canary")

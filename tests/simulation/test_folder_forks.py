@@ -112,3 +112,12 @@ async def test_lost_artifacts_come_back_though_their_records_have_since_moved_as
     assert await shop.found("made") == [f"of-{name}" for name in names]
     await shop.certificate(await shop.erase("ada"))
     assert not await shop.found("secret made") and not remains_on_disks(shop, "secret")
+
+
+@simulated(nodes=7)
+async def test_folders_bring_back_an_artifact_that_was_posted_again_after_its_deletion(shop):
+    await shop.store(record("a", "text"))
+    await shop.store(note("note", "first", "a"))
+    restore = await lose(shop, s.Artifact("note", deleted=True), note("note", "again", "a"))
+    await restore()
+    assert await shop.text("note") == "again"

@@ -86,3 +86,24 @@ async def test_a_new_deletion_outranks_the_write_that_folders_bring_back(shop):
     await shop.store(deletion("a"))
     await restore()
     assert await shop.text("a") is None
+
+
+@pytest.mark.parametrize("shards", [1, 2])
+@simulated(shards=2, deleted_keep_s=2.0)
+async def test_an_artifact_that_was_rebuilt_without_it_gets_it_back_however_late(shop, shards):
+    await shop.ask("put_tenant", s.TenantSettings(shards))
+    await shop.ask("put_settings", s.Settings(refresh_after_s=REFRESH_S))
+    name = shop.named_in(shop.world.etcd.state.tenants[shop.world.digests.tenant(shop.name)].shards[-1])
+    await shop.store(record(name, "first", revision=1), record("b", "other"))
+    await shop.store(summary("made", [name, "b"], "posted"))
+    taken = await shop.snapshot()
+    await shop.store(deletion(name, revision=2), again := record(name, "again", revision=3))
+    await restored(shop, taken)
+    await shop.work(2 * REFRESH_S)
+    await shop.snapshot()
+    await shop.ask("delete_snapshot", id=taken)
+    await shop.work(2 * REFRESH_S)
+    assert await shop.text("made") == "other"
+    await shop.store(again)
+    await shop.work(2 * REFRESH_S)
+    assert await shop.text("made") == "again + other"

@@ -41,10 +41,14 @@ async def replay(primary: Primary) -> None:
             for facts in some if not state.tenants[tenant].gone else ():
                 slice_ = primary.slice(tenant)
                 numbered = enumerate(_items(primary, slice_, facts), primary.last_seqno(slice_) + 1)
-                primary.adopt(tenant, [_numbered(item, seqno) for seqno, item in numbered])
+                primary.adopt(tenant, [_numbered(slice_, item, seqno, facts[-1]) for seqno, item in numbered])
 
 
-def _numbered(item: Item, seqno: int) -> Item:
+def _numbered(slice_: Slice, item: Item, seqno: int, fact: Fact) -> Item:
+    """An artifact's stub gets the seqno that it had, so that a later post in an old folder still outranks it."""
+    if fact.did is Did.DELETE_ARTIFACT and fact.key == item.head.key:
+        old = slice_.catalog.heads.get(fact.key)
+        seqno = seqno if old and old.seqno >= fact.order[0] else min(seqno, fact.order[0])
     return item if item.head.is_lost else Item(replace(item.head, seqno=seqno), item.body)
 
 
@@ -66,7 +70,8 @@ def _is_lacking(replica: Replica, tenant: bytes, fact: Fact, is_own: bool) -> bo
     slice_ = replica.find(tenant)
     head = slice_.catalog.heads.get(fact.key) if slice_ else None
     if fact.did is Did.DELETE_ARTIFACT:
-        return head is not None and _precedes(head, fact, is_own)
+        fences_late_posts = is_own and replica.number == replica.state.tenants[tenant].shards[0]
+        return _precedes(head, fact, is_own) if head else fences_late_posts
     if replica.state.tenants[tenant].shard_of(fact.key) != replica.number:
         return False
     if not (slice_ and head):
@@ -93,7 +98,8 @@ def _decisive(facts: list[Fact]) -> list[Fact]:
 def _items(primary: Primary, slice_: Slice, facts: list[Fact]) -> list[Item]:
     first, last = facts[0], facts[-1]
     if last.did is Did.DELETE_ARTIFACT:
-        return deletion_of(primary, slice_, last.key) if slice_.has_future(last.key) else []
+        is_due = last.key not in slice_.catalog.heads or slice_.has_future(last.key)
+        return deletion_of(primary, slice_, last.key) if is_due else []
     if (head := slice_.catalog.heads.get(last.key)) and slice_.is_erased(head):
         return []
     if head and not head.is_lost:

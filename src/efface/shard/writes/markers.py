@@ -259,4 +259,6 @@ def _is_unused(slice_: Slice, key: bytes, version: int) -> bool:
     catalog = slice_.catalog
     if (head := catalog.heads.get(key)) is None or not head.number:
         return True
+    if catalog.awaiting and catalog.markers.get(key, Marker()).undone:  # no lineage shows which record is awaited
+        return False
     return head.version <= version and not slice_.is_erased(head) and not catalog.lineage.is_used(head.number)

@@ -353,9 +353,10 @@ class Plan:
         return self._number
 
     def _number_after(self, old: Item | None, record: Item) -> int:
-        """A deleted record that is written again counts as new for the nightly job, unless lineage needs its number."""
+        """A revived record counts as new for the nightly job, unless artifacts need its number."""
         is_revived = old and old.head.deleted and not record.head.deleted
-        if old and (not is_revived or self.slice.catalog.lineage.is_used(old.head.number)):
+        is_awaited = old and is_revived and record_detail(body_of(old).detail).undone
+        if old and (not is_revived or is_awaited or self.slice.catalog.lineage.is_used(old.head.number)):
             return old.head.number
         self._number += 1
         return self._number
