@@ -1,11 +1,15 @@
 """One tenant's data holds up the writes of other tenants on the same node."""
 
+import asyncio
+
 from efface.engine.index.runs import OpenRun
+from efface.placement.full_disk import FULL_S, MISSED_S
 from tests.known_bugs.marks import known_bug
 from tests.set_up import need
 from tests.simulation.plain import record
-from tests.simulation.scripted import simulated
+from tests.simulation.scripted import simulated, within
 from tests.simulation.test_catching_up import catch_up_beside_writes
+from tests.simulation.test_full_disks import leave_room, store_a_megabyte
 from tests.simulation.test_heavy_writes import chinese
 
 
@@ -24,3 +28,14 @@ async def test_the_longest_sort_of_words_does_not_grow_with_the_record(shop, mon
 @simulated(shards=2, evict_after_s=3600.0)
 async def test_a_replica_that_no_other_node_can_take_catches_up_and_stops_no_writes(shop):
     await catch_up_beside_writes(shop)
+
+
+@known_bug("copies_fill_disks")
+@simulated(nodes=5)
+async def test_one_nearly_full_disk_of_five_stops_no_writes_though_its_replica_fits_nowhere_else(shop):
+    await store_a_megabyte(shop)
+    for outsider in sorted(shop.world.machines.keys() - shop.shards[0].members):
+        leave_room(shop, outsider, 400_000)
+    shop.nearly_fill(shop.shards[0].members[-1])
+    await asyncio.sleep(FULL_S + 3 * MISSED_S)
+    assert await within(20, lambda: shop.is_stored(record("new", "text")))

@@ -1,6 +1,10 @@
 """What the cluster cannot tell about workers."""
 
+import asyncio
+
+from efface.api import schemas as s
 from tests.known_bugs.marks import known_bug
+from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
 from tests.simulation.test_first_vectors import post_day_and_month
 
@@ -10,3 +14,17 @@ from tests.simulation.test_first_vectors import post_day_and_month
 async def test_a_roll_up_waits_for_its_tenants_very_first_embedder(shop):
     await post_day_and_month(shop)
     assert not await within(5, lambda: shop.lease("summary"))
+
+
+@known_bug("broken_worker_sets_input_aside")
+@simulated(nodes=1)
+async def test_a_nameless_broken_worker_that_always_wins_one_job_does_not_get_it_set_aside(shop):
+    await shop.store(record("good", "good", embedded=False))
+    for _ in range(200):
+        jobs = await shop.lease(lease_s=1)
+        if any(given.text == "good" for job in jobs for given in job.inputs):  # this lease is the broken worker's
+            await shop.ask("fail_jobs", s.FailJobs([job.token for job in jobs]))
+        elif jobs:
+            await shop.complete(*jobs)
+        await asyncio.sleep(0.25)
+    assert not await shop.is_set_aside("good")

@@ -1,0 +1,45 @@
+"""A majority of the nodes is up, and none of them has a shard's last writes."""
+
+from tests.known_bugs.marks import known_bug
+from tests.simulation.plain import record
+from tests.simulation.scripted import reach, simulated, within
+
+
+@known_bug("minority_holds_all_replicas")
+@simulated(nodes=7, evict_after_s=5.0)
+async def test_an_acknowledged_write_outlasts_the_disks_of_three_nodes_in_seven(shop):
+    await shop.store(record("early", "text"))
+    await shop.snapshot()
+    await shop.store(record("late", "text"))
+    shop.lose(*shop.shards[0].holders)
+    if not await within(30, lambda: shop.once("get_record", id="early")):
+        await shop.give_up_first_shard()
+    await reach("the shard to serve", lambda: shop.has_text("early", "text"))
+    assert await shop.text("late") == "text"
+
+
+@known_bug("lost_shard_holds_erasures")
+@simulated(nodes=7, evict_after_s=5.0)
+async def test_a_lost_shards_erasure_completes_with_no_operator(shop):
+    await shop.store(record("a", "text", who="ada"))
+    await shop.snapshot()
+    shop.lose(*shop.shards[0].holders)
+    status = await shop.status_after(90, await shop.erase("ada"))
+    assert status.state == "complete", status.waiting_on
+
+
+@known_bug("give_up_without_shares")
+@simulated(nodes=7, evict_after_s=5.0)
+async def test_a_shard_that_is_given_up_serves_with_few_shares_though_every_voter_has_restarted(shop):
+    await shop.store(record("r", "text"))
+    doomed = shop.shards[0].holders
+    *others, away = (machine for name, machine in shop.world.machines.items() if name not in doomed)
+    away.kill()
+    await shop.snapshot()
+    shop.lose(*doomed)
+    for machine in others:
+        machine.kill()
+    for machine in *others, away:
+        machine.start()
+    await shop.give_up_first_shard()
+    assert await within(90, lambda: shop.once("get_record", id="r")), (await shop.ask("cluster")).problems
