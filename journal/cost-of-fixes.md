@@ -2,7 +2,8 @@
 
 Release 0.2.0 (7b6c808b) and 0f4a0122 were timed alternately, the release first, three runs each with no warm-up, on an
 otherwise idle virtual machine with 32 cores (AMD EPYC). Nothing was tuned, and no run is left out. Fixes after 0f4a0122
-were not timed. Each run was these two commands, in a checkout that `./dev run --help` had built:
+are timed [below](#the-later-fixes-through-519dc7b9), and they slow small writes.
+Each run was these two commands, in a checkout that `./dev run --help` had built:
 
 ```sh
 python benchmarks/writes.py --dim 384
@@ -62,3 +63,87 @@ leaked or lost a write.
 | Taking the snapshot, s | 21.7; 20.6; 24.2 | 20.6; 19.6; 18.6 |
 | Memory, bytes a chunk | 1,821; 1,832; 1,790 | 1,819; 1,827; 1,819 |
 | Disk, bytes a chunk | 2,143; 2,142; 2,143 | 2,144; 2,144; 2,144 |
+
+## The later fixes, through 519dc7b9
+
+By 519dc7b9, writes could wait for an object in the recovery bundle, and overwrites needed `seen`. That commit and the
+release were timed by the method above, on the same kind of machine. Nothing was tuned, and no run is left out. Fixes after
+519dc7b9 were not timed.
+
+**Small writes are slower.** In each of these medians, every run of 519dc7b9 was worse than every run of the release:
+
+- The write p99 during the burst rose from 126 to 211 ms, and with no erasures from 51 to 63 ms.
+- Through the Python client, an update's p50 rose from 14.1 to 17.7 ms, and its CPU time from 16.1 to 22.1 ms.
+  A creation's p50 rose from 14.3 to 16.8 ms.
+- The main job's idle cluster went from 0.40 to 0.61 cores. The smaller cluster of `writes.py` shows no such rise.
+
+**Searches, recall and ingest show no change that is larger than their spread.** The median of the main figure went from
+3,896 to 4,088 searches a CPU-second, and with no erasures from 6,500 to 6,405. Ingest fell by 9% in the main job and rose by 8% in
+`writes.py`. All four medians are inside the release's range.
+
+The cores again waited longer for the host's in the release's runs, which favours 519dc7b9. The quietest pair, the second,
+gave 4,400 and 4,177, so a cost of 5 to 10% in searches could be hidden. The bundle was a local folder: a wait for a remote
+bucket is not in these figures. The runs do not tell which fix causes which cost.
+
+| Each run, in order | 7b6c808b | 519dc7b9 |
+| --- | --- | --- |
+| Time of both commands, s | 377; 347; 358 | 367; 352; 356 |
+| Time that the cores waited for the host's, s | 20.3; 9.8; 68.6 | 7.6; 5.8; 19.6 |
+
+### Ingest, creations and updates
+
+With these options `writes.py` only creates records, over plain HTTP. A script that is not kept here added two phases after its
+own, timed by the same `Writer.steadily`: 300 calls of `AsyncClient.put_records` in 6 s that created records, and 300 that gave
+the same records new text and vectors. Every write was answered `stored`, every update raised the version, and the first
+record of each added call was read back.
+
+| `benchmarks/writes.py` and the added phases | 7b6c808b | 519dc7b9 |
+| --- | --- | --- |
+| Bulk, chunks a second | 35,263; 50,555; 57,088 | 54,457; 52,438; 54,722 |
+| Bulk, CPU time of a chunk, µs | 336; 257; 232 | 242; 249; 243 |
+| HTTP creations, CPU time of a call, ms | 17.5; 17.1; 18.2 | 16.3; 17.2; 18.8 |
+| HTTP creations, p50 ms | 14.6; 14.4; 12.5 | 14.1; 15.6; 16.0 |
+| HTTP creations, p99 ms | 40; 28; 27 | 25; 28; 32 |
+| Idle cores after them | 0.338; 0.374; 0.348 | 0.336; 0.355; 0.355 |
+| Client creations, CPU time of a call, ms | 16.8; 24.8; 17.2 | 25.0; 22.8; 19.9 |
+| Client creations, p50 ms | 12.9; 15.1; 14.3 | 19.4; 16.2; 16.8 |
+| Client creations, p99 ms | 22; 26; 25 | 36; 33; 32 |
+| Idle cores after them | 0.280; 0.357; 0.314 | 0.375; 0.320; 0.320 |
+| Client updates, CPU time of a call, ms | **5.2**; 16.1; 16.5 | 23.5; 22.1; 19.8 |
+| Client updates, p50 ms | 14.1; 14.5; 14.1 | 20.7; 17.7; 16.6 |
+| Client updates, p99 ms | 29; 24; 25 | 38; 29; 32 |
+| Idle cores after them | **0.848**; 0.347; 0.335 | 0.338; 0.321; 0.325 |
+
+The release's 5.2 ms is too low. The idle time that follows a phase is taken off its CPU time, and that one was unusually busy.
+
+### The main job again
+
+Five runs were valid. **The release's third was not:** the p99 of its worst 10 s was over the limit. About seven searches in a million
+failed in that run, and none in the others. It counts in the medians above; without it, the release's main figure is 4,148.
+No run leaked or lost a write.
+
+| `efface bench` | 7b6c808b | 519dc7b9 |
+| --- | --- | --- |
+| **Searches a CPU-second, in the 90 s from the first erasure** | **3,896; 4,400; 3,530** | **3,955; 4,177; 4,088** |
+| Searches a CPU-second with no erasures | 6,942; 6,403; 6,500 | 6,440; 6,405; 6,024 |
+| Servers' cores | 10.03; 9.36; 10.28 | 9.88; 9.59; 9.70 |
+| Idle cores | 0.396; 0.397; 0.399 | 0.486; 0.609; 0.612 |
+| CPU time of a search, µs | 115.8; 128.7; 126.8 | 117.3; 123.3; 130.9 |
+| CPU time of a write of 40 chunks, ms | 17.5; 16.8; 16.4 | 24.5; 17.4; 19.3 |
+| CPU time of the whole burst, s | 456; 288; 524 | 395; 337; 318 |
+| Search p99 with no erasures, ms | 23.4; 24.8; 23.6 | 23.2; 23.4; 24.1 |
+| Search p50 during the burst, ms | 13.7; 13.5; 14.2 | 13.7; 13.7; 13.8 |
+| Search p99 of the worst 10 s, ms (limit 50) | 36.2; 33.1; **221.6** | 26.4; 27.2; 30.9 |
+| Recall@10, large tenants | 0.9775; 0.9780; 0.9825 | 0.9802; 0.9793; 0.9785 |
+| Recall@10, small tenants | 0.9940; 0.9928; 0.9921 | 0.9928; 0.9922; 0.9933 |
+| Request to `blocked`, p99 ms (limit 100) | 79.3; 78.0; 77.7 | 80.4; 77.7; 77.3 |
+| Write p99 with no erasures, ms | 52; 51; 48 | 59; 63; 64 |
+| Write p99 during the burst, ms | 125; 154; 126 | 270; 211; 202 |
+| Start of the burst to the last certificate, s | 108; 102; 114 | 104; 101; 104 |
+| Start of the burst to the last rebuild, s | 118; 108; 129 | 120; 112; 116 |
+| Rebuilds for each summary | 1.051; 1.051; 1.048 | 1.050; 1.050; 1.048 |
+| Ingest, chunks a second | 46,845; 62,442; 73,416 | 55,098; 57,102; 57,164 |
+| Building the summaries, s | 23.4; 20.4; 16.8 | 21.9; 17.4; 19.5 |
+| Taking the snapshot, s | 21.1; 23.6; 19.6 | 22.2; 18.6; 22.2 |
+| Memory, bytes a chunk | 1,795; 1,825; 1,838 | 1,820; 1,830; 1,846 |
+| Disk, bytes a chunk | 2,143; 2,143; 2,143 | 2,145; 2,145; 2,145 |
