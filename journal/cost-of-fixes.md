@@ -68,7 +68,7 @@ leaked or lost a write.
 
 By 519dc7b9, writes could wait for an object in the recovery bundle, and overwrites needed `seen`. That commit and the
 release were timed by the method above, on the same kind of machine. Nothing was tuned, and no run is left out. Fixes after
-519dc7b9 were not timed.
+519dc7b9 were not timed. **One of them, e0a1b4c9, changes the calibration of vector search,** so its cost is not in these figures.
 
 **Small writes are slower.** In each of these medians, every run of 519dc7b9 was worse than every run of the release:
 
