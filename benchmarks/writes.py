@@ -47,7 +47,7 @@ def cpu_s(cluster: LocalCluster) -> Counter[str]:
 
 
 def call_of(workload: Workload, records: Records) -> Call:
-    request = WriteRecords(as_requests(records, owners_of(workload, records.numbers)))
+    request = WriteRecords(as_requests(records, owners_of(workload, records.numbers)), seen="*")
     return records.tenant, msgspec.json.encode(request), records.numbers.tolist()
 
 
