@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 from unittest.mock import patch
 
 import msgspec
@@ -17,7 +18,9 @@ from tests.set_up import need
 from tests.simulation import restoring
 from tests.simulation.archive import SlowStore
 from tests.simulation.plain import record
+from tests.simulation.sabotage import sabotage
 from tests.simulation.scripted import simulated
+from tests.simulation.storage import Drive
 
 
 @known_bug("revoked_disk_pairs_person_and_record")
@@ -79,3 +82,28 @@ async def test_a_proof_says_that_a_revoked_node_keeps_its_key_while_it_is_frozen
     said = report.render(proof) if reader == "report" else " ".join(_summary(msgspec.convert(proof, Certificate)))
     has_caveat = "frozen" in said
     assert has_caveat
+
+
+@known_bug("erased_text_stays_in_old_blocks")
+@simulated(nodes=1, encrypt=False)
+async def test_a_failed_append_leaves_no_erased_text_in_the_blocks_that_it_frees(shop):
+    write, truncate, freed, failed = Drive.write, Drive.truncate, [], []
+
+    def write_and_fail(disk, path, at, data):
+        write(disk, path, at, data)
+        if b"secret" in bytes(data):
+            failed.append(path)
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    def note_and_truncate(disk, path, length):
+        freed.append(disk.read_file(path)[length:])
+        truncate(disk, path, length)
+
+    await shop.store(record("b", "text"))
+    sabotage(Drive, "truncate", note_and_truncate, "n1")
+    mend = sabotage(Drive, "write", write_and_fail, "n1")
+    await shop.is_stored(record("a", "secret", who="ada"))
+    need(failed, "an append to fail")
+    mend()
+    await shop.certificate(await shop.erase("ada"))
+    assert not any(b"secret" in blocks for blocks in freed)
