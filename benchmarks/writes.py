@@ -64,7 +64,7 @@ class Writer:
         reply = await self._transport.exchange(node, head + body, 30)
         assert reply.status == 200, reply.body
         statuses = [result.status for result in msgspec.json.decode(reply.body, type=WriteResults).results]
-        assert statuses == ["stored"] * len(numbers)
+        assert statuses == ["stored"] * len(numbers), set(statuses)
         self._written.setdefault(tenant, set()).update(numbers)
 
     async def in_bulk(self, calls: list[Call], at_once: int) -> None:
