@@ -7,7 +7,7 @@ from tests.simulation.schedule import simulate
 from tests.simulation.world import Shape, World
 
 SHAPE = Shape(shards=1, encrypt=False, audit_pause_s=3600)
-SECRET, KEPT = "c1x", "c2x"
+SECRET, KEPT = "qzt99998x", "c2x"
 
 
 def run(script, shape=SHAPE):
