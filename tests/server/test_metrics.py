@@ -26,7 +26,11 @@ def test_the_histograms_of_processes_are_added_up():
 def test_every_metric_in_the_source_and_the_alerts_is_described():
     files = [ROOT / "deploy/alerts.yml", *(ROOT / "src/efface").rglob("*.py")]
     named = {name for path in files for name in re.findall(r"(?<![\w.])efface_[a-z_]+_[a-z]+\b", path.read_text())}
-    assert named - set(HELP) == {"efface_erased_keys", "efface_refuse_erased"}  # a table and a trigger in PostgreSQL
+    assert named - set(HELP) == {
+        "efface_erased_keys",
+        "efface_mark_undo",
+        "efface_refuse_erased",
+    }  # a table and a trigger in PostgreSQL
 
 
 def test_the_runbook_names_only_alerts_that_exist():

@@ -38,23 +38,21 @@ async def test_words_are_stemmed_after_an_erasure_a_spread_and_a_restart(shop):
 @pytest.mark.parametrize("meanwhile", ["nothing", "a spread", "a failover", "a restore"])
 @simulated(shards=2)
 async def test_a_language_changes_in_place_and_no_whole_reply_lacks_a_record(shop, meanwhile):
-    async def counts_are_whole():
+    async def keep_searching():
         while True:
             for node in shop.world.machines:
-                hits = await attempt(
-                    shop.world.ask("search", shop.tenant, s.Search(text="refunded", k=1000), node=node)
-                )
-                counts.add(len(hits.hits) if hits and not hits.partial else 600)
-            await asyncio.sleep(0.002 if meanwhile == "nothing" else 0.2)
+                asking = shop.world.ask("search", shop.tenant, s.Search(text="refunded", k=1000), node=node)
+                searches.append(asyncio.ensure_future(attempt(asking)))
+            await asyncio.sleep(0.02 if meanwhile == "nothing" else 0.2)
 
     async def renew_slowly(slice_):
         await asyncio.sleep(0.05)
         await renew_some(slice_)
 
-    hers, counts, renew_some = record("a", "canary", who="ada"), set(), Slice.renew_some
+    hers, searches, renew_some = record("a", "canary", who="ada"), [], Slice.renew_some
     await shop.store(hers, *(record(f"r{n}", "refunded") for n in range(600)))
     await shop.certificate(await shop.erase("ada"))
-    taken, watching = await shop.snapshot(), asyncio.ensure_future(counts_are_whole())
+    taken, watching = await shop.snapshot(), asyncio.ensure_future(keep_searching())
     with patch.object(Slice, "renew_some", renew_slowly):
         await shop.ask("put_tenant", s.TenantSettings(language="english", shards=1 + (meanwhile == "a spread")))
         assert (await shop.put(hers)).results[0].status == "erased"
@@ -63,7 +61,8 @@ async def test_a_language_changes_in_place_and_no_whole_reply_lacks_a_record(sho
         while (hits := await shop.ask("search", s.Search(text="refunds", k=1000))).partial:
             await asyncio.sleep(0.5)
     watching.cancel()
-    assert (len(hits.hits), counts) == (600, {600})
+    whole = [each for each in (hits, *await asyncio.gather(*searches)) if each and not each.partial]
+    assert len(searches) > 3 and {len(each.hits) for each in whole} == {600}
     assert (await shop.ask("put_tenant", s.TenantSettings(language="none"))).language is None
     assert (await found(shop, "refunds"), len(await found(shop, "refunded"))) == ([], 100)
 

@@ -215,7 +215,9 @@ class AsyncPurger:
         if "void" in statuses:
             raise Unavailable(_VOID)
         if work.sweep and is_futile:
-            raise StoreError(" ".join(report.warnings) or "erased rows came while the store was swept")
+            if report.warnings:
+                raise StoreError(" ".join(report.warnings))
+            raise Unavailable("erased rows came while the store was swept")
 
 
 def _keys_of(tasks: Iterable[Task]) -> frozenset[str]:
