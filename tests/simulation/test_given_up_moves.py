@@ -41,7 +41,7 @@ async def give_up(shop, at):
 async def first_whole_search(shop):
     async def search():
         reply = await shop.once("search", s.Search(text="canary", k=100))
-        return None if reply.partial else [sorted(hit.record for hit in reply.hits)]
+        return None if reply.partial else [sorted(hit.record or hit.artifact for hit in reply.hits)]
 
     return (await reach("a search that is not partial", search, 0.005))[0]
 

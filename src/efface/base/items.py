@@ -123,6 +123,10 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
     awaited: bytes = b""  # encoded numbers of the parent records that its last build lacked (shard/jobs/awaiting.py)
     is_sound: bool = False  # release 0.2.0 did not make this version. Set only where that matters (engine/old_meta.py)
     namesakes: bytes = b""  # the digests of the people after whom it is named (engine/namesakes.py)
+    is_superseded: bool = False  # by a post that a loss has taken, and that its children await (shard/jobs/fates.py)
+    is_vacant: bool = (
+        False  # a deletion has taken its content, and it stays only for such a post, its own or a parent's
+    )
 
 
 encode_detail = msgspec.msgpack.Encoder().encode

@@ -115,6 +115,7 @@ class Catalog:
         self.recipes: dict[bytes, str] = {}
         self.with_meta: dict[bytes, None] = {}  # of the artifacts with a recipe
         self.awaiting: dict[bytes, None] = {}  # artifacts whose last build lacked a parent that may come back
+        self.vacant: dict[bytes, None] = {}  # as in `ArtifactDetail`
         self.lineage = LineageGraph(self.heads)
         self.declared = Edges[bytes]()  # the parents that artifacts name among artifacts, whichever version was read
         self.parents, self.children = self.declared.parents, self.declared.children
@@ -331,6 +332,8 @@ class Catalog:
                     self.with_meta[key] = None
             if detail.awaited:
                 self.awaiting[key] = None
+            if detail.is_vacant:
+                self.vacant[key] = None
             if detail.artifacts:
                 self.declared.link(key, (self.artifact_keys.get(parent, parent) for parent, _ in detail.artifacts))
         if not (old and head.purged and (old.seqno, old.number) == (head.seqno, size)):  # a purge keeps the lineage
@@ -347,6 +350,7 @@ class Catalog:
         self.recipes.pop(key, None)
         self.with_meta.pop(key, None)
         self.awaiting.pop(key, None)
+        self.vacant.pop(key, None)
         self.declared.unlink(key)
         return old
 

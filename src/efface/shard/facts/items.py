@@ -23,6 +23,10 @@ def facts_of(item: Item) -> list[Fact]:
     return [deletion, Fact(head.key, Did.WRITE, max(head.version, marker.undone + 1), head.subjects)]
 
 
+def replacement_by(post: Head) -> Fact:
+    return Fact(post.key, Did.REPLACE_ARTIFACT, post.version, order=(post.seqno,))
+
+
 def deletion_in(marker: Record, key: bytes, version: int, subjects: bytes) -> Fact:
     order = marker.life, -1 if marker.revision is None else marker.revision, *marker.stamp_of(LIFE)
     return Fact(key, Did.DELETE, marker.undone or version, subjects, order)

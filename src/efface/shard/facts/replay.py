@@ -10,12 +10,12 @@ from functools import partial
 from msgspec.structs import replace
 
 from efface.base.digests import united
-from efface.base.items import Head, Item, Kind, record_detail
+from efface.base.items import ArtifactDetail, Body, Head, Item, Kind, encode_detail, record_detail
 from efface.base.tasks import paced
 from efface.bundle.facts import Did, Fact
 from efface.engine.slice import Slice
 from efface.shard.facts.items import after, lost_record
-from efface.shard.jobs.deleting import deletion_of
+from efface.shard.jobs.deleting import deletion_of, vacated
 from efface.shard.replica import Replica
 from efface.shard.replication.primary import Primary
 from efface.shard.writes.drafts import record_in, whole_draft
@@ -45,8 +45,8 @@ async def replay(primary: Primary) -> None:
 
 
 def _numbered(slice_: Slice, item: Item, seqno: int, fact: Fact) -> Item:
-    """An artifact's stub gets the seqno that it had, so that a later post in an old folder still outranks it."""
-    if fact.did is Did.DELETE_ARTIFACT and fact.key == item.head.key:
+    """An artifact gets its fact's seqno, so that a later post in an old folder still outranks it."""
+    if fact.did >= Did.DELETE_ARTIFACT and fact.key == item.head.key:
         old = slice_.catalog.heads.get(fact.key)
         seqno = seqno if old and old.seqno >= fact.order[0] else min(seqno, fact.order[0])
     return item if item.head.is_lost else Item(replace(item.head, seqno=seqno), item.body)
@@ -69,6 +69,8 @@ async def _lacking(primary: Primary) -> Lacking:
 def _is_lacking(replica: Replica, tenant: bytes, fact: Fact, is_own: bool) -> bool:
     slice_ = replica.find(tenant)
     head = slice_.catalog.heads.get(fact.key) if slice_ else None
+    if fact.did is Did.REPLACE_ARTIFACT:
+        return bool(head and is_own and head.seqno < fact.order[0])
     if fact.did is Did.DELETE_ARTIFACT:
         fences_late_posts = is_own and replica.number == replica.state.tenants[tenant].shards[0]
         return _precedes(head, fact, is_own) if head else fences_late_posts
@@ -90,14 +92,25 @@ def _precedes(artifact: Head, deletion: Fact, is_own: bool) -> bool:
 
 
 def _decisive(facts: list[Fact]) -> list[Fact]:
-    *earlier, last = sorted(facts, key=lambda fact: (fact.version, fact.did, fact.subjects is None, fact.order[2:]))
-    deletions = [fact for fact in earlier if fact.did is not Did.WRITE] if last.did is Did.WRITE else []
+    *earlier, last = sorted(facts, key=_place)
+    is_write = last.did in (Did.WRITE, Did.REPLACE_ARTIFACT)
+    deletions = [fact for fact in earlier if fact.did is not last.did] if is_write else []
     return [*deletions[-1:], last]
+
+
+def _place(fact: Fact) -> tuple[int, ...]:
+    if fact.did >= Did.DELETE_ARTIFACT:
+        return fact.version, *fact.order
+    return fact.version, fact.did, fact.subjects is None, *fact.order[2:]
 
 
 def _items(primary: Primary, slice_: Slice, facts: list[Fact]) -> list[Item]:
     first, last = facts[0], facts[-1]
-    if last.did is Did.DELETE_ARTIFACT:
+    if last.did is Did.REPLACE_ARTIFACT and (superseded := _superseded(slice_, last.key)):
+        return [superseded] if first is last and slice_.catalog.alive(last.key) else vacated(slice_, superseded)
+    if first.did is Did.REPLACE_ARTIFACT:
+        return []
+    if first.did is Did.DELETE_ARTIFACT:
         is_due = last.key not in slice_.catalog.heads or slice_.has_future(last.key)
         return deletion_of(primary, slice_, last.key) if is_due else []
     if (head := slice_.catalog.heads.get(last.key)) and slice_.is_erased(head):
@@ -113,6 +126,15 @@ def _items(primary: Primary, slice_: Slice, facts: list[Fact]) -> list[Item]:
     # The log has the subjects of a redacted version, and its artifacts await it.
     is_known = head or slice_.context.door.is_named(last.key)
     return [lost_record(last.key, last.subjects)] if last.subjects and not is_known else []
+
+
+def _superseded(slice_: Slice, key: bytes) -> Item | None:
+    """None if an erasure has reached the artifact."""
+    artifact = slice_.stored(key)
+    if artifact.head.deleted and key in slice_.catalog.children:
+        nameless = Body("", "", [], encode_detail(ArtifactDetail("", None, [])))
+        artifact = Item(replace(artifact.head, purged=False, deleted=False), nameless)
+    return None if slice_.catalog.is_dead(artifact.head) else with_detail(artifact, is_superseded=True)
 
 
 def _marked_if_undone(first: Fact, last: Fact, item: Item) -> Item:

@@ -13,9 +13,9 @@ from efface.shard.jobs import tallies
 from efface.shard.replication.primary import Primary
 
 
-def store(primary: Primary, slice_: Slice, items: Iterable[Item]) -> list[Item]:
+def store(primary: Primary, slice_: Slice, items: Iterable[Item], skipped: int = 0) -> list[Item]:
     """Under new seqnos, in this order."""
-    numbered = enumerate(items, primary.last_seqno(slice_) + 1)
+    numbered = enumerate(items, primary.last_seqno(slice_) + 1 + skipped)
     stored = [Item(replace(item.head, seqno=seqno), item.body) for seqno, item in numbered]
     primary.put(slice_, stored)
     return stored

@@ -6,7 +6,10 @@ its other parents.
 
 from collections.abc import Iterable
 
-from efface.base.items import Head, Item, Kind
+from msgspec.structs import replace
+
+from efface.base.items import Head, Item, Kind, outline_of
+from efface.base.job_states import Job, State, with_job
 from efface.base.tasks import paced
 from efface.engine.door import artifact_stub
 from efface.engine.slice import Slice
@@ -16,6 +19,7 @@ from efface.shard.jobs.fates import Fate, Fates
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.citing import next_sources
+from efface.shard.writes.updates import body_of, with_detail
 
 ARTIFACTS_A_STEP = 8
 
@@ -34,9 +38,19 @@ def deletion_of(primary: Primary, slice_: Slice, artifact: bytes) -> list[Item]:
     return [*states.children_to_refresh(slice_, artifact, is_posted=False), stub]
 
 
+def vacated(slice_: Slice, artifact: Item) -> list[Item]:
+    """As `deletion_of`, but its children keep it as a parent."""
+    outline = Item(replace(artifact.head, chunks=0), outline_of(body_of(artifact)))
+    job = Job(State.BUILD_ASIDE if artifact.head.key in slice_.catalog.recipes else State.NONE)
+    vacant = with_job(with_detail(outline, is_vacant=True), job)
+    return [*states.children_to_refresh(slice_, artifact.head.key, is_posted=False), vacant]
+
+
 def remove_if_lost(primary: Primary, slice_: Slice, fates: Fates) -> bool:
     if (fate := fates.of_artifact()) is Fate.DELETED:
         delete(primary, slice_, fates.item.head.key)
+    elif fate is Fate.AWAITED and (items := vacated(slice_, fates.item))[-1] != fates.item:
+        changes.store(primary, slice_, items)
     elif fate is Fate.ERASED:
         changes.store(primary, slice_, [artifact_stub(slice_, Item(fates.item.head, None))])
     return fate is not Fate.LIVING

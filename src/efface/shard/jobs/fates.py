@@ -59,12 +59,18 @@ class Fates:
         return {*self.records[Fate.LIVING], *awaited}
 
     def of_artifact(self) -> Fate:
-        """One that stays is LIVING, even if it cannot be built now."""
+        """One that stays is LIVING, even if it cannot be built now. It is AWAITED if only a lost post has saved it."""
         slice_, head, body = self._slice, self.item.head, body_of(self.item)
-        catalog = slice_.catalog
+        catalog, detail = slice_.catalog, artifact_detail(body.detail)
         is_erased = catalog.is_dead(head) or bool(self.records[Fate.ERASED])
-        parents = list(filter(None, (catalog.heads.get(key) for key, _ in artifact_detail(body.detail).artifacts)))
-        if self.kept_records() or any(catalog.has_future(parent.key) for parent in parents):
+        parents = list(filter(None, (catalog.heads.get(key) for key, _ in detail.artifacts)))
+        staying = [parent.key for parent in parents if catalog.has_future(parent.key)]
+        has_inputs = bool(self.kept_records()) or not all(map(catalog.vacant.__contains__, staying))
+        if not is_erased and (
+            detail.is_superseded and detail.is_vacant if has_inputs else detail.is_superseded or staying
+        ):
+            return Fate.AWAITED
+        if has_inputs or staying:
             return Fate.ERASED if is_erased and slice_.names_erased_person(head, body) else Fate.LIVING
         if self.records[Fate.DELETED] or any(parent.deleted for parent in parents):
             return Fate.DELETED

@@ -121,4 +121,4 @@ def texts_to_embed(record: Item) -> dict[int, int]:
 
 
 def is_left_out(catalog: Catalog, parent: bytes) -> bool:
-    return parent in catalog.set_aside and not catalog.readable(parent)
+    return (parent in catalog.set_aside or parent in catalog.vacant) and not catalog.readable(parent)

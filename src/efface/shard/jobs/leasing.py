@@ -305,7 +305,8 @@ class Leasing:
             lease.delay_s = self._jobs.blocked.until_ready(lease.job, awaited[-1])
             return None
         catalog, kept = slice_.catalog, set[int]()
-        if refusals or not draft.records or not catalog.alive(draft.key) or draft.key in catalog.awaiting:
+        awaits = draft.key in catalog.awaiting or draft.key in catalog.vacant
+        if refusals or not draft.records or not catalog.alive(draft.key) or awaits:
             if deleting.remove_if_lost(self._primary, slice_, fates := Fates(slice_, draft.key, refusals)):
                 return None
             kept = fates.kept_records()

@@ -20,6 +20,7 @@ from efface.engine.lineage.encoding import Numbers, encode
 from efface.engine.lineage.sources import declared_records
 from efface.engine.slice import Slice
 from efface.shard import calls
+from efface.shard.facts.items import replacement_by
 from efface.shard.jobs import changes, deleting, states, tallies
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.homes import own_version
@@ -29,7 +30,7 @@ from efface.shard.writes.cited_revisions import CitedRevisions
 from efface.shard.writes.citing import next_sources
 from efface.shard.writes.fence import Fence, are_of_one_request, writes_of_stub
 from efface.shard.writes.former_ancestors import former_ancestors
-from efface.shard.writes.updates import body_of, with_writes, writes_of
+from efface.shard.writes.updates import body_of, with_detail, writes_of
 
 STEP_PARENTS = 3000  # the artifacts of one step share a sync and a call to each replica
 DRAFT_PARENTS = 300  # storing an artifact costs about as much as this many parent records
@@ -42,13 +43,16 @@ async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> calls
     if primary.state.tenants[call.tenant].gone:
         return fence.reply([("erased", None)] * len(call.drafts))
     async with primary.publishing.turn(call.tenant, call.drafts[0].key):
-        outcomes = await _publish_all(primary, call, fence)
+        outcomes = await _publish_all(primary, call, fence, bereft := list[bytes]())
     stored = [draft.key for draft, (status, _) in zip(call.drafts, outcomes, strict=False) if status == "stored"]
-    await primary.vouched(call.tenant, stored)
+    await primary.vouched(call.tenant, stored + bereft)
     return fence.reply(outcomes)
 
 
-async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fence) -> list[calls.Outcome]:
+async def _publish_all(
+    primary: Primary, call: calls.WriteArtifacts, fence: Fence, bereft: list[bytes]
+) -> list[calls.Outcome]:
+    """`bereft` gains the artifacts that may have gone with a deleted one."""
     await primary.writable()
     if primary.is_full or not all(draft.deleted for draft in call.drafts):  # deletions make room
         primary.require_room()
@@ -83,7 +87,10 @@ async def _publish_all(primary: Primary, call: calls.WriteArtifacts, fence: Fenc
         elif draft.is_blind and _overwrites(primary, slice_, draft, remote):
             outcomes.append(("unordered", None))
         elif draft.deleted:
-            outcomes.append(await _delete(primary, slice_, draft.key, fence))
+            bereft += (below := slice_.catalog.descendants(draft.key))
+            fence.passed([deleting.delete(primary, slice_, draft.key)])
+            await deleting.delete_parentless(primary, call.tenant, below)
+            outcomes.append(("stored", None))
         else:
             outcomes.append(_publish(primary, slice_, draft, remote, cited, fence, call.request))
         if outcomes[-1][0] == "unavailable":
@@ -168,25 +175,21 @@ def _publish(
         return refusal, None
     item = derive(primary, slice_, draft)
     if old := _repeated(slice_, item):
-        items = states.with_children(slice_, [states.posted_again(slice_, old, item)])
+        item = changes.store(primary, slice_, states.with_children(slice_, [states.posted_again(slice_, old, item)]))[
+            -1
+        ]
     else:
         if cited.is_behind(slice_, draft):
             item = with_job(item, Job(State.BUILD))
         items = [*(states.children_to_refresh(slice_, draft.key, is_posted=True) if draft.content else ())]
         items += tallies.raised(slice_, request, draft.key not in slice_.catalog.recipes)
-        items.append(
-            with_writes(item, fence.with_write(writes_of(item), item.head.seqno + len(items), draft.write_digest))
-        )
-    item = changes.store(primary, slice_, items)[-1]
+        # The fact takes a seqno of its own, so that the post outranks whatever a loss makes of that fact.
+        facts = [replacement_by(item.head)] if draft.key in slice_.catalog.children else []
+        writes = fence.with_write(writes_of(item), item.head.seqno + len(facts) + len(items), draft.write_digest)
+        item = changes.store(primary, slice_, [*items, with_detail(item, writes=writes)], len(facts))[-1]
+        primary.facts.note(slice_.tenant, facts)
     fence.passed([item])
     return "stored", item.head.version if item.head.chunks else None
-
-
-async def _delete(primary: Primary, slice_: Slice, artifact: bytes, fence: Fence) -> calls.Outcome:
-    below = slice_.catalog.descendants(artifact)
-    fence.passed([deleting.delete(primary, slice_, artifact)])
-    await deleting.delete_parentless(primary, slice_.tenant, below)
-    return "stored", None
 
 
 def _undoes_nothing(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -> bool:
@@ -239,7 +242,7 @@ def _repeats(old: Item, new: Item) -> bool:
     if (declared_records(old), before.label, unmarked) != (
         declared_records(new),
         after.label,
-        replace(now, namesakes=was.namesakes),
+        replace(now, namesakes=was.namesakes, is_superseded=was.is_superseded),
     ):
         return False
     # A vector that a job has added since makes no difference, nor does content if the post only asks for a build.
@@ -284,6 +287,7 @@ def derive(
         ancestors_since=since,
         is_sound=bool(erased_before_upgrade(primary.state, slice_.tenant)),
         namesakes=b"".join(slice_.namesakes.of(old.head, old.body)) if as_read and old and old.body else b"",
+        is_superseded=bool(as_read and old and old.body and artifact_detail(old.body.detail).is_superseded),
     )
     version = heads[draft.key].version if draft.key in heads else 0
     chunks: list[Chunk] = [draft.content] if draft.content else []

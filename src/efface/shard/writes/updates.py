@@ -36,9 +36,8 @@ def body_of(item: Item) -> Body:
     return item.body
 
 
-def with_detail(record: Item, **fields: Any) -> Item:
-    body = body_of(record)
-    return Item(record.head, replace(body, detail=encode_detail(replace(record_detail(body.detail), **fields))))
+def with_detail(item: Item, **fields: Any) -> Item:
+    return Item(item.head, replace(body_of(item), detail=encode_detail(replace(_detail_of(item), **fields))))
 
 
 def unembedded(chunks: Sequence[Chunk], detail: RecordDetail) -> list[int]:
@@ -162,10 +161,6 @@ def _after_loss(old: Item | None, planned: Item, lost_at: int) -> Item:
 
 def writes_of(item: Item) -> Writes:
     return _detail_of(item).writes if item.body else ()
-
-
-def with_writes(item: Item, writes: Writes) -> Item:
-    return Item(item.head, replace(body_of(item), detail=encode_detail(replace(_detail_of(item), writes=writes))))
 
 
 def with_write_size(record: Item, size: int) -> Item:

@@ -1,0 +1,132 @@
+"""A roll-up's parents were replaced, and a loss has taken the posts but not the deletions that went with them."""
+
+import pytest
+
+from efface.api import schemas as s
+from tests.set_up import need
+from tests.simulation.bundling import Backup
+from tests.simulation.folders import but, remains_on_disks, restore_folders
+from tests.simulation.plain import record, summary
+from tests.simulation.scripted import simulated
+from tests.simulation.test_after_give_ups import lose_and_give_up
+from tests.simulation.test_facts import restored
+from tests.simulation.test_following import deletion, note
+
+REFRESH_S = 4
+DAYS = {"monday": "a", "tuesday": "b"}
+DELETED = pytest.mark.parametrize("deleted", ["the parents", "their former records"])
+
+
+def posted(name: str, parent: str, text: str, has_recipe: bool = True) -> s.Artifact:
+    return summary(name, [parent], text) if has_recipe else note(name, text, parent)
+
+
+async def over(shop, name: str, *artifacts: str) -> None:
+    parents = [s.Parent(artifact=one, version=(await shop.ask("get_artifact", id=one)).version) for one in artifacts]
+    await shop.store(summary(name, [], "canary", *parents))
+
+
+async def post_month(shop, has_recipe: bool = True) -> None:
+    await shop.ask("put_settings", s.Settings(refresh_after_s=REFRESH_S))
+    await shop.store(record("a", "first"), record("b", "second"), record("c", "third"))
+    await shop.store(*(posted(day, parent, "canary", has_recipe) for day, parent in DAYS.items()))
+    await over(shop, "week", *DAYS)
+    await over(shop, "month", "week")
+
+
+async def replace_days(shop, deleted: str, days=tuple(DAYS), has_recipe: bool = True) -> list[s.Artifact]:
+    posts = [posted(day, "c", f"new {day}", has_recipe) for day in days]
+    for post in posts:
+        if deleted == "the parents":
+            await shop.store(s.Artifact(post.id, deleted=True))
+        await shop.store(post)
+    if deleted == "their former records":
+        await shop.store(*(deletion(DAYS[day]) for day in days))
+    await shop.work(2 * REFRESH_S)
+    need(await shop.text("month"), "a roll-up that lives until the loss")
+    return posts
+
+
+async def month_after(shop, *posts) -> str | None:
+    await shop.work(2 * REFRESH_S)
+    await shop.store(*posts)
+    await shop.work(2 * REFRESH_S)
+    return await shop.text("month")
+
+
+@pytest.mark.parametrize(
+    ("deleted", "has_recipe"), [("the parents", True), ("the parents", False), ("their former records", True)]
+)
+@simulated()
+async def test_a_roll_up_awaits_parent_artifacts_that_were_replaced(shop, deleted, has_recipe):
+    await post_month(shop, has_recipe)
+    taken = await shop.snapshot()
+    posts = await replace_days(shop, deleted, has_recipe=has_recipe)
+    await restored(shop, taken)
+    await shop.work(2 * REFRESH_S)
+    await shop.ask("retry_jobs", s.RetryJobs())
+    assert not await shop.work(2 * REFRESH_S) and not await shop.found("canary")
+    await restored(shop, await shop.snapshot())
+    assert await month_after(shop, *posts) == "new monday + new tuesday"
+    assert not await shop.set_aside()
+
+
+@DELETED
+@simulated(nodes=7)
+async def test_a_roll_up_keeps_one_replaced_parent_of_two_through_a_give_up(shop, deleted):
+    await post_month(shop)
+    await shop.snapshot()
+    posts = await replace_days(shop, deleted, ["monday"])
+    await lose_and_give_up(shop)
+    assert await month_after(shop, *posts) == "new monday + canary"
+
+
+@simulated()
+async def test_a_roll_up_awaits_a_parent_that_the_snapshot_has_as_deleted(shop):
+    await post_month(shop)
+    await shop.store(s.Artifact("monday", deleted=True))
+    taken = await shop.snapshot()
+    await shop.store(post := posted("monday", "c", "new monday"))
+    await shop.store(s.Artifact("tuesday", deleted=True))
+    await restored(shop, taken)
+    assert await month_after(shop, post) == "new monday"
+
+
+@pytest.mark.parametrize("when", ["before the loss", "after it"])
+@simulated()
+async def test_a_roll_up_goes_with_replaced_parents_that_are_deleted_in_the_end(shop, when):
+    await post_month(shop)
+    taken, deletions = await shop.snapshot(), [s.Artifact(day, deleted=True) for day in DAYS]
+    posts = await replace_days(shop, "the parents")
+    if when == "before the loss":
+        await shop.store(*deletions)
+    await restored(shop, taken)
+    if when == "after it":
+        await shop.store(*deletions)
+    assert not await shop.set_aside() and not await shop.found("canary")
+    assert await month_after(shop, *posts) is None
+
+
+@DELETED
+@simulated()
+async def test_an_erasure_reaches_what_awaits_a_post(shop, deleted):
+    await post_month(shop)
+    taken = await shop.snapshot()
+    _, tuesday = await replace_days(shop, deleted)
+    await restored(shop, taken)
+    await shop.work(2 * REFRESH_S)
+    await shop.certificate(await shop.erase("of a"))
+    assert await month_after(shop, tuesday) == "new tuesday"
+    await shop.certificate(await shop.erase("of c"))
+    assert not await shop.text("month") and not remains_on_disks(shop, "new tuesday")
+
+
+@simulated(nodes=7)
+async def test_the_lost_post_itself_comes_back_from_old_folders(shop):
+    await post_month(shop)
+    await shop.snapshot()
+    await replace_days(shop, "the parents")
+    before, lost = Backup(shop.world), shop.shards[0].members
+    await lose_and_give_up(shop)
+    await restore_folders(shop, before, but(Backup(shop.world), *lost))
+    assert await shop.text("monday") == "new monday"
