@@ -15,3 +15,9 @@ shard has queued the artifacts. A slice from a snapshot, or from copies that dis
 **Test.** tests/simulation/test_folder_summaries.py.
 
 **Cost.** In a spread tenant, reporting an edit of a cited record takes one more small write. `RemoteDetail` has a new field.
+
+**The rest of it.** That pass still replaced such a text after a restore from a snapshot. So did a running cluster, if an edit, the post
+and a patch all came before the edit's report. An artifact stored only the sum of its parents' versions, which cannot tell a patch from
+an edit. Posted content with a recipe now stores each version, compressed, and is outdated only if a reported record's text has changed
+since. A record's first change after a loss counts as an edit, so it now notes which earlier versions had its text. A sum of the parents' last edits was rejected, since each post would then read all of their bodies. Posts of earlier
+releases have only the sum, so they are still rebuilt in that doubt. The tests are in tests/simulation/test_rebuilt_posts.py.

@@ -412,7 +412,10 @@ class Lease(Request):
 
     `model`: the name of its embedding model. It gets jobs only of the tenants whose `model` is the same.
 
-    `packed`: the reply lists each distinct input once, with its vector in base64, and each job has only `places`."""
+    `packed`: the reply lists each distinct input once, with its vector in base64, and each job has only `places`.
+
+    `confirms`: if the reply has just one job, the worker extends its lease before it begins. One that runs out
+    unextended was then lost on its way, and does not count towards setting the input aside."""
 
     recipes: Labels
     max: Annotated[int, Meta(ge=1, le=limits.BATCH)] = 10
@@ -420,6 +423,7 @@ class Lease(Request):
     worker: Id | None = None
     model: Label | None = None
     packed: bool = False
+    confirms: bool = False
 
 
 class JobInput(Reply):

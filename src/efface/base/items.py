@@ -95,6 +95,8 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     rewritten_revision: int | None = None  # its revision when it was created, or text was last changed or dropped
     # Of a marker whose record was written again, in a write that a loss has taken: the version of the deletion.
     undone: int = 0
+    # If `rewritten` only allows for a lost edit: a range of the versions before that loss whose text still stands.
+    same_text: tuple[int, int] = (0, 0)
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
@@ -104,6 +106,7 @@ class RemoteDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     unreported: bool = False  # as in its record, until this shard has queued the artifacts
     rewritten_revision: int = 0
     undone: int = 0
+    same_text: tuple[int, int] = (0, 0)
 
 
 class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
@@ -124,9 +127,8 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
     is_sound: bool = False  # release 0.2.0 did not make this version. Set only where that matters (engine/old_meta.py)
     namesakes: bytes = b""  # the digests of the people after whom it is named (engine/namesakes.py)
     is_superseded: bool = False  # by a post that a loss has taken, and that its children await (shard/jobs/fates.py)
-    is_vacant: bool = (
-        False  # a deletion has taken its content, and it stays only for such a post, its own or a parent's
-    )
+    is_vacant: bool = False  # a deletion took its content, and it stays only for such a post, its own or a parent's
+    posted_over: bytes = b""  # of posted content with a recipe: the terms of `read` (shard/writes/posted_versions.py)
 
 
 encode_detail = msgspec.msgpack.Encoder().encode

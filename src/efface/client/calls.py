@@ -491,7 +491,11 @@ class AsyncClient(OutsideCalls):
         With `packed`, each vector is the bytes of little-endian float32, and a parent of several jobs is sent once.
         """
         asked = {"recipes": recipes, "max": count, "lease_s": lease_s, "worker": worker, "model": model}
-        reply = await self._session.call(b"POST", "/v1/jobs/lease", schemas.Jobs, encode(asked | {"packed": packed}))
+        asked |= {"packed": packed, "confirms": True}
+        reply = await self._session.call(b"POST", "/v1/jobs/lease", schemas.Jobs, encode(asked))
+        if len(reply.jobs) == 1:
+            with suppress(Unavailable):  # then a failure merely does not count
+                await self.extend_leases([reply.jobs[0].token], lease_s=lease_s)
         for job in reply.jobs:
             job.inputs += map(reply.inputs.__getitem__, job.places)
         return reply.jobs

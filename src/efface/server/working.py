@@ -61,6 +61,7 @@ class Working(Front):
                     request.worker or "",
                     not leased,
                     request.model or "",
+                    request.confirms,
                 )
                 try:
                     leased += await env.net.call(store, call, LEASE_CALL_S)

@@ -54,6 +54,7 @@ class LeaseJobs(Call[list[Leased]]):
     worker: str  # the name that it gives itself
     is_first: bool  # the worker has been given no job yet
     model: str  # the embedding model that it says it has
+    confirms: bool  # as in the API's `Lease`
 
 
 class CompleteJobs(ToPrimary[list[JobStatus]]):

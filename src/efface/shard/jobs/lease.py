@@ -32,6 +32,7 @@ class Lease:
     worker: Standing | None  # None for the built-in workers
     is_fair_trial: bool  # a failure would count
     is_overdue: bool
+    is_unconfirmed: bool = False  # its worker has yet to say that it has got it
     lease_s: float = 0.0
     expires_s: float = 0.0
     places: list[int] = field(default_factory=list)  # of the chunks to embed

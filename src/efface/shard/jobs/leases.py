@@ -159,7 +159,7 @@ class Jobs:
 
     def blame(self, lease: Lease, is_said: bool = False) -> float:
         """Returns how long the job should pause."""
-        if lease.worker is None:
+        if lease.worker is None or lease.is_unconfirmed:
             return RETRY_S
         if lease.course is Course.PROBE:
             self.failures.failed_probe(lease.job, lease.worker)
@@ -233,7 +233,7 @@ class Jobs:
         lease = self.find(ticket)
         if lease is None or lease.outcome or now_s() > lease.expires_s:
             return "erased" if (lease.outcome if lease else self.outcome(ticket)[0]) == "erased" else "expired"
-        slice_ = self.primary.replica.find(ticket.tenant)
+        lease.is_unconfirmed, slice_ = False, self.primary.replica.find(ticket.tenant)
         if slice_ and slice_.catalog.deleted_among(lease.draft.records if lease.draft else [lease.job[1]]):
             self.end(lease, "expired")
             return "expired"

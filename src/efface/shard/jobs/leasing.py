@@ -48,6 +48,7 @@ class Ask:
     worker: str = ""  # the name that it gives itself
     alone: bool = False  # for a job that must be the only one of its lease
     model: str = ""  # it gets only the jobs of tenants whose embedding model has this name
+    confirms: bool = False  # it extends the lease of a lone job before it begins
 
 
 @dataclass
@@ -179,6 +180,7 @@ class Leasing:
             worker,
             is_fair_trial,
             self._jobs.setbacks.is_overdue(job),
+            is_unconfirmed=ask.alone and ask.confirms,
         )
         self._jobs.queue.put_off(job, PREPARE_S)
         return self._jobs.holders[job]

@@ -30,6 +30,7 @@ from efface.shard.spread.citers import ask_each, citers
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.artifacts import sum_of
 from efface.shard.writes.parents import parents_of
+from efface.shard.writes.posted_versions import is_edited_since, unpacked
 from efface.shard.writes.updates import body_of, edit_in, revised, rewritten_in
 
 CHECK_S = 1.0
@@ -134,11 +135,12 @@ async def queue_refresh(jobs: Jobs, call: calls.QueueRefresh) -> None:
     jobs.start_over(call.tenant, filter(catalog.recipes.__contains__, outdated))
     # Mostly parents come first in this order. A child that is rebuilt too soon is queued again by its parent's result.
     in_order = sorted(reached, key=lambda key: (key in catalog.parents, catalog.heads[key].seqno))
+    reported = set(records)
     async for artifacts in paced(in_order, ARTIFACTS_A_STEP):
         slice_ = primary.slice(call.tenant)
         for key in artifacts:
             is_settled = catalog.readable(key) or key in catalog.set_aside  # any other waits for a build
-            if key not in outdated and is_settled and _is_outdated(slice_, key):
+            if key not in outdated and is_settled and _is_outdated(slice_, key, reported):
                 outdated |= catalog.descendants(key)
     due = [key for key in in_order if key in outdated and states.can_refresh(catalog, key)]
     await changes.change_all(primary, call.tenant, due, states.to_refresh, request=call.request)
@@ -167,11 +169,14 @@ def _descendants(catalog: Catalog, records: list[bytes]) -> Iterable[bytes]:
     return catalog.lineage.reached(numbers[numbers != 0])
 
 
-def _is_outdated(slice_: Slice, artifact: bytes) -> bool:
+def _is_outdated(slice_: Slice, artifact: bytes, reported: set[bytes]) -> bool:
     """Not if it was made from its parents as they are now, which is after the change. One may be gone since."""
     catalog, item = slice_.catalog, slice_.stored(artifact)
     body = body_of(item)
     records, detail = parents_of(catalog, item, body)[0], artifact_detail(body.detail)
-    return sum_of(catalog.living(records)[0]) != detail.read or any(
+    has_changed = sum_of(catalog.living(records)[0]) != detail.read
+    if has_changed and (versions := unpacked(records, detail.posted_over)):
+        has_changed = is_edited_since(slice_, versions, reported)
+    return has_changed or any(
         (head := catalog.readable(key)) is None or head.version != version for key, version in detail.artifacts
     )

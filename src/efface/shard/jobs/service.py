@@ -155,7 +155,7 @@ async def _lease_alone(everyone: list[Jobs], call: calls.LeaseJobs) -> list[call
 
 
 async def _lease_one(jobs: Jobs, call: calls.LeaseJobs, alone: bool) -> calls.Leased | None:
-    ask = Ask(call.recipes, call.tenant, call.lease_s, call.holder, call.worker, alone, call.model)
+    ask = Ask(call.recipes, call.tenant, call.lease_s, call.holder, call.worker, alone, call.model, call.confirms)
     async with aclosing(Leasing(jobs).lease(ask, 1)) as leased:
         work = await anext(leased, None)
     if work is None:

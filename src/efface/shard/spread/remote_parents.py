@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from efface.api.schemas import WriteStatus
 from efface.base.digests import united
 from efface.base.errors import Refused
-from efface.base.items import Item, Kind
+from efface.base.items import Item, Kind, artifact_detail
 from efface.base.tasks import attempt_all, paced
 from efface.engine.slice import STEP_ITEMS, Slice
 from efface.shard import calls
@@ -20,6 +20,9 @@ from efface.shard.jobs import changes, states
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import MOVED, ask_primary, by_shard, learn_of_move
 from efface.shard.spread.strays import is_dropped
+from efface.shard.writes.parents import parents_of
+from efface.shard.writes.posted_versions import unpacked
+from efface.shard.writes.updates import body_of
 
 DESCRIBE_KEYS = 1024
 
@@ -79,7 +82,8 @@ class RemoteParents:
         self.absent |= dict.fromkeys(answer.unknown, "unknown_parent")
         self.absent |= dict.fromkeys(answer.erased, "erased")
         known = dict(zip(keys, versions.tolist(), strict=True)) if answer.changed else {}
-        if older := [each.head.key for each in answer.changed if each.head.version < known.get(each.head.key, 0)]:
+        described = (each.head for each in answer.changed)
+        if older := {head.key: head.version for head in described if head.version < known.get(head.key, 0)}:
             await _refresh_descendants(primary, self._tenant, older)
         async for sources in paced(answer.changed, 2 * STEP_ITEMS):
             _merge_sources(primary, primary.slice(self._tenant), sources, dead)
@@ -98,15 +102,27 @@ class RemoteParents:
         return found
 
 
-async def _refresh_descendants(primary: Primary, tenant: bytes, records: list[bytes]) -> None:
-    """The records have gone back in a loss, so their artifacts may tell of versions that no longer exist.
+async def _refresh_descendants(primary: Primary, tenant: bytes, records: dict[bytes, int]) -> None:
+    """The records have gone back to these versions in a loss, so their artifacts may tell of ones that are gone.
 
     This is committed before the remote records go back too, after which nothing would show it.
     """
     catalog = primary.slice(tenant).catalog
     numbers = catalog.living(records)[1]
     reached = catalog.parents_first(sorted(catalog.lineage.reached(numbers[numbers != 0])))
-    await changes.change_all(primary, tenant, reached, states.to_refresh)
+    doubted = set(reached)
+
+    def unless_posted_before(slice_: Slice, artifact: Item) -> Item | None:
+        body, heads = body_of(artifact), slice_.catalog.heads
+        parents, artifacts = parents_of(slice_.catalog, artifact, body)
+        read = unpacked(parents, artifact_detail(body.detail).posted_over)
+        is_later = read is None or any(read.get(key, 0) > version for key, version in records.items())
+        if is_later or any(key in doubted or heads[key].version != version for key, version in artifacts):
+            return states.to_refresh(slice_, artifact)
+        doubted.remove(artifact.head.key)
+        return None
+
+    await changes.change_all(primary, tenant, reached, unless_posted_before)
 
 
 def _merge_sources(primary: Primary, slice_: Slice, sources: Iterable[Item], dead: Mapping[bytes, int]) -> None:

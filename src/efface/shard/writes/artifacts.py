@@ -25,6 +25,7 @@ from efface.shard.jobs import changes, deleting, states, tallies
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.homes import own_version
 from efface.shard.spread.remote_parents import RemoteParents
+from efface.shard.writes import posted_versions
 from efface.shard.writes.budget import WriteBudget
 from efface.shard.writes.cited_revisions import CitedRevisions
 from efface.shard.writes.citing import next_sources
@@ -242,7 +243,7 @@ def _repeats(old: Item, new: Item) -> bool:
     if (declared_records(old), before.label, unmarked) != (
         declared_records(new),
         after.label,
-        replace(now, namesakes=was.namesakes, is_superseded=was.is_superseded),
+        replace(now, namesakes=was.namesakes, is_superseded=was.is_superseded, posted_over=was.posted_over),
     ):
         return False
     # A vector that a job has added since makes no difference, nor does content if the post only asks for a build.
@@ -273,14 +274,15 @@ def derive(
         if len(former := former_ancestors(slice_, old, numbers, [key for key, _ in artifacts])):
             records, declared = encode(np.append(numbers, former)), records
     sources = next_sources(primary, slice_, draft.key, records, dict(artifacts))
-    read = sum_of(np.asarray(versions, np.uint64))
+    read = np.asarray(versions, np.uint64)
     order = _order(draft, numbers, [key for key, _ in artifacts])
     writes = writes_of(old) if old else _writes_of(slice_, draft.key)
+    is_replaceable = draft.content and draft.recipe and not as_read
     detail = ArtifactDetail(
         draft.recipe,
         declared,
         artifacts,
-        read,
+        sum_of(read),
         order,
         writes,
         meta=draft.meta,
@@ -288,6 +290,7 @@ def derive(
         is_sound=bool(erased_before_upgrade(primary.state, slice_.tenant)),
         namesakes=b"".join(slice_.namesakes.of(old.head, old.body)) if as_read and old and old.body else b"",
         is_superseded=bool(as_read and old and old.body and artifact_detail(old.body.detail).is_superseded),
+        posted_over=posted_versions.packed(draft.records, read) if is_replaceable else b"",
     )
     version = heads[draft.key].version if draft.key in heads else 0
     chunks: list[Chunk] = [draft.content] if draft.content else []

@@ -123,6 +123,7 @@ def over(old: Item, draft: Item, version: int, may_have_descendants: bool, now_m
         rewritten_revision=after.revision if is_rewritten else edited_at,
         life=now.life,
         undone=now.undone,
+        same_text=now.same_text if is_rewritten else was.same_text,
     )
     if may_have_descendants and len(detail.set_aside) < len(set_aside):
         detail = replace(detail, unreported=True, retried=old.head.seqno)
@@ -154,6 +155,10 @@ def _after_loss(old: Item | None, planned: Item, lost_at: int) -> Item:
     loss = -lost_at if is_repeat else lost_at
     if detail.loss in (lost_at, loss):
         return planned
+    if old and detail.rewritten <= old.head.version:
+        is_settled = any(detail.same_text) and not detail.unreported  # what an earlier loss outdated is queued
+        first = detail.same_text[0] if is_settled else detail.rewritten
+        detail = replace(detail, same_text=(first, old.head.version + 1))
     if old:
         detail = replace(detail, rewritten=planned.head.version, unreported=True, retried=abs(detail.retried))
     return Item(planned.head, replace(body, detail=encode_detail(replace(detail, loss=loss))))
@@ -186,7 +191,8 @@ def edit_in(item: Item) -> RemoteDetail:
     detail = body_of(item).detail
     if item.head.kind is Kind.RECORD:
         own = record_detail(detail)
-        return RemoteDetail(own.rewritten, own.unreported, _rewritten_revision(body_of(item), own) or 0, own.undone)
+        revision = _rewritten_revision(body_of(item), own) or 0
+        return RemoteDetail(own.rewritten, own.unreported, revision, own.undone, own.same_text)
     return source_detail(detail) if detail else NO_EDIT
 
 
