@@ -16,7 +16,7 @@ from efface.base.config.trust import Trust
 from efface.base.errors import Refused, Unavailable
 from efface.base.tasks import attempt
 from efface.proof import check
-from efface.proof.documents import Certificate
+from efface.proof.documents import Certificate, ListedCustodian, rfc3339
 from tests.simulation import inspection
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.history import NEVER, Erasure, History, Post
@@ -378,19 +378,17 @@ class Clients:
                 raise Violation(f"certificate: {invalid}") from invalid
             for custodian in certificate.custodians:
                 if custodian.outcome == "revoked" and custodian.name in self.world.machines:
-                    self._check_revoked(custodian.name, custodian.shards)
+                    self._check_revoked(custodian)
             self._check_disks_taken_out(erasure, certificate)
         erasure.proved = claim
 
-    def _check_revoked(self, name: str, shards: list[int]) -> None:
-        world, node = self.world, self.world.etcd.state.nodes[name]
+    def _check_revoked(self, listed: ListedCustodian) -> None:
+        """The node may have been revoked before or since, under other keys."""
         self.counts["revoked"] += 1
-        # It may have been revoked a second time, and that key may not be destroyed yet.
-        last = node.incarnation - (not node.revoked_at or node.incarnation > 1)
-        if last > 1 and not node.revoked_at and not world.etcd.state.is_destroyed(f"node/{name}/{last}"):
-            last -= 1  # likewise if only its replicas were, which begins its next incarnation at once
-        vouched = shards if last == 1 else []  # the certificate may be about an earlier key than a later one
-        inspection.check_unopenable(world.machines[name], f"node/{name}/{last}", self._sound_machines(), vouched)
+        revocations = self.world.etcd.revocations_of(listed.name)
+        if not (secrets := [secret for at_ms, secret in revocations if rfc3339(at_ms) == listed.revoked_at]):
+            raise Violation(f"certificate: the log has no revocation of {listed.name} at {listed.revoked_at}")
+        inspection.check_unopenable(self.world.machines[listed.name], secrets[0], self._sound_machines(), listed.shards)
 
     def _sound_machines(self) -> list[Machine]:
         """Also those that stay away, unless on an old image of their disk: no sweep can reach such a copy."""

@@ -22,6 +22,7 @@ class Etcd:
         self.entries = Entries()
         self.trouble = 0.0
         self._state = ClusterState()
+        self._revocations: dict[tuple[str, int, str], None] = {}
 
     def client(self, node: str) -> MemoryControlStore:
         world = self.world
@@ -65,11 +66,22 @@ class Etcd:
         self._replay()
         return self._state
 
+    def revocations_of(self, node: str) -> list[tuple[int, str]]:
+        """When each took effect, and the name of the key that it destroys."""
+        self._replay()
+        return [(at_ms, secret) for name, at_ms, secret in self._revocations if name == node]
+
     def _replay(self) -> None:
         for raw in self.entries.raw[self._state.position :]:
             self._state.position += 1
-            for command in commands.decode(raw).commands:
+            for command in (entry := commands.decode(raw)).commands:
                 self._state.apply(command)
+                if isinstance(command, commands.Revoke | commands.RevokeReplicas):
+                    node = self._state.nodes.get(command.node)
+                    if node and entry.position in (node.revoked_at, node.shed_at):
+                        self._revocations[command.node, entry.at_ms, f"node/{command.node}/{command.incarnation}"] = (
+                            None
+                        )
 
     def _has_quorum(self, node: str) -> bool:
         wires, needed = self.world.wires, majority(len(self._voters))
