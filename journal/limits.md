@@ -106,6 +106,24 @@ Three open bugs that had also been thought to have no fix are checked too: stopp
 - **Argument** ([the bug](bugs/takeover_of_old_release.md)). Those releases never look for a claim.
 - **Impossible.** Their programs cannot be changed, and a stopped one shows no sign of life. The restore needs the operator's word, and certificates say so.
 
+## Outside stores
+
+The author of the fixes wrote these arguments, after that review.
+
+### A lost deletion is repeated with no revision
+
+- **Two histories.** In both, a record is deleted and written again, a row is published, and a restore loses that write. Then a deletion
+  and a write arrive, with no revisions. In the first they are repeats, and the row should be shown. In the second they are new, and the
+  row holds deleted text. `test_a_lost_lifes_row_outlasts_a_repeat_of_the_deletion_before_it_and_no_later_one` is the second.
+- **Impossible.** The cluster and the store get the same calls in both, so they answer alike, and hiding is the answer that can be undone.
+  A digest of the lost write would not part them: a new write may have the same text, while the row is from a later edit that was lost too.
+- **What is done.** [The row is not deleted](bugs/repeated_deletion_takes_lost_rows.md), and a revision on either event settles it.
+
+### A purger of 0.2.0 relabels a revived record's undated rows
+
+- **Impossible.** Its sweep registers a row without the row's key, and stores the key that it gets. A publisher makes the very same
+  call for a new row, and must get a key. The cure is to upgrade the purger.
+
 ## Who is believed
 
 ### A writer of an outside etcd appends an admin token

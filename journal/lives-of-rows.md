@@ -26,7 +26,8 @@ each row's key with its registration, and `shard/writes/lives.py` places the row
 | Never delete a row whose key the gate allows. | A deletion that arrives after the next write would then leave its rows for good. |
 
 So the life is a suffix, and tasks and bars go by the stem before it. A purger written for 0.2.0 looks for exact keys, and would attest a row with a suffix.
-Such a purger gives no fingerprint, so lives are counted from a tenant's first custodian that has one, and receipts with none are refused from then on.
+Such a purger gives no fingerprint, and receipts with none are refused from a tenant's first custodian that has one. Until then
+[the log has the tenant's highest life](bugs/revived_key_without_fingerprint.md), and tasks list each life's key.
 
 A loss can take a revival, so a marker's next life may have been given out already. A later deletion of a marker therefore raises the count too, and a repeat does not.
 

@@ -16,4 +16,4 @@ A row may have its keys in any order, so the purger tries each key of a later li
 
 **Cost.** To repeat a deletion no longer removes the rows that were published after it. That takes a higher revision, or
 none.
-A repeat with no revision looks like a new deletion, so its lost life's rows now stay hidden until they are published again.
+A repeat with no revision looks like a new deletion, so its lost life's rows [may stay hidden](repeated_deletion_takes_lost_rows.md).

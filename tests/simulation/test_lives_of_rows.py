@@ -4,6 +4,7 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.errors import Refused
+from efface.cluster.control.outside import LISTED_LIVES
 from efface.outside import stem_of
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
@@ -127,12 +128,17 @@ async def test_the_second_look_finds_an_erased_key_of_a_later_life(shop):
     assert (await app.purger.run_once()).remaining == 1
 
 
+@pytest.mark.parametrize("is_restored", [False, True])
 @simulated()
-async def test_a_purger_with_no_fingerprint_is_given_the_very_keys_that_rows_carry(shop):
+async def test_a_purger_with_no_fingerprint_is_given_the_very_keys_that_rows_carry(shop, is_restored):
     await (app := await adopted(shop, swept=False)).publish("row", source())
-    key = await revive(shop)
+    snapshot, keys = await shop.snapshot(), [*app.rows["row"]["keys"], await revive(shop), await revive(shop)]
+    if is_restored:
+        await go_back(shop, snapshot)
     await shop.erase("ann")
-    assert (await tasks_of(app))[0].keys == [key] == app.rows["row"]["keys"]
+    [task] = await tasks_of(app)
+    assert task.keys[:3] == keys and len(task.keys) == (6 if is_restored else 3)
+    assert await confirm(app, task.token) == ["confirmed"]
 
 
 @pytest.mark.parametrize("is_revived", [False, True])
@@ -221,3 +227,87 @@ async def test_a_lost_lifes_key_spares_its_row_in_whatever_order_that_has_its_ke
     await shop.store(s.Record("r", deleted=True, revision=2))
     await sweep(app)
     assert app.rows
+
+
+@pytest.mark.parametrize("revivals", [1, 2])
+@simulated()
+async def test_no_sweep_deletes_a_lost_lifes_row_while_its_events_are_repeated_without_revisions(shop, revivals):
+    await (app := await adopted(shop)).publish("deleted", source(revision=None))
+    snapshot = await shop.snapshot()
+    for _ in range(revivals):
+        app.write("row", [source(revision=None)], [await revive(shop)])
+    await go_back(shop, snapshot)
+    for _ in range(revivals):
+        for event in *[s.Record("r", deleted=True)] * 2, record("r", "new", who="ann"):
+            await shop.store(event)
+            await sweep(app)
+            assert "publish both again" in (await app.purger.run_once(check=True)).why_hidden
+            assert set(app.rows) == {"row"}
+    await purged(shop, app, await shop.erase("ann"))
+    assert not app.rows
+
+
+@pytest.mark.parametrize(("written", "shown"), [(3, {"row"}), (4, set()), (None, set())], ids=str)
+@simulated()
+async def test_a_lost_lifes_row_is_shown_again_if_the_write_after_a_deletion_has_its_revision(shop, written, shown):
+    await (app := await adopted(shop)).publish("deleted", source())
+    snapshot = await shop.snapshot()
+    app.write("row", [source(revision=3)], [await revive(shop, None, 3)])
+    await go_back(shop, snapshot)
+    await revive(shop, None, written)
+    await sweep(app)
+    assert await app.shown() == shown
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+@pytest.mark.parametrize("is_sent_again", [False, True])
+@simulated()
+async def test_a_redacted_records_row_with_no_revision_is_shown_again_after_a_restore(shop, is_sent_again, is_reversed):
+    app, redaction = await adopted(shop), record("r", "less", who="ann", revision=2, redact=True)
+    await app.publish("old", record("r", "more", who="ann"))
+    snapshot = await shop.snapshot()
+    keys = [each.key for each in (await shop.put(redaction, source("b", "bob"))).results]
+    app.write("new", [source(revision=None), source("b", "bob")], keys[::-1] if is_reversed else keys)
+    await go_back(shop, snapshot)
+    if is_sent_again:
+        await shop.store(redaction)
+    await sweep(app)
+    assert set(app.rows) == await app.shown() == {"new"}
+    await shop.store(redaction)
+    assert (await app.client.get_record(shop.name, "r")).chunks[0].text == "less" and await app.shown() == {"new"}
+    [again] = (await shop.put(record("r", "least", who="ann", revision=3, redact=True))).results
+    await purged(shop, app, again.erasure)
+    assert not app.rows
+
+
+@simulated()
+async def test_the_gate_hides_a_revived_records_old_row_though_a_custodian_has_no_fingerprint(shop):
+    await (app := await adopted(shop, swept=False)).publish("row", source())
+    await revive(shop, 2, 3)
+    assert not await app.shown()
+
+
+@simulated()
+async def test_a_purger_with_no_fingerprint_is_refused_once_a_record_has_more_lives_than_tasks_list(shop):
+    app = await adopted(shop, swept=False)
+    keys = [await revive(shop) for _ in range(LISTED_LIVES)]
+    await shop.erase("ann")
+    [task] = await tasks_of(app)
+    assert task.keys == [stem_of(keys[-1])]
+    with pytest.raises(Refused, match="upgrade the purger"):
+        await confirm(app, task.token)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@simulated()
+async def test_a_row_with_no_revision_and_keys_from_both_sides_of_a_redaction_goes(shop, is_restored):
+    await (app := await adopted(shop)).publish("old", source(revision=None))
+    snapshot, [old] = await shop.snapshot(), app.rows["old"]["keys"]
+    [new] = (await shop.put(record("r", "less", who="ann", revision=2, redact=True))).results
+    for count in 1, 2:
+        app.write(f"old first {count}", [source(revision=None)] * count, [old, new.key])
+        app.write(f"new first {count}", [source(revision=None)] * count, [new.key, old])
+    if is_restored:
+        await go_back(shop, snapshot)
+    await purged(shop, app, new.erasure)
+    assert not app.rows

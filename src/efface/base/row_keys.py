@@ -46,6 +46,10 @@ def life_in(packed_key: bytes) -> int:
     return int.from_bytes(packed_key[STEM_BYTES:], "little")
 
 
+def highest_life(keys: Sequence[str]) -> int:
+    return max((life_in(bytes.fromhex(key)) for key in keys if len(key) > STEM_LETTERS), default=0)
+
+
 def pack_keys(texts: Sequence[str]) -> bytes:
     """Text that is not exactly a key becomes a key of no record, since no task would name a row that carries it."""
     whole = [text + _FIRST_LIFE if len(text) == STEM_LETTERS else text for text in texts]

@@ -109,7 +109,7 @@ class OutsideLedger:
         gathered = [keys for (keys,) in self._rows(query, tenant)]
         self._db.execute("DELETE FROM gathered WHERE tenant = ?", (tenant,))
         keys = b"".join(dict.fromkeys(unpack(b"".join(gathered))))
-        size = DIGEST_BYTES * max(1, KEYS_A_TASK // len(outside.births(tenant)))
+        size = DIGEST_BYTES * max(1, KEYS_A_TASK // outside.keys_a_record(tenant))
         starts = range(0, len(keys) or 1, size)
         pages = [EVERYTHING] if EVERYTHING in gathered else [keys[at : at + size] for at in starts]
         rows = [
@@ -225,7 +225,7 @@ class OutsideLedger:
                 if most_keys <= 0 or len(tasks) == most:
                     return tasks, True
                 tasks.append(task := Task(*(row if done else self._rows(_TASK, *row)[0])))
-                most_keys -= len(task.keys) // DIGEST_BYTES * len(self._state.outside.births(task.tenant))
+                most_keys -= len(task.keys) // DIGEST_BYTES * self._state.outside.keys_a_record(task.tenant)
         return tasks, False
 
     def stuck(self, name: str) -> dict[bytes, int]:

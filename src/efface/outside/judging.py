@@ -6,6 +6,7 @@ where revisions do not. But a row keeps the key of a record that it does not nam
 text.
 """
 
+from collections import Counter
 from collections.abc import Hashable, Iterable, Iterator
 from contextlib import suppress
 from itertools import chain, repeat
@@ -18,6 +19,7 @@ from msgspec.structs import replace
 from efface.api import limits
 from efface.api.outside import condemns
 from efface.api.schemas import Id, Record, Version, WriteResult, check_size
+from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Refused, Unavailable
 from efface.base.row_keys import is_key, record_of, stem_of
 from efface.client import AsyncClient
@@ -61,9 +63,19 @@ class _Keyed(_Source, frozen=True, gc=False):
     key: str = ""  # that the row has for it
 
 
-def _keyed(sources: Iterable[_Source], keys: Iterable[str]) -> list[_Keyed]:
+def _keyed(sources: Iterable[_Source], keys: list[str]) -> list[_Keyed]:
     plausible = (key if len(key) <= limits.ROW_KEY_LETTERS and key.isascii() else "" for key in chain(keys, repeat("")))
-    return [_Keyed(its.id, its.subjects, its.revision, key) for its, key in zip(sources, plausible, strict=False)]
+    mixed = _mixed(keys) if len(keys) > 1 else ()
+    return [
+        _Keyed(its.id, its.subjects, its.revision, "" if its.revision is None and key in mixed else key)
+        for its, key in zip(sources, plausible, strict=False)
+    ]
+
+
+def _mixed(keys: list[str]) -> set[str]:
+    """Those of a record of which the row has keys from both sides of a redaction. The newer must not speak for it."""
+    items = Counter(map(record_of, {key[: 2 * DIGEST_BYTES] for key in keys}))
+    return {key for key in keys if items[record_of(key)] > 1}
 
 
 def _registration(source: _Keyed) -> Record:
@@ -107,7 +119,7 @@ class Judge:
         sourced = [(row, sources) for row in rows if (sources := self._sources(row, records, judged))]
         results = dict(zip(records, await self._united_results(list(records.values())), strict=True))
         await self._match_keys(sourced, results)
-        await self._try_later_lives(sourced, results)
+        await self._try_other_keys(sourced, results)
         undated, rekeyed = list[Row](), list[tuple[Row, list[str], list[Record]]]()
         doubted = await self._erased_in_another_case(sourced)
         for row, sources in sourced:
@@ -117,7 +129,7 @@ class Judge:
                 continue
             statuses = [_status_of(results[source]) for source in sources]
             if all(keys) and row.id not in doubted:
-                fresh = [records[source] for source, key in zip(sources, keys, strict=True) if key not in row.keys]
+                fresh = [_registration(its) for its, key in zip(sources, keys, strict=True) if key not in row.keys]
                 rekeyed.append((row, keys, fresh))
             elif grounds := {why for why, its in zip(statuses, sources, strict=True) if condemns(why, its.revision)}:
                 (judged.withdrawn if grounds == {_DELETED} else judged.doomed).append(row)
@@ -158,22 +170,22 @@ class Judge:
                 again |= {source: _registration(source) for source in sources if source not in results}
         results.update(zip(again, await self._united_results(list(again.values())), strict=True))
 
-    async def _try_later_lives(
+    async def _try_other_keys(
         self, sourced: list[tuple[Row, list[_Keyed]]], results: dict[_Keyed, WriteResult | str]
     ) -> None:
-        """A deletion's result does not show which key is its record's, and one of a later life may spare the row."""
+        """A refusal does not show which key is its record's, and that may date the row after what refused it."""
         tries = [
-            (sources, at, replace(source, key=key))
+            (sources, at, status, replace(source, key=key))
             for row, sources in sourced
             for at, source in enumerate(sources)
-            if _status_of(results[source]) == _DELETED
-            for key in row.keys
-            if key != stem_of(key) and is_key(key)
+            if (status := _status_of(results[source])) == _DELETED or (status, source.revision) == (_REDACTED, None)
+            for key in sorted(set(row.keys) - (_mixed(row.keys) if status == _REDACTED else set()))
+            if (status == _REDACTED or key != stem_of(key)) and is_key(key)
         ]
         again = {source: _registration(source) for *_, source in tries if source not in results}
         results.update(zip(again, await self._united_results(list(again.values())), strict=True))
-        for sources, at, source in tries:
-            if _status_of(results[source]) != _DELETED:
+        for sources, at, refusal, source in tries:
+            if _status_of(results[source]) != refusal:
                 sources[at] = source
 
     async def _erased_in_another_case(self, sourced: list[tuple[Row, list[_Keyed]]]) -> set[str]:

@@ -131,8 +131,8 @@ class Custodians(Front):
         return o.Work(tasks, sweep, owed.more, custodian.store, custodian.serial)
 
     def _task(self, task: Task, token: str) -> o.Task:
-        births = list(map(packed_birth, self.state.outside.births(task.tenant)))
-        tenant = self._name_of(task.tenant)
+        outside, tenant = self.state.outside, self._name_of(task.tenant)
+        births = [packed_birth(at, life) for at in outside.births(task.tenant) for life in outside.lives(task.tenant)]
         if task.keys == EVERYTHING:
             return o.Task(token, tenant, [], everything=True)
         return o.Task(token, tenant, [key_text(key, birth) for key in unpack(task.keys) for birth in births])

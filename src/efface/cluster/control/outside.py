@@ -6,6 +6,7 @@ from efface.cluster.control import commands as c
 
 ALL_TENANTS = b""
 READS_ALL_SINCE = 5  # the version before which a purger might attest a store that it had not read
+LISTED_LIVES = 64  # the most of one record for which a task has keys
 
 
 class OutsideCustodian(Struct):
@@ -34,7 +35,8 @@ class Outside(Struct):
     abandoned: list[Abandoned] = []
     first_covered_at: dict[bytes, int] = {}  # by tenant: no key of it is older than this position
     losses: list[int] = []  # the positions after which an id may be written anew while a store has its old key
-    with_lives: dict[bytes, None] = {}  # the tenants that have ever had a custodian with a fingerprint
+    by_stems: dict[bytes, None] = {}  # the tenants that have had a custodian with a fingerprint, or too many lives
+    listed: dict[bytes, tuple[int, int]] = {}  # of other tenants: the highest life, and the position that logged it
 
     def of(self, tenant: bytes) -> list[str]:
         """The names of the tenant's custodians."""
@@ -43,14 +45,17 @@ class Outside(Struct):
     def covers(self, tenant: bytes) -> bool:
         return bool(self.custodians and self.of(tenant))
 
-    def counts_lives(self, tenant: bytes) -> bool:
-        return tenant in self.with_lives or ALL_TENANTS in self.with_lives
+    def counts_lives(self, tenant: bytes, version: int) -> bool:
+        return version >= c.ListLives.since and bool(self._first_covered_at(tenant))
+
+    def goes_by_stems(self, tenant: bytes) -> bool:
+        return tenant in self.by_stems or ALL_TENANTS in self.by_stems
 
     def needs_fingerprint(self, custodian: OutsideCustodian) -> bool:
         """A purger that gives none may look only for its tasks' exact keys, and so miss a later life's."""
         if ALL_TENANTS in custodian.tenants:
-            return bool(self.with_lives)
-        return any(map(self.counts_lives, custodian.tenants))
+            return bool(self.by_stems)
+        return any(map(self.goes_by_stems, custodian.tenants))
 
     def accepts(self, custodian: OutsideCustodian, command: c.Attested) -> bool:
         """The answer is the same before and after the command is applied."""
@@ -66,9 +71,16 @@ class Outside(Struct):
         first = self._first_covered_at(tenant)
         return [0, *(position for position in self.losses if 0 < first <= position)]
 
+    def lives(self, tenant: bytes) -> range:
+        """Those for which the tenant's tasks have keys."""
+        return range(1 if self.goes_by_stems(tenant) else self.listed.get(tenant, (0, 0))[0] + 1)
+
+    def keys_a_record(self, tenant: bytes) -> int:
+        return len(self.births(tenant)) * len(self.lives(tenant))
+
     def keys_since(self, tenant: bytes) -> int:
         """The last position on which the keys of the tenant's new records depend."""
-        return self.births(tenant)[-1] or self._first_covered_at(tenant)
+        return max(self.births(tenant)[-1], self._first_covered_at(tenant), self.listed.get(tenant, (0, 0))[1])
 
     def _first_covered_at(self, tenant: bytes) -> int:
         return min(filter(None, map(self.first_covered_at.get, (tenant, ALL_TENANTS))), default=0)
@@ -91,17 +103,23 @@ class Outside(Struct):
                 old = OutsideCustodian({}, position, command.store or "")
             sweep_at = old.sweep_at if all(map(old.covers, command.tenants)) else position
             self.custodians[name] = OutsideCustodian(command.tenants, sweep_at, old.store, old.serial)
-            self.with_lives |= dict.fromkeys(command.tenants if old.store else ())
+            self.by_stems |= dict.fromkeys(command.tenants if old.store else ())
             self.first_covered_at = dict.fromkeys(command.tenants, position) | self.first_covered_at
         else:
             self.custodians.pop(name, None)
 
     def attest(self, command: c.Attested) -> None:
         if (custodian := self.custodians.get(command.custodian)) and self.accepts(custodian, command):
-            self.with_lives |= dict.fromkeys(custodian.tenants if command.store != custodian.store else ())
+            self.by_stems |= dict.fromkeys(custodian.tenants if command.store != custodian.store else ())
             custodian.store, custodian.serial = command.store, command.serial
             if custodian.sweep_at == command.sweep_at:
                 custodian.sweep_at = 0
+
+    def list_lives(self, command: c.ListLives, position: int) -> None:
+        if command.highest not in self.lives(command.tenant):
+            self.listed[command.tenant] = command.highest, position
+        if command.highest >= LISTED_LIVES:
+            self.by_stems[command.tenant] = None
 
     def note_loss(self, position: int) -> None:
         """The cluster may have lost the records that some rows were made from."""

@@ -143,6 +143,8 @@ class ClusterState(StateFields):
                     self.tokens = {key: token for key, token in self.tokens.items() if token.custodian != command.name}
             case c.Attested():
                 self.outside.attest(command)
+            case c.ListLives():
+                self.outside.list_lives(command, self.position)
             case c.RemoveToken():
                 self._remove_token(command)
             case c.SeedSettings():

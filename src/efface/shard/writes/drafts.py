@@ -53,6 +53,7 @@ class Stamps(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True)
     deleted: Stamp = UNORDERED
     is_undeleted: bool = False
     revived_after: Stamp = UNORDERED
+    lost_life: int = 0
 
 
 _decode_stamps = msgspec.msgpack.Decoder(Stamps).decode
@@ -104,8 +105,8 @@ def record_in(stored: Item, sent: Iterable[Item], floor: Floor | None, model: in
     subjects = {name: digest for item in sent for name, digest in _subjects_in(item).items() if name in names}
     by_part = {part: stamp for stamp, parts in stamps.parts for part in parts}
     order = by_part, stamps.rest, stamps.written, stamps.named, redaction, stamps.deleted, stamps.is_undeleted
-    lives = detail.life, stamps.revived_after
-    return Record(values, subjects, body.revision, *order, *lives, len(subjects) < len(names), detail.undone)
+    lives, has_more = (detail.life, stamps.revived_after), len(subjects) < len(names)
+    return Record(values, subjects, body.revision, *order, *lives, has_more, detail.undone, stamps.lost_life)
 
 
 def whole_draft(record: Record, key: bytes, name: str, subjects: bytes, stored: Item | None) -> Item:
@@ -128,7 +129,7 @@ def encoded_stamps(record: Record) -> bytes:
     is_deleted = LIFE not in record.values
     hidden = _content(record.values) if is_deleted and record.values else None
     order = record.rest, record.written, list(by_stamp.items())
-    deletion = record.deleted, record.is_undeleted, record.revived_after
+    deletion = record.deleted, record.is_undeleted, record.revived_after, record.lost_life
     stamps = Stamps(*order, record.redaction, record.named, hidden, *deletion)
     return b"" if stamps == _implied_stamps(record.revision, is_deleted) else encode_detail(stamps)
 

@@ -81,6 +81,7 @@ class Record(Struct, frozen=True, gc=False):
     revived_after: Stamp = UNORDERED  # the deletion that this life follows, if a loss may have taken its first write
     has_more_subjects: bool = False  # than `subjects` lists
     undone: int = 0  # as in `RecordDetail`, until it lives or is deleted anew
+    lost_life: int = 0  # one that a deletion with no revision has ended after a loss, unless that was only a repeat
 
     def stamp_of(self, part: Part) -> Stamp:
         return self.stamps.get(part, self.rest)

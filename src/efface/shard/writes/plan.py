@@ -64,6 +64,7 @@ class Plan:
         self._erased = door.tombstones(tenant, heads) | door.lost_with_a_subject(self.slice, heads, absent)
         self._forgotten = door.forgotten_subjects(heads)
         self._has_outside_rows = primary.state.outside.covers(tenant)
+        self._counts_lives = primary.state.outside.counts_lives(tenant, primary.state.version)
         self._given: dict[bytes, list[Item]] = {}  # by record
         for item, _ in drafts:
             self._given.setdefault(item.head.key, []).append(item)
@@ -203,7 +204,7 @@ class Plan:
         copy, id_digest = self._copy(sent.item, known), self._id_digest(head.key)
         life = lives.life_of(terms.row_key, head.key)
         before = copy.record and lives.with_lost_undeletion(copy.record, event.revision, life)
-        verdict, after = apply(before, event, copy.floor, self._has_outside_rows)
+        verdict, after = apply(before, event, lives.floor_for(copy.floor, event.revision, life), self._has_outside_rows)
         # A registration can undo no write, so the fence lets it pass.
         is_fenced = not terms.register and self._fence.refuses(known)
         if is_fenced and not (self._fence.admits_repeat(id_digest) and _is_repeat(copy, verdict, after, terms)):
@@ -221,7 +222,7 @@ class Plan:
             return refusal or ("conflict", None)
         if refusal or self._is_dry:
             return refusal or copy.suppose(sent, verdict, after)
-        if copy.record and not copy.is_living and self._primary.state.outside.counts_lives(self.slice.tenant):
+        if copy.record and not copy.is_living and self._counts_lives:
             is_from_before_loss = bool(copy.stored and self._reviser.is_from_before_loss(copy.stored))
             after = lives.with_next_life(copy.record, event, after, self._reviser.has_had_loss, is_from_before_loss)
         if verdict == "redacted":

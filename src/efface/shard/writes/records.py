@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from efface.base.errors import Overloaded, Unavailable
 from efface.base.items import Head, Item, Kind
 from efface.base.parts import in_parts
+from efface.base.row_keys import highest_life
 from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
 from efface.cluster.control.links import Links, unconditional
@@ -282,9 +283,17 @@ class _Write:
     async def _await_births(self) -> None:
         """A restored log that lacked the custodian or the last loss could give the same keys to other records."""
         try:
+            await self._list_lives()
             await self._primary.follower.bundled(self._state.outside.keys_since(self._tenant))
         except Unavailable:
             self._outcomes[:] = [("unavailable", None) if is_taken(each) else each for each in self._outcomes]
+
+    async def _list_lives(self) -> None:
+        """No row may get a key that its purger would not find."""
+        if not (outside := self._state.outside).goes_by_stems(self._tenant):
+            highest = highest_life(self._row_keys or ())
+            if highest not in outside.lives(self._tenant):
+                await self._primary.propose(c.ListLives(self._tenant, highest))
 
     async def _report_unregistered(self) -> None:
         """Before a purger deletes such rows, so that their erasures do not say that they found nothing."""

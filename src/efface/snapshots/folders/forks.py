@@ -61,7 +61,8 @@ def joined(later: Record, lost: Record) -> Record:
     deletion = max((each.deleted, each.is_undeleted) for each in (later, lost))
     lives = *deletion, *max((each.life, each.revived_after) for each in (later, lost))
     redaction, undone = later.redaction or lost.redaction, 0 if LIFE in values else later.undone
-    return Record(values, {}, revision, stamps, rest, written, named, redaction, *lives, undone=undone)
+    order, lost_life = (stamps, rest, written, named, redaction), max(later.lost_life, lost.lost_life)
+    return Record(values, {}, revision, *order, *lives, undone=undone, lost_life=lost_life)
 
 
 def _placed(later: Stamp, lost: Stamp) -> Stamp:

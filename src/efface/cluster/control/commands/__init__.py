@@ -39,7 +39,14 @@ Command = (
 )
 
 # No restore or fork may take these back.
-Irrevocable = erasures.Erase | admin.RemoveToken | recovery.LogSubjects | recovery.LogReached | erasures.SetCustodian
+Irrevocable = (
+    erasures.Erase
+    | admin.RemoveToken
+    | recovery.LogSubjects
+    | recovery.LogReached
+    | erasures.SetCustodian
+    | erasures.ListLives
+)
 
 
 class Entry(Struct, array_like=True, frozen=True, omit_defaults=True):

@@ -115,6 +115,23 @@ class Attested(Base):
     unswept: list[bytes] = []  # the tenants that the sweep has left out
 
 
+class ListLives(Base):
+    """A key of this life is about to be given out, in a tenant whose purgers may look only for exact keys."""
+
+    since: ClassVar[int] = 5
+    tenant: bytes
+    highest: int
+
+
 ErasureCommand = (
-    Erase | Redact | LinkSubjects | UnlinkSubjects | Progress | Receipted | Counted | SetCustodian | Attested
+    Erase
+    | Redact
+    | LinkSubjects
+    | UnlinkSubjects
+    | Progress
+    | Receipted
+    | Counted
+    | SetCustodian
+    | Attested
+    | ListLives
 )
