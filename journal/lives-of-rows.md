@@ -36,7 +36,7 @@ A loss can take a revival, so a marker's next life may have been given out alrea
 - If a lost life's deletion is never sent, the next write takes up that life, and its rows count as those of an update.
 - A deletion that arrives after a later write ends no life. The rows on both sides of it have one key, so the older ones are shown until the purger deletes them, like those of any update.
 - A Valkey entry that is rewritten byte for byte, keys included, is the entry that was judged. If it has keys, the gate refuses them for good, so nothing that could be shown is lost.
-  One with no keys can still be lost in the milliseconds before its deletion. `WATCH` would see that write, but one busy entry would void its whole page's deletions.
+  One with no keys is [deleted under a `WATCH`](bugs/identical_entry_is_deleted.md).
 
 ## What it costs
 

@@ -37,7 +37,7 @@ def test_no_late_row_lands_in_an_outside_store_after_the_certificate(
 ):
     monkeypatch.chdir(tmp_path)
     (rig, where, write), operator = request.getfixturevalue(store), Operator(cluster, client)
-    operator.add(*where, *LINEAGE, "--yes")
+    operator.add(*where, *LINEAGE, "--yes", "--apart")
     [registered] = client.register(operator.name, [{"id": "a", "subjects": ["ann"]}])
     operator.erase("ann")
     write(operator.name, registered.key)

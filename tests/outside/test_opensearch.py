@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 from opensearchpy import OpenSearch, TransportError
 
-from efface.outside import Fields, RowError, StoreError
+from efface.outside import Fields, Purger, RowError, StoreError
 from efface.outside.conformance import FIELDS, Conformance, entry, key
 from efface.outside.opensearch import OpenSearchIndex
 from tests.outside import rigs, servers
@@ -42,6 +42,34 @@ class TestJourneys(Journeys):
         operator.add("--opensearch", server.url, "--index", "own", *LINEAGE, "--yes")
         operator.client.erase(operator.name, "ab3x", near="ignore")
         assert operator.erase("bob") == ("attested", "logical") and db.count(index="own")["count"] == 2
+
+    @pytest.mark.parametrize("narrower", ["own10_a", "own10*"])
+    def test_two_upgraded_custodians_with_the_same_first_index_are_told_apart(self, operator, server, db, narrower):
+        client, narrow, wide = operator.client, operator.name, f"{operator.name}wide"
+        where = "--opensearch", server.url, "--index", narrower, "--record", "ticket", "--subject", "people", "--yes"
+
+        def purge(name, index):
+            fields = Fields(tenant=name, record="ticket", subjects=("people",))
+            with closing(OpenSearchIndex(server.url, index, fields)) as store:
+                Purger(client, name, store).run_once()
+
+        db.indices.create(index="own10_a", body={"mappings": {"_meta": {"efface": rigs.OLD_NOTE}}})
+        db.indices.create(index="own1_a")
+        db.index(index="own10_a", id="a", body=entry("a"))
+        for name in narrow, wide:
+            client.put_custodian(name, [name])
+        client.erase(wide, "ann", allow_unknown_tenant=True)
+        with pytest.raises(StoreError, match="may be another custodian's"):
+            purge(wide, "own1*")
+        if "*" in narrower:
+            assert "--apart" in operator.add(*where, "--replace", code=5)
+            operator.add(*where, "--replace", "--apart")
+        purge(narrow, narrower)
+        with pytest.raises(StoreError, match="has the index own10_a under other tenants"):
+            purge(wide, "own1*")
+        assert db.exists(index="own10_a", id="a")
+        for name in narrow, wide:
+            client.retire_custodian(name, abandon=True)
 
 
 def test_routed_documents_with_nested_fields_behind_an_alias(server):

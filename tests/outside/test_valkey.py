@@ -49,6 +49,9 @@ class TestJourneys(Journeys):
                 db.flushall()
                 db.hset(f"{operator.name}10:a", mapping={"ticket": "a", "people": "ann"})
         assert "under other tenants" in add(second, 2)
+        if is_wiped:
+            assert "Run each one's purger" in add("2", 5)
+            operator("run", operator.name + first, "--once")
         add("2", 0)
 
     def test_the_wider_of_two_upgraded_custodians_deletes_none_of_the_others_entries(self, operator, server):
@@ -72,6 +75,28 @@ class TestJourneys(Journeys):
             purge(narrow)
             assert "under other tenants" in operator.add(*where, "--replace", code=2)
             assert db.exists(f"{narrow}:a")
+
+    @pytest.mark.parametrize("claims", ["lost", "off limits"])
+    def test_a_custodian_is_refused_while_another_tenants_may_be_on_its_server(self, operator, claims):
+        def add(end, url, prefix, *more, code=0):
+            name, fields = operator.name + end, ("--record", "ticket", "--subject", "people", "--yes")
+            return operator(
+                "add", name, "--tenant", name, "--valkey", url, "--prefix", prefix, *fields, *more, code=code
+            )
+
+        user = "--user", "default", "on", "nopass", "~*" if claims == "lost" else "~*[ab]:*", "+@all"
+        with servers.valkey_server(*user) as own, valkey.Valkey.from_url(own.url) as db:
+            add("first", own.url, "a:")
+            add("beside", own.url, "b:")
+            if claims == "lost":
+                db.flushall()
+            db.hset("a:1", mapping={"ticket": "1", "people": "ann"})
+            operator.client.erase(f"{operator.name}second", "ann", allow_unknown_tenant=True)
+            assert "--apart" in add("second", own.url.replace("127.0.0.1", "localhost"), "a:", code=5)
+            add("first", own.url, "a:")
+            with servers.valkey_server() as other:
+                add("second", other.url, "a:", "--apart")
+            assert db.exists("a:1")
 
     def test_a_deleted_records_entry_goes_without_the_command_hgetall(self, operator, server, rig):
         with valkey.Valkey.from_url(server.url) as db:
@@ -214,3 +239,43 @@ def test_a_prefix_that_reaches_another_tenants_is_not_read_until_it_is_added_aga
             wide.page(None)
         wide.prepare()
         assert not any(wide.pages())
+
+
+def unkeyed(server, count):
+    with valkey.Valkey.from_url(server.url) as db:
+        for number in range(count):
+            db.hset(f"{rigs.PREFIX}{number}", mapping={"ticket": number, "people": "ann"})
+
+
+def reread(store):
+    return store.reread([row for rows in store.pages() for row in rows])
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_an_entry_with_no_keys_that_is_rewritten_byte_for_byte_is_judged_anew(server, rig, is_cut):
+    unkeyed(server, 3)
+    judged = reread(store := rig.open(FIELDS))
+    if is_cut:
+        with valkey.Valkey.from_url(server.url) as db:
+            db.client_kill_filter(_type="normal")
+    unkeyed(server, 1)
+    assert [store.delete(judged), store.delete(judged)] == [0 if is_cut else 2, 0]
+    assert store.delete(reread(store)) == (3 if is_cut else 1)
+
+
+@pytest.mark.parametrize("command", ["watch", "multi", "exec"])
+def test_an_entry_with_no_keys_that_cannot_be_watched_goes_only_if_it_is_erased(command):
+    user = "--user", "default", "on", "nopass", "~*", "+@all", f"-{command}"
+    with servers.valkey_server(*user) as server, rigs.cache_rig(server) as rig:
+        unkeyed(server, 1)
+        [row] = reread(store := rig.open(FIELDS))
+        with pytest.raises(RowError, match="@transaction"):
+            store.delete([row])
+        assert store.delete([replace(row, version=None)]) == 1
+
+
+def test_a_full_server_deletes_a_watched_entry():
+    with servers.valkey_server() as server, rigs.cache_rig(server) as rig, valkey.Valkey.from_url(server.url) as db:
+        unkeyed(server, 1)
+        db.config_set("maxmemory", 1)
+        assert (store := rig.open(FIELDS)).delete(reread(store)) == 1

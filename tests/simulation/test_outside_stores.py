@@ -600,3 +600,14 @@ async def test_a_tenant_with_no_custodian_stores_no_births_after_a_loss(shop):
         machine, digest = shop.world.machines[tenant.shards[0].primary], shop.world.digests.tenant(tenant.name)
         [item] = [item for item in inspection.items_on(machine, 0, digest).values() if item.head.chunks]
         assert bool(record_detail(item.body.detail).birth) == (tenant is covered)
+
+
+@simulated()
+async def test_a_note_that_may_be_shared_stops_a_purger_only_while_another_tenants_store_is_unknown(shop):
+    app, other = await adopted(shop, swept=False), Application(shop.world, "other", "other")
+    await other.client.put_custodian(other.name, [other.tenant])
+    app.store.doubtful_note = lambda: "the note"
+    with pytest.raises(StoreError, match="may be another custodian's"):
+        await sweep(app)
+    await sweep(other)
+    await sweep(app)

@@ -119,13 +119,15 @@ class Task(Reply, omit_defaults=True):
 class Work(Reply):
     """`sweep` is the token of a sweep that the custodian owes. That sweep must begin after this reply.
 
-    `more` says that further tasks follow. `store` and `serial` are those of the custodian's last receipts."""
+    `more` says that further tasks follow. `store` and `serial` are those of the custodian's last receipts.
+    `has_unknown_peers`: a custodian of other tenants has no fingerprint."""
 
     tasks: list[Task]
     sweep: str | None
     more: bool = False
     store: str = ""
     serial: int = 0
+    has_unknown_peers: bool = False
 
 
 class Attestation(Request):

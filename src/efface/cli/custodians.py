@@ -85,11 +85,19 @@ def custodian() -> None:
 @click.option("--sources", metavar="FIELD", help="In place of those three: a JSON list of {id, subjects, revision}.")
 @click.option("--keys", metavar="FIELD", default="efface_keys", show_default=True, help="Gets each row's keys.")
 @click.option("--replace", is_flag=True, help="The custodian's store has moved here, and no row is left where it was.")
+@click.option("--apart", is_flag=True, help="Where it cannot be checked: no other tenants' custodian has these rows.")
 @_file_option
 @yes_option
 @with_client
 def add(
-    client: Client, name: str, tenants: tuple[str, ...], file: Path | None, replace: bool, yes: bool, **given: Any
+    client: Client,
+    name: str,
+    tenants: tuple[str, ...],
+    file: Path | None,
+    replace: bool,
+    apart: bool,
+    yes: bool,
+    **given: Any,
 ) -> None:
     """Take over a store: give each row its keys, and make erasures wait for the store. Run it again to resume.
 
@@ -102,7 +110,7 @@ def add(
     file = file or Path(f"{name}.custodian.toml")
     earlier = _read(file) if file.exists() else None
     with _opened(described) as store:
-        _require_own_store(client, name, store, earlier, replace)
+        _require_own_store(client, name, store, earlier, replace, apart)
         store.check()
         if not yes:
             confirm(
@@ -127,18 +135,22 @@ def add(
     say(f"Erasures now wait for {name}. Keep its purger running: efface custodian run {name} --file {file}")
 
 
-def _require_own_store(client: Client, name: str, store: Store, earlier: _File | None, replace: bool) -> None:
+def _require_own_store(
+    client: Client, name: str, store: Store, earlier: _File | None, replace: bool, apart: bool
+) -> None:
     """A custodian stands for one store, and the custodians of one store agree on which tenant each row is of."""
     given, stores = Fingerprint.parse(store.fingerprint), {each.name: each.store for each in client.custodians()}
     if (known := stores.pop(name, None)) == "" and earlier and not replace:
         with _opened(earlier.store) as former:
             known = former.fingerprint
-    if known is not None and Fingerprint.parse(known)[:2] != given[:2] and not replace:
+    is_new = Fingerprint.parse(known or "")[:2] != given[:2]
+    if known is not None and is_new and not replace:
         raise Stop(
             Exit.BAD_INPUT,
             f"the custodian {name} exists, and is not known to have this store with this --tenant or --tenant-field",
             "Each store needs a custodian of its own. If all of this one's rows are now here, add --replace.",
         )
+    unseen = store.unseen_among(stores) if is_new and not apart else []  # first, since a purger may show up meanwhile
     if other := store.rival_among(stores):
         raise Stop(
             Exit.BAD_INPUT,
@@ -150,6 +162,12 @@ def _require_own_store(client: Client, name: str, store: Store, earlier: _File |
             Exit.NOT_YET,
             f"{note} shows that another custodian has some of these rows, and the store of {unknown[0]} is not known",
             "Run its purger of this release first, or remove that note if its custodian is retired.",
+        )
+    if doubted := unseen or (unknown if unknown and not apart and store.doubtful_note() else []):
+        raise Stop(
+            Exit.NOT_YET,
+            f"nothing shows whether these rows are also those of {', '.join(doubted)}, under other tenants",
+            "Run each one's purger first. If you have checked that they share no rows with this store, add --apart.",
         )
 
 

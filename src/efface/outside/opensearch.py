@@ -110,8 +110,12 @@ class OpenSearchIndex(Store):
     def inner_note(self) -> str | None:
         """A purger of 0.2.0 kept its note in its first index."""
         _, *others = sorted(self._indexes().items())
-        unclaimed = ((index, _meta_of(about).get("efface", "")) for index, about in others if not _claims_on(about))
-        return next((f"`_meta.efface` of the index {index}" for index, note in unclaimed if '"cursor":' in note), None)
+        return _old_note_in(others)
+
+    @_failing
+    def doubtful_note(self) -> str | None:
+        first, *others = sorted(self._indexes().items())
+        return _old_note_in([first]) if others or "*" in self._index else None
 
     @_failing
     def check(self) -> None:
@@ -344,6 +348,11 @@ def _claims_on(about: dict[str, Any]) -> dict[str, Claim]:
     """By each name under which a purger reads the index."""
     claims = _meta_of(about).get(_CLAIMS, {}).get(about["settings"]["index.uuid"], {})
     return {name: Claim(*claim) for name, claim in claims.items()}
+
+
+def _old_note_in(indexes: list[tuple[str, Any]]) -> str | None:
+    unclaimed = ((index, _meta_of(about).get("efface", "")) for index, about in indexes if not _claims_on(about))
+    return next((f"`_meta.efface` of the index {index}" for index, note in unclaimed if '"cursor":' in note), None)
 
 
 def _is_writable(about: dict[str, Any]) -> bool:

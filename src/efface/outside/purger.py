@@ -99,6 +99,11 @@ class AsyncPurger:
                 f"{note} shows that another custodian has some of these rows, perhaps under other tenants. Run"
                 " `efface custodian add` again, which compares them, or remove that note if its custodian is retired"
             )
+        if not work.store and work.has_unknown_peers and (note := store.doubtful_note()):
+            raise StoreError(
+                f"{note} may be another custodian's, whose store is not known yet. Run the other custodians' purgers of"
+                " this release first, or run `efface custodian add` again"
+            )
         reading = self._reading(custodian, work, is_whole=is_due or bool(work.sweep))
         is_barred = await self._bar(work.tasks) and not store.can_be_bypassed
         await self._sweep(reading, work)

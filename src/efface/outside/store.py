@@ -125,11 +125,12 @@ class Fingerprint(NamedTuple):
     address: str
     tenancy: str
     fields: str
+    cache: str = ""  # of its `cache_kind`, if it has one
 
     @classmethod
     def parse(cls, text: str) -> "Fingerprint":
         """Another purger may name its store in any way."""
-        return cls(*[*text.split(".", 2), "", ""][:3])
+        return cls(*[*text.split(".", 3), "", ""][:4])
 
 
 class Claim(NamedTuple):
@@ -160,13 +161,15 @@ class Store(ABC):
     threads = 1  # how many may call it at once
     can_be_bypassed = False  # by a writer that does not ask which keys are barred
     address = ""  # tells this store from every other, and holds no password
+    cache_kind = ""  # if it may lose other custodians' claims: what any store that shares its rows has in common
 
     @property
     def fingerprint(self) -> str:
         """The cluster takes a custodian's receipts for only one."""
         fields = self.fields
         named = _digest(fields.record, sorted(set(fields.subjects)), fields.revision, fields.sources, fields.keys)
-        return ".".join(Fingerprint(_digest(self.address), self.tenancy, named))
+        cache = self.cache_kind and _digest(self.cache_kind)[:8]
+        return ".".join(filter(None, Fingerprint(_digest(self.address), self.tenancy, named, cache)))
 
     @property
     def tenancy(self) -> str:
@@ -220,6 +223,24 @@ class Store(ABC):
     def inner_note(self) -> str | None:
         """Where another purger has left its note in a part of this store. One of 0.2.0 leaves no other sign."""
         return None
+
+    def doubtful_note(self) -> str | None:
+        """Where a purger of 0.2.0 has left a note that this store would share with a part of it."""
+        return None
+
+    def neighbours(self) -> Iterable[str]:
+        """In a cache, the addresses of the custodians that have left a sign on its server."""
+        return ()
+
+    def unseen_among(self, fingerprints: Mapping[str, str]) -> list[str]:
+        """The names of those that may be rivals on this server, under any name of it, though nothing here shows it."""
+        own, parsed = Fingerprint.parse(self.fingerprint), map(Fingerprint.parse, fingerprints.values())
+        seen = set(map(_digest, self.neighbours()))
+        return [
+            name
+            for name, its in zip(fingerprints, parsed, strict=True)
+            if its.cache == own.cache != "" and its.tenancy != own.tenancy and its.address not in seen
+        ]
 
     def rival_among(self, fingerprints: Mapping[str, str]) -> str | None:
         """The name of one that shares rows with this store, and takes them for other tenants'."""

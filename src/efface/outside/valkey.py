@@ -7,6 +7,7 @@ loads, and that neither a restarted server nor a replica has.
 
 import hashlib
 import json
+import random
 import re
 import secrets
 import time
@@ -24,6 +25,7 @@ PAGE_ROWS = 1000
 TIMEOUT_S = 30
 SAVE_S = 3600.0
 LOOK_S = 0.05
+WATCHES = 16  # connections for the entries of one page
 
 _failing = failing_as("Valkey", valkey.ValkeyError)
 
@@ -114,6 +116,15 @@ _WRITE = "efface_write"  # a random field, which tells two writes of the same co
 _CLAIMS = b"efface:claims"  # each prefix that a purger reads, with its `claim`
 
 
+class _Watched(str):
+    """The version of an entry with no keys, which may be written again byte for byte. Only WATCH sees that.
+
+    The watch ends with the last row that has it. It is None if the server has refused it.
+    """
+
+    watch: Any = None
+
+
 class ValkeyCache(Store):
     """The keys and the sources of an entry are JSON lists. A field of subjects holds one subject, or a JSON list."""
 
@@ -126,7 +137,7 @@ class ValkeyCache(Store):
         self._note, self._erased = _NOTE + prefix, _ERASED + prefix
         named = {"port": 6379, "db": 0} | self._db.connection_pool.connection_kwargs
         self._database = list(map(named.get, ("path", "host", "port", "db")))
-        self.address = self._address_of(prefix)
+        self.address, self.cache_kind = self._address_of(prefix), f"Valkey's database {named['db']}"
         self._own_put = f"{_PUT_WITHOUT_INFO} -- {[named['db'], prefix]!a}"
         self._own_put_id = hashlib.sha1(self._own_put.encode(), usedforsecurity=False).hexdigest()
 
@@ -142,6 +153,13 @@ class ValkeyCache(Store):
                     yield claim.address
             for name in chain(self._names_after(_NOTE), self._names_after("")):
                 yield from (self._address_of(name[: end + 1]) for end in range(len(self._prefix), len(name)))
+
+    @_failing
+    def neighbours(self) -> list[str]:
+        """SCAN also lists the notes that this user may not read."""
+        notes = (name.decode(errors="surrogateescape") for name in self._db.scan_iter(_pattern_of(_NOTE), PAGE_ROWS))
+        noted = [self._address_of(name.removeprefix(_NOTE)) for name in notes]
+        return [*noted, *(claim.address for claim in self._claims().values())]
 
     def _names_after(self, start: str) -> Iterator[str]:
         for found in self._db.scan_iter(_pattern_of(start + self._prefix), PAGE_ROWS):
@@ -261,19 +279,49 @@ class ValkeyCache(Store):
 
     @_failing
     def reread(self, rows: Sequence[Row]) -> list[Row]:
-        return self._rows(_names_of(rows), with_versions=True)
+        watches = self._watch([row for row in rows if not row.keys])
+        for row in (found := self._rows(_names_of(rows), with_versions=True)):
+            if not row.keys and row.id in watches:
+                row.version = version = _Watched(row.version)
+                version.watch = watches[row.id]
+            elif not row.keys:
+                row.version = UNREAD
+        return found
+
+    def _watch(self, rows: list[Row]) -> dict[str, Any]:
+        """By the rows' ids. A busy entry voids its whole watch, so it gets other company each time."""
+        watches, rows = dict.fromkeys(row.id for row in rows), random.sample(rows, len(rows))
+        if rows and all(self._db.eval(_MAY_CALL, 0, command) for command in ("MULTI", "EXEC", "UNWATCH")):
+            with suppress(valkey.ResponseError):
+                for some in (rows[first::WATCHES] for first in range(min(WATCHES, len(rows)))):
+                    (watch := self._db.pipeline()).watch(*_names_of(some))
+                    watches.update((row.id, watch) for row in some)
+        return watches
 
     def label(self, rows: Sequence[Row]) -> int:
         return self._change(rows, [json.dumps(row.keys) for row in rows])
 
     def delete(self, rows: Sequence[Row]) -> int:
-        return self._change(rows, [""] * len(rows))
+        plain, watched = list[Row](), dict[Any, list[Row]]()
+        for row in rows:
+            (watched.setdefault(row.version.watch, []) if isinstance(row.version, _Watched) else plain).append(row)
+        if None in watched:
+            raise RowError("Valkey: a deleted record's entry with no keys needs WATCH; allow the purger @transaction")
+        return sum(self._change(some, [""] * len(some), watch) for watch, some in (watched | {None: plain}).items())
 
     @_failing
-    def _change(self, rows: Sequence[Row], keys: list[str]) -> int:
+    def _change(self, rows: Sequence[Row], keys: list[str], watch: Any = None) -> int:
         given = [each for row, its in zip(rows, keys, strict=True) for each in (row.stamp, row.version or "", its)]
+        script = _CHANGE_EACH, len(rows), *_names_of(rows), json.dumps(self._names), *given
         try:
-            return int(self._db.eval(_CHANGE_EACH, len(rows), *_names_of(rows), json.dumps(self._names), *given))
+            if watch is None:
+                return int(self._db.eval(*script))
+            if not watch.watching:  # it has been used
+                return 0
+            watch.multi()
+            return int(watch.eval(*script).execute()[0])
+        except valkey.WatchError:
+            return 0
         except valkey.exceptions.OutOfMemoryError as error:  # it still deletes
             raise RowError("Valkey: the server has reached its `maxmemory`") from error
 

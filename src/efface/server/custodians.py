@@ -128,7 +128,9 @@ class Custodians(Front):
             ]
         sweep = self._seal(_Token(name, owed.lost_at, owed.sweep_at, None)) if owed.sweep_at else None
         custodian = self._custodian(name)
-        return o.Work(tasks, sweep, owed.more, custodian.store, custodian.serial)
+        unknown = (other for other in self.state.outside.custodians.values() if not other.store)
+        has_unknown_peers = any(other.tenants.keys() != custodian.tenants.keys() for other in unknown)
+        return o.Work(tasks, sweep, owed.more, custodian.store, custodian.serial, has_unknown_peers)
 
     def _task(self, task: Task, token: str) -> o.Task:
         outside, tenant = self.state.outside, self._name_of(task.tenant)
