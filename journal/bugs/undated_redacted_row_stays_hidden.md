@@ -3,7 +3,8 @@
 Found by a tester (a model).
 
 **How it showed.** A row was published after a redaction, in a store with no `--revision`. A restore lost the redacted
-version. No sweep gave the row a valid key again, even once the record had been sent again.
+version. No sweep gave the row a valid key again, even once the record had been sent again. Nor did a row that PostgreSQL's
+trigger had marked get one (`redacted_row_stays_marked`).
 
 **Cause.** A registration with no revision was always `stale` below a redaction.
 

@@ -81,6 +81,15 @@ class TestJourneys(Journeys):
         operator.erase("cy")
         assert shown() == tickets_in(rig) == ["di"]
 
+    def test_a_marked_row_gets_its_keys_without_an_erasure_or_a_check(self, operator, database, rig, where):
+        rig.put({name: entry(name, tenant=operator.name) for name in ("cy", "di")})
+        operator.add(*where, *LINEAGE, "--yes")
+        (purger := Purger(operator.client, operator.name, rig.open(FIELDS))).run_once()
+        database[1].execute("UPDATE chunks SET people = people || ticket WHERE ticket = 'cy'")
+        assert ((report := purger.run_once()).read, report.labelled) == (1, 1)
+        [(keys,)] = database[1].execute("SELECT efface_keys FROM chunks WHERE ticket = 'cy'")
+        assert operator.client.gate(operator.name, keys).allow == [True]
+
     def test_physical_means_that_no_file_of_the_database_holds_the_rows(self, operator, server, database, rig, where):
         db = database[1]
         for name in "ann", "bob", "cy":
@@ -565,3 +574,15 @@ def test_a_row_that_gains_a_person_or_a_record_without_its_keys_gets_one_that_no
         ([key(1)] + ["changed"] * is_hidden,)
     ]
     db.execute("ALTER TABLE chunks DROP cc, DROP made_of; UPDATE chunks SET body = 'no write is stopped'")
+
+
+def test_the_triggers_work_on_in_a_session_that_outlasts_a_change_of_type(database, rig):
+    (store := rig.open(FIELDS)).prepare()
+    store.bar(frozenset([tenant_key("gone")]))
+    for _ in range(2):
+        rig.put({"a": entry("a", key(1))})
+    (db := database[1]).execute("ALTER TABLE chunks ALTER tenant TYPE varchar, ALTER ticket TYPE varchar")
+    assert db.execute("UPDATE chunks SET ticket = 'b' RETURNING efface_keys").fetchall() == [([key(1), "changed"],)]
+    rig.put({"b": entry("b", key(2))})
+    with pytest.raises(psycopg.errors.CheckViolation):
+        rig.put({"c": entry("c", key(3), tenant="gone")})

@@ -311,3 +311,12 @@ async def test_a_row_with_no_revision_and_keys_from_both_sides_of_a_redaction_go
         await go_back(shop, snapshot)
     await purged(shop, app, new.erasure)
     assert not app.rows
+
+
+@simulated()
+async def test_another_records_key_does_not_date_a_row_after_a_redaction(shop):
+    await (app := await adopted(shop)).publish("row", source("former"))
+    app.write("row", [source(revision=None)], app.rows["row"]["keys"])
+    [redacted] = (await shop.put(record("r", "less", who="ann", revision=2, redact=True))).results
+    await tasks_of(app)
+    assert "no revision or key" in (await app.purger.run_once()).fault and await is_held(shop, redacted.erasure)

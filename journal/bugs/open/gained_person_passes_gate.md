@@ -14,7 +14,7 @@ purger's receipt, which would blank every search meanwhile.
 **Fixed for PostgreSQL.** This file once said that a trigger cannot tell such an update from a `publish`. A tester (a model)
 showed with `gained_person_trigger_demo` that it can, since `UPDATE OF` fires whenever a column is set, even to its old value.
 A row that gains a person or a record, without its keys being set, now gets a key of no record, which the next sweep drops.
-That hides an innocent row until then, for up to a day, and each update of a row with keys calls a function, which was not timed.
+That hides an innocent row [until then](../orm_publish_stays_hidden.md), and each update of a row with keys calls a function, which was not timed.
 The test is `test_a_row_that_gains_a_person_is_hidden_until_it_is_swept`.
 
 **What is left.** Valkey and OpenSearch have no trigger. In PostgreSQL, a program that writes every column back looks like a

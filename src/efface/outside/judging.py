@@ -33,7 +33,6 @@ _TIED = "it has a redaction's own revision and a key from before that, so it may
 _RESPELLED = "the store ignores the letter case of its ids, and one of them is erased in another; mend it or delete it"
 _UNNAMED = "it has the key of an erased record that it does not name; publish it again or delete it"
 _OUTLIVED = "it has the key of a deleted or lost record that it does not name; publish it again or delete it"
-_LOST = "its record is redacted and since deleted or lost, and it has no revision; publish it again or delete it"
 _UNPLACED = "nothing shows whether it is older than its record's deletion; publish both again, or delete it"
 
 Verdict = Literal["allowed", "erased", "known", "refused"]
@@ -200,15 +199,13 @@ class Judge:
         return {id_ for id_, other in others if statuses.get(other) in ("erased", "has_erased_subject")}
 
     async def _date_by_keys(self, rows: list[Row], judged: Judged) -> None:
-        """These have a redacted record and no revision. The key that the redaction retired is from before it."""
+        """These have a redacted record, and neither a revision nor its new key. The retired key dates them."""
         verdicts = await self._gate(key for row in rows for key in row.keys)
         for row in rows:
-            if "erased" in (own := {verdicts[key] for key in row.keys}):
+            if "erased" in map(verdicts.get, row.keys):
                 judged.doomed.append(row)
-            elif sum(map(is_key, row.keys)) < len(row.sources):
+            else:
                 judged.faults[row.id] = _UNDATED
-            elif own - {"allowed"}:
-                judged.hidden[row.id] = _LOST
 
     async def _rekey(self, rekeyed: list[tuple[Row, list[str], list[Record]]], judged: Judged) -> None:
         """A row gives a retired key up only if it is newer than the redaction, so that one revision less would pass."""

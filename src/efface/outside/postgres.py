@@ -99,8 +99,15 @@ WHEN (NEW.{keys}[cardinality(NEW.{keys})] = 'changed') EXECUTE FUNCTION {mark}('
 # The cluster has not heard of what a row has gained, so the row gets a key of no record until it is swept. A publisher
 # has told it, and differs only in that it sets the keys, perhaps to what they were. That fires the second trigger.
 _MARK = """
+DECLARE
+    has_gained bool;
 BEGIN
-    IF NOT (SELECT {ids} FROM (SELECT OLD.*) t) @> (SELECT {ids} FROM (SELECT NEW.*) t) THEN
+    BEGIN
+        has_gained := {gains};
+    EXCEPTION
+        WHEN datatype_mismatch THEN EXECUTE {gains_afresh} INTO has_gained USING NEW, OLD;
+    END;
+    IF has_gained THEN
         NEW.{keys} := CASE TG_NARGS WHEN 0 THEN NEW.{keys} || 'changed'::text ELSE trim_array(NEW.{keys}, 1) END;
     END IF;
     RETURN NEW;
@@ -108,6 +115,8 @@ EXCEPTION
     WHEN syntax_error_or_access_rule_violation OR data_exception THEN RETURN NEW;
 END
 """
+_GAINS = "NOT (SELECT {ids} FROM (SELECT {old}.*) t) @> (SELECT {ids} FROM (SELECT {new}.*) t)"
+_WITH_TENANT = "{own} || (SELECT encode(sha256(convert_to({tenant}, 'UTF8')), 'hex') FROM (SELECT {new}.*) t)"
 _IDS = """jsonb_build_object('records', {}, 'subjects', '[null, ""]'::jsonb || {})"""
 # A transaction with one snapshot cannot read the keys that were barred since, but the unique index knows them.
 # A renamed column stops no write. It stops the purger until `add` names it, and a sweep follows that.
@@ -117,8 +126,9 @@ DECLARE -- {when} the write
 BEGIN
     BEGIN
         own := ARRAY(SELECT left(key, {stem}) FROM unnest(NEW.{keys}) key);
-        own := own || (SELECT encode(sha256(convert_to({tenant}, 'UTF8')), 'hex') FROM (SELECT NEW.*) t);
+        own := {with_tenant};
     EXCEPTION
+        WHEN datatype_mismatch THEN EXECUTE {with_tenant_afresh} INTO own USING NEW, own;
         WHEN undefined_column THEN NULL;
     END;
     IF current_setting('transaction_isolation') NOT IN ('repeatable read', 'serializable') THEN
@@ -235,7 +245,7 @@ def _in_session(method: Method) -> Method:
 class PostgresTable(Store):
     """`table` is spelled as in SQL, with or without its schema. It needs a primary key, of any columns."""
 
-    threads = 8
+    threads, marks_rows = 8, True
 
     def __init__(self, url: str, table: str, fields: Fields) -> None:
         self.fields, self._name = fields, table
@@ -396,17 +406,28 @@ class PostgresTable(Store):
         self._run(_CLAIM, self._current()[1].name, self.address)
 
     def _set_up(self) -> None:
-        db, table = self._current()
-        marking = SQL(_MARK).format(**table.parts).as_string(db)
-        self._run(_SET_UP, body=Literal(self._refusal()), marking=Literal(marking))
+        self._run(_SET_UP, body=Literal(self._function(_REFUSE)), marking=Literal(self._function(_MARK)))
 
-    def _refusal(self) -> str:
+    def _function(self, body: str) -> str:
+        """A session keeps a trigger's plans though a column changes its type, so each can also be made afresh."""
         db, table = self._current()
-        return SQL(_REFUSE).format(**table.parts, stem=STEM_LETTERS).as_string(db)
+        parts = table.parts | {"stem": Literal(STEM_LETTERS)}
+        for name, expression in ("gains", _GAINS), ("with_tenant", _WITH_TENANT):
+            parts[name] = SQL(expression).format(**parts, new=SQL("NEW"), old=SQL("OLD"), own=SQL("own"))
+            afresh = SQL(f"SELECT {expression}").format(**parts, new=SQL("($1)"), old=SQL("($2)"), own=SQL("$2"))
+            parts[f"{name}_afresh"] = Literal(afresh.as_string(db))
+        return SQL(body).format(**parts).as_string(db)
 
     @_in_session
     def page(self, cursor: str | None) -> Page:
-        query = "SELECT {row} FROM {table} t WHERE ($1::jsonb IS NULL OR ({primary}) > ({cursor}))"
+        return self._page(cursor)
+
+    def marked_page(self, cursor: str | None) -> Page:
+        with self._session(CHANGE_S):  # one query may pass over the whole table
+            return self._page(cursor, " AND 'changed' = ANY (t.{keys})")
+
+    def _page(self, cursor: str | None, also: str = "") -> Page:
+        query = "SELECT {row} FROM {table} t WHERE ($1::jsonb IS NULL OR ({primary}) > ({cursor}))" + also
         rows = self._rows(self._run(f"({query} ORDER BY {{primary}} LIMIT {PAGE_ROWS}){_OR_STANDBY}", cursor))
         return Page(rows, rows[-1].id if len(rows) == PAGE_ROWS else None)
 
@@ -481,7 +502,7 @@ class PostgresTable(Store):
     def bar(self, keys: frozenset[str]) -> bool:
         """The trigger may be an earlier release's, or have gone in a restore. One that is disabled stays so."""
         db, table = self._current()
-        if (is_guarded := self._ask(_IS_GUARDED, table.oid, self._refusal())) is None:
+        if (is_guarded := self._ask(_IS_GUARDED, table.oid, self._function(_REFUSE))) is None:
             try:
                 with db.transaction():
                     self._set_up()

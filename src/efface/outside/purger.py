@@ -31,6 +31,7 @@ log = logging.getLogger(__name__)
 CHECK_S = 24 * 3600.0
 FIRST_RECHECK_S, RECHECK_GROWTH = 4.0, 4
 POLL_S = 1.0
+MARKS_S, MARKS_REST = 5.0, 100  # the least pause between looks for marked rows, and that as a multiple of the last look
 LONGEST_PAUSE_S = 30.0
 STANDING_S = 5.0  # a long read asks so often whether the cluster has lost data
 REPLIES_A_ROUND = 50  # of tasks, which share one read
@@ -66,7 +67,7 @@ class AsyncPurger:
         self.threads: Executor | None = None
         self._epoch = ""  # the store's, at the last check
         self._check_at_s, self._between_checks_s = -math.inf, CHECK_S
-        self._reconnect_at_s = -math.inf
+        self._reconnect_at_s = self._marks_at_s = -math.inf
         self._tried: set[str | None] = set()  # the tokens of the last round
 
     async def run_once(self, *, check: bool = False, retry: bool = True) -> Report:
@@ -90,7 +91,8 @@ class AsyncPurger:
             self._check_at_s = -math.inf
         is_due = self._clock() >= self._check_at_s
         if not (is_due or has_work):
-            return Report()
+            is_time = store.marks_rows and self._clock() >= self._marks_at_s
+            return await self._sweep_marked(work) if is_time else Report()
         custodian = await self._client.custodian(self._name)  # after the token, so that no new tenant is missed
         if custodian.owes_sweep and not work.sweep:  # the cluster holds the token back until it has merged a disk
             return Report()
@@ -114,6 +116,16 @@ class AsyncPurger:
         self._tried = tokens
         return reading.report
 
+    async def _sweep_marked(self, work: Work) -> Report:
+        """They may be a publisher's, whose library has left the unchanged keys out of its update."""
+        if (custodian := await self._client.custodian(self._name)).owes_sweep:
+            return Report()
+        reading = Reading(self._client, self._store, Wanted(_covered_by(custodian), only_marked=True), [], self.threads)
+        began_s = self._clock()
+        await self._sweep(reading, work)
+        self._marks_at_s = self._clock() + max(MARKS_S, MARKS_REST * (self._clock() - began_s))
+        return reading.report
+
     async def _work(self) -> Work:
         more = work = await self._client.custodian_work(self._name)
         for _ in range(REPLIES_A_ROUND - 1):
@@ -127,7 +139,7 @@ class AsyncPurger:
         own, asked = self._store.fields.tenant, frozenset(task.tenant for task in work.tasks)
         if custodian.tenants is not None and own not in (None, *custodian.tenants):
             raise StoreError(f"the store's rows are of the tenant {own!r}, which {self._name} does not cover")
-        covered = None if custodian.tenants is None else frozenset(custodian.tenants)
+        covered = _covered_by(custodian)
         wanted = Wanted(covered if is_whole else asked & (covered or asked))
         reading = Reading(self._client, self._store, wanted, work.tasks, self.threads)
         reading.report.passed = "sweep" if work.sweep else "check" if is_whole else None
@@ -223,6 +235,10 @@ class AsyncPurger:
             if report.warnings:
                 raise StoreError(" ".join(report.warnings))
             raise Unavailable("erased rows came while the store was swept")
+
+
+def _covered_by(custodian: Custodian) -> frozenset[str] | None:
+    return None if custodian.tenants is None else frozenset(custodian.tenants)
 
 
 def _keys_of(tasks: Iterable[Task]) -> frozenset[str]:

@@ -144,6 +144,7 @@ class Wanted(NamedTuple):
     """The rows of the `tenants`, or of all if that is None. A row that names no tenant may be of any."""
 
     tenants: frozenset[str] | None = None
+    only_marked: bool = False
 
     def covers(self, row: Row) -> bool:
         return self.tenants is None or not row.tenant or row.tenant in self.tenants
@@ -160,6 +161,7 @@ class Store(ABC):
     fields: Fields
     threads = 1  # how many may call it at once
     can_be_bypassed = False  # by a writer that does not ask which keys are barred
+    marks_rows = False  # it hides those that gain a person or a record, until they are swept
     address = ""  # tells this store from every other, and holds no password
     cache_kind = ""  # if it may lose other custodians' claims: what any store that shares its rows has in common
 
@@ -215,6 +217,10 @@ class Store(ABC):
 
     @abstractmethod
     def close(self) -> None: ...
+
+    def marked_page(self, cursor: str | None) -> Page:
+        """Like `page`, for a store that `marks_rows`."""
+        return Page([], None)
 
     def overlapping(self) -> Iterable[str]:
         """The addresses under which another custodian may have some of these rows."""
@@ -294,9 +300,9 @@ class Store(ABC):
         return False
 
     def pages(self, wanted: Wanted | None = None) -> Iterator[list[Row]]:
-        cursor = None
+        cursor, page = None, self.marked_page if wanted and wanted.only_marked else self.page
         while True:
-            rows, cursor = self.page(cursor)
+            rows, cursor = page(cursor)
             yield list(filter(wanted.covers, rows)) if wanted else rows
             if cursor is None:
                 return
