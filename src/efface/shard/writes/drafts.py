@@ -128,9 +128,9 @@ def encoded_stamps(record: Record) -> bytes:
         by_stamp.setdefault(stamp, []).append(part)
     is_deleted = LIFE not in record.values
     hidden = _content(record.values) if is_deleted and record.values else None
-    order = record.rest, record.written, list(by_stamp.items())
+    order = record.rest, record.written, list(by_stamp.items()), record.redaction, record.named, hidden
     deletion = record.deleted, record.is_undeleted, record.revived_after, record.lost_life
-    stamps = Stamps(*order, record.redaction, record.named, hidden, *deletion)
+    stamps = Stamps(*order, *deletion)
     return b"" if stamps == _implied_stamps(record.revision, is_deleted) else encode_detail(stamps)
 
 
