@@ -1,11 +1,15 @@
 """An object store in memory, with conditional writes and a crash that comes after a set number of changes."""
 
+from itertools import count
+
 from efface.bundle.stores.objects import ArchiveError, Conflict, Full, Identity, Stored, Times, fetch
+
+_BIRTHS = count(1)
 
 
 class MemoryStore:
     def __init__(self, objects: dict[str, bytes] | None = None, place: str = "memory") -> None:
-        self.place = place
+        self.place, self._birth = place, next(_BIRTHS)
         self.objects = {} if objects is None else objects
         self.changes_left = float("inf")
         self.bytes_written = 0
@@ -26,7 +30,7 @@ class MemoryStore:
         return Identity(self.place, anchored_ns=1)
 
     async def times(self, name: str) -> Times:
-        return Times()
+        return Times(place_made_ns=self._birth)
 
     async def claim(self) -> None:
         """Tags shut out earlier writers."""

@@ -12,7 +12,8 @@ from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
 from efface.base.tasks import insist
 from efface.bundle.stores.objects import ArchiveError
-from efface.snapshots.move.soundness import Soundness
+from efface.cluster.control.snapshots import ArchiveMove
+from efface.snapshots.move.soundness import Soundness, Verdict
 from tests.fakes.objects import MemoryStore
 from tests.set_up import need
 from tests.simulation.archive import SlowStore, places_of
@@ -105,15 +106,15 @@ async def move_to(world: World, request: s.Places) -> s.Operation:
 
 def away_while_checked(world: World) -> contextlib.AbstractContextManager[object]:
     """The bundle is unmounted while the leader checks whether to abandon it, and is back just after."""
-    can_move = Soundness.can_move
+    judge = Soundness.judge
 
-    async def check(self: Soundness) -> bool:
+    async def check(self: Soundness, move: ArchiveMove) -> Verdict:
         with unmounted(world, places_of(world)[1]):
-            is_spared = await can_move(self)
-        need(not is_spared, "the bundle to be abandoned")
-        return is_spared
+            verdict = await judge(self, move)
+        need(verdict == "lost", "the bundle to be abandoned")
+        return verdict
 
-    return patch.object(Soundness, "can_move", check)
+    return patch.object(Soundness, "judge", check)
 
 
 def adopt_places(world: World) -> None:

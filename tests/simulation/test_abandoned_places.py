@@ -223,3 +223,19 @@ async def test_the_next_place_of_the_snapshots_knows_of_an_abandoned_bundle_too(
     adopt_places(world)
     world.config = replace(world.config, settings=replace(world.config.settings, bundle_path="/first"))
     assert "took its place, which was /second" in await refusal_of(shop, backup)
+
+
+@simulated(encrypt=False)
+async def test_a_copy_at_the_path_of_an_abandoned_place_does_not_pass_for_it(shop):
+    world, original = shop.world, shop.archive
+    await shop.store(record("a", "secret", who="ada"))
+    taken = await shop.snapshot()
+    with unmounted(world, original.place) as [copy]:
+        await shop.ask("delete_snapshot", id=taken)
+        need(await within(60, lambda: world.etcd.state.snapshots.abandoned), "the place to be abandoned")
+        copy.objects = dict(original.objects)
+        await shop.snapshot()
+        await within(60, lambda: not world.etcd.state.snapshots.abandoned)
+        outcomes = await shop.outcomes(await shop.erase("ada"))
+    need(any(b"secret" in data for data in original.objects.values()), "the original to keep her text")
+    assert ("snapshots", "abandoned") in outcomes

@@ -90,8 +90,24 @@ async def test_nor_for_one_whose_mount_hangs_as_it_spares_a_sound_place(shop, ha
     with impaired(leader, hanging, hangs=True):
         await shop.ask("move_snapshots", s.Places(None, "/other", abandon=True))
         assert (await shop.status_after(90, await shop.erase("ada"))).state == "complete"
-        await within(90, lambda: not known(shop.world).moving)
+        assert await within(90, lambda: not known(shop.world).moving)
         assert known(shop.world).is_ready(taken)
+
+
+@pytest.mark.parametrize("is_copying", [False, True])
+@pytest.mark.parametrize("setting", ["bundle_path", "snapshot_dir"])
+@simulated()
+async def test_a_plain_move_ends_though_the_leaders_mount_of_its_target_hangs(shop, setting, is_copying):
+    await shop.store(record("a", "text"))
+    taken = await shop.snapshot()
+    leader = await leader_at(shop, "ended", snapshot_dir="/new")
+    other = shop.world.stores["/other"] = SlowStore("/other", shop.world.random)
+    shop.world.spawn(shop.ask("move_snapshots", s.Places(**{setting: "/other"})))
+    move = await reach("the move", lambda: known(shop.world).moving, 0.0001)
+    await reach("its marker", lambda: not is_copying or f"moves/{move}" in other.objects, 0.0001)
+    with impaired(leader, "/other", hangs=True):
+        assert await within(90, lambda: not known(shop.world).moving)
+    assert known(shop.world).is_ready(taken)
 
 
 class SlowBucket(SlowStore):

@@ -7,12 +7,13 @@ import pytest
 from efface.api import schemas as s
 from efface.bundle.tail import Bundle
 from efface.cluster.control import commands as c
+from efface.cluster.control.snapshots import MOVES_KEPT
 from efface.cluster.control.state import ClusterState
 from tests.set_up import need
 from tests.simulation.archive import SlowStore, places_of
 from tests.simulation.archive_faults import adopt_places, impaired, move_to, unmounted
 from tests.simulation.plain import record
-from tests.simulation.scripted import reach, simulated
+from tests.simulation.scripted import reach, simulated, within
 
 
 async def stick_at_clearing(shop, fails):
@@ -146,3 +147,29 @@ async def test_nor_for_the_read_only_mount_of_one_node(shop, node):
     with impaired(shop.world.machines[node], shop.archive.place):
         await move_to(shop.world, s.Places("/other", abandon=True))
     assert shop.world.etcd.state.snapshots.is_ready(taken)
+
+
+@simulated()
+async def test_an_abandonment_that_is_run_again_spares_a_new_place_that_is_briefly_unmounted(shop):
+    await shop.store(record("a", "text"))
+    await shop.snapshot()
+    await move_to(shop.world, request := s.Places("/new", abandon=True))
+    taken = await shop.snapshot()
+    with unmounted(shop.world, "/new"):
+        await move_to(shop.world, request)
+    assert await within(60, lambda: shop.world.etcd.state.snapshots.is_ready(taken))
+
+
+@pytest.mark.parametrize("places", [("/new", None), (None, "/new")])
+@simulated()
+async def test_no_number_of_repeats_gives_up_the_snapshots_in_an_empty_place_until_they_are_deleted(shop, places):
+    await shop.store(record("a", "text", who="ada"))
+    await move_to(shop.world, request := s.Places(*places, abandon=True))
+    taken = await shop.snapshot()
+    with unmounted(shop.world, "/new"):
+        for _ in range(MOVES_KEPT + 2):
+            assert "delete every snapshot" in (await move_to(shop.world, request)).detail
+        assert shop.world.etcd.state.snapshots.is_ready(taken)
+        await shop.ask("delete_snapshot", id=taken)
+        assert (await move_to(shop.world, request)).state == "done"
+        assert ("snapshots", "abandoned") in await shop.outcomes(await shop.erase("ada"))

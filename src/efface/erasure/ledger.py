@@ -364,6 +364,8 @@ class Ledger:
             return
         if node and node.stray_key:  # it cannot speak for its earlier disk
             return
+        if receipt.custodian == CUSTODIAN and self.state.snapshots.is_word_void:
+            return
         shards = [shard for shard in receipt.shards if self.signed_through(receipt.custodian, shard) < receipt.position]
         if shards:
             self.tally.receipts.setdefault(receipt.custodian, {}).update(dict.fromkeys(shards, receipt))

@@ -28,6 +28,7 @@ from efface.snapshots.election import Election, NotShared
 from efface.snapshots.heartbeats import HEARTBEAT_S
 from efface.snapshots.leadership import Leadership
 from efface.snapshots.move.abandoned_places import Disowning
+from efface.snapshots.move.late_sheets import LateSheets
 from efface.snapshots.move.moving import ArchiveMover
 from efface.snapshots.restore import seed
 from efface.snapshots.restore.older_bundle import adopt_earlier_copy, drop_earlier_head
@@ -69,7 +70,7 @@ class SnapshotLeader:
             Outlook(follower, self._election),
             ArchiveMover(follower, self._sites, self._election, self._is_key_lost),
         )
-        self._disowning = Disowning(follower, self._sites)
+        self._disowning, self._late_sheets = Disowning(follower, self._sites), LateSheets(follower, self._sites)
         self._shedding = Shedding(follower, self._sites, self._secret)
         SnapshotWorker(follower, ledger, self._sites, self._election)
         self._founded_ms, self._since_scheduled = 0, Age()
@@ -89,6 +90,7 @@ class SnapshotLeader:
             every(RETRY_S, self._stand_by, self._follower.changed),
             keep_up(self._env, snapshots=self._lead),  # with no progress, it gives the role up
             keep_up(self._env, disowning=lambda: every(SEARCH_S, self._disown)),
+            keep_up(self._env, late_sheets=lambda: every(SEARCH_S, self._delete_late_sheets)),
             keep_up(self._env, shedding=lambda: every(RETRY_S, self._shedding.look)),
         )
 
@@ -104,7 +106,7 @@ class SnapshotLeader:
         self._outlook.update(self._founded_ms)
         since_s = self._since_scheduled.seconds(snapshots.last_scheduled_ms or self._founded_ms, env.wall_ms())
         due = schedule.due(snapshots, env.settings, since_s, env.wall_ms(), self._founded_ms)
-        looks_out = snapshots.abandoned or snapshots.bundle_abandonments
+        looks_out = snapshots.abandoned or snapshots.bundle_abandonments or self._late_sheets.watched
         if env.node not in self._state.usable_voters or not (due or self._has_duties or looks_out):
             election.leads = False
             return
@@ -121,6 +123,10 @@ class SnapshotLeader:
     async def _disown(self) -> None:
         if self._election.leads:
             await self._disowning.look()
+
+    async def _delete_late_sheets(self) -> None:
+        if self._election.leads:
+            await self._late_sheets.look()
 
     # Its own health
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import secrets
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from dataclasses import dataclass
@@ -11,7 +12,7 @@ from typing import Protocol, TypeVar
 from efface.base.config import shared
 from efface.base.config.layout import Credentials
 from efface.base.config.settings import PLACE_KEYS
-from efface.bundle.stores.objects import ArchiveError, Full, ObjectStore, TakenOver
+from efface.bundle.stores.objects import ANCHOR, ArchiveError, Conflict, Full, ObjectStore, TakenOver
 from efface.cluster.control.follower import StateFollower
 from efface.snapshots.bundle import HEAD, Head, last_part
 from efface.snapshots.format.content import ContentFile
@@ -19,6 +20,8 @@ from efface.snapshots.format.content import ContentFile
 PARALLEL_SLICES = 8
 MARKERS = "markers"
 CONTENT = "content-"  # starts the name of the folder that holds an archive's content
+
+_MARKER = b"efface-marker-1\n"
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -78,8 +81,8 @@ class Site:
         """A sealed file that a late write brings back opens with no key."""
         await (self.content.bury if self.holds_plain else self.content.delete)(names)
 
-    def new_marker(self) -> str:
-        return f"{MARKERS}/{self.cluster}-{secrets.token_hex(8)}"
+    def new_marker(self, move: str = "") -> str:
+        return f"{MARKERS}/{self.cluster}-{move or secrets.token_hex(8)}"
 
     def is_own_marker(self, name: str) -> bool:
         return name.startswith(f"{MARKERS}/{self.cluster}-")
@@ -88,10 +91,17 @@ class Site:
         """Whoever finds it in both places has the archive's own storage before it, and no empty mount point."""
         for store in self.stores if only is None else [only]:
             if await store.get(marker) is None:
-                await store.swap(marker, b"efface-marker-1\n", None)
+                if is_archives := self.is_own_marker(marker):
+                    with contextlib.suppress(Conflict):
+                        await store.swap(ANCHOR, b"efface-anchor-1\n", None)
+                await store.swap(marker, await _marker_of(store) if is_archives else _MARKER, None)
 
     async def has_marker(self, marker: str) -> bool:
         return all(await for_each(self.stores, lambda store: store.get(marker)))
+
+    async def require_marker(self, marker: str) -> None:
+        if not await self.has_marker(marker):
+            raise ArchiveError(f"{self.content.place} or {self.bundle.place} is no longer the same storage")
 
     async def rewrite_marker(self, marker: str) -> None:
         """Fails or hangs if a place takes no writes. One that is only full, or has another writer, does."""
@@ -102,6 +112,19 @@ class Site:
 
     async def is_disowned(self, marker: str) -> bool:
         return any([await store.get(_disowning(marker)) for store in self.stores])
+
+
+async def _marker_of(store: ObjectStore) -> bytes:
+    """It describes the storage by what no copy keeps."""
+    anchor, inodes = await store.times(ANCHOR), (await store.identity()).inodes
+    traits = " ".join(map(str, (anchor.modified_ns, anchor.made_ns, anchor.place_made_ns, *inodes)))
+    return _MARKER + hashlib.sha256(traits.encode()).hexdigest().encode()
+
+
+async def is_home_of(store: ObjectStore, marker: str) -> bool:
+    """Whether the marker was left in this very storage. Those of earlier releases do not say."""
+    stored = await store.get(marker)
+    return bool(stored and await store.get(ANCHOR) and stored.data == await _marker_of(store))
 
 
 async def disown(store: ObjectStore, marker: str) -> bool:

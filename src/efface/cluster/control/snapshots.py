@@ -53,6 +53,7 @@ class ArchiveMove(Struct):
     failure: str = ""
     is_sequel: bool = False  # its call abandoned what an earlier move had yet to clear, and it abandons nothing more
     is_spared: bool = False  # its call was to abandon places that turned out to hold sound snapshots
+    salvages: bool = False  # it copies the snapshots from the places that it abandons
 
     @property
     def was_to_abandon(self) -> bool:
@@ -108,6 +109,8 @@ class Snapshots(Struct):
     refills: dict[int, Refill] = {}  # by shard
     given_up: dict[int, GivingUp] = {}  # the latest of each shard since the last restore
     rekeyed_at: int = 0  # a position
+    salvaged_turn: int = 0  # leaders up to this turn have before them the archive that a move has copied and abandoned
+    is_word_void: bool = False  # such a leader sent the last `ArchiveCommitted`, and so the command that follows it
 
     def __post_init__(self) -> None:
         """Works out what a checkpoint of an earlier release lacks."""
@@ -164,6 +167,13 @@ class Snapshots(Struct):
     def has_outdated(self) -> bool:
         return any(number <= self.outdated_through for number in self.kept)
 
+    def last_abandoned_for(self, places: Mapping[str, str]) -> str | None:
+        """The latest move that has put all of these in force, if its call was to abandon the old ones."""
+        for name, move in reversed(self.moves.items()):
+            if move.has_switched and not move.target.keys().isdisjoint(places):
+                return name if move.was_to_abandon and places.items() <= move.target.items() else None
+        return None
+
     def is_ready(self, snapshot: str) -> bool:
         return snapshot in self.by_id and self.by_id[snapshot].state == "ready"
 
@@ -176,6 +186,10 @@ class Snapshots(Struct):
         return bool(self.restoring) or (shard in self.refills and not self.refills[shard].is_loaded)
 
     def apply(self, command: c.SnapshotCommand) -> None:
+        if isinstance(command, c.ArchiveCommitted):
+            self.is_word_void = 0 < command.version[0] <= self.salvaged_turn
+        if self.is_word_void and isinstance(command, c.ArchiveCommitted | c.ArchivePurgedAgain):
+            return
         match command:
             case c.TakeSnapshot() if command.id not in self.by_id:
                 self.taken += 1
@@ -184,7 +198,7 @@ class Snapshots(Struct):
                 )
                 if command.by is None:
                     self.last_scheduled_ms = command.at_ms
-            case c.EndSnapshot() if command.id == self.taking:
+            case c.EndSnapshot() if command.id == self.taking and (command.failure or not self.is_word_void):
                 snapshot = self.by_id[command.id]
                 snapshot.state, snapshot.detail = "failed" if command.failure else "ready", command.failure
                 if snapshot.is_whole:
@@ -205,6 +219,7 @@ class Snapshots(Struct):
                 self.by_id.pop(command.id, None)
             case c.OpenArchive() if not self.marker and command.secret in ("", self.secret):
                 self.marker, self.version, self.unpurged = command.marker, (0, 0), ()
+                self.salvaged_turn = 0
                 self.abandoned = {old: at_ms for old, at_ms in self.abandoned.items() if old not in command.found}
             case c.AbandonArchive() if (command.marker, command.taken) == (self.marker, self.taken) and not self.kept:
                 self._abandon(command.at_ms)
@@ -252,13 +267,14 @@ class Snapshots(Struct):
         if not move:
             self.moves[command.id] = ArchiveMove(source, command.places, command.abandon, command.at_ms)
         kept = {*list(self.moves)[-MOVES_KEPT:], *list(self.bundle_abandonments)[-MOVES_KEPT:]}
+        kept.update(filter(None, (self.last_abandoned_for(_places_in(settings, [key])) for key in PLACE_KEYS)))
         self.moves = {name: move for name, move in self.moves.items() if name in kept}
         return None
 
     def _repeats(self, command: c.MoveArchive, move: ArchiveMove) -> bool:
-        """If it went on as a plain move, its own clearing can be abandoned in its turn, which loses no snapshot."""
-        is_stuck = move.stage == "clearing" and bool(self.trouble)
-        return move.target == command.places and (move.abandon or (move.was_to_abandon and not is_stuck))
+        """A clearing that is stuck can be abandoned in its turn. For a salvage, the places are then judged anew."""
+        is_stuck = (move.stage == "clearing" or move.salvages) and bool(self.trouble)
+        return move.target == command.places and move.was_to_abandon and not is_stuck
 
     def _leave(self, places: dict[str, str], markers: Iterable[str]) -> None:
         for marker in markers:
@@ -276,11 +292,14 @@ class Snapshots(Struct):
         elif move.stage == "clearing" or (failure and move.stage == "copying"):
             move.stage, move.failure, self.trouble = "ended", move.failure or failure, ""
         elif move.abandon and command.switches and move.stage == "copying":
-            move.stage = "switching"
+            move.stage, move.salvages = "switching", command.salvages
+            if move.salvages:
+                self.salvaged_turn, self.trouble = self.version[0], ""
         elif move.abandon:
-            self._fail_through(self.taken, "its place was abandoned")
+            if not command.marker:
+                self._fail_through(self.taken, "its place was abandoned")
             self._abandon(move.at_ms)
-            move.stage = "ended"
+            move.stage, self.marker = "ended", command.marker
             return True
         elif move.stage == "copying":
             move.stage = "frozen"
@@ -335,6 +354,7 @@ class Snapshots(Struct):
         self.inherited = tuple(self.abandoned)
         self._leave(_places_in(settings, PLACE_KEYS), self.abandoned)  # the restore may have been given copies
         self.marker, self.trouble, self.is_drill = command.marker, "", self.is_drill or command.drill
+        self.salvaged_turn, self.is_word_void = 0, False
         self.restored_at, self.restoring, self.refills, self.given_up = position, command.snapshot, {}, {}
 
 

@@ -44,7 +44,7 @@ def apply(state: StateFields, command: c.UpgradeCommand) -> None:
             _begin(state, command)
         case c.ShardUpgraded() if command.shard in upgrade.unlogged_shards:
             upgrade.unlogged_shards.remove(command.shard)
-        case c.SnapshotsUpgraded() if command.shard in upgrade.unpurged_shards:
+        case c.SnapshotsUpgraded() if command.shard in upgrade.unpurged_shards and not state.snapshots.is_word_void:
             upgrade.unpurged_shards.remove(command.shard)
         case c.AbandonSwappedDisks():
             upgrade.waits_for_keys = False

@@ -5,7 +5,7 @@ from efface.bundle.stores.objects import ObjectStore
 from efface.bundle.succession import note_abandonment
 from efface.bundle.tail import TAIL, Bundle, Tail
 from efface.cluster.control.follower import StateFollower
-from efface.snapshots.sites import Sites, disown
+from efface.snapshots.sites import Sites, disown, is_home_of
 
 
 class Disowning:
@@ -54,7 +54,8 @@ class Disowning:
         here, originals = self._sites.at(), []
         for marker in markers:
             home = self._sites.at(self._snapshots.abandoned_in.get(marker))
-            for store in (copies := [store for store in here.stores if store not in home.stores]):
+            copies = [store for store in here.stores if store not in home.stores or not await is_home_of(store, marker)]
+            for store in copies:
                 await store.delete([marker])
             if not copies:
                 originals.append(marker)

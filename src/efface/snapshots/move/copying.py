@@ -1,21 +1,29 @@
 """Copies an archive's objects to another place, for a move or a drill."""
 
 import asyncio
-from collections.abc import Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
-from efface.bundle.stores.objects import ArchiveError, ObjectStore, reserve
+from efface.bundle.stores.objects import ArchiveError, ObjectStore, own_names, reserve
 from efface.cluster.control.follower import StateFollower
 from efface.snapshots import calls
+from efface.snapshots.bundle import KEY_FOLDERS
 from efface.snapshots.dispatch import AWAIT_S
-from efface.snapshots.sites import for_each
+from efface.snapshots.sites import Site, for_each
 
 T = TypeVar("T")
+Confirm = Callable[[], Awaitable[None]]  # raises if the move has gone on
 
 
-async def copy(source: ObjectStore, target: ObjectStore, names: Iterable[str], are_plain: bool = False) -> list[str]:
+async def copy(
+    source: ObjectStore,
+    target: ObjectStore,
+    names: Iterable[str],
+    are_plain: bool = False,
+    confirm: Confirm | None = None,
+) -> list[str]:
     """Returns those that the source has. The target must be claimed, and may hold an old or unfinished copy."""
 
     async def copy_one(name: str) -> str | None:
@@ -23,6 +31,8 @@ async def copy(source: ObjectStore, target: ObjectStore, names: Iterable[str], a
         if (stored := await source.get(name)) is None:
             return None
         if old is None or old.data != stored.data:
+            if old and confirm:  # an abandoned place keeps what has since been purged from the new one
+                await confirm()
             await target.require_room(len(stored.data))
             tag = old.tag if old else await reserve(target, name) if are_plain else None
             await target.replace(name, stored.data, tag)
@@ -40,15 +50,35 @@ class Copies:
         self._env.net.handle(calls.AwaitCopies, self._await_own)
 
     async def copy(
-        self, source: ObjectStore, target: ObjectStore, names: Iterable[str], are_plain: bool = False
+        self,
+        source: ObjectStore,
+        target: ObjectStore,
+        names: Iterable[str],
+        are_plain: bool = False,
+        confirm: Confirm | None = None,
     ) -> list[str]:
         """If it is cancelled, the files that are on their way still arrive, and no more are begun."""
         await self._ended()
         is_wanted = True
         try:
-            return await self._to_its_end(copy(source, target, (name for name in names if is_wanted), are_plain))
+            wanted = (name for name in names if is_wanted)
+            return await self._to_its_end(copy(source, target, wanted, are_plain, confirm))
         finally:
             is_wanted = False
+
+    async def mirror(
+        self, source: Site, target: Site, archive: str, confirm: Confirm, copied: Iterable[str] = ()
+    ) -> None:
+        """Gives the new places just the content and the keys that the old ones have, but not the head."""
+        keys = [(source.bundle, target.bundle, folder) for folder in KEY_FOLDERS]
+        for old, new, folder in (source.content, target.content, archive), *keys:
+            if new is not old:
+                await new.claim()
+                names, present = set(await own_names(old, folder)), set(await own_names(new, folder))
+                await confirm()
+                are_plain = folder == archive and source.holds_plain
+                await self.copy(old, new, sorted(names - present.intersection(copied)), are_plain, confirm)
+                await (new.bury if are_plain else new.delete)(sorted(present - names))
 
     async def discard(self, store: ObjectStore, names: list[str], buries: bool) -> None:
         await self._to_its_end(store.bury(names) if buries else store.discard(names))

@@ -7,7 +7,7 @@
 
 The archive signs for no erasure from `frozen` to the end, so none completes while two places hold keys. A move
 that abandons the old places has only `copying`, which tries the new ones, and `switching`. If the old ones turn out to
-hold sound snapshots, it becomes a plain move.
+hold sound snapshots, it becomes a plain move. If they can only be read, `switching` first copies them (salvage.py).
 """
 
 import asyncio
@@ -15,6 +15,7 @@ import contextlib
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import replace
+from functools import partial
 from typing import NoReturn
 
 from efface.base.errors import Unavailable
@@ -32,13 +33,18 @@ from efface.snapshots.dispatch import await_writers
 from efface.snapshots.election import Election
 from efface.snapshots.erase import verify
 from efface.snapshots.move.copying import Copies
-from efface.snapshots.move.hung_places import Hung, limited, unless_hung
+from efface.snapshots.move.hung_places import HUNG_S, Hung, limited, unless_hung
+from efface.snapshots.move.salvage import salvage
 from efface.snapshots.move.soundness import Soundness
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import MARKERS, Site, Sites, disown, for_each
 
 ABANDONED_S = 5.0  # for which a place that is being abandoned may hang
 CLEARED = "moves/cleared"  # in a bucket: a move has sent deletions there
+UNSALVAGED = (
+    "The snapshots are being copied from the places that are abandoned. If those are now destroyed, repeat"
+    " `efface snapshot move --abandon`. To go on without the snapshots, delete them"
+)
 
 
 class ArchiveMover:
@@ -74,16 +80,19 @@ class ArchiveMover:
 
     async def _advance(self, name: str, archive: Archive | None) -> None:
         move = self._snapshots.moves[name]
-        stage, abandons, marker, failure = move.stage, move.abandon, f"moves/{name}", ""
+        stage, marker = move.stage, f"moves/{name}"
+        done = c.AdvanceArchiveMove(name, stage, switches=move.abandon)
         source, target = self._sites.at(), self._sites.at(move.target)
         new = [store for store in target.stores if store not in source.stores]
         try:
             if stage == "copying" and move.abandon:
                 await self._require_unreplaced()
-                stays = target.stores == source.stores
-                if await (self._soundness.is_needless(move) if stays else self._soundness.can_move()):
+                verdict = await self._soundness.judge(move)
+                if verdict in ("needless", "movable"):
+                    stays = verdict == "needless"
                     await self._follower.propose(c.AdvanceArchiveMove(name, stage, is_needless=stays, spares=not stays))
                     return
+                done.salvages = verdict == "readable"
                 await self._try_places(move, marker)
                 await self._carry_note(move)
             elif stage == "copying":
@@ -94,6 +103,7 @@ class ArchiveMover:
                     await self._copy_the_rest(move, marker, archive)
             elif stage == "switching" and move.abandon:
                 async with unless_hung(target.stores, marker):
+                    done.marker = await self._take_along(name, move)
                     await self._abandon_bundle(move)
                 await self._require_unreplaced()  # a restore that claims later finds that the bundle is disowned
             elif stage == "switching":
@@ -106,8 +116,39 @@ class ArchiveMover:
                 self._election.lapse()
             if isinstance(error, TakenOver) or stage in ("switching", "clearing"):
                 raise
-            failure = str(error)
-        await self._follower.propose(c.AdvanceArchiveMove(name, stage, failure, switches=abandons))
+            done.failure = str(error)
+        await self._follower.propose(done)
+
+    async def _take_along(self, name: str, move: ArchiveMove) -> str:
+        """Copies what the abandoned places still give. Returns the archive's new marker, if the snapshots stay."""
+        source, target = self._sites.at(), self._sites.at(move.target)
+        keeps = move.salvages and bool(self._snapshots.kept)
+        try:
+            async with unless_hung(source.stores, f"moves/{name}"):
+                if keeps:
+                    confirm = partial(self._require_stage, move, "switching")
+                    await salvage(self._copies, source, target, self._snapshots, name, confirm)
+                await self._salvage_facts(move, target)
+                if keeps:
+                    await source.require_marker(self._snapshots.marker)
+        except ArchiveError as error:
+            if keeps:
+                self._election.lapse()
+                raise ArchiveError(f"{error}. {UNSALVAGED}") from None
+        return target.new_marker(name) if keeps else ""
+
+    async def _salvage_facts(self, move: ArchiveMove, target: Site) -> None:
+        """Where the gate cannot be closed, no sheet can be added or purged either."""
+        source, known = self._sites.at().bundle, self._state.bundle
+        if not self._moves_tail(target):
+            return
+        async with limited([source], HUNG_S if move.salvages else ABANDONED_S):
+            tail = await Bundle.of(self._env.config, source).read()
+        if move.salvages or (tail and tail.origin == known.origin):
+            await self._require_stage(move, "switching")
+            async with _if_it_answers():
+                await facts.close(source, known.generation, self._state.position)
+            await facts.copy(source, target.bundle)
 
     async def _try_places(self, move: ArchiveMove, marker: str) -> None:
         """Of a move that abandons. Erasures wait, and no heartbeat is written, so each step has a limit."""
@@ -133,20 +174,31 @@ class ArchiveMover:
 
     async def _prepare(self, move: ArchiveMove, marker: str, archive: Archive | None) -> None:
         source, target = self._sites.at(), self._sites.at(move.target)
+        new = [store for store in target.stores if store not in source.stores]
         self._copied.clear()
         sealed, has_plain = await self._sealed_files(archive)
-        await self._require_usable(replace(target, plain=has_plain), archive)
-        for store in (store for store in target.stores if archive and store not in source.stores):
-            if set(await store.names("moves")) - {marker}:  # a move has left it, under whatever name
+        async with limited(target.stores):
+            await self._require_usable(replace(target, plain=has_plain), archive)
+        for store in new if archive else ():
+            async with limited([store]):
+                was_left = set(await store.names("moves")) - {marker}  # by a move, under whatever name
+            if was_left:
                 await self._copies.await_all()  # as the files come back under the same names
-                await store.claim()  # which also stops a node that was revoked while it cleared a folder
+                async with limited([store]):
+                    await store.claim()  # which also stops a node that was revoked while it cleared a folder
         if archive and target.content is not source.content:
             if has_plain and any(map(takes_any_writer, (source.content, target.content))):
                 await self._copies.await_all()  # now, while erasures go on
             await verify.own_files(replace(source, plain=has_plain), archive.catalog.archive)
         await self._require_tail(source, target)
         await self._require_distinct(source, target)
-        await self._election.prove_shared(marker, move.target)
+        async with limited(target.stores):
+            await self._election.prove_shared(marker, move.target)
+        async with unless_hung(new, marker):
+            await self._copy_ahead(target, marker, archive, sealed)
+
+    async def _copy_ahead(self, target: Site, marker: str, archive: Archive | None, sealed: set[str]) -> None:
+        source = self._sites.at()
         if self._moves_tail(target):
             await succession.prepare_move(Bundle.of(self._env.config, source.bundle), target.bundle)
             await source.leave_marker(marker, source.bundle)  # by which `switching` notices that it hangs
@@ -201,7 +253,8 @@ class ArchiveMover:
 
     async def _require_unused(self, store: ObjectStore) -> None:
         """A drill has the name of the cluster that it came from, so only markers and origins tell the two apart."""
-        ours = {self._snapshots.marker, *self._snapshots.abandoned}
+        salvaged = map(self._sites.at().new_marker, self._snapshots.moves)
+        ours = {self._snapshots.marker, *self._snapshots.abandoned, *salvaged}
         noted = await Bundle.of(self._env.config, store).read(succession.POSITION)
         if not ours.issuperset(await store.names(MARKERS)) or (noted and noted.origin != self._state.bundle.origin):
             raise ArchiveError(f"{store.place} holds another cluster's backups; give a place of its own")
@@ -214,10 +267,12 @@ class ArchiveMover:
         """Two names for one storage would have the move clear what it has just filled."""
         for new, old in zip(target.stores, source.stores, strict=True):
             if new is not old:
-                await new.swap(probe := f"moves/{secrets.token_hex(8)}", b"", None)
                 others = [*source.stores, target.content if new is target.bundle else target.bundle]
-                same = [other.place for other in others if await attempt(other.get(probe))]
-                await new.delete([probe])
+                async with limited([new]):
+                    await new.swap(probe := f"moves/{secrets.token_hex(8)}", b"", None)
+                async with limited([new, *others]):
+                    same = [other.place for other in others if await attempt(other.get(probe))]
+                    await new.delete([probe])
                 if same:
                     raise ArchiveError(f"{new.place} is the same storage as {same[0]}")
 
@@ -225,27 +280,15 @@ class ArchiveMover:
         source, target = archive.site, self._sites.at(move.target)
         await self._follower.bundled(self._state.position)  # so that a restore lists the new places if it must
         stored = await target.bundle.get(HEAD)
-        await self._follower.propose()  # once the move has gone on, that head is not this leader's to replace
-        if move.stage != "frozen" or not await target.has_marker(marker):
-            raise ArchiveError(f"{target.content.place} or {target.bundle.place} is no longer the same storage")
-        if target.content is not source.content:
-            await self._mirror_folder(move, source.content, target.content, archive.catalog.archive)
-        for folder in KEY_FOLDERS if target.bundle is not source.bundle else ():
-            await self._mirror_folder(move, source.bundle, target.bundle, folder)
+        confirm = partial(self._require_stage, move, "frozen")
+        await confirm()  # once the move has gone on, that head is not this leader's to replace
+        await target.require_marker(marker)
+        await self._copies.mirror(source, target, archive.catalog.archive, confirm, self._copied)
         await archive.beat(self._snapshots.marker)  # what was not found was not missed on an empty mount point
-        if not await target.has_marker(marker):
-            raise ArchiveError(f"{target.content.place} or {target.bundle.place} is no longer the same storage")
+        await target.require_marker(marker)
         await target.leave_marker(self._snapshots.marker)
         if target.bundle is not source.bundle:
             await target.bundle.swap(HEAD, archive.head, stored.tag if stored else None)
-
-    async def _mirror_folder(self, move: ArchiveMove, source: ObjectStore, target: ObjectStore, folder: str) -> None:
-        await target.claim()
-        names, present = set(await own_names(source, folder)), set(await own_names(target, folder))
-        await self._require_stage(move, "frozen")
-        are_plain = folder not in KEY_FOLDERS and self._sites.at().holds_plain
-        await self._copies.copy(source, target, sorted(names - (self._copied & present)), are_plain)
-        await (target.bury if are_plain else target.delete)(sorted(present - names))
 
     async def _discard(self, move: ArchiveMove, store: ObjectStore, names: list[str], are_plain: bool = False) -> None:
         if takes_any_writer(store) and not await store.get(CLEARED):
@@ -277,23 +320,19 @@ class ArchiveMover:
         if self._moves_tail(target):
             source = Bundle.of(self._env.config, self._sites.at().bundle)
             await self._require_stage(move, "switching")
-            if not move.abandon:  # which has little time for that place, and must above all mark its tail
+            if not move.abandon:  # which has copied what it could
                 await source.require()
-                await self._copy_facts(source.store, target.bundle, began)
+                await facts.close(source.store, self._state.bundle.generation, began)
+                await facts.copy(source.store, target.bundle)
             await succession.move(source, target.bundle, confirm)
-            if move.abandon:
-                await self._copy_facts(source.store, target.bundle, began)
-            await self._delete_facts(move, "switching", source.store)
+            if move.abandon or not self._snapshots.marker:  # else the snapshots need them if the new place is lost
+                await self._delete_facts(move, "switching", source.store)
 
     async def _delete_facts(self, move: ArchiveMove, stage: c.MoveStage, store: ObjectStore) -> None:
         """It is done again after the switch, since a primary writes to a bucket before it looks at the gate."""
         names = await facts.names_in(store)
         await self._require_stage(move, stage)
         await store.delete(list(map(str, names)))
-
-    async def _copy_facts(self, source: ObjectStore, target: ObjectStore, position: int) -> None:
-        await facts.close(source, self._state.bundle.generation, position)
-        await facts.copy(source, target)
 
     async def _carry_note(self, move: ArchiveMove) -> None:
         """The snapshots' new place must tell a restore of a bundle that was abandoned before, as the old one did."""

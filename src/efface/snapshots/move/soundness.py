@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
+from typing import Literal
 
 from efface.base.errors import Unavailable
+from efface.bundle.copies import Damaged
 from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.tail import Bundle
 from efface.cluster.control.follower import StateFollower
@@ -16,6 +18,8 @@ from efface.snapshots.sites import Sites
 PATIENCE_S = 10.0  # for which a check may fail or hang
 RETRY_S = 0.5
 
+Verdict = Literal["needless", "movable", "readable", "lost"]
+
 
 class Soundness:
     def __init__(
@@ -24,7 +28,27 @@ class Soundness:
         self._env, self._state, self._snapshots = follower.env, follower.state, follower.state.snapshots
         self._sites, self._election, self._is_key_lost = sites, election, is_key_lost
 
-    async def is_needless(self, move: ArchiveMove) -> bool:
+    async def judge(self, move: ArchiveMove) -> Verdict:
+        """Snapshots are lost only if they cannot be read. They are movable if a plain move can clear their places."""
+        site, marker = self._sites.at(), self._snapshots.marker
+        if (stays := self._sites.at(move.target).stores == site.stores) and await self._is_needless(move):
+            return "needless"
+        if not (marker and self._snapshots.kept):
+            return "lost"
+        if not await _patiently(lambda: site.has_marker(marker)):
+            if stays and self._snapshots.last_abandoned_for(move.target):
+                raise ArchiveError(
+                    f"{' or '.join(move.target.values())} is empty, and this command has been carried out before. Mount"
+                    " the place again. If it is destroyed too, delete every snapshot first, or give another place"
+                )
+            return "movable" if not stays and await self._election.is_seen() else "lost"
+        if not await _patiently(self._has_key):
+            return "lost"
+        if not stays and await _patiently(self._has_tail) and await self._takes_writes():
+            return "movable"
+        return "readable" if await _patiently(self._has_head) else "lost"
+
+    async def _is_needless(self, move: ArchiveMove) -> bool:
         """Of one that abandons places for themselves. Unless they are lost, it repeats a move that has ended."""
         site, marker = self._sites.at(), self._snapshots.marker
         stores = {"snapshot_dir": site.content, "bundle_path": site.bundle}
@@ -39,17 +63,17 @@ class Soundness:
             raise ArchiveError(f"the place given is sound, and {stores[min(lost)].place} is empty; give that one")
         return not lost and not (marker and await self._is_key_lost())
 
-    async def can_move(self) -> bool:
-        """Of one that abandons places for others: whether there are snapshots that a plain move can take along."""
-        site, marker = self._sites.at(), self._snapshots.marker
-        if not (marker and self._snapshots.kept):
-            return False
-        if not await _patiently(lambda: site.has_marker(marker)):
-            return await self._election.is_seen()
-        return await _patiently(self._opens) and (await _patiently(self._writes) or await self._election.is_seen(True))
+    async def _has_key(self) -> bool:
+        return not await self._is_key_lost()
 
-    async def _opens(self) -> bool:
-        return await self._has_tail() and not await self._is_key_lost()
+    async def _has_head(self) -> bool:
+        with contextlib.suppress(Damaged):
+            head, _ = await self._sites.at().head()
+            return bool(head and not head.moved_to)
+        return False
+
+    async def _takes_writes(self) -> bool:
+        return await _patiently(self._writes) or await self._election.is_seen(True)
 
     async def _writes(self) -> bool:
         await self._sites.at().rewrite_marker(self._snapshots.marker)

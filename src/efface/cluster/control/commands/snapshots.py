@@ -115,6 +115,8 @@ class AdvanceArchiveMove(Base):
     switches: bool = False  # a move that abandons goes through `switching`. In earlier releases it ended at once
     is_needless: bool = False  # the places that it would abandon are its own targets, and sound: it ends with no change
     spares: bool = False  # the places that it would abandon for others are sound: it goes on as a plain move
+    salvages: bool = False  # they can only be read: `switching` is to copy the snapshots from them
+    marker: str = ""  # of the copy that `switching` has made. The snapshots stay
 
 
 class ArchiveTrouble(Base):

@@ -1,17 +1,17 @@
-"""What the facts in the bundle leave open."""
+"""A sheet lands in a bucket that the bundle has left."""
 
 import asyncio
 
+import pytest
+
 from efface.api import schemas as s
-from tests.known_bugs.marks import known_bug
 from tests.set_up import need
 from tests.simulation.archive_faults import move_to
 from tests.simulation.plain import record
-from tests.simulation.scripted import simulated
+from tests.simulation.scripted import simulated, within
 from tests.simulation.test_facts import is_named, sheets_of
 
 
-@known_bug("move_leaves_sheets")
 @simulated()
 async def test_no_put_that_its_sender_has_given_up_stays_in_the_bucket_that_the_bundle_has_left(shop):
     need((await move_to(shop.world, s.Places(None, "s3://old"))).state == "done", "the first move")
@@ -22,3 +22,14 @@ async def test_no_put_that_its_sender_has_given_up_stays_in_the_bucket_that_the_
     await shop.certificate(await shop.erase("ada"))
     await asyncio.sleep(120)
     assert not is_named(shop, "ada")
+
+
+@pytest.mark.parametrize("name", ["s3://old", "s3://alias"])
+@simulated()
+async def test_no_sheet_is_deleted_from_a_bucket_that_the_bundle_has_come_back_to(shop, name):
+    await move_to(shop.world, s.Places(None, "s3://old"))
+    await shop.store(record("a", "text", who="ada"))
+    shop.world.stores[name] = shop.bundle
+    for place in "s3://new", name:
+        need((await move_to(shop.world, s.Places(None, place))).state == "done", "a move")
+    assert not await within(30, lambda: not is_named(shop, "ada"))
