@@ -15,7 +15,7 @@ def serving(answer):
             with contextlib.suppress(ConnectionError):
                 answer(self)
 
-        do_POST = do_GET
+        do_HEAD = do_POST = do_GET
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()

@@ -20,6 +20,7 @@ KINDS = [
     ),
     ("bundle", "facts/*/*-*-new-*"),
     ("bundle", "facts/gate-*"),
+    *((place, "anchor") for place in ("archive", "bundle")),
 ]
 
 

@@ -29,7 +29,7 @@ async def test_no_put_that_its_sender_has_given_up_stays_in_the_bucket_that_the_
 async def test_no_sheet_is_deleted_from_a_bucket_that_the_bundle_has_come_back_to(shop, name):
     await move_to(shop.world, s.Places(None, "s3://old"))
     await shop.store(record("a", "text", who="ada"))
-    shop.world.stores[name] = shop.bundle
+    shop.world.stores[name] = shop.world.stores["s3://old"]
     for place in "s3://new", name:
-        need((await move_to(shop.world, s.Places(None, place))).state == "done", "a move")
+        assert not (await move_to(shop.world, s.Places(None, place))).detail
     assert not await within(30, lambda: not is_named(shop, "ada"))

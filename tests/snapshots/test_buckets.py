@@ -12,7 +12,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from efface.bundle.stores import s3
-from efface.bundle.stores.objects import ArchiveError
+from efface.bundle.stores.objects import ArchiveError, Full, reserve
 from efface.bundle.stores.s3 import BucketStore
 from efface.snapshots.erase import purge
 from tests.snapshots.servers import SERVERS, bucket_of, set_versioning
@@ -172,7 +172,7 @@ async def test_a_bucket_whose_versioning_is_turned_on_later_keeps_no_old_version
 
 
 async def sizes_in(store, folder):
-    return [found["size"] for found in await store._s3.list(folder).collect_async()]
+    return [found.size for found in await store._calls.make(lambda s3: s3.listed(folder))]
 
 
 @pytest.mark.parametrize("server", SERVERS)
@@ -221,3 +221,35 @@ async def test_a_tombstone_is_unseen_and_is_deleted_once_it_is_old(minio):
             assert (await store.get(name), await store.names("content-0")) == (None, [])
         await store.bury([])
         assert await sizes_in(store, "content-0") == left
+
+
+async def test_no_late_write_brings_back_a_plain_file_that_a_full_bucket_has_deleted(minio):
+    _, store = await new_bucket(minio)
+    world = await World(True, content=store).open()
+    world.record("first", "u1", text="secret")
+    with patch.object(store, "_write", wraps=store._write) as writes:
+        await world.take(1)
+    with patch.object(store, "_leave_tombstones", side_effect=Full("no room")), contextlib.suppress(Full):
+        await world.erase("u1")
+        await world.retain()
+    await world.erase("u1")
+    await world.retain()
+    late = next(call.args for call in writes.call_args_list if b"secret" in call.args[1])
+    with contextlib.suppress(ArchiveError):
+        await store._write(*late)
+    assert not any(await sizes_in(store, late[0].partition("/")[0]))
+
+
+async def test_a_full_bucket_deletes_a_plain_file_once_no_write_can_be_on_its_way(minio):
+    _, store = await new_bucket(minio)
+    name, other = f"content-0/0-0/1-{'0' * 16}", BucketStore(store.place, minio)
+    await store.replace(name, b"text", await reserve(store, name))
+    with patch.object(other, "_put_empty", side_effect=Full("no room")):
+        with pytest.raises(Full, match="35 minutes"):
+            await other.bury([name])
+        with patch.object(other, "_write", wraps=other._write) as writes, pytest.raises(Full):
+            await other.replace(name, b"more text", (await other.get(name)).tag)
+        assert not any(call.args[1] for call in writes.call_args_list)
+        with patch.object(s3, "LATE", timedelta(minutes=-1)):
+            await other.bury([name])
+    assert not await sizes_in(store, "content-0")

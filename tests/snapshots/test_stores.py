@@ -12,17 +12,19 @@ from efface.base.config.settings import ConfigError, parse_settings
 from efface.bundle.stores.folder import FolderStore
 from efface.bundle.stores.objects import ArchiveError, Conflict, TakenOver
 from efface.bundle.stores.s3 import BucketStore
+from efface.bundle.stores.versions import Bucket
 from tests.fakes.objects import MemoryStore
 from tests.skips import may_not
 from tests.snapshots.servers import SERVERS
 from tests.snapshots.world import World
 
 
-@pytest.fixture(params=["memory", "folder", *SERVERS])
-def connect(request, tmp_path):
+@pytest.fixture(params=["memory", "folder", *SERVERS, *(f"{server}, skewed" for server in SERVERS)])
+def connect(request, tmp_path, monkeypatch):
     """Makes another client of the same store with each call."""
-    if request.param in SERVERS:
-        environment, run = request.getfixturevalue(request.param), secrets.token_hex(4)
+    if (server := request.param.removesuffix(", skewed")) in SERVERS:
+        monkeypatch.setattr(Bucket, "is_skewed", server != request.param)
+        environment, run = request.getfixturevalue(server), secrets.token_hex(4)
         return lambda place="a": BucketStore(f"s3://efface/{run}/{place}", environment)
     places = {"a": {}, "b": {}}
     return lambda place="a": FolderStore(tmp_path / place) if request.param == "folder" else MemoryStore(places[place])

@@ -3,7 +3,8 @@
 The endpoint and credentials are only ever the ones given: no metadata service or default host is tried.
 
 A condition does not stop a write that arrives after its object was deleted: "absent" holds again, and MinIO takes any
-tag then. So a file that is buried leaves a tombstone, an empty object that is neither listed nor read.
+tag then. So a file that is buried leaves a tombstone, an empty object that is neither listed nor read. A bucket with no
+room for one keeps the file until every write that was sent is too old to be taken.
 """
 
 import asyncio
@@ -12,19 +13,22 @@ import re
 import secrets
 import time
 from collections.abc import Iterator, Mapping
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
+from xml.etree.ElementTree import ParseError
 
-from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
-from obstore.store import S3Store
+from obstore.exceptions import BaseError
 
 from efface.bundle.stores.objects import ANCHOR, OWN_NAME, ArchiveError, Conflict, Full, Identity, Stored, Times
+from efface.bundle.stores.s3_calls import PARALLEL_WRITES, Calls
 from efface.bundle.stores.versions import Bucket
 
 TRIES = 4
 PAUSE_S = 0.05  # doubles with each try
-PARALLEL_WRITES = 16
 ANCHOR_LASTS_S = 10.0  # so that few writes of the tail wait for a second request
 TOMBSTONE_LIFE = timedelta(days=1)  # far beyond the 15 minutes for which S3 accepts a request's signature
+SENT = "text-sent"  # is rewritten before plain text is sent, so that its time says when that last was
+SENT_LASTS_S = 60.0
+LATE = timedelta(minutes=35)  # those 15 minutes, as many for a clock that is ahead, and SENT_LASTS_S
 
 _REQUIRED = ("AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
 _FULL = re.compile("QuotaExceeded|StorageFull|Insufficient ?Storage")  # in a server's refusal
@@ -51,16 +55,8 @@ class BucketStore:
             environment.get("AWS_SESSION_TOKEN", ""),
         )
         with self._translated():
-            self._s3 = S3Store(
-                name,
-                prefix=self._prefix or None,
-                endpoint=endpoint,
-                access_key_id=bucket.access_key,
-                secret_access_key=bucket.secret_key,
-                region=bucket.region,
-                client_options={"allow_http": endpoint.startswith("http://"), "timeout": timedelta(seconds=120)},
-                retry_config={"max_retries": 3, "retry_timeout": timedelta(seconds=30)},
-            )
+            self._calls = Calls(bucket, self._prefix)
+        self._sent_s = float("-inf")
         self._expired: set[str] = set()  # tombstones, which the next burial deletes
         self._probing = asyncio.Lock()
         self._is_probed = False
@@ -71,11 +67,12 @@ class BucketStore:
     async def identity(self) -> Identity:
         if not self._anchored_ns or time.monotonic() > self._anchor_seen_s + ANCHOR_LASTS_S:
             self._anchored_ns, self._anchor_seen_s = (await self.times(ANCHOR)).modified_ns, time.monotonic()
-        return Identity(self.place.rstrip("/"), anchored_ns=self._anchored_ns, at_ns=time.time_ns())
+        at_ns = int(self._bucket.now().timestamp() * 10**9)
+        return Identity(self.place.rstrip("/"), anchored_ns=self._anchored_ns, at_ns=at_ns)
 
     async def times(self, name: str) -> Times:
         with self._translated(), contextlib.suppress(FileNotFoundError):
-            return Times(int((await self._s3.head_async(name))["last_modified"].timestamp()) * 10**9)
+            return Times(int((await self._calls.make(lambda s3: s3.modified(name))).timestamp()) * 10**9)
         return Times()
 
     async def claim(self) -> None:
@@ -92,17 +89,15 @@ class BucketStore:
     async def _get(self, name: str) -> Stored | None:
         with self._translated():
             try:
-                result = await self._s3.get_async(name)
+                return Stored(*await self._calls.make(lambda s3: s3.get(name)))
             except FileNotFoundError as error:
                 if "NoSuchBucket" in str(error):
                     raise ArchiveError(f"cannot use {self.place}: the bucket does not exist") from error
                 return None
-            tag = result.meta["e_tag"] or ""
-            return Stored(bytes(await result.bytes_async()), tag)
 
     async def get_range(self, name: str, start: int, end: int) -> bytes:
         with self._translated():
-            return bytes(await self._s3.get_range_async(name, start=start, end=end))
+            return await self._calls.make(lambda s3: s3.get_range(name, start, end))
 
     async def put(self, name: str, data: bytes) -> None:
         await self.swap(name, data, None)
@@ -112,40 +107,56 @@ class BucketStore:
 
     async def swap(self, name: str, data: bytes, tag: str | None) -> str:
         await self._probe()
-        if tag is not None and self._matches_absent and not await self._exists(name):
+        if tag is not None and self._matches_absent and await self.times(name) == Times():
             raise Conflict(self.place)
         return await self._swap(name, data, tag)
 
     async def names(self, folder: str) -> list[str]:
         with self._translated():
-            listed = await self._s3.list(folder).collect_async()
-        names, oldest = [], datetime.now(UTC) - TOMBSTONE_LIFE
+            listed = await self._calls.make(lambda s3: s3.listed(folder))
+        names, oldest = [], self._bucket.now() - TOMBSTONE_LIFE
         for found in listed:
-            if not _is_tombstone(found["path"], found["size"]):
-                names.append(found["path"])
-            elif found["last_modified"] < oldest:
-                self._expired.add(found["path"])
+            if not _is_tombstone(found.name, found.size):
+                names.append(found.name)
+            elif found.modified < oldest:
+                self._expired.add(found.name)
         return names
 
     async def delete(self, names: list[str]) -> None:
         if names:
             with self._translated():
-                await self._s3.delete_async(names)
+                await self._calls.make(lambda s3: s3.delete(names))
 
     async def bury(self, names: list[str]) -> None:
         expired, self._expired = self._expired, set()
         await self.delete(sorted(expired))
         try:
             await self._leave_tombstones(names)
-        except Full:
+        except Full as failure:
+            if await self._may_get_late_text():
+                wait = f"Plain files are deleted from it {LATE.seconds // 60} minutes after the last was written"
+                raise Full(f"{failure}. {wait}, or once it has room") from failure
             await self.delete(names)
             with contextlib.suppress(Full):  # or no erasure would complete in a full bucket
                 await self._leave_tombstones(names)
 
     async def _leave_tombstones(self, names: list[str]) -> None:
+        for at in range(0, len(names), PARALLEL_WRITES):
+            await asyncio.gather(*map(self._put_empty, names[at : at + PARALLEL_WRITES]))
+
+    async def _put_empty(self, name: str) -> str:
         with self._translated():
-            for at in range(0, len(names), PARALLEL_WRITES):
-                await asyncio.gather(*(self._s3.put_async(name, b"") for name in names[at : at + PARALLEL_WRITES]))
+            return await self._calls.make(lambda s3: s3.put(name, b""))
+
+    async def _announce_text(self) -> None:
+        if (began_s := time.clock_gettime(time.CLOCK_BOOTTIME)) > self._sent_s + SENT_LASTS_S:
+            await self._put_empty(SENT)
+            self._sent_s = began_s
+
+    async def _may_get_late_text(self) -> bool:
+        with self._translated():
+            await self._bucket.read_clock()
+        return (await self.times(SENT)).modified_ns > (self._bucket.now() - LATE).timestamp() * 10**9
 
     async def discard(self, names: list[str]) -> None:
         await self.delete(names)
@@ -165,6 +176,8 @@ class BucketStore:
         """A write that failed may have landed, and so may one whose repeat was refused: only the object can tell."""
         failure = ArchiveError(f"{self.place} refuses a conditional write whose condition holds")
         for tried in range(TRIES):
+            if tag is not None and name.startswith("content-"):  # a sealed file is written with no tag
+                await self._announce_text()
             try:
                 if (written := await self._write(name, data, tag)) is not None:
                     return written
@@ -182,15 +195,8 @@ class BucketStore:
         """One try. None if the server says that the condition is false."""
         if tag is not None and self._strips_quotes:
             tag = tag.strip('"')
-        with self._translated(), contextlib.suppress(AlreadyExistsError, PreconditionError, FileNotFoundError):
-            result = await self._s3.put_async(name, data, mode="create" if tag is None else {"e_tag": tag})
-            return result["e_tag"] or ""
-        return None
-
-    async def _exists(self, name: str) -> bool:
-        with self._translated(), contextlib.suppress(FileNotFoundError):
-            return bool(await self._s3.head_async(name))
-        return False
+        with self._translated():
+            return await self._calls.make(lambda s3: s3.put_if(name, data, tag))
 
     async def _probe(self) -> None:
         """Tries every kind of condition on an empty object, before the bucket is given any content."""
@@ -198,8 +204,7 @@ class BucketStore:
             if self._is_probed:
                 return
             name = f"probes/{secrets.token_hex(8)}"
-            with self._translated():
-                tag = (await self._s3.put_async(name, b""))["e_tag"] or ""
+            tag = await self._put_empty(name)
             self._strips_quotes = False
             self._strips_quotes = not await self._accepts(name, tag)
             problem = ""
@@ -225,7 +230,7 @@ class BucketStore:
     def _translated(self) -> Iterator[None]:
         try:
             yield
-        except (BaseError, OSError, ValueError) as error:
+        except (BaseError, OSError, ValueError, ParseError) as error:
             kind = Full if _FULL.search(str(error)) else ArchiveError
             raise kind(f"cannot use {self.place}: {str(error).splitlines()[0]}") from error
 

@@ -1,10 +1,16 @@
-"""Asks a bucket whether it keeps old versions of objects. obstore has neither call, so these two are signed here."""
+"""Asks a bucket for its time, and whether it keeps old versions. obstore has no such calls, so they are signed here."""
 
+import asyncio
+import contextlib
 import hashlib
 import hmac
+import io
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from datetime import UTC, datetime
+from email.utils import parsedate_to_datetime
+from typing import NamedTuple
 from urllib.parse import quote
 from xml.etree import ElementTree
 
@@ -14,9 +20,20 @@ from yarl import URL
 from efface.bundle.stores.objects import ArchiveError
 
 TIMEOUT_S = 30.0
+SKEWED_S = 600.0  # S3 refuses a request whose time is 15 minutes off
 
 
-@dataclass(frozen=True)
+class Answer(NamedTuple):
+    status: int
+    headers: Mapping[str, str]
+    body: bytes
+
+    @property
+    def tag(self) -> str:
+        return self.headers.get("ETag", "")
+
+
+@dataclass
 class Bucket:
     endpoint: str
     name: str
@@ -24,6 +41,17 @@ class Bucket:
     access_key: str = field(repr=False)
     secret_key: str = field(repr=False)
     session_token: str = field(repr=False)
+    ahead_s: float = 0.0  # of this machine's clock, as of its last answer here
+
+    @property
+    def is_skewed(self) -> bool:
+        return abs(self.ahead_s) > SKEWED_S
+
+    def now(self) -> datetime:
+        return datetime.fromtimestamp(time.time() + self.ahead_s, UTC)
+
+    async def read_clock(self) -> None:
+        await self.send("GET", "", {"versioning": ""})
 
     async def versioning(self) -> str:
         """`Enabled`, `Suspended`, or empty if it was never on."""
@@ -45,31 +73,53 @@ class Bucket:
 
     async def request(self, method: str, query: Mapping[str, str], body: bytes = b"") -> ElementTree.Element | None:
         """None if the answer is empty, or the server does not have the call: one that has no versions says that."""
-        text = "&".join(f"{name}={quote(value, safe='')}" for name, value in sorted(query.items()))
-        url = URL(f"{self.endpoint.rstrip('/')}/{self.name}?{text}", encoded=True)
         problem = f"cannot learn whether s3://{self.name} keeps old versions"
         try:
-            async with aiohttp.request(
-                method,
-                url,
-                data=body or None,
-                headers=self._signed(method, url, body),
-                allow_redirects=False,
-                timeout=aiohttp.ClientTimeout(TIMEOUT_S),
-            ) as response:
-                if response.status == 200:
-                    answer = await response.read()
-                    return ElementTree.fromstring(answer) if answer else None
-        except (aiohttp.ClientError, TimeoutError, ElementTree.ParseError) as error:
-            raise ArchiveError(f"{problem}: {error or 'it does not answer'}") from error
-        if response.status == 501:
+            if (answer := await self.send(method, "", query, body)).status == 200:
+                return ElementTree.fromstring(answer.body) if answer.body else None
+        except (OSError, ElementTree.ParseError) as error:
+            raise ArchiveError(f"{problem}: {error}") from error
+        if answer.status == 501:
             return None
-        needs = "; allow s3:GetBucketVersioning and s3:ListBucketVersions" if response.status == 403 else ""
-        raise ArchiveError(f"{problem}: it answers {response.status}{needs}")
+        needs = "; allow s3:GetBucketVersioning and s3:ListBucketVersions" if answer.status == 403 else ""
+        raise ArchiveError(f"{problem}: it answers {answer.status}{needs}")
 
-    def _signed(self, method: str, url: URL, body: bytes) -> dict[str, str]:
+    async def send(
+        self,
+        method: str,
+        key: str,
+        query: Mapping[str, str],
+        body: bytes = b"",
+        headers: Mapping[str, str] | None = None,
+        timeout_s: float = TIMEOUT_S,
+    ) -> Answer:
+        """Signs by the bucket's clock, and once more if a refusal shows that it was mistaken. Raises OSError."""
+        text = "&".join(f"{name}={quote(value, safe='')}" for name, value in sorted(query.items()))
+        url = URL(f"{self.endpoint.rstrip('/')}/{self.name}{key and '/' + quote(key)}?{text}", encoded=True)
+        body_hash = (await asyncio.to_thread(hashlib.sha256, body) if body else hashlib.sha256()).hexdigest()
+        for _ in range(2):
+            assumed_s = self.ahead_s
+            try:
+                async with aiohttp.request(
+                    method,
+                    url,
+                    data=io.BytesIO(body) if body else None,
+                    headers={"accept-encoding": "identity", **(headers or {}), **self._signed(method, url, body_hash)},
+                    allow_redirects=False,
+                    timeout=aiohttp.ClientTimeout(timeout_s),
+                ) as response:
+                    with contextlib.suppress(ValueError):
+                        self.ahead_s = parsedate_to_datetime(response.headers.get("Date", "")).timestamp() - time.time()
+                    answer = Answer(response.status, response.headers, await response.read())
+            except (aiohttp.ClientError, TimeoutError) as error:
+                raise OSError(str(error) or "it does not answer") from error
+            if answer.status != 403 or abs(self.ahead_s - assumed_s) < SKEWED_S:
+                break
+        return answer
+
+    def _signed(self, method: str, url: URL, body_hash: str) -> dict[str, str]:
         """The headers of AWS Signature Version 4."""
-        now, body_hash = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime()), hashlib.sha256(body).hexdigest()
+        now = self.now().strftime("%Y%m%dT%H%M%SZ")
         headers = {"host": url.host_port_subcomponent or "", "x-amz-content-sha256": body_hash, "x-amz-date": now}
         if self.session_token:
             headers["x-amz-security-token"] = self.session_token

@@ -1,0 +1,141 @@
+"""The calls on a bucket's objects. obstore signs by this machine's clock only, and a bucket refuses a wrong time.
+
+So while the two clocks are far apart, the same calls are signed here instead. That takes a connection for each.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Mapping
+from datetime import datetime, timedelta
+from email.utils import parsedate_to_datetime
+from typing import NamedTuple, TypeVar
+from xml.etree import ElementTree
+
+from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
+from obstore.store import S3Store
+
+from efface.bundle.stores.versions import Answer, Bucket
+
+T = TypeVar("T")
+
+CALL_S = 120.0
+PARALLEL_WRITES = 16
+
+
+class Listed(NamedTuple):
+    name: str
+    size: int
+    modified: datetime
+
+
+class _Library:
+    def __init__(self, bucket: Bucket, prefix: str) -> None:
+        self._s3 = S3Store(
+            bucket.name,
+            prefix=prefix or None,
+            endpoint=bucket.endpoint,
+            access_key_id=bucket.access_key,
+            secret_access_key=bucket.secret_key,
+            region=bucket.region,
+            client_options={"allow_http": bucket.endpoint.startswith("http://"), "timeout": timedelta(seconds=CALL_S)},
+            retry_config={"max_retries": 3, "retry_timeout": timedelta(seconds=30)},
+        )
+
+    async def get(self, name: str) -> tuple[bytes, str]:
+        result = await self._s3.get_async(name)
+        tag = result.meta["e_tag"] or ""
+        return bytes(await result.bytes_async()), tag
+
+    async def get_range(self, name: str, start: int, end: int) -> bytes:
+        return bytes(await self._s3.get_range_async(name, start=start, end=end))
+
+    async def modified(self, name: str) -> datetime:
+        return (await self._s3.head_async(name))["last_modified"]
+
+    async def put(self, name: str, data: bytes) -> str:
+        return (await self._s3.put_async(name, data))["e_tag"] or ""
+
+    async def put_if(self, name: str, data: bytes, tag: str | None) -> str | None:
+        try:
+            result = await self._s3.put_async(name, data, mode="create" if tag is None else {"e_tag": tag})
+        except (AlreadyExistsError, PreconditionError, FileNotFoundError):
+            return None
+        return result["e_tag"] or ""
+
+    async def listed(self, folder: str) -> list[Listed]:
+        found = await self._s3.list(folder).collect_async()
+        return [Listed(one["path"], one["size"], one["last_modified"]) for one in found]
+
+    async def delete(self, names: list[str]) -> None:
+        await self._s3.delete_async(names)
+
+
+class _Signed:
+    def __init__(self, bucket: Bucket, prefix: str) -> None:
+        self._bucket, self._prefix = bucket, prefix and f"{prefix}/"
+
+    async def _send(
+        self, method: str, name: str, body: bytes = b"", headers: Mapping[str, str] | None = None
+    ) -> Answer:
+        return await self._bucket.send(method, self._prefix + name, {}, body, headers, CALL_S)
+
+    async def get(self, name: str) -> tuple[bytes, str]:
+        answer = _checked(await self._send("GET", name))
+        return answer.body, answer.tag
+
+    async def get_range(self, name: str, start: int, end: int) -> bytes:
+        answer = _checked(await self._send("GET", name, headers={"range": f"bytes={start}-{end - 1}"}))
+        return answer.body if answer.status == 206 else answer.body[start:end]
+
+    async def modified(self, name: str) -> datetime:
+        return parsedate_to_datetime(_checked(await self._send("HEAD", name)).headers.get("Last-Modified", ""))
+
+    async def put(self, name: str, data: bytes) -> str:
+        return _checked(await self._send("PUT", name, data)).tag
+
+    async def put_if(self, name: str, data: bytes, tag: str | None) -> str | None:
+        answer = await self._send("PUT", name, data, {"if-none-match": "*"} if tag is None else {"if-match": tag})
+        return None if answer.status in (304, 404, 409, 412) else _checked(answer).tag
+
+    async def listed(self, folder: str) -> list[Listed]:
+        query, found = {"list-type": "2", "prefix": self._prefix + (folder and f"{folder}/")}, []
+        while True:
+            page = ElementTree.fromstring(_checked(await self._bucket.send("GET", "", query)).body)
+            for one in page.iterfind("{*}Contents"):
+                key, size, modified = (one.findtext("{*}" + field, "") for field in ("Key", "Size", "LastModified"))
+                found.append(Listed(key.removeprefix(self._prefix), int(size), datetime.fromisoformat(modified)))
+            if not (token := page.findtext("{*}NextContinuationToken")):
+                return found
+            query["continuation-token"] = token
+
+    async def delete(self, names: list[str]) -> None:
+        for at in range(0, len(names), PARALLEL_WRITES):
+            some = names[at : at + PARALLEL_WRITES]
+            for answer in await asyncio.gather(*(self._send("DELETE", name) for name in some)):
+                if b"NoSuchKey" not in answer.body:
+                    _checked(answer)
+
+
+def _checked(answer: Answer) -> Answer:
+    if answer.status < 300:
+        return answer
+    reason = " ".join(answer.body[:300].decode(errors="replace").split())
+    raise (FileNotFoundError if answer.status == 404 else OSError)(f"it answers {answer.status}: {reason}")
+
+
+class Calls:
+    """An absent object raises FileNotFoundError. `put_if` gives None if its condition is false."""
+
+    def __init__(self, bucket: Bucket, prefix: str) -> None:
+        self._bucket, self._library, self._signed = bucket, _Library(bucket, prefix), _Signed(bucket, prefix)
+
+    async def make(self, call: Callable[[_Library | _Signed], Awaitable[T]]) -> T:
+        if not self._bucket.is_skewed:
+            try:
+                return await call(self._library)
+            except (BaseError, OSError) as error:
+                if "403 Forbidden" not in str(error):  # the refusal of a HEAD has no body to say more
+                    raise
+                await self._bucket.read_clock()
+                if not self._bucket.is_skewed:
+                    raise
+        return await call(self._signed)
