@@ -58,6 +58,7 @@ BODIES = {
     "certificates": {"reference": "case"},
     "erase": {"targets": [{"subject": "u"}]},
     "create_token": {"role": "read", "tenant": "own"},
+    "take_key": {"key": "0" * 64},
     "rotate_keys": {"authority": {"public_key": "", "sealed_key": ""}, "admissions": {}},
     "add_node": {"name": "n9", "host": "127.0.0.1", "port": 27000},
 }

@@ -30,23 +30,6 @@ async def test_a_lost_shards_erasure_completes_with_no_operator(shop):
     assert status.state == "complete", status.waiting_on
 
 
-@known_bug("give_up_without_shares")
-@simulated(nodes=7, evict_after_s=5.0)
-async def test_a_shard_that_is_given_up_serves_with_few_shares_though_every_voter_has_restarted(shop):
-    await shop.store(record("r", "text"))
-    doomed = shop.shards[0].holders
-    *others, away = (machine for name, machine in shop.world.machines.items() if name not in doomed)
-    away.kill()
-    await shop.snapshot()
-    shop.lose(*doomed)
-    for machine in others:
-        machine.kill()
-    for machine in *others, away:
-        machine.start()
-    await shop.give_up_first_shard()
-    assert await within(90, lambda: shop.once("get_record", id="r")), (await shop.ask("cluster")).problems
-
-
 @known_bug("only_whole_copy_is_gone")
 @simulated(evict_after_s=5.0)
 async def test_a_shard_whose_only_whole_copy_is_gone_serves_again_with_no_operator(shop):

@@ -2,6 +2,9 @@
 
 import pytest
 
+from efface.api.recovery import OpenedKey
+from efface.base.config.recovery_key import SNAPSHOTS_KEY, unseal
+from efface.base.errors import Refused
 from efface.base.tasks import attempt
 from tests.set_up import need
 from tests.simulation.archive import words_in_snapshots
@@ -55,3 +58,24 @@ async def test_of_two_nodes_a_snapshot_has_no_artifact_without_its_uncommitted_s
     shop.world.machines["n2"].start()
     assert await within(120, is_ready)
     assert await words_in_snapshots(shop.world) in (set(), {source, made})
+
+
+@simulated(nodes=7, evict_after_s=5.0)
+async def test_a_shard_that_is_given_up_serves_with_few_shares_though_every_voter_has_restarted(shop):
+    await shop.store(record("r", "text"))
+    doomed = shop.shards[0].holders
+    *others, away = (machine for name, machine in shop.world.machines.items() if name not in doomed)
+    away.kill()
+    await shop.snapshot()
+    shop.lose(*doomed)
+    for machine in others:
+        machine.kill()
+    for machine in *others, away:
+        machine.start()
+    await shop.give_up_first_shard()
+    with pytest.raises(Refused, match="not the present key"):
+        await shop.ask("take_key", OpenedKey("00" * 32))
+    sealed = bytes.fromhex((await shop.ask("sealed_key")).sealed)
+    await shop.ask("take_key", OpenedKey(unseal(shop.world.recovery_key, sealed, SNAPSHOTS_KEY).hex()))
+    assert await within(90, lambda: shop.once("get_record", id="r")), (await shop.ask("cluster")).problems
+    assert (await shop.ask("sealed_key")).sealed is None

@@ -1,4 +1,4 @@
-"""The shapes of the two calls that replace a lost admin token. base/config/recovery_key.py says why they are safe."""
+"""The shapes of the calls that need the recovery key. base/config/recovery_key.py opens what they seal."""
 
 from typing import Annotated
 
@@ -25,3 +25,13 @@ class Challenge(Reply):
 class RecoverToken(NewChallenge):
     node: Label
     proof: Hex32
+
+
+class SealedKey(Reply):
+    """`sealed` is the snapshots' key, in hex, encrypted to the recovery key. It is null while enough shares are up."""
+
+    sealed: str | None
+
+
+class OpenedKey(Request):
+    key: Hex32

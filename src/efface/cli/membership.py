@@ -97,8 +97,9 @@ def replace(folder: Path, name: str, address: str, yes: bool, wait: bool) -> Non
 @cluster.command("give-up")
 @folder_argument
 @click.option("--shard", type=click.IntRange(min=0), required=True, help="The shard that `efface status` calls lost.")
+@click.option("--key", type=click.Path(path_type=Path), help="recovery.key, if it is asked for and is not in DIR.")
 @yes_option
-def give_up(folder: Path, shard: int, yes: bool) -> None:
+def give_up(folder: Path, shard: int, key: Path | None, yes: bool) -> None:
     """Stop waiting for a lost shard's replicas, so that its erasures complete.
 
     It is refilled from the newest snapshot, and from any old or partial copy on a node that is up.
@@ -124,6 +125,20 @@ def give_up(folder: Path, shard: int, yes: bool) -> None:
             f"The keys of {', '.join(given.nodes)} are destroyed once they have been away for evict_after_s. "
             f"That completes {counted(given.open_erasures, 'open erasure')}. `efface status` shows the progress."
         )
+    if given.snapshot:
+        _unlock_snapshots(folder, key or folder / "recovery.key")
+
+
+def _unlock_snapshots(folder: Path, key: Path) -> None:
+    with _client(folder) as client:
+        try:
+            if client.unlock_snapshots(key):
+                say(f"Too few shares of the snapshots' key are up, so {key} has opened it.")
+        except ConfigError as error:
+            raise ConfigError(
+                f"the refill waits, since too few shares of the snapshots' key are up: {error}. Start a node that has"
+                " a share, or run this again with --key and the cluster's recovery.key"
+            ) from None
 
 
 @cluster.command("rotate-data-key")

@@ -164,6 +164,7 @@ class Client:
     snapshots = _call(AsyncClient.snapshots)
     delete_snapshot = _call(AsyncClient.delete_snapshot)
     rebuild = _call(AsyncClient.rebuild)
+    unlock_snapshots = _call(AsyncClient.unlock_snapshots)
     move_snapshots = _call(AsyncClient.move_snapshots)
     operation = _call(AsyncClient.operation)
     cancel_rebuild = _call(AsyncClient.cancel_rebuild)

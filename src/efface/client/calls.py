@@ -619,6 +619,17 @@ class AsyncClient(OutsideCalls):
         path = with_query(f"/v1/cluster/shards/{shard:d}/give-up", request_id=secrets.token_hex(16))
         return await self._session.call(b"POST", path, schemas.GivenUp)
 
+    async def unlock_snapshots(self, key: str | Path) -> bool:
+        """If too few shares of the snapshots' key are up, opens it with the file recovery.key, and returns True."""
+        from efface.base.config import recovery_key  # loads the cryptography library, which no other call needs
+
+        if sealed := (await self._get(path := "/v1/cluster/snapshots-key", recovery.SealedKey)).sealed:
+            opened = recovery_key.unseal(
+                recovery_key.read(Path(key)), bytes.fromhex(sealed), recovery_key.SNAPSHOTS_KEY
+            )
+            await self._session.call(b"PUT", path, dict, msgspec.json.encode(recovery.OpenedKey(opened.hex())))
+        return bool(sealed)
+
     async def remove_node(self, name: str) -> None:
         """Begins to move a node's replicas away. It is then revoked, and stops."""
         await self._session.call(b"DELETE", f"/v1/cluster/nodes/{segment(name)}", dict)

@@ -7,6 +7,7 @@ from typing import TypeVar
 
 import msgspec
 
+from efface.api import recovery
 from efface.api import schemas as s
 from efface.base.config import shared
 from efface.base.config.settings import PLACE_KEYS, ConfigError
@@ -17,6 +18,7 @@ from efface.cluster.control.placement import REPLICAS
 from efface.cluster.control.snapshots import Snapshot, describe_loss
 from efface.proof.documents import rfc3339
 from efface.server.front import Front, not_found
+from efface.snapshots.unlocking import GetSealedKey, TakeKey
 
 T = TypeVar("T")
 
@@ -91,6 +93,13 @@ class Snapshotting(Front):
         except ConfigError as error:
             raise Refused(400, "bad_place", str(error)) from None
         return {name: str(checked[name]) for name in given if request.abandon or checked[name] != present[name]}
+
+    async def sealed_key(self) -> recovery.SealedKey:
+        return recovery.SealedKey((await self.ask_coordinator(GetSealedKey(self.state.position))).hex() or None)
+
+    async def take_key(self, request: recovery.OpenedKey) -> s.Empty:
+        await self.ask_coordinator(TakeKey(self.state.position, bytes.fromhex(request.key)))
+        return s.Empty()
 
     async def get_operation(self, operation: str) -> s.Operation:
         if move := self.state.snapshots.moves.get(operation):

@@ -20,6 +20,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from msgspec import Struct
 
 from efface.base.config.layout import Credentials
+from efface.base.config.recovery_key import SNAPSHOTS_KEY
 from efface.bundle.copies import Damaged, either, is_twice, twice
 from efface.bundle.sealing import new_key, seal, unseal
 from efface.bundle.stores.objects import ArchiveError, ObjectStore, fetch
@@ -137,7 +138,7 @@ class Head(Struct, array_like=True):
 
     @classmethod
     def of(cls, cluster: str, catalog: Catalog, secret: bytes, operator_key: bytes) -> "Head":
-        sealed_secret = _SUITE.encrypt(secret, X25519PublicKey.from_public_bytes(operator_key), info=_FORMAT_1)
+        sealed_secret = _SUITE.encrypt(secret, X25519PublicKey.from_public_bytes(operator_key), info=SNAPSHOTS_KEY)
         return cls(cluster, sealed_secret, seal(secret, f"the catalog of {cluster}", catalog), "", catalog.version)
 
     @classmethod
@@ -163,7 +164,7 @@ class Head(Struct, array_like=True):
 
     def secret(self, operator_key: X25519PrivateKey) -> bytes:
         try:
-            return _SUITE.decrypt(self.sealed_secret, operator_key, info=_FORMAT_1)
+            return _SUITE.decrypt(self.sealed_secret, operator_key, info=SNAPSHOTS_KEY)
         except InvalidTag:
             raise ArchiveError("the recovery key does not open this bundle") from None
 

@@ -37,6 +37,7 @@ from efface.snapshots.sites import MARKERS, Sites
 from efface.snapshots.status import Outlook
 from efface.snapshots.take import schedule
 from efface.snapshots.take.taking import GIVE_UP_S, fail_snapshot
+from efface.snapshots.unlocking import Unlocking
 from efface.snapshots.worker import SnapshotWorker
 
 log = logging.getLogger(__name__)
@@ -73,6 +74,7 @@ class SnapshotLeader:
         self._disowning, self._late_sheets = Disowning(follower, self._sites), LateSheets(follower, self._sites)
         self._shedding = Shedding(follower, self._sites, self._secret)
         SnapshotWorker(follower, ledger, self._sites, self._election)
+        Unlocking(follower, self._sites, vault)
         self._founded_ms, self._since_scheduled = 0, Age()
         self._leadership: Leadership | None = None
         self._progress_s, self._patience_s = now_s(), SILENT_S

@@ -15,6 +15,8 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from efface.base.config.authority import SUITE
 from efface.base.config.settings import ConfigError, NodeConfig
 
+SNAPSHOTS_KEY = b"efface-bundle-1\n"  # the purpose for which a head seals it
+
 _PURPOSE = b"efface-token-recovery-1"
 
 
@@ -41,7 +43,11 @@ def seal_proof(config: NodeConfig, secret: bytes, token_hash: bytes) -> bytes:
 
 
 def open_proof(key: X25519PrivateKey, sealed: bytes, token_hash: bytes, node: str) -> bytes:
+    return unseal(key, sealed, _PURPOSE + token_hash + node.encode())
+
+
+def unseal(key: X25519PrivateKey, sealed: bytes, purpose: bytes) -> bytes:
     try:
-        return SUITE.decrypt(sealed, key, _PURPOSE + token_hash + node.encode())
+        return SUITE.decrypt(sealed, key, purpose)
     except InvalidTag:
         raise ConfigError("this is not the cluster's recovery key") from None

@@ -64,6 +64,10 @@ class Vault:
             self._own[name] = await self.open(name)
         return self._own[name]
 
+    def hold(self, name: str, key: bytes) -> None:
+        """The caller has checked that this is the key of that name. It is dealt again if that reaches more keepers."""
+        self._own[name] = key
+
     async def stand_by(self, name: str | None) -> None:
         """Holds this key, and no other, while some keeper lacks a share of it.
 
@@ -115,6 +119,12 @@ class Vault:
         # Shares are also missing once they have been replaced, and the log would say so.
         await self._follower.propose()
         return self._state.living(name) == living
+
+    async def is_short_of_shares(self, name: str) -> bool:
+        """Whether too few keepers of a living secret answer."""
+        living = self._state.living(name)
+        silent = await self.silent(sorted({keeper for dealing in living for keeper in dealing.keepers}))
+        return bool(living) and all(len(self._state.sound_keepers(one) - silent) < one.threshold for one in living)
 
     async def silent(self, nodes: Iterable[str]) -> set[str]:
         names = list(nodes)
