@@ -108,6 +108,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [A snapshot's row takes its subjects with it](snapshot-subjects.md)
 - [Damage in a snapshot](snapshot-damage.md)
 - [Knowing that the snapshots' places are the right ones](snapshot-places.md)
+- [Abandoning a place without its snapshots](salvage.md)
 - [A compare-and-swap in a folder, and buckets as they are](object-stores.md)
 - [Moving the bundle without a gap](succession.md)
 - [The recovery bundle as the outside witness](outside-witness.md)

@@ -19,7 +19,15 @@ behind. One now loses the places first, and the others skip the look with `unche
 **Cost.** Abandoning a place that fails or hangs takes up to about 25 s longer. `AdvanceArchiveMove` has one more field, and so has
 `SeesArchive`.
 
-**Still open.** A plain move must write to the place that it leaves, and needs a tail that is not marked as moved. So
-readable snapshots are still given up if that place takes no write from any node, or if the new bundle died in the
-middle of the switch. Refusing would hold every erasure, and a move that only reads was not built. See
-`tests/known_bugs/test_readable_places.py`.
+## Places that can only be read
+
+A plain move must write to the place that it leaves, and needs a tail that is not marked as moved. So readable snapshots were
+still given up if that place took no writes, or if the new bundle died in the middle of the switch. A repeat of the command
+also gave them up if the new place was briefly unmounted. Developers (models) found all three while fixing the above.
+
+**Fix.** The move [copies what can be read](../salvage.md), and a repeat gives up nothing.
+
+**Tests.** `tests/simulation/test_salvaged_snapshots.py`, and the last two in `tests/simulation/test_repeated_moves.py`.
+
+**Cost.** Erasures wait while the snapshots are copied. If a place is destroyed a second time and replaced at the same path,
+the operator must first delete the snapshots.

@@ -13,5 +13,14 @@ listing. A copy is emptied as before, and loses the marker.
 
 **Tests.** `tests/simulation/test_abandoned_places.py`.
 
-**Cost.** One more field in a checkpoint. The same storage under a new path stays listed. A copy that is mounted at the
-very path of the original cannot be told from it.
+**Cost.** One more field in a checkpoint. The same storage under a new path stays listed.
+
+## A copy at the very path
+
+Such a copy still passed for the original. A marker now holds a digest of what no copy keeps: the folder's inodes, and the times of
+an object that is written once. An abandoned archive leaves the certificates only if both places still match their markers.
+
+**Tests.** `test_a_copy_at_the_path_of_an_abandoned_place_does_not_pass_for_it`, and `tests/snapshots/test_copied_places.py` with `cp -a`.
+
+**Cost and limit.** An archive whose marker is of 0.2.0 or earlier stays listed even if the original comes back. A clone of the volume
+keeps all that a program can read, and passes, as it does [in a restore](../restore-on-trust.md).

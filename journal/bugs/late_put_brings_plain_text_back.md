@@ -16,5 +16,16 @@ object. Keeping tombstones only for writes in doubt misses a writer that has cra
 **Tests.** `tests/snapshots/test_buckets.py`.
 
 **Cost.** With `encrypt=false` in a bucket, one more PUT and GET for each new file, and a PUT for each deleted file in place of a
-batched DELETE. Empty objects stay for a day or more, and for good in a prefix that a move has left. A bucket that is
-too full for an empty object even after the deletion gets none.
+batched DELETE. Empty objects stay for a day or more, and for good in a prefix that a move has left.
+
+## A full bucket
+
+With no room for the empty object, the file was deleted without one. A writer of plain text now first rewrites the empty object
+`text-sent`, at most once a minute, which a full bucket refuses. A file is deleted with no tombstone only once that object is 35
+minutes old by the bucket's clock, when the signature of every write that was sent has expired. Until then the deletion fails, and
+the erasure waits. Going by each file's own age was rejected, since a held-up rewrite does not change it.
+
+**Tests.** The last two in `tests/snapshots/test_buckets.py`. The expected failure required the file to be deleted at once, after which
+nothing can stop MinIO from taking the write. Its successor lets the deletion wait, and makes the same last assertion.
+
+**Cost.** With `encrypt=false`, deleting snapshots may take 35 minutes to make room in a full bucket. Raising the quota ends that at once.

@@ -14,5 +14,6 @@ has yet to copy. Until the gate is open again, it looks first.
 
 **Cost.** One more listing in a move, and an entry of the log for each write that meets the closed gate.
 
-**Left open.** A PUT that lands after the move stays if its sender has died or given it up. Only a duty that goes on listing the
-places that the bundle has left would find it.
+**A PUT whose sender has died or given it up** still stayed. The snapshots' leader now lists each bucket that the bundle has left every
+ten seconds for an hour, and deletes the sheets there if the tail is this cluster's and says that it has moved
+(`snapshots/move/late_sheets.py`, `tests/simulation/test_late_sheets.py`). So such a sheet lies there for about ten seconds.

@@ -96,9 +96,9 @@ async def test_the_snapshots_outlast_a_bundle_that_has_lost_only_its_tail(shop, 
     await move_to(shop.world, s.Places(None, "/first"))
     await shop.store(record("a", "text"))
     taken = await shop.snapshot()
-    del shop.bundle.objects[TAIL]
+    del (objects := shop.world.stores["/first"].objects)[TAIL]
     await asyncio.sleep(5)
-    need(TAIL not in shop.bundle.objects, "the tail to stay lost")
+    need(TAIL not in objects, "the tail to stay lost")
     await move_to(shop.world, s.Places(None, place, abandon=True))
     assert shop.world.etcd.state.snapshots.is_ready(taken)
     adopt_places(shop.world)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import secrets
+from dataclasses import replace
 from datetime import timedelta
 from unittest.mock import patch
 
@@ -44,6 +45,8 @@ class Server:
             return web.Response(text="<DeleteResult><Deleted><Key>probe</Key></Deleted></DeleteResult>")
         if request.method == "PUT":
             self.bodies.append(body)
+            if self.quirk == "is read-only":
+                return web.Response(status=403)
             if not self._holds(name, request.headers):
                 return web.Response(status=412)
             if body and self.quirk == "drops a request":
@@ -95,6 +98,17 @@ async def test_a_swap_gets_through(quirk):
         await store.require_no_history("")
         await store.swap("head", b"second", await store.swap("head", b"first", None))
     assert server.objects["/efface/head"] == b"second"
+
+
+async def test_a_bucket_that_has_become_read_only_is_found_out():
+    server = Server(None)
+    async with server.store() as store:
+        site = replace((await World(False).open()).archive.site, content=store)
+        await store.put(marker := site.new_marker(), b"marker")
+        await site.try_write(marker)
+        server.quirk = "is read-only"
+        with pytest.raises(ArchiveError, match="403"):
+            await site.try_write(marker)
 
 
 async def new_bucket(environment):

@@ -11,7 +11,6 @@ async def test_a_folder_that_comes_back_is_the_original_and_a_copy_that_keeps_it
     place, away = tmp_path / "snapshots", tmp_path / "away"
     site = (await World(True, content=FolderStore(place)).open()).archive.site
     await site.leave_marker(marker := site.new_marker())
-    await site.rewrite_marker(marker)
     subprocess.run(["cp", "-a", place.rename(away), place], check=True)
     assert await site.has_marker(marker) and not await is_home_of(site.content, marker)
     place.rename(tmp_path / "copy")

@@ -141,7 +141,7 @@ def cancel_rebuild(client: Client, operation_id: str, as_json: bool) -> None:
 @snapshot.command()
 @click.option("--snapshots", metavar="PLACE", help="The new snapshot_dir: a folder, or s3://BUCKET/PREFIX.")
 @click.option("--bundle", metavar="PLACE", help="The new bundle_path.")
-@click.option("--abandon", is_flag=True, help="If the old place is destroyed, give up every snapshot.")
+@click.option("--abandon", is_flag=True, help="Give up the old place, and the snapshots if it cannot be read.")
 @yes_option
 @wait_option
 @json_option

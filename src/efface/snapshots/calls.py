@@ -30,7 +30,7 @@ class SeesArchive(Call[Sight]):
     marker: str
     places: dict[str, str] | None = None  # in the stead of those in force, by the setting's name
     heartbeat: LeaderHeartbeat | None = None
-    writes: bool = False  # it counts as seen only if the marker can be written again
+    writes: bool = False  # it counts as seen only if both places take a write
 
 
 # To a worker

@@ -138,7 +138,7 @@ class Election:
                     await self._look(site := self._sites.at(call.places), call.marker)
                     has_heartbeat = bool(call.heartbeat and await heartbeats.is_in(site, call.heartbeat))
                     if call.writes:
-                        await site.rewrite_marker(call.marker)
+                        await site.try_write(call.marker)
         except (ArchiveError, TimeoutError) as failure:
             problem = str(failure) or "the snapshots' places do not answer"
         if call.marker == self._state.snapshots.marker and not call.writes:

@@ -21,6 +21,7 @@ PARALLEL_SLICES = 8
 MARKERS = "markers"
 CONTENT = "content-"  # starts the name of the folder that holds an archive's content
 
+_TRIED = "probes/written"
 _MARKER = b"efface-marker-1\n"
 
 T = TypeVar("T")
@@ -103,12 +104,16 @@ class Site:
         if not await self.has_marker(marker):
             raise ArchiveError(f"{self.content.place} or {self.bundle.place} is no longer the same storage")
 
-    async def rewrite_marker(self, marker: str) -> None:
-        """Fails or hangs if a place takes no writes. One that is only full, or has another writer, does."""
+    async def try_write(self, marker: str) -> None:
+        """Fails or hangs if a place takes no writes. One that is only full, or has another writer, does.
+
+        The bytes are new, since a bucket takes a refused write for done if it finds them there.
+        """
         for store in self.stores:
-            if stored := await store.get(marker):
+            if await store.get(marker):
+                last = await store.get(_TRIED)
                 with contextlib.suppress(Full, TakenOver):
-                    await store.swap(marker, stored.data, stored.tag)
+                    await store.swap(_TRIED, secrets.token_bytes(16), last.tag if last else None)
 
     async def is_disowned(self, marker: str) -> bool:
         return any([await store.get(_disowning(marker)) for store in self.stores])

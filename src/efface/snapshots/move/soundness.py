@@ -76,7 +76,7 @@ class Soundness:
         return await _patiently(self._writes) or await self._election.is_seen(True)
 
     async def _writes(self) -> bool:
-        await self._sites.at().rewrite_marker(self._snapshots.marker)
+        await self._sites.at().try_write(self._snapshots.marker)
         return True
 
     async def _has_tail(self) -> bool:
