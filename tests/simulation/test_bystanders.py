@@ -261,6 +261,16 @@ def trust_old_folders(shop, backup):
         machine.start()
 
 
+@pytest.mark.parametrize("tenant", ["tenant", "young"])
+@simulated()
+async def test_a_record_that_old_folders_lack_is_counted_from_the_bundle(shop, tenant):
+    await shop.store(s.Record("early", ["ada"]))
+    backup, its = Backup(shop.world), shop.other(tenant)
+    await its.store(s.Record("late", ["ben"]))
+    await restore_folders(shop, backup)
+    assert await told(its, await its.erase("ben")) == (True, 1, False)
+
+
 @without_facts
 @simulated()
 async def test_a_person_whose_record_old_folders_lack_is_not_reported_as_unknown(shop):
