@@ -33,6 +33,7 @@ from efface.node.local import LocalCluster
 
 KINDS = ("serve", "store", "other")
 IDLE_CORES = 0.3
+RETRY_S = 0.1
 
 Call = tuple[int, bytes, list[int]]  # the tenant, the body and the numbers of its records
 
@@ -56,14 +57,20 @@ class Writer:
         self._cluster, self._nodes = cluster, find_nodes(cluster.client_toml, None, None, None)
         self._transport = AsyncioTransport()
         self._written: dict[int, set[int]] = {}
+        self._put_off = 0
 
     async def _send(self, call: Call) -> None:
         tenant, body, numbers = call
         node, path = self._nodes[numbers[0] % len(self._nodes)], f"/v1/tenants/{tenant_name(tenant)}/records".encode()
         head = b"POST %b HTTP/1.1\r\n%bContent-Length: %d\r\n\r\n" % (path, node.headers, len(body))
-        reply = await self._transport.exchange(node, head + body, 30)
-        assert reply.status == 200, reply.body
-        statuses = [result.status for result in msgspec.json.decode(reply.body, type=WriteResults).results]
+        while True:  # a cluster that is sent more than it can take puts calls off, wholly or in part
+            if (reply := await self._transport.exchange(node, head + body, 30)).status != 429:
+                assert reply.status == 200, reply.body
+                statuses = [result.status for result in msgspec.json.decode(reply.body, type=WriteResults).results]
+                if "unavailable" not in statuses:
+                    break
+            self._put_off += 1
+            await asyncio.sleep(RETRY_S)
         assert statuses == ["stored"] * len(numbers), set(statuses)
         self._written.setdefault(tenant, set()).update(numbers)
 
@@ -99,6 +106,7 @@ class Writer:
 
     def check(self) -> None:
         self._transport.close()
+        print(f"calls that were put off and sent again: {self._put_off}")
         with Client(self._cluster.client_toml) as client:
             for tenant, numbers in self._written.items():
                 [reach] = client.preview(tenant_name(tenant), Target(everything=True))
