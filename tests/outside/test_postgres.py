@@ -586,3 +586,10 @@ def test_the_triggers_work_on_in_a_session_that_outlasts_a_change_of_type(databa
     rig.put({"b": entry("b", key(2))})
     with pytest.raises(psycopg.errors.CheckViolation):
         rig.put({"c": entry("c", key(3), tenant="gone")})
+
+
+def test_a_row_is_marked_in_the_role_of_a_subscriptions_worker(database, rig):
+    rig.open(FIELDS).prepare()
+    rig.put({"a": entry("a", key(1))})
+    (db := database[1]).execute("SET session_replication_role = replica")
+    assert db.execute("UPDATE chunks SET people = '{cy}' RETURNING efface_keys").fetchall() == [([key(1), "changed"],)]

@@ -135,7 +135,7 @@ async def test_a_row_with_no_revision_outlives_the_loss_of_its_redacted_record(s
     app.write("row", [source(revision=None)], [redacted.key])
     await go_back(shop, snapshot)
     await sweep(app)
-    assert (await app.purger.run_once(check=True)).hidden == len(app.rows) == 1
+    assert not (await app.purger.run_once(check=True)).hidden and await app.shown() == {"row"}
 
 
 @pytest.mark.parametrize("loss", ["restore", "give-up"])

@@ -94,7 +94,8 @@ CREATE OR REPLACE FUNCTION {mark}() RETURNS trigger LANGUAGE plpgsql SET search_
 CREATE OR REPLACE TRIGGER efface_mark BEFORE UPDATE ON {table} FOR EACH ROW
 WHEN (cardinality(NEW.{keys}) > 0 AND current_setting('efface.labelling', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION {mark}();
 CREATE OR REPLACE TRIGGER efface_mark_undo BEFORE UPDATE OF {keys} ON {table} FOR EACH ROW
-WHEN (NEW.{keys}[cardinality(NEW.{keys})] = 'changed') EXECUTE FUNCTION {mark}('undo')
+WHEN (NEW.{keys}[cardinality(NEW.{keys})] = 'changed') EXECUTE FUNCTION {mark}('undo');
+ALTER TABLE {table} ENABLE ALWAYS TRIGGER efface_mark, ENABLE ALWAYS TRIGGER efface_mark_undo
 """  # noqa: E501
 # The cluster has not heard of what a row has gained, so the row gets a key of no record until it is swept. A publisher
 # has told it, and differs only in that it sets the keys, perhaps to what they were. That fires the second trigger.
