@@ -124,6 +124,23 @@ The author of the fixes wrote these arguments, after that review.
 - **Impossible.** Its sweep registers a row without the row's key, and stores the key that it gets. A publisher makes the very same
   call for a new row, and must get a key. The cure is to upgrade the purger.
 
+### A late row lands after the certificate
+
+- **Two histories.** A publisher gets its keys and falls silent. In the first it is dead. In the second it wakes after the certificate, and writes.
+- **Impossible, for a write that goes straight to Valkey or OpenSearch.** Until then nothing differs. The erasure must complete in the first,
+  or one crash of an application would hold it for ever. So only the store can refuse the write, and [these two cannot](bugs/open/late_outside_row.md).
+  A lease on the keys needs the store to enforce it. To list open publications in the certificate needs a call that closes one, and a
+  program that follows 0.2.0's manual makes none after a plain write, which gives keys too.
+- **What could be added.** A fenced `put` for OpenSearch would be a new way to write, and would leave the plain one as it is.
+
+### A row that has gained a person passes the gate
+
+- **Two histories.** A row names only Bob when it gets its key. In the second history a plain write then adds Ann. In both she is erased, and a
+  reader sends that key before the purger has read the store.
+- **Impossible, for a reader that sends only keys, where no trigger sees the write.** The gate gets the same calls in both, and must allow the
+  key in the first, as the manual's own example asserts. Refusing both would blank the tenant after each erasure for as long as its purger is away.
+- **What could be added.** Readers could send each row's subjects too. That would let a `read` token ask who has been erased, and would not help today's readers.
+
 ## Who is believed
 
 ### A writer of an outside etcd appends an admin token

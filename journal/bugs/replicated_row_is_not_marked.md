@@ -8,6 +8,8 @@ Found by a tester (a model), with the script `replicated_row_is_not_marked`.
 
 **Fix.** The two marking triggers are enabled `ALWAYS`. The refusing one is not, since its error would stop the subscription.
 
-**Test.** `test_a_row_is_marked_in_the_role_of_a_subscriptions_worker`.
+The tester also saw that a marking trigger was not renewed once it had been dropped. It now is, like the refusing one.
+
+**Test.** `test_a_row_is_marked_in_the_role_of_a_subscriptions_worker`, `test_a_marking_trigger_that_was_dropped_is_renewed`.
 
 **Cost.** The worker calls a function for each updated row that has keys.

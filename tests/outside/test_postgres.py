@@ -593,3 +593,10 @@ def test_a_row_is_marked_in_the_role_of_a_subscriptions_worker(database, rig):
     rig.put({"a": entry("a", key(1))})
     (db := database[1]).execute("SET session_replication_role = replica")
     assert db.execute("UPDATE chunks SET people = '{cy}' RETURNING efface_keys").fetchall() == [([key(1), "changed"],)]
+
+
+@pytest.mark.parametrize("trigger", ["efface_mark", "efface_mark_undo"])
+def test_a_marking_trigger_that_was_dropped_is_renewed(database, rig, trigger):
+    (store := rig.open(FIELDS)).prepare()
+    (db := database[1]).execute(f"DROP TRIGGER {trigger} ON chunks")
+    assert store.bar(frozenset()) and db.execute("SELECT FROM pg_trigger WHERE tgname = %s", [trigger]).rowcount

@@ -22,4 +22,6 @@ publisher, and the trigger sees neither a generated column nor what a later trig
 
 **Not tried.** `allowed` could take each row's subjects as an option. No program would have to change, and those that gave them would be safe in every store.
 
+[The limits](../../limits.md#a-row-that-has-gained-a-person-passes-the-gate) argue that nothing can help the programs of today.
+
 **Test.** `test_the_gate_hides_a_row_that_has_gained_an_erased_person`, which is expected to fail.

@@ -20,4 +20,6 @@ with an erased key passed it, and it damaged living documents as they were writt
 - `publish` could open a publication with its keys, and close it at the gate. An erasure would wait for an open one, as it
   does for a dead purger, or its certificate would name it. That would end the false proof in all stores, though not the late write.
 
+[The limits](../../limits.md#a-late-row-lands-after-the-certificate) argue that nothing can help the programs of today.
+
 **Test.** `test_no_late_row_lands_in_an_outside_store_after_the_certificate`, which is expected to fail.

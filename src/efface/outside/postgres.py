@@ -150,6 +150,7 @@ END
 """
 _IS_GUARDED = f"""
 SELECT bool_and(tgenabled IN ('O', 'A')) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid IN {_TREE} AND prosrc = $2
+AND (SELECT count(*) FROM pg_trigger WHERE tgrelid = $1 AND tgname IN ('efface_mark', 'efface_mark_undo')) = 2
 """  # noqa: E501
 _HAS_UPDATE_TRIGGERS = f"""
 SELECT EXISTS (
