@@ -22,6 +22,7 @@ from efface.outside.conformance import FIELDS, Conformance, entry, key
 from tests.http.live import PATIENCE_S
 from tests.outside import rigs, servers
 from tests.outside.journeys import LINEAGE, Journeys, tickets_in
+from tests.snapshots.living import until
 
 
 @pytest.fixture(scope="module")
@@ -145,6 +146,22 @@ class TestJourneys(Journeys):
         operator.client.erase(operator.name, Target(**{target: ids[target]}), allow_unknown_tenant=True)
         printed = operator("run", operator.name, "--once", code=5)
         assert "1 of the rows" in printed and "letter case" in printed
+        operator("remove", operator.name, "--yes", "--abandon")
+
+    @pytest.mark.parametrize("target", ["record", "subject"])
+    def test_an_id_that_is_erased_in_mixed_case_is_a_fault_only_where_case_is_ignored(
+        self, operator, database, where, target
+    ):
+        kinds = ("citext", "text") if target == "record" else ("text", "citext")
+        (db := database[1]).execute(
+            "CREATE EXTENSION citext; CREATE TABLE chunks (ticket {} PRIMARY KEY, people {})".format(*kinds)
+        )
+        operator.add(*where, *LINEAGE[2:6], "--yes")
+        db.execute("INSERT INTO chunks VALUES ('mcann', 'bob'), ('other', 'MCann')")
+        operator.client.erase(operator.name, "McAnn", Target(record="McAnn"), allow_unknown_tenant=True)
+        until(lambda: operator.client.custodian(operator.name).tasks)
+        printed = operator("run", operator.name, "--once", code=5)
+        assert "1 of the rows" in printed and "letter case" in printed and ("mcann" in printed) == (target == "record")
         operator("remove", operator.name, "--yes", "--abandon")
 
     def test_a_delete_that_the_table_ignores_is_not_confirmed(self, operator, database, rig, where):

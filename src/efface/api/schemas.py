@@ -202,7 +202,9 @@ class Record(Request):
     and gets `conflict` unless it is refused for another cause.
 
     `row_key`, with `register`: the key that a sweep has found in the row, or "". It gets `conflict` if neither that nor
-    the `revision` shows on which side of the record's deletion the row lies."""
+    the `revision` shows on which side of the record's deletion the row lies.
+
+    `caseless`, with `register` and `patch`: those of its ids for which an erasure in mixed case gives `erased` too."""
 
     id: Id
     subjects: Annotated[list[Id], Meta(max_length=limits.SUBJECTS_IN_ALL)] = []
@@ -219,6 +221,7 @@ class Record(Request):
     register: bool = False
     upsert: bool = False
     row_key: Annotated[str, Meta(max_length=limits.ROW_KEY_LETTERS)] | None = None
+    caseless: Annotated[list[str], Meta(max_length=limits.SUBJECTS_IN_ALL + 1)] | None = None
 
     def __post_init__(self) -> None:
         if self.register:
@@ -229,6 +232,8 @@ class Record(Request):
             )  # fmt: skip
         elif self.row_key is not None:
             raise ValueError("`row_key` needs `register`")
+        if self.caseless and not (self.register and self.patch):
+            raise ValueError("`caseless` needs `register` and `patch`")
         if self.upsert and not (self.patch and self.subjects):
             raise ValueError("`upsert` needs `patch`, and at least one id in `subjects`")
         if self.redact and self.revision is None:

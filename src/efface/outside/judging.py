@@ -62,6 +62,10 @@ class _Keyed(_Source, frozen=True, gc=False):
     key: str = ""  # that the row has for it
 
 
+class _Respelled(_Source, frozen=True, gc=False):
+    caseless: tuple[str, ...] = ()
+
+
 def _keyed(sources: Iterable[_Source], keys: list[str]) -> list[_Keyed]:
     plausible = (key if len(key) <= limits.ROW_KEY_LETTERS and key.isascii() else "" for key in chain(keys, repeat("")))
     mixed = _mixed(keys) if len(keys) > 1 else ()
@@ -96,11 +100,12 @@ def _united(records: list[Record]) -> Record:
     return replace(records[0], subjects=list(dict.fromkeys(subject for each in records for subject in each.subjects)))
 
 
-def _respelled(source: _Source, caseless: tuple[str, ...]) -> Iterator[_Source]:
+def _respelled(source: _Source, caseless: tuple[str, ...]) -> Iterator[_Respelled]:
     for spell in str.lower, str.upper:
         id_, *subjects = (spell(each) if each in caseless else each for each in (source.id, *source.subjects))
         if (id_, *subjects) != (source.id, *source.subjects):
-            yield _Source(id_, tuple(subjects))
+            own = (spell(each) for each in (source.id, *source.subjects) if each in caseless)
+            yield _Respelled(id_, tuple(subjects), caseless=tuple(own))
 
 
 def _group_of(record: Record) -> Hashable:
@@ -188,13 +193,15 @@ class Judge:
                 sources[at] = source
 
     async def _erased_in_another_case(self, sourced: list[tuple[Row, list[_Keyed]]]) -> set[str]:
-        """The rows' ids. The cluster has only digests of what is erased, so it is asked about the usual spellings."""
+        """The rows' ids. The cluster has only digests of what is erased, so it is asked in upper and lower case."""
         caseless = ((row, source) for row, sources in sourced if row.caseless for source in sources)
         others = [(row.id, other) for row, source in caseless for other in _respelled(source, row.caseless)]
         questions = dict[_Source, Record]()
         for _, other in others:
             with suppress(ValueError):  # it has grown too long to be anybody's id
-                questions[other] = Record(other.id, list(other.subjects), register=True, patch=True)
+                questions[other] = Record(
+                    other.id, list(other.subjects), register=True, patch=True, caseless=list(other.caseless)
+                )
         statuses = dict(zip(questions, map(_status_of, await self._results(list(questions.values()))), strict=True))
         return {id_ for id_, other in others if statuses.get(other) in ("erased", "has_erased_subject")}
 

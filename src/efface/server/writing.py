@@ -184,9 +184,19 @@ class Writing(Erasing):
         results = _results(records, made, outcomes, redactions)
         for at, row_key in row_keys.items():
             results[at].key = row_key if results[at].status == "stored" else UNSET
+        if asking := [at for at, record in enumerate(records) if record.caseless]:
+            async for some in paced_by(asking, 256, lambda at: 1 + len(records[at].subjects)):
+                for at in (at for at in some if self._is_erased_in_mixed_case(key, records[at])):
+                    results[at].status = "erased"
         if merged := [result for result, outcome in zip(results, outcomes, strict=True) if outcome[0] == "merged"]:
             await attempt_for_client(self._erase_merged(grant, tenant, merged))
         return s.WriteResults(results, encode_seen(key, seen))
+
+    def _is_erased_in_mixed_case(self, key: bytes, record: s.Record) -> bool:
+        caseless, digest = set(record.caseless or ()), self.digests.of
+        asked = [digest(key, "subject", subject.lower()) for subject in record.subjects if subject in caseless]
+        asked += [digest(key, "record", record.id.lower())] if record.id in caseless else []
+        return bool(self.tombstones.lowered(asked, self.state.position))
 
     async def _dry_run(self, key: bytes, records: list[s.Record], made: RecordDrafts) -> list[s.WriteResult]:
         keys, redactions = [draft.head.key for draft in made.items], set[bytes]()

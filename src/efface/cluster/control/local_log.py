@@ -40,11 +40,13 @@ CREATE TABLE IF NOT EXISTS subjects (
 ) WITHOUT ROWID;
 CREATE INDEX IF NOT EXISTS subjects_by_subject ON subjects (subject);
 CREATE TABLE IF NOT EXISTS reached (digest BLOB PRIMARY KEY, position INTEGER NOT NULL) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS lowered (digest BLOB PRIMARY KEY, position INTEGER NOT NULL) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS reaching (tenant BLOB, position INTEGER, PRIMARY KEY (tenant, position)) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS unindexed (id INTEGER PRIMARY KEY, position INTEGER NOT NULL, digests BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS checkpoint (only INTEGER PRIMARY KEY, state BLOB NOT NULL);
 """
 _ADD_TOMBSTONES = "INSERT OR IGNORE INTO tombstones SELECT value, ? FROM carray(?) RETURNING digest"
+_ADD_LOWERED = "INSERT OR IGNORE INTO lowered SELECT value, ? FROM carray(?)"
 _LOG_SUBJECT = """
 INSERT INTO subjects VALUES (?1, ?2, ?3, ?3)
 ON CONFLICT DO UPDATE SET position = min(position, ?3), latest = max(latest, ?3)
@@ -91,6 +93,10 @@ class LocalLog:
                             erased.append(([digest for (digest,) in added], entry.position))
                             if isinstance(command, c.Redact):
                                 redactions.index(self._db, command, entry.position)
+                        case c.LogLowered():
+                            self._db.execute(
+                                _ADD_LOWERED, (entry.position, apsw.carray(tuple(unpack(command.digests))))
+                            )
                         case c.LogReached(records=records):
                             starts = range(0, len(records), UNINDEXED_ROW_BYTES)
                             rows = [(entry.position, records[at : at + UNINDEXED_ROW_BYTES]) for at in starts]
@@ -192,6 +198,10 @@ class Tombstones:
         known, doubtful = self._sieve.sift(digests)
         erased = self._among("tombstones", doubtful, through)
         return erased.union([digest for digest, position in known.items() if position <= through]) if known else erased
+
+    def lowered(self, digests: Sequence[bytes], through: int) -> set[bytes]:
+        """Those whose id had by then been erased in mixed case, in a tenant with a custodian."""
+        return self._among("lowered", digests, through)
 
     def newest(self, digests: Sequence[bytes]) -> int:
         """The position of the last of these erasures, each counted from when it was first asked for."""

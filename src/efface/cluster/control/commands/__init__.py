@@ -46,6 +46,7 @@ Irrevocable = (
     | recovery.LogReached
     | erasures.SetCustodian
     | erasures.ListLives
+    | erasures.LogLowered
 )
 
 

@@ -115,6 +115,13 @@ class Attested(Base):
     unswept: list[bytes] = []  # the tenants that the sweep has left out
 
 
+class LogLowered(Base):
+    """The digests of erased ids in lower case, for outside stores that ignore letter case. They are no tombstones."""
+
+    since: ClassVar[int] = 5
+    digests: bytes
+
+
 class ListLives(Base):
     """A key of this life is about to be given out, in a tenant whose purgers may look only for exact keys."""
 
@@ -134,4 +141,5 @@ ErasureCommand = (
     | SetCustodian
     | Attested
     | ListLives
+    | LogLowered
 )
