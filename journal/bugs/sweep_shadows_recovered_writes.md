@@ -15,6 +15,14 @@ and the model test showed that both can be in use. Stamps cannot tell whether an
 give-up or after it, so such a part of the later side stays. So does a record that release 0.2.0 or earlier has
 registered, which is stored as an empty write.
 
+Three cases were left at first, and are fixed:
+
+- A patch hid a lost edit that had no revision. A record that is written after a loss now notes the version that it was left with, and the
+  parts that it has been given since. A later stamp for such events was rejected, since many rules take the lowest one for no revision at all.
+- `restore_ignores_idle_event`: an event that changes no value takes no version, so the two sides were not united. They now are
+  whenever their seqnos differ.
+- `cited_again_loses_lost_artifacts`: each side had given a remote record a number of its own, and only those of changed records were mapped.
+
 **Test.** tests/simulation/test_folder_forks.py, and `test_a_restore_has_all_that_its_inputs_held`.
 
 **Cost.** A record that only registrations or upserts have set stores about 20 bytes more. A restore reads records that

@@ -111,6 +111,15 @@ def test_each_value_of_a_negation_must_keep_a_record(client):
     assert left(client, tenant) == ["r0", "r1"]
 
 
+def test_a_record_that_holds_nothing_is_not_expired_for_lacking_a_key(client):
+    tenant = tenant_with(client, [{"status": "open"}, {"status": "closed"}])
+    client.put_records(tenant, [Record("swept", ["ada"], register=True)])
+    with pytest.raises(AmbiguousFilter, match="'swept' holds nothing"):
+        client.expire(tenant, meta={"status": {"$ne": "open"}})
+    assert client.expire(tenant, meta={"status": {"$ne": "open", "$exists": True}}).deleted == 1
+    assert left(client, tenant) == ["r0", "swept"]
+
+
 def test_one_doubtful_record_on_any_page_keeps_all(client):
     tenant = tenant_with(client, [{"at": "2019-03-01"}] * 300)
     *_, last = client.scan(tenant)

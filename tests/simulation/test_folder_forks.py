@@ -121,3 +121,59 @@ async def test_folders_bring_back_an_artifact_that_was_posted_again_after_its_de
     restore = await lose(shop, s.Artifact("note", deleted=True), note("note", "again", "a"))
     await restore()
     assert await shop.text("note") == "again"
+
+
+@pytest.mark.parametrize("added", [[], ["bob"]])
+@simulated(nodes=7)
+async def test_a_patch_after_a_give_up_hides_no_lost_edit_that_had_no_revision(shop, added):
+    await shop.store(record("r", "first"))
+    restore = await lose(shop, record("r", "edited"))
+    await shop.store(s.Record("r", added, patch=True, meta={"state": "closed"}))
+    await restore()
+    assert await shop.text("r") == "edited"
+    assert (await shop.ask("get_record", id="r")).meta == {"state": "closed"}
+
+
+@simulated(nodes=7)
+async def test_a_folder_from_before_the_snapshot_takes_back_no_edit_of_a_record_that_is_patched_after_a_give_up(shop):
+    await shop.store(record("r", "first"))
+    oldest, members = Backup(shop.world), shop.shards[0].members
+    await shop.store(record("r", "edited"))
+    await lose(shop)
+    await shop.store(s.Record("r", patch=True, meta={"state": "closed"}))
+    await restore_folders(shop, oldest, but(Backup(shop.world), *members))
+    assert await shop.text("r") == "edited"
+
+
+@simulated(nodes=7)
+async def test_a_repeat_with_no_revision_after_a_give_up_outranks_a_lost_edit(shop):
+    await shop.store(record("r", "first"))
+    restore = await lose(shop, record("r", "edited"))
+    await shop.store(record("r", "first"))
+    await restore()
+    assert await shop.text("r") == "first"
+
+
+@simulated(nodes=7)
+async def test_a_late_write_that_changed_no_value_still_outranks_a_lost_one(shop):
+    await shop.store(record("r", "first", revision=1), s.Record("r", patch=True, meta={"state": "closed"}, revision=7))
+    restore = await lose(shop, record("r", "edited", revision=2))
+    await shop.store(record("r", "first", revision=3))
+    await restore()
+    assert await shop.text("r") == "first"
+
+
+@simulated(nodes=7, shards=2)
+async def test_lost_artifacts_come_back_though_later_ones_cite_the_same_remote_records(shop):
+    names = [f"r{number}" for number in range(8)]
+    await shop.store(record("first", "text"))
+    await shop.spread(2)
+    await shop.store(*(record(name, "text") for name in names))
+    restore = await lose(shop, *(note(f"of-{name}", "made", name) for name in names))
+    await shop.store(*(note(f"later-{name}", "again", name) for name in names))
+    await restore()
+    assert await shop.found("made") == [f"of-{name}" for name in names]
+    assert await shop.found("again") == [f"later-{name}" for name in names]
+    for name in names:
+        await shop.erase(f"of {name}")
+    assert not await shop.found("made again")

@@ -121,12 +121,31 @@ async def test_an_erasure_reaches_what_awaits_a_post(shop, deleted):
     assert not await shop.text("month") and not remains_on_disks(shop, "new tuesday")
 
 
+@DELETED
 @simulated(nodes=7)
-async def test_the_lost_post_itself_comes_back_from_old_folders(shop):
+async def test_the_lost_post_itself_comes_back_from_old_folders(shop, deleted):
     await post_month(shop)
     await shop.snapshot()
-    await replace_days(shop, "the parents")
+    await replace_days(shop, deleted)
     before, lost = Backup(shop.world), shop.shards[0].members
     await lose_and_give_up(shop)
+    await shop.work(2 * REFRESH_S)
     await restore_folders(shop, before, but(Backup(shop.world), *lost))
     assert await shop.text("monday") == "new monday"
+    await shop.work(2 * REFRESH_S)
+    assert await shop.text("month") == "new monday + new tuesday"
+
+
+@simulated()
+async def test_a_restore_of_an_older_snapshot_takes_no_post_from_a_newer_one(shop):
+    await shop.ask("put_settings", s.Settings(refresh_after_s=REFRESH_S))
+    await shop.store(record("a", "first"), record("c", "third"))
+    await shop.store(posted("monday", "a", "old"))
+    older = await shop.snapshot()
+    await shop.store(posted("monday", "c", "new"))
+    await shop.store(deletion("a"))
+    for taken, text in (older, None), (await shop.snapshot(), "new"):
+        await restored(shop, taken)
+        await shop.work(2 * REFRESH_S)
+        await shop.store(record("later", "saves every fact"))
+        assert await shop.text("monday") == text

@@ -97,6 +97,8 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     undone: int = 0
     # If `rewritten` only allows for a lost edit: a range of the versions before that loss whose text still stands.
     same_text: tuple[int, int] = (0, 0)
+    forked_from: int = 0  # the version that the last loss had left, if it has been written since (folders/forks.py)
+    set_since: tuple[int | str, ...] | None = None  # the parts that those writes have given, unless that is all
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
@@ -126,7 +128,7 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
     awaited: bytes = b""  # encoded numbers of the parent records that its last build lacked (shard/jobs/awaiting.py)
     is_sound: bool = False  # release 0.2.0 did not make this version. Set only where that matters (engine/old_meta.py)
     namesakes: bytes = b""  # the digests of the people after whom it is named (engine/namesakes.py)
-    is_superseded: bool = False  # by a post that a loss has taken, and that its children await (shard/jobs/fates.py)
+    superseded_at: int = 0  # the seqno of the fact of a later post, if a loss has taken that (shard/jobs/fates.py)
     is_vacant: bool = False  # a deletion took its content, and it stays only for such a post, its own or a parent's
     posted_over: bytes = b""  # of posted content with a recipe: the terms of `read` (shard/writes/posted_versions.py)
 

@@ -32,7 +32,7 @@ class Did(IntEnum):
     DELETE = 1
     FORGET = 2  # the record's marker, so that its id is free
     DELETE_ARTIFACT = 3
-    REPLACE_ARTIFACT = 4  # one that has children. An artifact's facts go by their seqnos, and not by these numbers
+    REPLACE_ARTIFACT = 4  # one with children or a recipe. An artifact's facts go by their seqnos, not by these numbers
 
 
 class Fact(Struct, array_like=True, frozen=True, gc=False):

@@ -52,6 +52,11 @@ class Expiry:
 
     def add(self, records: list[StoredRecord]) -> None:
         for record in records:
+            if self.conditions and not (record.chunks or record.meta or record.suggest):
+                raise AmbiguousFilter(
+                    f"the record {record.id!r} holds nothing, so it may only stand for rows of an outside store; send"
+                    ' it again, delete it by its id, or add a condition such as `"$exists": true`'
+                )
             for name, condition in self.conditions.items():
                 if doubt := doubt_about(record.meta, name, condition):
                     raise AmbiguousFilter(f"the record {record.id!r} {doubt}")

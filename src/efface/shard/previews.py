@@ -46,6 +46,8 @@ async def _reach(view: View, target: bytes, lost: set[bytes]) -> AsyncIterator[t
         reached = catalog.descendants(target) if is_artifact else catalog.lineage.reached(numbers)
         async for keys in paced(list(reached), HEADS_A_STEP):
             yield [], [key for key in keys if key in lost or _is_alive(view, key)]
+    if lost_versions := view.lost_versions(target):
+        yield lost_versions, []
     async for keys in paced(view.named_after(target), HEADS_A_STEP):
         yield [], [key for key in keys if key in lost]
 
@@ -114,7 +116,7 @@ async def preview(view: View, call: calls.Preview) -> calls.Previewed:
         async for keys in paced(artifacts, HEADS_A_STEP):
             gone.update(head.key for head in map(heads.get, keys) if head and head.deleted)
         if len(gone) == gone_before:
-            return replace(answer, summaries=b"".join(artifacts))
+            return replace(answer, summaries=b"".join(sorted(artifacts)))
 
 
 async def _preview(view: View, call: calls.Preview) -> tuple[calls.Previewed, set[bytes]]:

@@ -106,7 +106,7 @@ def _place(fact: Fact) -> tuple[int, ...]:
 
 def _items(primary: Primary, slice_: Slice, facts: list[Fact]) -> list[Item]:
     first, last = facts[0], facts[-1]
-    if last.did is Did.REPLACE_ARTIFACT and (superseded := _superseded(slice_, last.key)):
+    if last.did is Did.REPLACE_ARTIFACT and (superseded := _superseded(slice_, last.key, last.order[0])):
         return [superseded] if first is last and slice_.catalog.alive(last.key) else vacated(slice_, superseded)
     if first.did is Did.REPLACE_ARTIFACT:
         return []
@@ -128,13 +128,13 @@ def _items(primary: Primary, slice_: Slice, facts: list[Fact]) -> list[Item]:
     return [lost_record(last.key, last.subjects)] if last.subjects and not is_known else []
 
 
-def _superseded(slice_: Slice, key: bytes) -> Item | None:
+def _superseded(slice_: Slice, key: bytes, seqno: int) -> Item | None:
     """None if an erasure has reached the artifact."""
     artifact = slice_.stored(key)
     if artifact.head.deleted and key in slice_.catalog.children:
         nameless = Body("", "", [], encode_detail(ArtifactDetail("", None, [])))
         artifact = Item(replace(artifact.head, purged=False, deleted=False), nameless)
-    return None if slice_.catalog.is_dead(artifact.head) else with_detail(artifact, is_superseded=True)
+    return None if slice_.catalog.is_dead(artifact.head) else with_detail(artifact, superseded_at=seqno)
 
 
 def _marked_if_undone(first: Fact, last: Fact, item: Item) -> Item:

@@ -67,7 +67,7 @@ class Fates:
         staying = [parent.key for parent in parents if catalog.has_future(parent.key)]
         has_inputs = bool(self.kept_records()) or not all(map(catalog.vacant.__contains__, staying))
         if not is_erased and (
-            detail.is_superseded and detail.is_vacant if has_inputs else detail.is_superseded or staying
+            detail.superseded_at and detail.is_vacant if has_inputs else detail.superseded_at or staying
         ):
             return Fate.AWAITED
         if has_inputs or staying:

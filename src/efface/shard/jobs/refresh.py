@@ -22,6 +22,7 @@ from efface.engine.catalog import REFRESHED_KEY, Catalog
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
 from efface.shard.jobs import calls, changes, deleting, states
 from efface.shard.jobs.awaiting import Awaiting
+from efface.shard.jobs.fates import Fate, Fates
 from efface.shard.jobs.leases import Jobs
 from efface.shard.jobs.watermarks import raise_watermark, watermark_of
 from efface.shard.replication.primary import Primary
@@ -73,8 +74,13 @@ async def report(primary: Primary, tenant: bytes, request: str = "") -> Literal[
         await changes.change_all(primary, tenant, records, partial(_reported, versions, retried))
     if slice_ and (reloaded_at := _unchecked_reload(slice_)):
         await _report_all(primary, tenant, request)
+        await changes.change_all(primary, tenant, list(slice_.catalog.vacant), _if_a_parent_is_back)
         raise_watermark(primary, primary.slice(tenant), REFRESHED_KEY, reloaded_at)
     return True
+
+
+def _if_a_parent_is_back(slice_: Slice, vacant: Item) -> Item | None:
+    return states.to_refresh(slice_, vacant) if Fates(slice_, vacant.head.key).of_artifact() is Fate.LIVING else None
 
 
 async def _tell(

@@ -183,9 +183,9 @@ def _publish(
         if cited.is_behind(slice_, draft):
             item = with_job(item, Job(State.BUILD))
         items = [*(states.children_to_refresh(slice_, draft.key, is_posted=True) if draft.content else ())]
-        items += tallies.raised(slice_, request, draft.key not in slice_.catalog.recipes)
+        items += tallies.raised(slice_, request, is_new_recipe := draft.key not in slice_.catalog.recipes)
         # The fact takes a seqno of its own, so that the post outranks whatever a loss makes of that fact.
-        facts = [replacement_by(item.head)] if draft.key in slice_.catalog.children else []
+        facts = [replacement_by(item.head)] * (draft.key in slice_.catalog.children or not is_new_recipe)
         writes = fence.with_write(writes_of(item), item.head.seqno + len(facts) + len(items), draft.write_digest)
         item = changes.store(primary, slice_, [*items, with_detail(item, writes=writes)], len(facts))[-1]
         primary.facts.note(slice_.tenant, facts)
@@ -243,7 +243,7 @@ def _repeats(old: Item, new: Item) -> bool:
     if (declared_records(old), before.label, unmarked) != (
         declared_records(new),
         after.label,
-        replace(now, namesakes=was.namesakes, is_superseded=was.is_superseded, posted_over=was.posted_over),
+        replace(now, namesakes=was.namesakes, superseded_at=was.superseded_at, posted_over=was.posted_over),
     ):
         return False
     # A vector that a job has added since makes no difference, nor does content if the post only asks for a build.
@@ -289,7 +289,7 @@ def derive(
         ancestors_since=since,
         is_sound=bool(erased_before_upgrade(primary.state, slice_.tenant)),
         namesakes=b"".join(slice_.namesakes.of(old.head, old.body)) if as_read and old and old.body else b"",
-        is_superseded=bool(as_read and old and old.body and artifact_detail(old.body.detail).is_superseded),
+        superseded_at=artifact_detail(old.body.detail).superseded_at if as_read and old and old.body else 0,
         posted_over=posted_versions.packed(draft.records, read) if is_replaceable else b"",
     )
     version = heads[draft.key].version if draft.key in heads else 0

@@ -120,7 +120,7 @@ def apply(
     if event.redacts:
         if record.redaction not in (b"", digest := digest_of(event.values, event.subjects.values())):
             return "not_redacted", record
-        if at >= record.written:
+        if at >= record.written or record.stamp_of(CHUNKS) == NEVER:  # a loss has taken it, and a sweep came first
             record = replace(record, redaction=digest)
         elif not record.redaction and _holds_more(record, event):
             return "not_redacted", _with_subjects(record, event, at)

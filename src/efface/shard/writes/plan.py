@@ -20,7 +20,7 @@ from efface.shard.writes.drafts import Draft, encoded_stamps, event_of, under
 from efface.shard.writes.events import LIFE, Event, Record, Verdict, apply
 from efface.shard.writes.fence import Fence, without_content
 from efface.shard.writes.pending import first_half
-from efface.shard.writes.updates import Reviser, body_of, with_detail, with_write_size, writes_of
+from efface.shard.writes.updates import Reviser, body_of, with_detail, with_parts, with_write_size, writes_of
 from efface.shard.writes.working_copy import WorkingCopy
 
 
@@ -293,6 +293,8 @@ class Plan:
         is_changed = bool(lacking) or copy.is_changed_by(after)
         copy.subjects |= lacking
         copy.is_written |= is_write or is_changed
+        if is_write:
+            copy.given = with_parts(copy.given, None if event.is_whole else event.values)
         if copy.seqno and copy.record and not copy.is_living and LIFE in after.values:
             self._undone[key] = deletion_in(copy.record, key, copy.version, b"".join(copy.subjects))
         self._take(copy, after, sent.terms, is_changed)
@@ -329,7 +331,7 @@ class Plan:
             if not old:
                 record = self._reviser.created(draft, version, key in self._outlived)
             elif copy.is_written:
-                record = self._reviser.updated(old, draft, version)
+                record = self._reviser.updated(old, draft, version, copy.given)
             else:
                 record = with_detail(old, stamps=encoded_stamps(copy.record or Record()))
             number = self._number_after(old, record)

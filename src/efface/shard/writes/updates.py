@@ -1,6 +1,6 @@
 """What an update keeps of the record that it replaces, and which of a record's chunks wait for a vector."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Any
 
 from msgspec.structs import replace
@@ -25,9 +25,10 @@ from efface.base.items import (
 from efface.engine.catalog import FORGOTTEN_KEY
 from efface.engine.slice import Slice
 from efface.engine.waiting import LARGE_WRITE
-from efface.shard.writes.events import with_kept_vectors
+from efface.shard.writes.events import Part, with_kept_vectors
 
 NO_EDIT = RemoteDetail()
+PARTS_LISTED = 256
 
 
 def body_of(item: Item) -> Body:
@@ -67,11 +68,16 @@ class Reviser:
         self.birth = state.outside.births(slice_.tenant)[-1] if state.outside.losses else 0
         self._now_ms = state.clock_ms
 
-    def updated(self, old: Item, draft: Item, version: int) -> Item:
+    def updated(self, old: Item, draft: Item, version: int, given: Sequence[Part] | None = None) -> Item:
+        """`given` are the parts that its events have given, unless that is all."""
         record = over(old, draft, version, self._may_have_descendants, self._now_ms)
         is_as_deleted = old.head.deleted and draft.head.deleted and body_of(old).revision == body_of(draft).revision
         if is_as_deleted and version not in (old.head.version, rewritten_in(record)):
             return record  # it has only gained subjects, which does not show that its deletion still stands
+        if self.has_had_loss:
+            was, is_first = record_detail(body_of(old).detail), self.is_from_before_loss(old)
+            forked_from, earlier = (old.head.version, ()) if is_first else (was.forked_from, was.set_since)
+            record = with_detail(record, forked_from=forked_from, set_since=with_parts(earlier, given))
         return _after_loss(old if self._may_have_descendants else None, record, self._lost_at)
 
     @property
@@ -93,6 +99,13 @@ class Reviser:
         return _after_loss(None, record, self._lost_at)
 
 
+def with_parts(some: Sequence[Part] | None, more: Collection[Part] | None) -> tuple[Part, ...] | None:
+    """None stands for all, and for too many to list."""
+    if some is None or more is None:
+        return None
+    return parts if len(parts := tuple(dict.fromkeys([*some, *more]))) <= PARTS_LISTED else None
+
+
 def over(old: Item, draft: Item, version: int, may_have_descendants: bool, now_ms: int = 0) -> Item:
     """The draft with the old record's subjects, and its vectors for text that stays. A repeat has the old version."""
     before, after = body_of(old), body_of(draft)
@@ -100,7 +113,7 @@ def over(old: Item, draft: Item, version: int, may_have_descendants: bool, now_m
     chunks, kept = with_kept_vectors(before.chunks, after.chunks)
     outdated, set_aside = set(was.outdated), set(was.set_aside)
     is_deleted = draft.head.deleted and (not old.head.deleted or was.undone != now.undone)
-    is_rewritten = is_deleted or _changes_text(before.chunks, chunks)
+    is_rewritten = is_deleted or (not old.head.deleted and _changes_text(before.chunks, chunks))
     edited_at = was.rewritten_revision if after.revision == before.revision else _rewritten_revision(before, was)
     is_revived = old.head.deleted and not draft.head.deleted
     detail = RecordDetail(
@@ -140,7 +153,8 @@ def _rewritten_revision(body: Body, detail: RecordDetail) -> int | None:
 
 
 def _changes_text(before: list[Chunk], after: list[Chunk]) -> bool:
-    return [chunk.text for chunk in after[: len(before)]] != [chunk.text for chunk in before]
+    """An appended chunk does not, but a record's first does: it may only have been registered."""
+    return [chunk.text for chunk in after[: len(before) or 1]] != [chunk.text for chunk in before]
 
 
 def _after_loss(old: Item | None, planned: Item, lost_at: int) -> Item:

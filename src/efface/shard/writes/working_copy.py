@@ -9,7 +9,7 @@ from efface.base.items import Item, Writes, record_detail
 from efface.cluster.control.redactions import Redaction
 from efface.shard import calls
 from efface.shard.writes.drafts import Draft, meta_in, record_in, whole_draft
-from efface.shard.writes.events import CHUNKS, LIFE, Event, Floor, Record, Verdict, replaces
+from efface.shard.writes.events import CHUNKS, LIFE, Event, Floor, Part, Record, Verdict, replaces
 from efface.shard.writes.fence import are_of_one_request
 from efface.shard.writes.updates import body_of
 
@@ -23,6 +23,7 @@ class WorkingCopy:
         self.version = stored.head.version if stored else 0
         self.seqno = 0  # until something is to be stored
         self.is_written = False  # more than its stamps is to be stored
+        self.given: tuple[Part, ...] | None = ()  # the parts that its events have given, unless that is all
         detail = record_detail(body_of(stored).detail) if stored else None
         self.writes: Writes = detail.writes if detail else ()
         # At most. A marker's hidden `meta` has not been measured.

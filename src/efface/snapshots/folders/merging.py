@@ -12,7 +12,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from efface.base.digests import united
-from efface.base.items import Head, Item, Kind, RemoteDetail, record_detail
+from efface.base.items import Head, Item, Kind, RemoteDetail, artifact_detail, record_detail
 from efface.cluster.control.model import Tenant
 from efface.engine.catalog import TERM_SHIFT, VERSIONS_A_TERM
 from efface.engine.lineage.sources import retaining
@@ -35,9 +35,14 @@ class Choice(NamedTuple):
         return self.outline.head
 
     @property
-    def rank(self) -> tuple[int, bool, bool]:
-        """An item keeps its seqno when it dies, and again when it loses its last parent."""
-        return self.head.seqno, self.head.purged, self.head.purged and self.outline.body is None
+    def rank(self) -> tuple[int, int, bool, bool]:
+        """An item keeps its seqno when it dies, and again when it loses its last parent.
+
+        A lost post outranks all that the cluster has since made of the version before it.
+        """
+        head, body = self.head, self.outline.body
+        superseded_at = artifact_detail(body.detail).superseded_at if body and head.kind is Kind.ARTIFACT else 0
+        return superseded_at or head.seqno, head.seqno, head.purged, head.purged and body is None
 
     def with_head(self, head: Head) -> "Choice":
         return self._replace(outline=Item(head, self.outline.body))
@@ -94,6 +99,11 @@ async def merge(tenant: Tenant, sources: Sequence[Source], lives: Lives, fresh: 
                     if (named := max([remote, *lost], key=lambda one: one.head.version)) is not remote:
                         remote = named.with_head(replace(named.head, seqno=next(fresh)))
                 its[key] = _following(remote, record.head) if remote.head.number else remote
+                if key not in forks and remote.head.number and not remote.head.purged:  # both sides may have cited it
+                    others = (one for one in _named(histories, shard, key, used[shard]) if not came_before(one, record))
+                    former.setdefault(shard, []).extend(
+                        one.head for one in others if one.head.number != remote.head.number
+                    )
     for shard, heads in former.items():
         _renumber(chosen[shard], heads)
     return chosen
@@ -107,10 +117,19 @@ def _newest(
     for key, each in versions.items():
         latest, *earlier = sorted(each, key=partial(_precedence, owner=tenant.shard_of(key)), reverse=True)
         newest[key], living = latest, (one for one in earlier if not (one.head.purged or latest.head.purged))
-        older = (one for one in living if 0 < one.head.version < latest.head.version)
-        if lost := [one.source for one in older if lives.may_be_lost(one.head, one.source, latest.source)]:
+        if lost := [one.source for one in living if one.head.version and _may_have_forked(one, latest, lives)]:
             forks[key] = [latest.source, *lost]
     return newest, forks
+
+
+def _may_have_forked(one: Choice, latest: Choice, lives: Lives) -> bool:
+    """An event that changes no value takes no version, so the side that went on after a loss may have the lower one."""
+    if one.head.seqno >> TERM_SHIFT > latest.head.seqno >> TERM_SHIFT and lives.may_be_lost(
+        latest.head, latest.source, one.source
+    ):
+        return True
+    is_same = (one.head.version, one.head.seqno) == (latest.head.version, latest.head.seqno)
+    return not is_same and lives.may_be_lost(one.head, one.source, latest.source)
 
 
 def _cited(chosen: Choices, keys: Collection[bytes], histories: "_Histories", shard: int, used: set[int]) -> list[Head]:
