@@ -12,7 +12,7 @@ for exceptions, and not for progress.
 | A duty that returned ended unseen. | That is a failure, unless it was begun with `see_through`. |
 | Nobody awaited the TLS greeter, the connections' watcher or the load's reporter. | They are `lasting`, and their end ends the process, which is started again. |
 | A cancellation inside one long search stopped all later ones. | It ends only that search. |
-| Nothing looked at owed work. | `base/stalls.py` watches unopened shards, half-made writes and owed receipts, posts a problem, and logs every task's stack. |
+| Nothing looked at owed work. | `base/stalls.py` watches unopened shards, uncommitted and half-made writes and owed receipts, posts a problem, and logs every task's stack. |
 
 The watch reads the owed work from the state, not from the task that should do it, so it also sees a task that is gone.
 It does not restart anything. A stall cannot be told from a long merge or purge, which a restart would begin again for ever,

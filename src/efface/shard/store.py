@@ -31,6 +31,7 @@ from efface.shard.facts.replay import replay
 from efface.shard.facts.upkeep import keep_facts
 from efface.shard.hiding import Hiding
 from efface.shard.intake import Intake
+from efface.shard.owed import OwedWrites
 from efface.shard.regaining import regain_subjects
 from efface.shard.renewing import Renewing
 from efface.shard.replica import Replica
@@ -77,6 +78,7 @@ class Store:
         self.index_stirred = Signal()
         self._hiding = Hiding(env, numbers)
         self._intake = Intake(follower, self.replicas)
+        self._owed_writes = OwedWrites(self.primaries)
         self._roles_changed = Signal()
         self._published: dict[int, Shard] = {}
         self._probations: dict[int, dict[str, Probation]] = {number: {} for number in numbers}
@@ -136,16 +138,6 @@ class Store:
         chores = self._hiding.run(), self._renewing.run(), self._intake.run(), every(MEET_S, self._meet_peers)
         watch = stalls.watch(self.env.notices, "writes", self._owed_writes)
         await together(*chores, watch, *(do(replica) for do in work for replica in replicas))
-
-    def _owed_writes(self) -> dict[tuple[int, int | bytes], str]:
-        owed: dict[tuple[int, int | bytes], str] = {}
-        for shard, primary in self.primaries.items():
-            if primary.is_writable:
-                halves = (key for keys in pending.leftovers(primary).values() for key in keys)
-                owed |= {(shard, key): f"finishing a write to shard {shard}" for key in halves}
-            else:
-                owed[shard, primary.term] = f"opening shard {shard} for writes"
-        return owed
 
     def slices(self) -> list[tuple[Replica, Slice]]:
         return [(replica, slice_) for replica in self.replicas.values() if replica.open for slice_ in replica.slices()]
@@ -234,7 +226,7 @@ class Store:
             self._roles_changed.notify()
             while primary.current:
                 await replica.changed.wait(60)
-            del self.primaries[replica.number]
+            self._owed_writes.note_end(self.primaries.pop(replica.number))
             self._roles_changed.notify()
             for task in tasks:
                 task.cancel()

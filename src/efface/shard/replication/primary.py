@@ -597,6 +597,11 @@ class Primary:
         self.check()
         self._shown = max(self._shown, ticket)
 
+    @property
+    def unfinished(self) -> int | None:
+        """The ticket of the first change that is not committed, or 0 if it has never been writable."""
+        return 0 if not self._is_tidy else self._uncommitted[0][2] if self._uncommitted else None
+
     def is_uncommitted(self, keys: Container[bytes]) -> bool:
         """Whether any of these items is."""
         return any(item.head.key in keys for change, _, _ in self._uncommitted for item in change.items)
