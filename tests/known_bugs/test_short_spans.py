@@ -1,38 +1,16 @@
-"""What goes wrong only in the moments after a start, or while a very large person is hidden."""
+"""What goes wrong only in the moments after a start."""
 
 import asyncio
 
 from efface.api import schemas as s
 from efface.base.tasks import attempt
-from efface.cluster.control import commands as c
-from efface.cluster.control.follower import StateFollower
 from efface.engine import traces
 from efface.engine.untagged import Addresses
 from tests.known_bugs.marks import known_bug
 from tests.set_up import need
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
-from tests.simulation.steps import calls_by_step
 from tests.simulation.test_bystanders import restart
-
-
-@known_bug("flip_hides_in_one_step")
-@simulated(shards=2)
-async def test_a_large_person_who_is_erased_just_before_a_change_of_owner_is_hidden_in_steps(shop, monkeypatch):
-    propose, sleep, erased = StateFollower.propose, asyncio.sleep, []
-
-    async def erase_first(follower, *commands, **term):
-        if not erased and isinstance(commands[0], c.FlipMove):
-            monkeypatch.setattr(asyncio, "sleep", lambda delay_s: sleep(delay_s or 0.001))  # so that steps take time
-            erased.append(await shop.erase("ann"))
-        return await propose(follower, *commands, **term)
-
-    monkeypatch.setattr("efface.engine.slice.HIDDEN_AT_ONCE", 2)
-    monkeypatch.setattr("efface.engine.slice.STEP_HIDDEN", 2)
-    monkeypatch.setattr(StateFollower, "propose", erase_first)
-    await shop.store(*(s.Record(f"r{at}", ["ann"]) for at in range(2000)))
-    steps = await calls_by_step(shop.world, shop.spread(2), lambda frame: frame.f_code.co_name == "hide_some")
-    assert max(need(steps, "an erasure in steps")) < 10
 
 
 @known_bug("preview_waits_for_parsing")

@@ -8,10 +8,14 @@ from efface.api import schemas as s
 from efface.base.config.layout import MAX_SHARDS
 from efface.base.counters import SharedCounters
 from efface.base.tasks import attempt
+from efface.cluster.control import commands as c
+from efface.cluster.control.follower import StateFollower
 from efface.engine.slice import Slice
+from efface.erasure import census
 from efface.node.context import BOARD_BYTES
 from efface.shard.calls import TakeRecords
 from efface.shard.hiding import Hiding
+from tests.set_up import need
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import reach, simulated
 from tests.simulation.steps import calls_by_step
@@ -113,6 +117,64 @@ async def test_no_range_changes_its_owner_while_a_person_is_being_hidden(shop, h
     held.clear()
     await reach("the spread to end", lambda: not shop.world.etcd.state.spreading)
     assert ((await shop.certificate(erasure))["records"], await shop.found("canary")) == (len(NAMES), ["b"])
+
+
+def erase_before_the_flip(shop, monkeypatch):
+    """Returns a list that will have the erasure. From then on steps take time."""
+    propose, sleep, erased = StateFollower.propose, asyncio.sleep, []
+
+    async def erase_first(follower, *commands, **term):
+        if not erased and isinstance(commands[0], c.FlipMove):
+            monkeypatch.setattr(asyncio, "sleep", lambda delay_s: sleep(delay_s or 0.001))
+            erased.append(await shop.erase("ann"))
+        return await propose(follower, *commands, **term)
+
+    monkeypatch.setattr("efface.engine.slice.HIDDEN_AT_ONCE", 2)
+    monkeypatch.setattr("efface.engine.slice.STEP_HIDDEN", 2)
+    monkeypatch.setattr(StateFollower, "propose", erase_first)
+    return erased
+
+
+@simulated(shards=2)
+async def test_a_large_person_who_is_erased_just_before_a_change_of_owner_is_hidden_in_steps(shop, monkeypatch):
+    erased = erase_before_the_flip(shop, monkeypatch)
+    await shop.store(*(s.Record(f"r{at}", ["ann"]) for at in range(2000)))
+    steps = await calls_by_step(shop.world, shop.spread(2), lambda frame: frame.f_code.co_name == "hide_some")
+    assert max(need(steps, "an erasure in steps")) < 10
+    assert (await shop.certificate(*erased))["records"] == 2000
+
+
+@pytest.mark.parametrize("shards", [1, 2])
+@simulated(shards=4)
+async def test_replicas_that_give_records_up_before_they_have_hidden_them_count_them_all(shop, monkeypatch, shards):
+    """From the second of two shards, a record leaves not even its subjects behind."""
+    hide_some, report, reports = Slice.hide_some, census.log_counts, []
+
+    def hide_on_primaries(slice_):
+        state = slice_.context.state
+        if state.shards[slice_.shard].primary == slice_.context.env.node or not state.spreading:
+            hide_some(slice_)
+
+    async def note(follower, node, shard, counts, *more):
+        reports.extend((node, shard, tuple(each)) for each in counts.values())
+        await report(follower, node, shard, counts, *more)
+
+    await shop.spread(shards)
+    names = [f"r{n}" for n in range(60)]
+    await shop.store(
+        *(record(n, "canary", who="ann", suggest=[n], embedded=False) for n in names), record("b", "canary")
+    )
+    await shop.store(summary("hers", names[:1], "canary"))
+    erased = erase_before_the_flip(shop, monkeypatch)
+    monkeypatch.setattr(Slice, "hide_some", hide_on_primaries)
+    monkeypatch.setattr(census, "log_counts", note)
+    await shop.spread(4)
+    certificate = await shop.certificate(*erased)
+    assert (certificate["records"], certificate["removed"]["suggest_phrases"]) == (60, 3 * 60)
+    for node in shop.world.machines:
+        own = [counts for sender, _, counts in set(reports) if sender == node]
+        assert list(map(sum, zip(*own, strict=True)))[:6] == [60, 60, 60, 60, 60, 1]
+    assert await shop.found("canary") == ["b"]
 
 
 def test_the_board_misses_no_tenant_that_hides_however_many_do():

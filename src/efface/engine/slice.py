@@ -113,6 +113,14 @@ class Reach(NamedTuple):
     artifacts: set[bytes]
 
 
+class Counted(NamedTuple):
+    """What an erasure's count needs of a hidden record."""
+
+    head: Head
+    phrases: int = 0
+    jobs: int = 0
+
+
 @dataclass
 class EngineContext:
     """What the slices of a store process share."""
@@ -175,6 +183,7 @@ class Slice:
         self.dead_numbers, self.has_future = self.catalog.dead_numbers, self.catalog.has_future
         self.lineage = self.catalog.lineage
         self.last_reach: Reach | None = None  # of the last `erase`, if it has hidden all of that itself, in one step
+        self.moved_out: dict[bytes, Counted] | None = None  # kept only while erasure/census.py asks for it
         self.on_job: Callable[[Slice, bytes], None] | None = None  # an item's job has appeared, changed or gone
         self.upkeep = asyncio.Lock()  # held to purge, verify, build indexes or destroy
         self.writing = asyncio.Lock()
@@ -299,6 +308,8 @@ class Slice:
             for part in parts:
                 kept.update(zip(part, self.admit([items[at] for at in part], new, known, put), strict=True))
             return [kept[at] for at in range(len(items))]
+        if self.moved_out is not None:
+            self._note_moving_out(items, self.moved_out)
         screened = self.context.door.screen(self, [renewed(item, self._known) for item in items])
         if put and put[1] and put <= self._confirmed:  # no confirmation would follow a change that comes again
             put = None
@@ -319,6 +330,18 @@ class Slice:
         except Exception as error:
             raise self._fail(error) from error
         return screened
+
+    def _note_moving_out(self, items: Sequence[Item], moved_out: dict[bytes, Counted]) -> None:
+        """The erased records that remote records are about to replace. Those that wait to be hidden go out of turn."""
+        heads = (self.catalog.heads.get(item.head.key) for item in items if item.head.kind is Kind.REMOTE_RECORD)
+        if erased := [head.key for head in heads if head and head.kind is Kind.RECORD and self.is_erased(head)]:
+            self._hide_living(erased)
+            moved_out |= {key: counted for key in erased if (counted := self.counted(key))}
+
+    def counted(self, key: bytes) -> Counted | None:
+        if self.moved_out and key in self.moved_out:
+            return self.moved_out[key]
+        return Counted(head, *self.lost_with.get(key, ())) if (head := self.catalog.heads.get(key)) else None
 
     def _keep_shown(self, heads: Iterable[Head]) -> None:
         """Before these take the places of what readers get now."""
@@ -533,13 +556,13 @@ class Slice:
 
     def hide_some(self) -> None:
         """One step's share. Each leaves a whole lineage, as an erasure of those records alone would."""
-        self._hide_next(STEP_HIDDEN)
+        some = self._unhidden[-STEP_HIDDEN:]
+        del self._unhidden[-STEP_HIDDEN:]
+        self._hide_living(some)
 
-    def _hide_next(self, count: int) -> None:
-        some = b"".join(self._unhidden[-count:])
-        del self._unhidden[-count:]
+    def _hide_living(self, keys: list[bytes]) -> None:
         try:
-            self._hide(list(dict.fromkeys(self.catalog.heads.covered(some, False))))
+            self._hide(list(dict.fromkeys(self.catalog.heads.covered(b"".join(keys), False))))
             self.context.on_change(self)
         except Exception as error:
             raise self._fail(error) from error

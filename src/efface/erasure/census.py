@@ -23,14 +23,14 @@ from typing import NamedTuple, NoReturn
 
 from efface.base.digests import DIGEST_BYTES, PREFIX_BYTES, unpack
 from efface.base.errors import Unavailable
-from efface.base.items import Head, Kind
+from efface.base.items import Kind
 from efface.base.tasks import Signal, paced, paced_by
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges
 from efface.cluster.control.debts import debt_of
 from efface.cluster.control.follower import StateFollower
 from efface.engine.rebuilds import coming_back
-from efface.engine.slice import STEP_HIDDEN, Reach, Slice
+from efface.engine.slice import STEP_HIDDEN, Counted, Reach, Slice
 from efface.erasure.driver import Counts, log_counts
 from efface.proof.custody import Asked, Debt
 from efface.shard.calls import REMOVED
@@ -45,12 +45,14 @@ _RECORD = c.TARGET_KINDS.index("record")
 _REBUILT = REMOVED.index("summaries_rebuilt")
 
 _Search = Callable[[], dict[bytes, list[bytes]]]
+_Version = tuple[bool, int, int, int, int]  # whether it has content, its number, and its chunks, phrases and jobs
 
 
 class _Due(NamedTuple):
     slice: Slice
     target: bytes
     position: int
+    source: Reach | _Search
     steps: Iterator["_Count | None"]
 
 
@@ -66,6 +68,7 @@ class Census:
     def __init__(self, store: Store) -> None:
         self._store, self._state, self._me = store, store.state, store.env.node
         self._uncounted: deque[_Due] = deque()
+        self._last_before_move: dict[Slice, _Due] = {}
         self._stirred = Signal()
         self._counted: dict[int, dict[bytes, _Count]] = {number: {} for number in store.replicas}
         self._logged: dict[int, tuple[int, Counts]] = {}  # by shard: the last debt's position and counts
@@ -105,7 +108,8 @@ class Census:
                 owed.add(target)
                 if self._kept(debt.shard, target, asked) is None and (slice_ := replica.find(tenant)):
                     search = partial(_covered, slice_, debt, [target])
-                    due = _Due(slice_, target, asked.position, _count(slice_, target, debt, asked, search, stubs=False))
+                    steps = _count(slice_, target, debt, asked, search, stubs=False)
+                    due = _Due(slice_, target, asked.position, search, steps)
                     while not self._advance(due):
                         await asyncio.sleep(0)
                 if self._kept(debt.shard, target, asked) and counted[target].queued:
@@ -163,13 +167,20 @@ class Census:
                     self._witness_after[replica.number] = entry.position
                 elif slice_ := replica.find(command.tenant, departed=True):
                     self._witness(slice_, command, entry.position)
-        elif isinstance(command, c.FlipMove):  # the source is about to give the records up
+        elif isinstance(command, c.FlipMove):
             for due in self._uncounted:
                 if (due.slice.shard, due.slice.tenant) == (command.move.source, command.tenant):
-                    while not self._advance(due):
-                        pass
+                    self._outlast_move(due)
         elif isinstance(command, c.Suspect) and command.node == self._me and command.shard in self._counted:
             self._witness_after[command.shard] = entry.position
+
+    def _outlast_move(self, due: _Due) -> None:
+        """The slice is about to give records up. So the keys are listed now, and it keeps what is to be counted."""
+        if not isinstance(due.source, Reach):
+            due.source()
+        if due.slice.moved_out is None:
+            due.slice.moved_out = {}
+        self._last_before_move[due.slice] = due
 
     def _witness(self, slice_: Slice, command: c.Erase, position: int) -> None:
         tenant = self._state.tenants[command.tenant]
@@ -187,7 +198,7 @@ class Census:
             if kind == _RECORD and (head := slice_.catalog.heads.get(current)) and head.purged:
                 self._counted[slice_.shard].setdefault(target, _Count(position, []))
                 continue
-            due = _Due(slice_, target, position, _count(slice_, target, debt, asked, source, stubs=True))
+            due = _Due(slice_, target, position, source, _count(slice_, target, debt, asked, source, stubs=True))
             if source is not reach or not self._advance(due):  # at once, while the caches are warm
                 self._uncounted.append(due)
                 self._stirred.notify()
@@ -196,7 +207,9 @@ class Census:
         for _ in range(min(8, len(self._uncounted))):
             if not self._advance(self._uncounted[0]):
                 break
-            self._uncounted.popleft()
+            due = self._uncounted.popleft()
+            if self._last_before_move.get(due.slice) is due:
+                self._last_before_move.pop(due.slice).slice.moved_out = None
 
     def _advance(self, due: _Due) -> bool:
         """Does one step, and says whether none is left."""
@@ -228,26 +241,27 @@ def _record_of(key: bytes) -> bytes:
 class _Tally:
     """Counts records, each with the chunks, phrases and jobs of its last version."""
 
-    def __init__(self, slice_: Slice) -> None:
-        self._heads, self._lost_with = slice_.catalog.heads, slice_.lost_with
-        self._last: dict[bytes, bytes] = {}  # keys, by record
+    def __init__(self) -> None:
+        self._last: dict[bytes, _Version] = {}  # by record
         self._chunks = self._phrases = self._jobs = 0
 
     @property
     def counts(self) -> list[int]:
         return [len(self._last), self._chunks, self._phrases, self._jobs]
 
-    def add(self, head: Head) -> None:
-        if (key := self._last.get(record := _record_of(head.key))) and (other := self._heads.get(key)):
-            if (not other.purged, other.version) >= (not head.purged, head.version):
+    def add(self, counted: Counted) -> None:
+        head, phrases, jobs = counted
+        version = not head.purged, head.version, head.chunks, phrases, jobs
+        if other := self._last.get(record := _record_of(head.key)):
+            if other[:2] >= version[:2]:
                 return
             self._count(other, -1)
-        self._last[record] = head.key
-        self._count(head, 1)
+        self._last[record] = version
+        self._count(version, 1)
 
-    def _count(self, head: Head, sign: int) -> None:
-        phrases, jobs = self._lost_with.get(head.key, (0, 0))
-        self._chunks += sign * head.chunks
+    def _count(self, version: _Version, sign: int) -> None:
+        _, _, chunks, phrases, jobs = version
+        self._chunks += sign * chunks
         self._phrases += sign * phrases
         self._jobs += sign * jobs
 
@@ -315,7 +329,7 @@ def _count(
         yield None
     keys, reached = (source.keys, source.artifacts) if isinstance(source, Reach) else (source()[target], set[bytes]())
     numbers: list[int] = []
-    tally = _Tally(slice_)
+    tally = _Tally()
     is_shared = target in debt.struck  # by a write that may have named others too
     for at in range(0, len(keys), HEADS_A_STEP):
         if at:
@@ -323,13 +337,13 @@ def _count(
                 reached |= catalog.lineage.reached(numbers)
                 numbers = []
             yield None
-        for head in map(catalog.heads.get, keys[at : at + HEADS_A_STEP]):
-            if head and (stubs or not head.purged):
+        for counted in filter(None, map(slice_.counted, keys[at : at + HEADS_A_STEP])):
+            if not (head := counted.head).purged or stubs:
                 if not isinstance(source, Reach):
                     numbers.append(head.number)
                 if head.kind is Kind.RECORD and ranges.holds(asked.owned, head.key):
                     is_shared = is_shared or head.purged or head.subjects not in (b"", target)
-                    tally.add(head)
+                    tally.add(counted)
     reached |= catalog.lineage.reached(numbers) if numbers else set()
     built = reached.union(slice_.named_after(target)) & slice_.lost_artifacts
     queued = tuple(filter(catalog.recipes.__contains__, built))
@@ -338,15 +352,15 @@ def _count(
 
 def _count_tenant(slice_: Slice, asked: Asked) -> Iterator[_Count | None]:
     """As `_count`, of all that no purge has reached."""
-    catalog, tally = slice_.catalog, _Tally(slice_)
+    catalog, tally = slice_.catalog, _Tally()
     for span in zip(asked.owned[::2], asked.owned[1::2], strict=True):
         keys = catalog.heads.records_between(*span)
         for at in range(0, len(keys), HEADS_A_STEP):
             if at:
                 yield None
-            for head in map(catalog.heads.get, keys[at : at + HEADS_A_STEP]):
-                if head and not head.purged:
-                    tally.add(head)
+            for counted in map(slice_.counted, keys[at : at + HEADS_A_STEP]):
+                if counted and not counted.head.purged:
+                    tally.add(counted)
     records, chunks, phrases, jobs = tally.counts
     phrases, jobs = phrases + slice_.phrases.total(), jobs + len(catalog.waiting)
     yield _Count(asked.position, [records, chunks, phrases, jobs, catalog.artifacts + len(slice_.lost_artifacts), 0, 0])

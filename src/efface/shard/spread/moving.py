@@ -102,7 +102,7 @@ class Mover:
             flipped_at, seen = tenant.flipped_at, self._state.position
             if not tenant.has_flipped:
                 await _copy(primary, slice_, move)
-                await slice_.hide_rest()  # or the flip would, in one step (erasure/census.py)
+                await slice_.hide_rest()  # so that the census seldom has to keep the heads of records that leave
                 await primary.propose(c.FlipMove(key, move, flipped_at, seen))
             if tenant.move != move or not tenant.has_flipped:
                 return False
