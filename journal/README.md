@@ -24,6 +24,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Rows of a deleted record, and rows of the next](lives-of-rows.md)
 - [Tokens and the audit trail](audit-trail.md)
 - [Who a node is, and who signs](identity.md)
+- [How a client knows a node without TLS](node-proofs.md)
 
 ## The gate and the control log
 

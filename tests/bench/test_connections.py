@@ -8,11 +8,13 @@ import pytest
 from efface.bench import connections
 from efface.bench.connections import TIMED_OUT, Call, LeastBusyPool, Pool
 from efface.client.access import find_nodes
+from tests.fakes.proofs import proof_reply
 
 CALLS = 40
 
 
 async def greets(reader, writer):
+    writer.write(proof_reply(await reader.readuntil(b"\r\n\r\n")))
     await reader.readuntil(b"\r\n\r\n")
     writer.write(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n")
 

@@ -14,6 +14,7 @@ from typing import Any
 import pytest
 
 from efface import AsyncClient, Client
+from tests.fakes.proofs import proof_for
 
 
 @dataclass
@@ -26,12 +27,13 @@ class Request:
 class ScriptedNode(ThreadingHTTPServer):
     """`answer(request)` gives (status, JSON), raw bytes to send before hanging up, or None to stay silent.
 
-    Probes are answered, and not listed among the requests. A `frozen` node accepts connections and answers nothing.
+    Probes and challenges are answered, and not listed among the requests. A `frozen` node has stopped just
+    after each connection's challenge, and answers nothing else.
     """
 
-    def __init__(self, answer: Callable[[Request], Any]) -> None:
+    def __init__(self, answer: Callable[[Request], Any], *tokens: str) -> None:
         super().__init__(("127.0.0.1", 0), Handler)
-        self.answer = answer
+        self.answer, self.tokens = answer, tokens
         self.requests: list[Request] = []
         self.connections = self.probes = 0
         self.frozen, self.ready = False, True
@@ -59,7 +61,9 @@ class Handler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         body = self.rfile.read(int(self.headers["content-length"]))
         request = Request(self.command, self.path, json.loads(body or "null"))
-        if self.path == "/readyz":
+        if proof := proof_for(self.path, self.server.tokens):
+            answer = 200, proof
+        elif self.path == "/readyz":
             self.server.probes += 1
             answer = None if self.server.frozen else (200 if self.server.ready else 503, {})
         else:
@@ -79,8 +83,8 @@ class Handler(BaseHTTPRequestHandler):
 def node() -> Iterator[Callable[..., ScriptedNode]]:
     nodes: list[ScriptedNode] = []
 
-    def start(answer: Callable[[Request], Any]) -> ScriptedNode:
-        nodes.append(ScriptedNode(answer))
+    def start(answer: Callable[[Request], Any], *tokens: str) -> ScriptedNode:
+        nodes.append(ScriptedNode(answer, *tokens))
         return nodes[-1]
 
     yield start

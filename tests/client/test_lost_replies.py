@@ -48,7 +48,7 @@ def lossy(real, node, connect):
             meanwhile()
             return b""
 
-        client = connect(urls=[node(answer).url], token=token)
+        client = connect(urls=[node(answer, token).url], token=token)
         client.whoami()  # so that the connection which breaks is a kept one
         return client
 

@@ -13,6 +13,7 @@ import uvloop
 from efface import AsyncClient, Client
 from efface.api.schemas import WriteResult
 from efface.client import HasErasedSubject, Refused
+from tests.fakes.proofs import proof_reply
 
 FORK = multiprocessing.get_context("fork")
 
@@ -46,6 +47,7 @@ def test_a_child_does_not_keep_its_parents_connection_open():
         call = pool.submit(client.put_tenant, "acme")
         with server.accept()[0] as connection:
             connection.settimeout(20)
+            connection.sendall(proof_reply(connection.recv(1 << 16)))
             connection.recv(1 << 16)
             child = FORK.Process(target=(may_end := FORK.Event()).wait)
             child.start()

@@ -4,6 +4,7 @@ import asyncio
 
 from efface.client import AsyncClient
 from efface.client.pool import Connection
+from tests.fakes.proofs import proof_reply
 
 PAGE = b'{"records": [], "next": null}'
 
@@ -12,6 +13,7 @@ async def test_the_async_client_waits_for_a_reply_that_is_still_arriving(monkeyp
     """The loop's clock jumps by two seconds for each byte."""
 
     async def answer(reader, writer):
+        writer.write(proof_reply(await reader.readuntil(b"\r\n\r\n")))
         is_scan = b"/scan" in await reader.readuntil(b"\r\n\r\n")
         scans.append(is_scan)
         head = b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: %d\r\n\r\n" % len(PAGE)

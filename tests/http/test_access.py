@@ -11,7 +11,7 @@ from tests.http.live import Caller
 from tests.http.wire import request
 
 # Written out again on purpose: a slip in the route table must not change what is expected of it.
-OPEN = {"healthz", "readyz", "challenge", "recover_token"}
+OPEN = {"healthz", "readyz", "node_proof", "challenge", "recover_token"}
 ANYONE = OPEN | {"whoami", "cluster", "metrics"}
 FOLLOWING = {
     "lineage",
@@ -64,6 +64,7 @@ BODIES = {
 }
 QUERIES = {"lineage": "?subject=u", "proof_consistency": "?first=1&second=2"}
 QUERIES |= {"challenge": f"?token_hash={0:064}", "recover_token": f"?token_hash={0:064}&node=n1&proof={0:064}"}
+QUERIES |= {"node_proof": f"?hint={0:016}&nonce={0:064}&host=127.0.0.1&port=1"}
 
 
 async def reached(site, token, tenant):

@@ -8,7 +8,7 @@ from typing import Any, get_args
 
 from msgspec import Struct
 
-from efface.api import limits, outside, recovery
+from efface.api import limits, node_proof, outside, recovery
 from efface.api import schemas as s
 from efface.api.service import Grant, Service
 from efface.base.errors import Refused, Unavailable
@@ -89,7 +89,7 @@ class Route:
     def authorize(self, grant: Grant | None, tenant: str) -> Grant:
         """The grant, if it may use this route on the tenant in the path (empty if there is none)."""
         if grant is None:
-            raise _unauthorized()
+            raise unauthorized()
         if grant.role not in (self.roles or ()) and grant.role != "admin":
             raise _forbidden(f"the {grant.role} role may not {self.line}")
         if grant.tenant is not None and (self.cluster_wide or (tenant and tenant != grant.tenant)):
@@ -114,7 +114,7 @@ def _unless_revoked(act: Callable[[Service, Call], Any], service: Service, call:
 
     async def ask_first() -> Any:
         if await service.is_revoked(call.grant):
-            raise _unauthorized()
+            raise unauthorized()
         return await answer if inspect.isawaitable(answer := act(service, call)) else answer
 
     return act(service, call) if call.fresh else ask_first()
@@ -130,7 +130,7 @@ def _within_custody(act: Callable[[Service, Call], Any], service: Service, call:
     return act(service, call)
 
 
-def _unauthorized() -> Refused:
+def unauthorized() -> Refused:
     return Refused(401, "unauthorized", "send a valid token as `Authorization: Bearer TOKEN`")
 
 
@@ -338,6 +338,8 @@ SECTIONS: dict[str, list[Route]] = {
               None, lambda v, c: v.challenge(c.request), recovery.Challenge, query=recovery.NewChallenge, fresh=False),
         Route("recover_token", "POST /v1/recovery/token", "Make that token an admin's, given the opened proof",
               None, lambda v, c: v.recover_token(c.request), s.Grant, query=recovery.RecoverToken, fresh=False),
+        Route("node_proof", f"GET {node_proof.PATH}", "A proof that this node knows a token, before it is sent",
+              None, lambda v, c: v.prove(c.request), node_proof.NodeProof, query=node_proof.AskProof, fresh=False),
         Route("list_tokens", "GET /v1/tokens", "All tokens, without their text",
               (), lambda v, c: v.list_tokens(c.grant), s.Tokens),
         Route("revoke_token", "DELETE /v1/tokens/{id}", "Revoke a token",

@@ -9,7 +9,7 @@ from asyncio import Future
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Protocol, TypeAlias, TypeVar
 
-from efface.api import outside, recovery
+from efface.api import node_proof, outside, recovery
 from efface.api import schemas as s
 from efface.api.schemas import Grant
 from efface.base.read_index import ReadIndex
@@ -187,6 +187,8 @@ class Service(Protocol):
     def create_token(self, grant: Grant, request: s.NewToken) -> Answer[s.IssuedToken]: ...
 
     def challenge(self, request: recovery.NewChallenge) -> Answer[recovery.Challenge]: ...
+
+    def prove(self, request: node_proof.AskProof) -> Answer[node_proof.NodeProof]: ...
 
     def recover_token(self, request: recovery.RecoverToken) -> Answer[s.Grant]: ...
 

@@ -17,6 +17,7 @@ import httptools
 from msgspec import Struct
 
 from efface.client.access import Node
+from efface.client.dialling import open_connection
 
 TIME_OUT_S = 2.0  # For a free connection, and again for the reply.
 TIMED_OUT = 0  # In place of an HTTP status.
@@ -144,14 +145,11 @@ class Pool:
                     self.send(lanes.waiting.popleft())
 
     async def _keep_one(self, lanes: Lanes) -> None:
-        loop, node = asyncio.get_running_loop(), lanes.node
         while True:
             with contextlib.suppress(OSError):
                 async with asyncio.timeout(TIME_OUT_S):
-                    transport, connection = await loop.create_connection(
-                        lambda: Connection(self, lanes), node.host, node.port, ssl=node.tls
-                    )
-                with contextlib.closing(transport):
+                    connection = await open_connection(lanes.node, lambda: Connection(self, lanes))
+                with contextlib.closing(connection.transport):
                     with contextlib.suppress(TimeoutError):
                         await asyncio.wait_for(connection.closed.wait(), TIME_OUT_S)
                     if connection in lanes.open:

@@ -2,12 +2,14 @@
 
 import ssl
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from os import PathLike
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import msgspec
+
+from efface.api.node_proof import secret_of
 
 StrPath = str | PathLike[str]
 
@@ -22,6 +24,11 @@ class Node:
     tls: ssl.SSLContext | None
     base_path: bytes
     headers: bytes = field(repr=False)
+    secret: bytes = field(repr=False)  # which it must prove that it knows (strangers.py)
+
+    def without_token(self, secret: bytes) -> "Node":
+        lines = (line for line in self.headers.splitlines(keepends=True) if not line.startswith(b"authorization:"))
+        return replace(self, headers=b"".join(lines), secret=secret)
 
     def request(self, method: bytes, path: str, body: bytes = b"") -> bytes:
         fields = (method, self.base_path, path.encode(), self.headers, len(body), body)
@@ -83,4 +90,5 @@ def _node(url: str, token: str, tls: ssl.SSLContext | None) -> Node:
     secure = parts.scheme == "https"
     headers = f"host: {parts.netloc}\r\nauthorization: Bearer {token}\r\ncontent-type: application/json\r\n"
     port = parts.port or (443 if secure else 80)
-    return Node(url, parts.hostname, port, tls if secure else None, parts.path.encode(), headers.encode())
+    secret = secret_of(token.strip().encode())
+    return Node(url, parts.hostname, port, tls if secure else None, parts.path.encode(), headers.encode(), secret)

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar, get_args
 
 import msgspec
 
-from efface.api import limits, recovery, schemas
+from efface.api import limits, node_proof, recovery, schemas
 from efface.api.schemas import Artifact, Record, Role, State, Target
 from efface.base.config import shared
 from efface.base.config.settings import ConfigError
@@ -696,16 +696,20 @@ class AsyncClient(OutsideCalls):
             raise ValueError('`nodes` must list the names of the nodes, such as ["n1", "n2", "n3"]')
         private_key, token = recovery_key.read(Path(key)), f"efface-{secrets.token_urlsafe(32)}"
         token_hash = hashlib.sha256(token.encode()).digest()
-        challenge = await self._get(
-            with_query("/v1/recovery/challenge", token_hash=token_hash.hex()), recovery.Challenge
-        )
+        # Whoever got the hash could pass for a node once the token is in force.
+        session = self._session.without_token(node_proof.secret_of(private_key.public_key().public_bytes_raw()))
+        try:
+            path = with_query("/v1/recovery/challenge", token_hash=token_hash.hex())
+            challenge = await session.call(b"GET", path, recovery.Challenge)
+        except Refused as refusal:
+            raise ConfigError(recovery_key.OTHER_KEY) if refusal.code == "unauthorized" else refusal from None
         if challenge.node not in nodes:
             raise ConfigError(f"the challenge is from {challenge.node!r}, which is not one of {', '.join(nodes)}")
         proof = recovery_key.open_proof(private_key, bytes.fromhex(challenge.sealed), token_hash, challenge.node)
         path = with_query("/v1/recovery/token", token_hash=token_hash.hex(), node=challenge.node, proof=proof.hex())
         for _ in range(RECOVERY_TRIES):
             try:
-                return schemas.IssuedToken((await self._session.call(b"POST", path, schemas.Grant)).id, token)
+                return schemas.IssuedToken((await session.call(b"POST", path, schemas.Grant)).id, token)
             except Refused as refusal:
                 if refusal.code != "other_node":
                     raise

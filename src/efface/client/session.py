@@ -28,6 +28,7 @@ from efface.client.lookout import Lookout
 from efface.client.response import Response
 from efface.client.routing import Router
 from efface.client.searches import Search
+from efface.client.strangers import Unproven
 from efface.client.transport import Transport
 from efface.client.turns import Lane, Turn
 from efface.client.waiting import KeptConnectionLost, is_interruption
@@ -55,6 +56,10 @@ class Session:
         self._routing = PerProcess(functools.partial(_routing, nodes, transport))
         self._failovers = Budget(SAVED_TRIES)
         self.retry_s = retry_s
+
+    def without_token(self, secret: bytes) -> "Session":
+        """For calls that need none. It knows the nodes by another secret."""
+        return Session([node.without_token(secret) for node in self._routing()[0].nodes], self.transport, self.retry_s)
 
     async def call(
         self,
@@ -91,6 +96,7 @@ class Session:
         tried = call.tried
         self._failovers.earn()
         untrusted: set[Node] = set()
+        unproven = _Unproven(router.nodes)
         partial: T | None = None
         doubted: set[Node] = set()  # where a try may have taken effect
         may_redial, rounds, pauses = True, 0, 0
@@ -135,6 +141,8 @@ class Session:
                     may_redial = False
                     tried.pop()
                     continue
+                if believed := unproven.refusal_after(node, failure):
+                    raise after_some(believed) if doubted else believed
                 node = await router.choose(tenant, tried, lane)
                 out_of_time = time.monotonic() >= min(deadline, ends) and node in tried
                 if partial is not None and (out_of_time or len(tried) >= PARTIAL_ATTEMPTS):
@@ -176,6 +184,29 @@ class Session:
     async def pause(self, rounds: int) -> None:
         longest_s = min(LONGEST_PAUSE_S, FIRST_PAUSE_S * 2 ** min(rounds - 1, 10))
         await self.transport.sleep(longest_s * random.uniform(0.5, 1))
+
+
+class _Unproven:
+    """Judges the refusals that came in place of a proof. A stranger's must not end a call that a node would answer."""
+
+    __slots__ = ("_failures", "_nodes")
+
+    def __init__(self, nodes: Sequence[Node]) -> None:
+        self._nodes = nodes
+        self._failures: dict[Node, Exception | None] = {}
+
+    def refusal_after(self, node: Node, failure: Exception | None) -> Refused | None:
+        """No node can prove that it knows a wrong token, so that refusal also holds if the rest are out of reach."""
+        is_error = isinstance(failure, Unproven) and failure.response.status >= 300
+        self._failures[node] = _failure(cast(Unproven, failure).response) if is_error else failure
+        if len(self._failures) < len(self._nodes):
+            return None
+        heard = [each for each in self._failures.values() if not isinstance(each, OSError)]
+        refusals = [each for each in heard if isinstance(each, Refused)]
+        if len(refusals) < len(heard):
+            return None
+        of_token = next((each for each in refusals if each.code == "unauthorized"), None)
+        return of_token or (refusals[0] if len(refusals) == len(self._nodes) else None)
 
 
 def _routing(nodes: Sequence[Node], transport: Transport) -> tuple[Router, Attempts]:

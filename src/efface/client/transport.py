@@ -26,7 +26,7 @@ from typing import Protocol, get_args
 
 from efface.base.net.reset import reset_on_close
 from efface.client.access import Node
-from efface.client.forks import keep_from_children
+from efface.client.dialling import dial
 from efface.client.pool import CONNECT_TIMEOUT_S, DialPace, Pool
 from efface.client.response import Response
 from efface.client.streams import Streams
@@ -82,20 +82,20 @@ class BlockingTransport:
             except OSError as error:
                 self._close_idle(node, began)
                 _raise_unless_probe(error, vigil)
-        dial = partial(_dial, node, min(timeout_s, CONNECT_TIMEOUT_S))
-        stream = self._dial_aside(dial, vigil) if vigil else dial()
+        connect = partial(dial, node, min(timeout_s, CONNECT_TIMEOUT_S))
+        stream = self._dial_aside(connect, vigil) if vigil else connect()
         if pool is not self._idle and vigil is None:
             stream.close()
             raise ConnectionAbortedError("the client was closed")
         return self._exchange_on(stream, node, request, timeout_s, vigil)
 
-    def _dial_aside(self, dial: Callable[[], socket.socket], vigil: Vigil) -> socket.socket:
+    def _dial_aside(self, connect: Callable[[], socket.socket], vigil: Vigil) -> socket.socket:
         """In another thread, so that a call can leave a node that does not pick up."""
         dialled: Future[socket.socket] = Future()
 
         async def chore() -> None:
             try:
-                dialled.set_result(dial())
+                dialled.set_result(connect())
             except Exception as error:
                 dialled.set_exception(error)
 
@@ -170,32 +170,6 @@ def _raise_unless_probe(error: OSError, vigil: Vigil | None) -> None:
         raise error
     if vigil:
         raise KeptConnectionLost(error.strerror or str(error)) from error
-
-
-def _dial(node: Node, timeout_s: float) -> socket.socket:
-    began = time.monotonic()
-    try:
-        stream = socket.create_connection((node.host, node.port), timeout_s)
-        keep_from_children(stream)
-        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        if node.tls:
-            stream = _with_tls(stream, node.tls, node.host)
-    except TimeoutError:
-        if time.monotonic() < began + timeout_s:
-            raise
-        raise timed_out() from None
-    stream.setblocking(False)
-    return stream
-
-
-def _with_tls(plain: socket.socket, tls: ssl.SSLContext, host: str) -> socket.socket:
-    keep_from_children(stream := tls.wrap_socket(plain, server_hostname=host, do_handshake_on_connect=False))
-    try:
-        stream.do_handshake()
-    except BaseException:
-        stream.close()
-        raise
-    return stream
 
 
 def _is_ready(stream: socket.socket, event: int, timeout_s: float) -> bool:

@@ -20,6 +20,8 @@ from efface.base.config import layout
 from efface.base.errors import Unavailable
 from efface.base.signals import stop_signals
 from efface.bundle import founding
+from efface.client.access import find_nodes
+from efface.client.dialling import dial
 from efface.cluster.etcd.notes import memory_path
 from efface.node import ports
 
@@ -114,10 +116,11 @@ class NodeGroup:
         """Asks twice, a second apart, because a node may not yet know of a fault that has just happened."""
         self.wait_ready(timeout_s)
         for pause_s in (1, 0):
-            self._wait(
-                "healthy", lambda node: json.loads(self._get(node, "/v1/cluster") or "{}").get("healthy"), timeout_s
-            )
+            self._wait("healthy", self._is_healthy, timeout_s)
             time.sleep(pause_s)
+
+    def _is_healthy(self, node: int) -> bool:
+        return bool(json.loads(self._get(node, "/v1/cluster") or "{}").get("healthy"))
 
     def _wait(self, state: str, holds: Callable[[int], object], timeout_s: float) -> None:
         deadline = time.monotonic() + timeout_s
@@ -135,13 +138,17 @@ class NodeGroup:
 
     def _get(self, node: int, path: str) -> bytes | None:
         """The body of a 200 reply, or else None."""
-        config = self.configs[node]
+        config, token = self.configs[node], "" if path == "/readyz" else self.token
         connection = http.client.HTTPConnection(config.me.host, config.me.port, timeout=5)
         if config.settings.tls:
             context = ssl.create_default_context(cafile=config.folder / "ca.pem")
             connection = http.client.HTTPSConnection(config.me.host, config.me.port, timeout=5, context=context)
         with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
-            connection.request("GET", path, headers={"Authorization": f"Bearer {self.token}"})
+            if token:
+                (target,) = find_nodes(None, [config.me.url(config.settings.tls)], token, config.folder / "ca.pem")
+                connection.sock = dial(target, 5)
+                connection.sock.settimeout(5)
+            connection.request("GET", path, headers={"Authorization": f"Bearer {token}"} if token else {})
             reply = connection.getresponse()
             return reply.read() if reply.status == 200 else None
         return None

@@ -8,7 +8,7 @@ from typing import cast
 
 from msgspec import UNSET
 
-from efface.api import limits, recovery
+from efface.api import limits, node_proof, recovery
 from efface.api import schemas as s
 from efface.base.config import recovery_key
 from efface.base.errors import Refused, Unavailable
@@ -28,6 +28,7 @@ class Access(Front):
         self._grants: dict[bytes, s.Grant] = {}  # by the text of tokens that were valid
         self._by_id: dict[str, tuple[bytes, Token]] = {}  # each with its hash
         self._of_tenant: dict[bytes | None, dict[str, Token]] = {}  # so that no tenant's call reads another's tokens
+        self._by_hint: dict[bytes, bytes] = {}  # their hashes
         self._issuing = Counter[bytes | None]()  # tokens on their way, by tenant
         self.kept_its_log = False
         self._index(self.state.tokens)
@@ -48,6 +49,7 @@ class Access(Front):
     def _index(self, tokens: dict[bytes, Token]) -> None:
         for token_hash, token in tokens.items():
             self._by_id[token.id] = token_hash, token
+            self._by_hint[token_hash[: node_proof.HINT_BYTES]] = token_hash
             self._of_tenant.setdefault(token.sealed_tenant, {})[token.id] = token
 
     def grant(self, token: bytes) -> s.Grant | None:
@@ -59,6 +61,13 @@ class Access(Front):
         if not self.follower.booted and not (known and self.kept_its_log):
             raise Unavailable("this node is starting")
         return self._grants.setdefault(token, self._describe(known)) if known else None
+
+    def secret_for(self, hint: bytes) -> bytes | None:
+        """The hash that begins so, of a token or of the recovery key."""
+        if (token_hash := self._by_hint.get(hint)) in self.state.tokens:
+            return token_hash
+        of_key = node_proof.secret_of(self.env.config.recovery_public_key)
+        return of_key if of_key.startswith(hint) else None
 
     async def is_revoked(self, grant: s.Grant) -> bool:
         return await self.env.net.call(Address(self.env.node, "log"), IsRevoked(grant.id), PATIENCE_S + 1)

@@ -20,6 +20,7 @@ from efface.server.evidence import Evidence
 from efface.server.key_gate import KeyGate
 from efface.server.listing import Listing
 from efface.server.operating import Operating
+from efface.server.proving import Prover
 from efface.server.reading import Reading
 from efface.server.search import Searcher
 from efface.server.settings import Configuring
@@ -39,6 +40,7 @@ class NodeService(
         self.rounds, self.searcher = Rounds(follower), Searcher(self, index)
         self.when_fresh, self.search = self.rounds.when_fresh, self.searcher.search
         self.search_many, self.gate = self.searcher.search_many, KeyGate(self).gate
+        self.prove = Prover(self, self.rounds).prove
         self._caught_up = self._stopping = False
 
     async def run(self) -> None:

@@ -16,6 +16,7 @@ from efface.base.config.authority import SUITE
 from efface.base.config.settings import ConfigError, NodeConfig
 
 SNAPSHOTS_KEY = b"efface-bundle-1\n"  # the purpose for which a head seals it
+OTHER_KEY = "this is not the cluster's recovery key"
 
 _PURPOSE = b"efface-token-recovery-1"
 
@@ -50,4 +51,4 @@ def unseal(key: X25519PrivateKey, sealed: bytes, purpose: bytes) -> bytes:
     try:
         return SUITE.decrypt(sealed, key, purpose)
     except InvalidTag:
-        raise ConfigError("this is not the cluster's recovery key") from None
+        raise ConfigError(OTHER_KEY) from None

@@ -1,0 +1,53 @@
+"""Proves to a client that it has reached a node of its cluster (api/node_proof.py)."""
+
+import asyncio
+
+from efface.api import node_proof
+from efface.api.routes import unauthorized
+from efface.base.config.settings import Member
+from efface.base.errors import Unavailable
+from efface.base.read_index import ReadIndex
+from efface.gate.rounds import Rounds
+from efface.server.access import Access
+
+_LOCALHOST = "127.0.0.1", "::1"
+
+
+class Prover:
+    def __init__(self, access: Access, rounds: Rounds) -> None:
+        self._access, self._rounds = access, rounds
+
+    async def prove(self, request: node_proof.AskProof) -> node_proof.NodeProof:
+        """A stranger at another node's address could pass the challenge on to this one, as a proxy does."""
+        access, hint = self._access, bytes.fromhex(request.hint)
+        me = access.env.config.me
+        is_direct = request.port == me.port and request.host in _hosts(me)
+        if not (access.secret_for(hint) and (is_direct or access.follower.booted)):
+            await self._catch_up()
+        if not (secret := access.secret_for(hint)):
+            raise unauthorized()
+        owners = (node.member for node in access.state.nodes.values() if _has(node.member, request))
+        if not is_direct and (owner := next(owners, None)):
+            raise Unavailable(
+                f"another program listens on port {request.port}, which is or was {owner.name}'s, and has passed the"
+                f" call on to {me.name}. If that is your proxy, give it a port that no node has had"
+            )
+        return node_proof.prove(secret, request, is_direct)
+
+    async def _catch_up(self) -> None:
+        if not self._access.follower.booted:
+            raise Unavailable("this node is starting")
+        ended: asyncio.Future[ReadIndex | None] = asyncio.get_running_loop().create_future()
+        self._rounds.when_fresh(lambda at: None if ended.done() else ended.set_result(at))
+        if await ended is None:
+            raise Unavailable("this node cannot reach a majority of the control nodes")
+
+
+def _hosts(member: Member) -> tuple[str, ...]:
+    return _LOCALHOST if member.host == "localhost" else (member.host,)
+
+
+def _has(member: Member, request: node_proof.AskProof) -> bool:
+    """A client that dials `localhost` may reach either of its addresses."""
+    hosts = _LOCALHOST if member.host in _LOCALHOST else _hosts(member)
+    return request.port == member.port and request.host in hosts

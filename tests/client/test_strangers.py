@@ -1,0 +1,108 @@
+"""Another program listens on a stopped node's port, with TLS off as it is by default on loopback."""
+
+import contextlib
+import http.client
+import json
+import os
+import socket
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from efface.api import node_proof
+from efface.base.config.settings import ConfigError
+from efface.client import Record, Refused, Unavailable
+from efface.node.local import LocalCluster
+
+NO_SUCH_PATH = 404, {"error": {"code": "no_such_path", "message": "no endpoint has this path"}}
+LIES = {
+    "a web server": (404, {}),
+    "a made-up proof": (200, {"direct": True, "proof": "é" * 64}),
+    "a refusal of the token": (401, {"error": {"code": "unauthorized", "message": "no"}}),
+    "an endless reply": (200, {"proof": "0" * (1 << 20)}),
+    "a living node's answer": None,
+}
+
+
+@pytest.fixture(scope="module")
+def nodes(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("strangers") / "cluster", 3) as cluster:
+        cluster.stop(2)
+        yield cluster
+
+
+@contextlib.contextmanager
+def listener(nodes, port, lie=None, version="HTTP/1.1"):
+    """It passes calls on to n1, but answers a challenge with the lie, if any. Gives its URL and the calls."""
+
+    class Handler(BaseHTTPRequestHandler):
+        protocol_version = version
+
+        def do_GET(self):
+            body = self.rfile.read(int(self.headers["content-length"] or 0))
+            calls.append((self.path.partition("?")[0], self.headers["authorization"], body))
+            if lie and self.path.startswith(node_proof.PATH):
+                status, reply = lie[0], json.dumps(lie[1]).encode()
+            else:
+                with contextlib.closing(http.client.HTTPConnection(nodes.urls[0].removeprefix("http://"))) as node:
+                    node.request(self.command, self.path, body, dict(self.headers))
+                    status, reply = (response := node.getresponse()).status, response.read()
+            with contextlib.suppress(ConnectionError):
+                self.wfile.write(
+                    b"%b %d X\r\ncontent-length: %d\r\n\r\n%b" % (version.encode(), status, len(reply), reply)
+                )
+
+        do_POST = do_GET
+
+    calls = []
+    with ThreadingHTTPServer(("127.0.0.1", port), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}", calls
+        finally:
+            server.shutdown()
+
+
+@pytest.mark.parametrize("lie", LIES)
+def test_a_client_gives_no_token_to_another_program_on_a_stopped_nodes_port(nodes, connect, tenant, lie):
+    with listener(nodes, nodes.configs[2].me.port, LIES[lie]) as (url, calls):
+        alone = connect(urls=[url], token=nodes.token, retry_s=0)
+        with pytest.raises((Refused, Unavailable)):
+            alone.put_records(tenant, [Record("r", ["ada"], "text")])
+        with pytest.raises((ConfigError, Refused, Unavailable)):
+            alone.recover_token(nodes.folder / "recovery.key", ["n1"])
+        for _ in range(6):  # each begins at any node
+            assert connect(nodes.client_toml).search(tenant, "text").hits == []
+    assert set(calls) == {(node_proof.PATH, None, b"")}
+
+
+def test_a_wrong_token_is_refused_though_a_node_is_down(nodes, connect):
+    with pytest.raises(Refused) as refusal:
+        connect(nodes.client_toml, token="wrong").cluster()
+    assert refusal.value.status == 401
+
+
+def test_a_listener_that_says_nothing_gets_only_the_challenge(connect, monkeypatch):
+    monkeypatch.setattr("efface.client.transport.CONNECT_TIMEOUT_S", 1.0)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        with pytest.raises(Unavailable, match="timed out"):
+            connect(urls=[f"http://127.0.0.1:{server.getsockname()[1]}"], token="secret", retry_s=0).cluster()
+        with server.accept()[0] as connection:
+            assert (sent := connection.recv(1 << 16)).count(b"HTTP/1.1") == 1 and b"secret" not in sent
+
+
+@pytest.mark.parametrize("version", ["HTTP/1.0", "HTTP/1.1"])
+def test_a_proxy_on_a_port_of_its_own_is_used_whether_or_not_it_keeps_connections(nodes, connect, version):
+    with listener(nodes, 0, version=version) as (url, _):
+        assert len(connect(urls=[url], token=nodes.token).cluster().nodes) == 3
+
+
+def test_what_answers_as_an_earlier_release_is_believed_only_if_the_same_user_runs_it(nodes, connect, monkeypatch):
+    with listener(nodes, 0, NO_SUCH_PATH) as (url, calls):
+        assert len(connect(urls=[url], token=nodes.token).cluster().nodes) == 3
+        calls.clear()
+        monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
+        with pytest.raises(Unavailable, match="upgrade it first"):
+            connect(urls=[url], token=nodes.token, retry_s=0).cluster()
+    assert set(calls) == {(node_proof.PATH, None, b"")}
