@@ -25,6 +25,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Tokens and the audit trail](audit-trail.md)
 - [Who a node is, and who signs](identity.md)
 - [How a client knows a node without TLS](node-proofs.md)
+- [What a node believes of an outside etcd](signed-entries.md)
 
 ## The gate and the control log
 

@@ -143,12 +143,10 @@ The author of the fixes wrote these arguments, after that review.
 
 ## Who is believed
 
-### A writer of an outside etcd appends an admin token
+### A writer of an outside etcd stops the log
 
-- **Argument** ([who signs](identity.md), [N31](outcomes.md)). The nodes and etcd are trusted.
-- **Merely costly.** That is an assumption, and N31 admits that entries could be signed. Each node already has an endorsed key.
-- **Fix.** The appender signs each entry with its place in the chain, and readers take only a present member's. A MAC under the cluster's
-  secret is cheaper, but a removed node keeps that secret. Such a writer could still stop the log.
+- **Argument** ([signed entries](signed-entries.md)). Nodes no longer believe it, but it can delete or occupy any key.
+- **Impossible.** Only the operator can take that access away.
 
 ### A captured member appends to the log and reads other nodes' key shares
 

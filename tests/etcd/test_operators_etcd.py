@@ -1,16 +1,21 @@
 """A cluster on an etcd that it does not run."""
 
+import asyncio
 import contextlib
+import hashlib
 import subprocess
 
 import pytest
 
 from efface import Client
-from efface.base.errors import Unavailable
+from efface.base.errors import Refused, Unavailable
+from efface.cluster.control import commands as c
+from efface.cluster.control.store import Tip
 from efface.cluster.etcd.binary import find_etcd, plain_environment
+from efface.cluster.etcd.client import EtcdStore
 from efface.node.local import LocalCluster
 from efface.node.ports import reserve_block
-from tests.snapshots.living import QUICK, erase, ticket
+from tests.snapshots.living import QUICK, erase, ticket, until
 from tests.snapshots.test_restore import restored
 
 
@@ -62,3 +67,29 @@ def test_a_cluster_erases_restarts_and_is_restored_onto_the_etcd_that_holds_its_
         Client(group.client_toml) as client,
     ):
         assert [bool(client.get_record("acme", f"id-{name}-end")) for name in ("gone", "kept")] == [False, True]
+
+
+async def append_unsigned(config, command):
+    store, tip, ours = EtcdStore(config), Tip(1, b""), None
+    try:
+        while tip != ours:
+            raw = c.encode(c.Entry(c.FORMAT, tip.position + 1, tip.link, 0, 0, [command]))
+            tip = await store.append(tip, raw, (ours := Tip(tip.position + 1, c.link_of(raw))).link)
+    finally:
+        await store.close()
+
+
+def test_another_writers_entry_makes_no_token_and_a_recovery_goes_on_without_it(tmp_path, etcd_url):
+    with (
+        LocalCluster(tmp_path / "c", etcd_endpoints=etcd_url, **QUICK) as cluster,
+        Client(cluster.client_toml) as client,
+    ):
+        client.put_records("acme", [ticket(name, name) for name in ("gone", "kept")])
+        added = c.AddToken("tok-other", hashlib.sha256(b"other").digest(), "admin", None, "admin")
+        asyncio.run(append_unsigned(cluster.configs[0], added))
+        until(lambda: "has signed entry" in str(client.cluster()))
+        with Client(cluster.client_toml, token="other") as other, pytest.raises(Refused):
+            other.whoami()
+        client.recover()
+        erase(client, cluster.folder, "acme", "gone")
+        assert client.get_record("acme", "id-kept-end") and [token.id for token in client.tokens()] == ["admin"]

@@ -5,10 +5,12 @@ import random
 from collections.abc import Callable
 
 from efface.base.errors import Unavailable
+from efface.cluster.control.signed_store import split
 from efface.cluster.control.store import Tip
 
 TIMEOUT_S = 3.0
 POLL_S = 1.0
+_as_stored: dict[bytes, bytes] = {}  # each signed entry with its signature, which so goes with every copy of a log
 
 
 class Entries:
@@ -29,7 +31,8 @@ class Entries:
 
     def swap(self, after: Tip, entry: bytes, link: bytes) -> Tip:
         if self.tip == after:
-            self.raw.append(entry)
+            _as_stored[split(entry)[-1]] = entry
+            self.raw.append(entry := split(entry)[-1])
             self.tip = Tip(after.position + 1, link)
             self.on_append(entry)
             for watcher in self.watchers:
@@ -91,7 +94,7 @@ class MemoryControlStore:
             raise Unavailable("no answer")
         first = max(after, self._entries.trimmed)
         page = self._entries.raw[first : min(self._seen, first + self._random.choice((1, 16, 128)))]
-        return list(enumerate(page, first + 1))
+        return [(position, _as_stored.get(raw, raw)) for position, raw in enumerate(page, first + 1)]
 
     async def wait(self, after: int, timeout_s: float) -> list[tuple[int, bytes]]:
         if self._entries.tip.position <= after or not self._has_quorum():

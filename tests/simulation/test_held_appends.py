@@ -8,6 +8,7 @@ import pytest
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
 from efface.cluster.control.ballots import VOTE
+from efface.cluster.control.signed_store import split
 from tests.fakes.control_store import MemoryControlStore
 from tests.set_up import need
 from tests.simulation.plain import record
@@ -23,7 +24,7 @@ class Proxy:
         append = MemoryControlStore.append
 
         async def pass_on(store, after, entry, link, **options):
-            self.sent[after.position].add(entry)
+            self.sent[after.position].add(split(entry)[-1])
             if self.holds():
                 self.held.append((after, entry, link))
                 await asyncio.sleep(0.2)

@@ -18,6 +18,6 @@ def unencrypted(settings: Settings, members: Iterable[Member]) -> list[str]:
     ]
     if plain:
         found.append(
-            f"traffic to etcd is not encrypted ({', '.join(plain)}): whoever can reach it can give themselves a token"
+            f"traffic to etcd is not encrypted ({', '.join(plain)}): whoever can reach it can read and stop the log"
         )
     return found

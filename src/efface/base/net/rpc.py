@@ -54,5 +54,9 @@ class Network(Protocol):
     def learn(self, node: str, host: str, port: int) -> None:
         """Says where a node listens."""
 
+    @property
+    def roll(self) -> Roll:
+        """All that `admit` has said."""
+
     def admit(self, roll: Roll) -> None:
         """Says who the members are. Connections with any other node end."""

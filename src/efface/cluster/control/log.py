@@ -1,6 +1,7 @@
 """The log process: appends to the control log, follows it, and feeds it to the node's other processes.
 
 Entries are immutable and hash-chained, so one may be taken from anywhere: a watch, a stale etcd member or a peer.
+An outside etcd is believed only as far as members have signed (signed_store.py).
 Only the compare-and-swap in `ControlStore.append` decides what the next entry is.
 """
 
@@ -33,6 +34,7 @@ from efface.cluster.control.model import majority, without
 from efface.cluster.control.proposals import PROPOSAL_S, Proposal, Proposals, checked_size
 from efface.cluster.control.settling import Settling, Step
 from efface.cluster.control.shared import sieve_of
+from efface.cluster.control.signed_store import SIGNED_SINCE, SignedStore
 from efface.cluster.control.spacing import Spacing, erases
 from efface.cluster.control.store import ControlStore, Tip
 from efface.cluster.control.tips import entries_beyond
@@ -63,7 +65,7 @@ class Outside(Protocol):
 
 class Log:
     def __init__(self, env: Environment, store: ControlStore, disk_is_current: bool) -> None:
-        self._env, self._store, self._disk_is_current = env, store, disk_is_current
+        self._env, self._disk_is_current = env, disk_is_current
         sieve = sieve_of(env)
         self.local_log, self._log_ids = local_log.LocalLog(env.open_database(local_log.DATABASE), sieve), LogIds.of(env)
         self._copier = env.open_database(local_log.DATABASE)  # for a thread, so that appends go on beside it
@@ -71,6 +73,7 @@ class Log:
         self.state = self.local_log.last_checkpoint()
         self._durable, self._unsaved_commands = self.state.position, 0
         self._is_store_outside = bool(env.config.settings.etcd_endpoints)
+        self._store = SignedStore(env, store, self._is_old) if self._is_store_outside else store
         self._introductions = Introductions(env, store, self._know_the_end)
         self._acceptor, self._proposer = Acceptor(env, self._stand_at, self._may_forget_vote), Proposer(env)
         self._may_have_forked = False
@@ -185,7 +188,21 @@ class Log:
         for _ in self.local_log.index_reached() if self.state.losses.latest_at else ():
             pass
 
+    def _is_old(self) -> bool:
+        """Whether the log ends as an earlier release left it, or is of one that gave the nodes no keys of their own."""
+        if not self.tip.position:
+            return False
+        has_keys = self._env.net.roll.operator_key
+        return not has_keys or c.decode(self.feed.page(self.tip.position - 1)[0]).format < SIGNED_SINCE
+
+    @property
+    def _follows_store(self) -> bool:
+        """Until its start is logged, this node may not know who has been withdrawn. So it asks its peers first."""
+        return self.booted or not self._is_store_outside
+
     async def _watch(self) -> None:
+        while not self._follows_store:
+            await self.grown.wait(60)
         while True:
             entries = await attempt(self._store.wait(self.tip.position, 2.0))
             before = self.tip
@@ -217,7 +234,7 @@ class Log:
         """Gets as near to a position as the control store and the peers can bring it. The position may not exist."""
         tries = 0
         while self.tip.position < position and tries <= len(self._peers()):
-            tries = 0 if await self._fetch_some() else tries + 1
+            tries = 0 if await self._fetch_some(is_last_try=tries == len(self._peers())) else tries + 1
 
     def _peers(self) -> list[str]:
         """Those to ask for entries. The voters that an old part of the log names may all be gone."""
@@ -227,10 +244,11 @@ class Log:
         introduced = () if self.booted else (*self._env.introduced, *config.control)
         return [name for name in dict.fromkeys([*introduced, *nodes]) if name != self._env.node]
 
-    async def _fetch_some(self) -> bool:
+    async def _fetch_some(self, is_last_try: bool = False) -> bool:
         self._turn += 1
         peers, helpful, self._helpful = self._peers(), self._helpful, None
-        sources = [self._read_store(), *([self._read_peer(helpful or peers[self._turn % len(peers)])] if peers else [])]
+        sources = [self._read_store()] if self._follows_store or is_last_try else []
+        sources += [self._read_peer(helpful or peers[self._turn % len(peers)])] if peers else []
         before = self.tip
         fetches = [asyncio.ensure_future(attempt(source)) for source in sources]
         try:
@@ -525,8 +543,11 @@ class Log:
         """Appends again, byte for byte, the entries that the store has lost."""
         if not tip.position and (self._env.era.number or self.state.snapshots.restored_at):
             return await self._begin_store()
-        if self.local_log.link(tip.position) != tip.link:
-            self._abandon_fork()
+        if (link := self.local_log.link(tip.position)) != tip.link:
+            if not self._is_store_outside:
+                self._abandon_fork()
+            await self.leave_stray(Tip(tip.position, link))  # for a signed entry, and not for a tip that anyone may set
+            raise Unavailable("the control store ends with an entry that is not this node's")
         log.error("the control store is behind this node's log; appending the missing entries again")
         for raw in self.local_log.read(tip.position):
             ours = Tip(tip.position + 1, c.link_of(raw))

@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 PROPOSAL_S = 5.0  # the longest that one lives
 QUEUED = 20_000
 ENTRY_BYTES = 768 << 10  # proposals share an entry up to this size
-PROPOSAL_BYTES = (1 << 20) - 128  # all that the control store takes, less the rest of an entry
+PROPOSAL_BYTES = (1 << 20) - 256  # all that the control store takes, less the rest of an entry and its signature
 _ID_BYTES = 9
 
 

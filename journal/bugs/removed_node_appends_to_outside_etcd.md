@@ -1,0 +1,17 @@
+# Any writer of an outside etcd could append an admin token
+
+**Found by.** A tester (a model). It is B38, and has no script.
+
+**How it showed.** A removed node still reached the operator's etcd. It wrote an entry with a token of its own making, and every node took it.
+
+**Cause.** Nodes believed whatever continued the hash chain, which anyone can compute. Reading showed two more cases. An entry or a tip that did
+not continue it made every node give up its own log, and a value that was no entry stopped the log process.
+
+**Fix.** [Entries lie in an outside etcd with a member's signature](../signed-entries.md), and a node acts on no other.
+
+**Tests.** `tests/simulation/test_etcd_writers.py`, and on a real etcd `test_another_writers_entry_makes_no_token_and_a_recovery_goes_on_without_it`.
+
+**Cost.** With an outside etcd, one signature for each entry, and one check of it on each node. A node that starts gets the log from its peers.
+
+**Left.** Such a writer can stop the log until `efface cluster recover`, as it could by deleting keys. A cluster whose nodes have no keys of
+their own yet believes etcd until `rotate-keys`, for which `efface status` asks.
