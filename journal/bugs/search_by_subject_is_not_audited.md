@@ -13,10 +13,15 @@ minute in a busy one. The line says "at least".
 
 **Cost.** Under steady searches by subject, each serving process adds an entry a minute to the log, with up to 1,000 lines.
 
-**Left.** A killed process loses what it has not logged, as it does in a flood of other look-ups. These cures were reasoned, and not built.
+**A killed process lost what it had not logged,** as it did in a flood of other look-ups.
 
-| Option | Why not |
+| Option | Why not, or why |
 | --- | --- |
 | An entry before every reply | Any token could grow a log that is kept for ever, at the speed of its calls, and searches would need etcd. |
 | Log an allowance ahead, and the true count later | After a kill the trail would show calls that were never made. |
-| Keep the counts in a file of the node | It outlives a killed process, but a lost machine only with a sync for each call. It is the next to try. |
+| Keep the counts in a file of the node | Chosen (`server/draft_notes.py`). The file bears its note's id, so a successor may send it without knowing whether it was logged. |
+
+That costs one unsynced write for each such call. `test_the_audit_trail_counts_a_flood_of_look_ups_though_its_process_is_killed` shows it.
+
+**Left.** A power cut loses what the kernel had not written. A sync before each reply would make searches wait for the disk, and a lost
+disk would still take the count with it.

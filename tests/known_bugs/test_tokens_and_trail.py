@@ -5,7 +5,6 @@ import hashlib
 
 from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
-from efface.base.net.rpc import Address
 from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Beyond, Follow
@@ -31,18 +30,16 @@ async def is_accepted(shop, token, call, node="n1"):
     return True
 
 
-async def look_ups(shop):
-    return [detail for _, action, _, detail in await trail(shop.clients) if action == "look_up"]
-
-
-@known_bug("kill_loses_counts_of_look_ups")
+@known_bug("power_cut_loses_counts_of_look_ups")
 @simulated(nodes=1)
-async def test_the_audit_trail_counts_a_flood_of_look_ups_though_its_process_is_killed(shop):
+async def test_the_audit_trail_counts_a_flood_of_look_ups_though_the_power_is_cut(shop):
     await shop.store(record("r", "text", who="ada"))
     for _ in range(calls := FLOOD + 10):
         await shop.ask("preview", s.Preview([s.Target("ada")]))
-    shop.world.machines["n1"].kill_process(Address("n1", "serve", 0))
-    assert sum(int(line.split()[-4]) for line in await look_ups(shop)) >= calls
+    shop.world.machines["n1"].kill(power=True)
+    shop.world.machines["n1"].start()
+    lines = [detail for _, action, _, detail in await trail(shop.clients) if action == "look_up"]
+    assert sum(int(line.split()[-4]) for line in lines) >= calls
 
 
 @known_bug("cut_off_node_takes_revoked_token")

@@ -7,10 +7,11 @@ import pytest
 from efface.api import schemas as s
 from efface.base.net.rpc import Address
 from efface.server import noting
+from efface.server.draft_notes import FOLDER, DraftNote
 from efface.server.noting import FLOOD
 from tests.set_up import need
 from tests.simulation.plain import record
-from tests.simulation.scripted import simulated
+from tests.simulation.scripted import reach, simulated
 
 
 @simulated(nodes=1)
@@ -64,3 +65,23 @@ async def test_searches_in_many_tenants_crowd_out_no_other_look_up(shop, monkeyp
     await shop.ask("preview", s.Preview([s.Target("ada")]))
     lines = [(one.tenant, one.detail) for one in (await shop.ask("audit", s.Period())).entries]
     assert (shop.name, "preview: 1 call, 1 target") in lines
+
+
+@pytest.mark.parametrize("call", ["preview", "search"])
+@pytest.mark.parametrize("files", ["removed once logged", "left behind", "torn"])
+@simulated(nodes=1)
+async def test_the_audit_trail_counts_a_flood_of_look_ups_though_its_process_is_killed(shop, monkeypatch, call, files):
+    machine, calls = shop.world.machines["n1"], noting.FLOOD + 10
+    if files == "left behind":
+        monkeypatch.setattr(DraftNote, "discard", lambda _: asyncio.sleep(0))
+    await shop.store(record("r", "text", who="ada"))
+    asked = {"preview": s.Preview([s.Target("ada")]), "search": s.Search(text="text", filter=s.Filter(subject="ada"))}
+    for _ in range(calls):
+        await shop.ask(call, asked[call])
+    for name in machine.disk.listdir(FOLDER) if files == "torn" else ():
+        machine.disk.write(path := f"{FOLDER}/{name}", machine.disk.size(path), bytes(40))
+    machine.kill_process(Address("n1", "serve", 0))
+    monkeypatch.undo()
+    lines = [one.detail for one in (await shop.ask("audit", s.Period())).entries if one.action == "look_up"]
+    assert sum(int(line.split()[-4]) for line in lines) == calls
+    await reach("the files to go", lambda: not machine.disk.listdir(FOLDER))

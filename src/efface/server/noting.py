@@ -1,20 +1,20 @@
 """Tells the audit trail of look-ups and refusals, which change nothing and so are in no other command.
 
 A call is noted before its reply. But every entry of the log is kept for ever and read by every process, so a flood of
-one token's calls is counted here and noted together, at gaps that double up to a minute. A process that is killed loses
-that count, so the lines of a flood say "at least", and the first of them is noted before any call goes unnoted.
+one token's calls is counted here and noted together, at gaps that double up to a minute. A power cut may lose that
+count, so the lines of a flood say "at least", and the first of them is noted before any call goes unnoted.
 """
 
 import asyncio
-import secrets
 from collections import Counter, defaultdict, deque
-from dataclasses import astuple, dataclass, field
+from dataclasses import dataclass, field
 from typing import NoReturn
 
 from efface.api import schemas as s
 from efface.base.tasks import Signal, attempt, now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
+from efface.server.draft_notes import DraftNote, Names
 from efface.server.front import Front
 
 FIRST_GAP_S, LONGEST_GAP_S = 0.25, 60.0
@@ -30,6 +30,7 @@ Line = tuple[str, str, str, str]  # a token, a route, a tenant, and why it was r
 
 @dataclass
 class _Count:
+    names: Names
     calls: int = 0
     targets: int = 0
     at_least: bool = False
@@ -58,7 +59,8 @@ class Noting(Front):
         super().__init__(follower)
         self._tallies: dict[Line, _Count] = {}
         self._lines = Counter[bool]()  # those of searches apart, so that they crowd out no other look-up
-        self._unsent: tuple[c.Note, list[Line]] | None = None
+        self._draft = DraftNote(self.env)
+        self._unsent = deque((draft, note, list[Line]()) for draft, note in DraftNote.left_over(self.env))
         self._noted_s: dict[Line, float] = {}
         self._callers = defaultdict[tuple[str, str], _Caller](_Caller)  # by token and route; no route for refusals
         self._sent_s = -FIRST_GAP_S
@@ -74,22 +76,30 @@ class Noting(Front):
             is_full = self._lines[is_search] >= 2 * TALLIES_A_NOTE
             line = SEVERAL if is_full else grant.id, route if is_search else SEVERAL, "", refusal and SEVERAL
         self._lines[is_search] += line not in self._tallies
-        tally = self._tallies.setdefault(line, _Count())
+        if (tally := self._tallies.get(line)) is None:
+            sealed = self.sealer.seal_name(line[2]) if line[2] else None
+            tally = self._tallies[line] = _Count((line[0], line[1], sealed, line[3]))
         tally.calls += 1
         tally.targets += targets
         self._counted.notify()
         return line
 
+    def _keep(self, line: Line, is_flood: bool) -> None:
+        tally = self._tallies[line]
+        tally.at_least |= is_flood
+        if tally.at_least:
+            self._draft.keep(tally.names, tally.calls, tally.targets)
+
     def note_search(self, grant: s.Grant, tenant: str) -> None:
         """A search must not need the control store, so each is counted as in a flood."""
-        self._tallies[self._add_to_tally(grant, SEARCH, tenant, 1, "")].at_least = True
+        self._keep(self._add_to_tally(grant, SEARCH, tenant, 1, ""), is_flood=True)
 
     def note_call(self, grant: s.Grant, route: str, tenant: str, targets: int = 0, refusal: str = "") -> int:
         line = self._add_to_tally(grant, route, tenant, targets, refusal)
         caller = self._callers[grant.id, "" if refusal else route]
         is_flood = caller.calls.is_full
         caller.calls.times_s.append(now_s())
-        self._tallies[line].at_least |= caller.calls.is_full
+        self._keep(line, caller.calls.is_full)
         if is_flood:
             since_s = now_s() - LONGEST_GAP_S
             if self._noted_s.get(line, since_s) > since_s or caller.hurries.is_full:
@@ -127,22 +137,26 @@ class Noting(Front):
     async def send_note(self) -> None:
         """A note that may have been appended is sent again as it was, so that the trail can tell."""
         async with self._sending:
-            if self._tallies and not self._unsent:
+            await self._send_unsent()
+            if self._tallies:
                 if self._awaited <= self._made:  # a reader of the trail may hurry it, so far
                     await self._hurried.wait(self._sent_s + FIRST_GAP_S - now_s())
                 self._sent_s = now_s()
                 counted, self._tallies = self._tallies, {}
                 self._lines.clear()
-                tallies = [
-                    c.Tally(by, route, self.sealer.seal_name(tenant) if tenant else None, refusal, *astuple(count))
-                    for (by, route, tenant, refusal), count in counted.items()
-                ]
-                self._unsent = c.Note(secrets.token_bytes(12), tallies), list(counted)
+                tallies = [c.Tally(*one.names, one.calls, one.targets, one.at_least) for one in counted.values()]
+                draft, self._draft = self._draft, DraftNote(self.env)
+                self._unsent.append((draft, c.Note(draft.id, tallies), list(counted)))
                 self._made += 1
-            if self._unsent:
-                note, lines = self._unsent
-                await self.follower.propose(note)
-                recent = {line: at_s for line, at_s in self._noted_s.items() if now_s() < at_s + LONGEST_GAP_S}
-                self._noted_s = recent | dict.fromkeys(lines, now_s())
-                self._unsent, self._landed = None, self._made
-                self._noted.notify()
+                await self._send_unsent()
+
+    async def _send_unsent(self) -> None:
+        while self._unsent:
+            draft, note, lines = self._unsent[0]
+            await self.follower.propose(note)
+            recent = {line: at_s for line, at_s in self._noted_s.items() if now_s() < at_s + LONGEST_GAP_S}
+            self._noted_s = recent | dict.fromkeys(lines, now_s())
+            self._unsent.popleft()
+            self._landed = self._made
+            self._noted.notify()
+            await draft.discard()
