@@ -155,12 +155,10 @@ The author of the fixes wrote these arguments, after that review.
   but `_has_use_for` in `cluster/keys/keeper.py` goes by the log, to which that member can append.
 - **Fix.** Have the operator's key sign new admin tokens. Let a keeper take an owner for away only if it has itself missed that owner.
 
-### A node that has missed a removal gives the removed node its log and key shares
+### A node that has missed a removal gives the removed node its log
 
 - **Argument** ([the bug](bugs/lagging_node_accepts_removed_node.md)). It sees just what it would if the others were dead and the bundle away, when its peers need its log to answer searches.
-- **Can be narrowed.** That holds for the log, which the caller could read as a member. A peer that runs on has its data key, and needs no share to answer.
-- **Fix.** For a share, count the caller towards the majority only after a look at the bundle. A node of a bare majority that restarts while
-  the bundle is away then waits for it or for another node.
+- **Harmless.** That log ends before the withdrawal, so the caller could read all of it as a member. Key shares are no longer given so.
 
 ## Waits and refusals
 

@@ -24,6 +24,11 @@ has had one in the last ten seconds. A forwarded proposal remembers its sender, 
 caller, and 60 nodes that started at once were not ready in time. A node that reaches
 no majority no longer helps another to catch up.
 
+**Shares, later.** A bundle that could not be read counted as one with no withdrawal. For a share it no longer does: the caller counts only if a
+look that began in the last ten seconds has succeeded. `test_a_node_that_missed_a_removal_and_reaches_only_the_removed_node_gives_it_no_share`
+shows it. The cost is that a bare majority opens no key while the bundle is away. A node that restarts then had to wait anyway, and
+the voters that run on have the snapshots' key already, so they can still abandon that bundle.
+
 **Left.** If the caller and the nodes that lag are a majority by the old log, and neither another node nor the bundle answers in time, the caller is
-served. The node then sees just what it would see if the others were dead and the bundle away, and in that case its peers need its log to go on
+given the log. The node then sees just what it would see if the others were dead and the bundle away, and in that case its peers need its log to go on
 answering searches. What it gives is the log from before the withdrawal, which the caller could read as a member.

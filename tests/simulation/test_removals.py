@@ -15,7 +15,9 @@ from efface.cluster.control.doorkeeper import GRACE_S
 from efface.cluster.etcd.calls import Bar
 from efface.cluster.keys.keeper import FOLDER, GetShare
 from tests.set_up import need
+from tests.simulation.archive import SlowStore
 from tests.simulation.bundling import bundle_away
+from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_lost_shards import bare
 
@@ -160,3 +162,60 @@ async def test_a_removed_node_and_one_that_missed_its_removal_are_no_majority_of
     with bundle_away(world, "n2" if witness == "n1" else "n3"):
         world.machines["n2"].start()
         assert not await within(30, lambda: is_given_anything(shop, "n3", "n2"))
+
+
+@simulated(nodes=4, evict_after_s=60)
+async def test_a_node_that_missed_a_removal_and_reaches_only_the_removed_node_gives_it_no_share(shop):
+    world, machines, etcd = shop.world, shop.world.machines, shop.world.etcd
+
+    async def gets_a_share():
+        return any(isinstance(call, GetShare) for call in await is_given_anything(shop, "n3", "n2"))
+
+    await shop.settle()
+    near = {"n2"}
+    world.wires.cuts.append(lambda one, other: "n2" in (both := {one.node, other.node}) and not both <= near)
+    world.wires.taps.append(
+        lambda one, to, call: 1e6 * (one.node == "n2" != to.node and isinstance(call, Follow | Beyond))
+    )
+    with bundle_away(world, "n2"):
+        await shop.through("n1").ask("remove_node", id="n3")
+        await reach("n3 to lose its vote", lambda: "n3" not in (*etcd.state.control, *etcd.state.former_control))
+        machines["n3"].kill()
+        await reach("n3 to be revoked", lambda: etcd.state.nodes["n3"].revoked_at)
+        machines["n3"].start()
+        await reach("n3 to be withdrawn", lambda: "n3" in etcd.state.admissions.withdrawn)
+        await asyncio.sleep(GRACE_S)
+        near.add("n3")
+        assert not await within(30, gets_a_share)
+
+
+@pytest.mark.parametrize("first_back", ["the bundle", "the third node"])
+@simulated(evict_after_s=3600)
+async def test_one_of_two_living_nodes_that_restarts_with_the_bundle_away_gets_its_key_later(shop, first_back):
+    machines = shop.world.machines
+    await shop.store(record("r", "text"))
+    await shop.settle()
+    machines["n3"].kill()
+    with bundle_away(shop.world, "n1", "n2", "n3"):
+        machines["n2"].kill()
+        machines["n2"].start()
+        await asyncio.sleep(20)
+        if first_back == "the third node":
+            machines["n3"].start()
+            assert await within(60, lambda: machines["n2"].services[0][1].ready())
+    assert await within(60, lambda: machines["n2"].services[0][1].ready())
+
+
+@pytest.mark.parametrize("dead", ["n1", "n3"])
+@simulated(evict_after_s=3600)
+async def test_two_of_three_nodes_can_abandon_a_lost_bundle(shop, dead):
+    world, living = shop.world, shop.through("n2")
+    await shop.store(record("r", "text"))
+    await shop.snapshot()
+    world.machines[dead].kill()
+    world.stores["/new"] = SlowStore("/new", world.random)
+    with bundle_away(world, "n1", "n2", "n3"):
+        await asyncio.sleep(20)
+        await living.ask("move_snapshots", s.Places(None, "/new", abandon=True))
+        assert await within(120, lambda: not world.etcd.state.snapshots.moving)
+        assert await within(60, lambda: world.machines["n2"].services[0][1].ready())

@@ -6,6 +6,7 @@ as a freshness round for judging that request's token, unless the snapshots' pla
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable
 from functools import cache
 
@@ -14,7 +15,7 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Call
 from efface.base.tasks import Signal, attempt
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
-from efface.bundle.succession import ABANDONMENT, POSITION, follow_moves
+from efface.bundle.succession import ABANDONMENT, LOOK_LASTS_S, POSITION, follow_moves
 from efface.bundle.tail import Bundle
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
@@ -42,7 +43,7 @@ class Revocations:
         self._withdrawn: set[str] = set()
         self._read: tuple[str, int] = ("", 0)  # a bundle's origin, and how far it has been read
         self._asked = self._answered = 0  # counts of questions
-        self._is_known = False
+        self._is_known, self._known_at_s = False, -math.inf
         self._changed = Signal()
         env.net.handle(IsRevoked, self._answer)
 
@@ -52,7 +53,9 @@ class Revocations:
             if (asked := self._asked) == self._answered:
                 await self._changed.wait(60)
                 continue
+            began_s = self._env.uptime_s()
             self._is_known, self._answered = bool(await attempt(self._look())), asked
+            self._known_at_s = began_s if self._is_known else self._known_at_s
             self._changed.notify()
 
     async def _await_look(self, timeout_s: float) -> None:
@@ -60,10 +63,12 @@ class Revocations:
         self._changed.notify()
         await self._changed.until(lambda: self._answered >= question, timeout_s, CANNOT_TELL)
 
-    async def withdraws(self, node: str) -> bool:
-        """False too if the bundle cannot be read."""
+    async def withdraws(self, node: str) -> bool | None:
+        """None if the bundle has not been read of late. A look that is too slow for this call serves the next."""
         await attempt(self._await_look(GLANCE_S))
-        return node in self._withdrawn
+        if node in self._withdrawn:
+            return True
+        return False if self._env.uptime_s() < self._known_at_s + LOOK_LASTS_S else None
 
     async def _answer(self, call: IsRevoked) -> bool:
         await self._await_look(PATIENCE_S)

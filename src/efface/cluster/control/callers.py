@@ -2,6 +2,7 @@
 
 This node's own log may lack the withdrawal, and a majority of the voters has it. If the voters are lost, a majority of
 all nodes stands in, as it does for a recovery. The caller's own word comes last, and the recovery bundle overrules it.
+For a key share, which the caller could not read as a member, that word counts only if the bundle bears it out.
 """
 
 import asyncio
@@ -24,6 +25,8 @@ class GetWithdrawn(Call[list[str]]):
 
 
 class RequireAdmitted(Call[None]):
+    """Before a key share is given."""
+
     own_node_only = True
 
     node: str
@@ -31,16 +34,16 @@ class RequireAdmitted(Call[None]):
 
 class Callers:
     def __init__(
-        self, env: Environment, state: ClusterState, bundle_withdraws: Callable[[str], Awaitable[bool]]
+        self, env: Environment, state: ClusterState, bundle_withdraws: Callable[[str], Awaitable[bool | None]]
     ) -> None:
         self._env, self._state, self._bundle_withdraws = env, state, bundle_withdraws
         self._answers: dict[str, tuple[float, list[str]]] = {}  # by node, with the time of the question
         self._asking: dict[str, asyncio.Future[None]] = {}
         self._silent: set[str] = set()  # when they were last asked. They are asked again, and not waited for
         env.net.handle(GetWithdrawn, lambda _: state.admissions.withdrawn)
-        env.net.handle(RequireAdmitted, lambda call: self.require_admitted(call.node))
+        env.net.handle(RequireAdmitted, lambda call: self.require_admitted(call.node, is_for_share=True))
 
-    async def require_admitted(self, node: str) -> None:
+    async def require_admitted(self, node: str, is_for_share: bool = False) -> None:
         env, state, since_s = self._env, self._state, now_s() - LASTS_S
 
         def answers() -> dict[str, list[str]]:
@@ -69,9 +72,12 @@ class Callers:
         if not is_decided(node):
             raise Unavailable(f"{env.node} reaches too few nodes to tell whether {node} has been removed")
         # A node that may serve has lately found nothing in the bundle that its own log lacks.
-        must_look = not is_decided() and env.uptime_s() >= env.board.look_ends_s()
-        if (must_look and await self._bundle_withdraws(node)) or is_withdrawn():
+        must_look = not is_decided() and (is_for_share or env.uptime_s() >= env.board.look_ends_s())
+        by_bundle = must_look and await self._bundle_withdraws(node)
+        if by_bundle or is_withdrawn():
             raise withdrawn(node)
+        if by_bundle is None and is_for_share and not is_decided():
+            raise Unavailable(f"{env.node} needs another node or the bundle to tell whether {node} has been removed")
 
     async def _ask(self, node: str) -> None:
         """One question serves all callers, or many nodes that start at once would swamp the voters."""
