@@ -150,10 +150,9 @@ The author of the fixes wrote these arguments, after that review.
 
 ### A captured member appends to the log and reads other nodes' key shares
 
-- **Argument.** The same.
-- **Can be narrowed.** A member holds plain text and a vote, so it cannot be made harmless. Shares [now go only to those with a use for them](bugs/any_member_gets_key_shares.md),
-  but `_has_use_for` in `cluster/keys/keeper.py` goes by the log, to which that member can append.
-- **Fix.** Have the operator's key sign new admin tokens. Let a keeper take an owner for away only if it has itself missed that owner.
+- **Argument** ([who signs](identity.md)). Members are trusted.
+- **A fix was [tried, and failed](bugs/any_member_gets_key_shares.md).** A member holds plain text and a vote, and sees every token that clients send it.
+  It can append whatever an admin could ask for, so to guard admin tokens alone guards nothing.
 
 ### A node that has missed a removal gives the removed node its log
 

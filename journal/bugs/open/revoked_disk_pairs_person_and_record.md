@@ -25,6 +25,10 @@ stood in for one that the keepers would share. The script then held on three rea
 | Encrypt under the cluster's secret | That is in the same folder. |
 | Delete the entries at the erasure | A revoked disk deletes nothing, and receipts commit to the entries' hashes. |
 | Keep the audit key out of the folder | Existing folders have it, and it cannot change, since tombstones depend on it. It could serve new clusters. |
+| Seal each person's pairs under a key that her erasure destroys | `LogReached` must stay readable after that erasure, since it is what keeps her records out after a restore. |
+| Hide the reached records among decoys, or in a filter with false matches | The door would refuse the decoys too, and so delete bystanders' records. |
+| Log the reached records of many erasures together, and late | A tenant with one erasure still shows the pair, and a restore in the meantime brings the record back. |
+| Keep the reached records only in the bundle, or in the replicas' encrypted files | The log has them for the case that those files are lost. A node's folder holds the secret that the bundle's log is sealed with. |
 
 **A fix is possible for new entries, and was not built.** It must encrypt the record's key in all four commands, or keep the audit key itself, under a key that
 only a majority can open. Every serving and store process then needs that key before it applies the log, and a restore must hand it on
