@@ -19,7 +19,8 @@ the era, so that no true entry can be moved to where it would look like a fork.
 
 - **A node that was down may not know of a withdrawal,** and the removed node could sign an entry into the part of etcd that it has yet to
   read. So until its start is logged, a node reads etcd only when its peers have nothing more for it. A node that lags and reaches no peer can still be misled so.
-  It then holds another log than the voters, who agree to none of its entries.
+  It then holds another log than the voters, who agree to none of its entries. The first version asked the peers only for entries that it knew to
+  exist. After a recovery on real nodes, the others then took 45 s to hear of the new era, so a starting node now polls them.
 - **The last entry of 0.2.0 may be in etcd alone,** unsigned. A node takes unsigned entries while its own log ends with one of an earlier format.
   The first start under this release ends that.
 - **The tip is not signed.** A node gave up its log for a tip that it did not have. It now wants the signed entry.

@@ -187,6 +187,7 @@ def test_a_write_that_timed_out_on_a_frozen_node_does_not_undo_a_later_one(tmp_p
         with Client(cluster.client_toml, urls=cluster.urls[:1]) as client:
             cluster.wait_healthy()
             client.put_records("t", record("first"))
+            frozen.whoami()  # or the write would wait for the node's proof, and never be sent
             cluster.signal(2, signal.SIGSTOP)
             with monkeypatch.context() as patch, pytest.raises(Unavailable):
                 patch.setitem(Session.call.__kwdefaults__, "patience_s", 0.5)

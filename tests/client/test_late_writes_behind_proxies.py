@@ -56,17 +56,19 @@ def test_writes_that_a_proxy_held_for_a_frozen_node_do_not_undo_later_ones(front
     nodes.wait_healthy()
     with (
         Client(nodes.client_toml, urls=[front.url], retry_s=0) as proxied,
+        # Each write needs a kept connection, since a new one would wait for the frozen node's proof.
+        Client(nodes.client_toml, urls=[front.url], retry_s=0) as second,
         Client(nodes.client_toml, urls=nodes.urls[:1]) as direct,
     ):
         direct.put_tenant(tenant, shards=2)
         proxied.put_records(tenant, records("first"))
-        proxied.put_artifacts(tenant, note("first"))
+        second.put_artifacts(tenant, note("first"))
         before = writes_ended(nodes)
         nodes.signal(FROZEN, signal.SIGSTOP)
         try:
             with monkeypatch.context() as patch:
                 patch.setitem(Session.call.__kwdefaults__, "patience_s", 0.5)
-                for put, items in (proxied.put_records, records), (proxied.put_artifacts, note):
+                for put, items in (proxied.put_records, records), (second.put_artifacts, note):
                     with pytest.raises(Unavailable):
                         put(tenant, items("given up"))
             direct.put_records(tenant, records("last"))

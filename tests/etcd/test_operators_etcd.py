@@ -81,7 +81,7 @@ async def append_unsigned(config, command):
 
 def test_another_writers_entry_makes_no_token_and_a_recovery_goes_on_without_it(tmp_path, etcd_url):
     with (
-        LocalCluster(tmp_path / "c", etcd_endpoints=etcd_url, bundle_lease_s=10, **QUICK) as cluster,
+        LocalCluster(tmp_path / "c", etcd_endpoints=etcd_url, **QUICK) as cluster,
         Client(cluster.client_toml) as client,
     ):
         client.put_records("acme", [ticket(name, name) for name in ("gone", "kept")])

@@ -198,11 +198,12 @@ class Log:
     @property
     def _follows_store(self) -> bool:
         """Until its start is logged, this node may not know who has been withdrawn. So it asks its peers first."""
-        return self.booted or not self._is_store_outside
+        return self.booted or not self._is_store_outside or not self._peers()
 
     async def _watch(self) -> None:
         while not self._follows_store:
-            await self.grown.wait(60)
+            if not await self._fetch_some():
+                await self.grown.wait(PEER_S)
         while True:
             entries = await attempt(self._store.wait(self.tip.position, 2.0))
             before = self.tip
