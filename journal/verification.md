@@ -73,8 +73,8 @@ when that count is zero. Retired blocks are the one place where the verifier act
 their chance to be wiped, and then fails on any that is older than its start.
 
 `tests/simulation/test_custodians.py` skips each step in turn. It was written first, with `test_engine_faults.py`: 27 of
-their 44 cases failed, some only because they name a step that did not exist yet. What it cannot show is a skipped fsync,
-or a file that was deleted without being overwritten: neither can be seen through the file system.
+their 44 cases failed, some only because they name a step that did not exist yet. A skipped fsync,
+or a file that was deleted without being overwritten, cannot be seen through the file system afterwards. [Both are now made good](bugs/verification_misses_skipped_step.md).
 
 The audit passed no tombstones at all, so it could not find a record that came in after its erasure. Handing it all of
 them would mean reading 30 million for each slice, so it looks the slice's own digests up in the log's table.

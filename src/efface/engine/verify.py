@@ -81,6 +81,7 @@ async def _scan(before: Baseline, tombstones: bytes, bytes_per_s: float | None) 
     )
     # A later scan would not name these dead again, so the notes count only at the end.
     known = slice_.segment_store.notes.take()
+    await slice_.segment_store.sync_anew(files.segments)
     context.env.metrics["efface_verified_bytes_total"] += files.bytes_read
     doubtful = await _doubtful(context.env.disk, files, audit)
     named = [*files.named, b"".join(files.namesakes), *await _people_named(slice_, files.outlines)]

@@ -2,21 +2,27 @@
 
 import asyncio
 import errno
+import logging
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
-from efface.base.disk import Disk, write_zeros
+from efface.base.disk import Disk, is_zero, write_zeros
 from efface.base.items import Item
 from efface.base.pace import without_rests
+from efface.base.tasks import paced
 from efface.engine.storage import layout
 from efface.engine.storage.appending import Append, Plan
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.frames import Locators, unpack_frame
-from efface.engine.storage.layout import SLOT_BYTES, slot_offset
+from efface.engine.storage.layout import EMPTY_SLOT, SHREDDED_SLOT, SLOT_BYTES, slot_offset
 from efface.engine.storage.manifest import Listing
 from efface.engine.storage.segment import Segment
 from efface.engine.table_rows import Place
+
+log = logging.getLogger(__name__)
+
+_SYNCS_A_CALL = 32
 
 
 class SegmentFiles:
@@ -29,7 +35,7 @@ class SegmentFiles:
         self.unchecked: list[Segment] = []  # with content that a load or a copy has not given to the index
         self._is_closed = False
         self._strays: list[str] = []  # names that are not this slice's segments
-        self._emptied: list[str] = []  # paths of segments that hold only zeros
+        self._emptied: list[Segment] = []  # those that should hold only zeros
         self._listed: set[int] = set()  # segments that are gone, or hold only zeros, and have yet to be struck out
         self._unsynced: dict[int, Segment] = {}
         self._changes = self._synced_changes = 0
@@ -108,11 +114,21 @@ class SegmentFiles:
             if self._synced_changes < changes:
                 await self._sync_now()
 
+    async def sync_anew(self, numbers: Iterable[int]) -> None:
+        """Makes what can be read of these segments durable, whatever their writers have done."""
+
+        def sync_all(segments: Iterable[Segment]) -> None:
+            for segment in segments:
+                self.sync_file(segment)
+
+        async for some in paced([self.segments[at] for at in numbers if at in self.segments], _SYNCS_A_CALL):
+            await self.disk.run(partial(sync_all, some))
+
     async def remove(self, emptied: list[Segment]) -> None:
         """Deletes these segments, which hold only zeros, and the files that `has_leftovers` counts."""
         async with self._syncing:  # no sync that names them is then under way, and no later one will
             for segment in emptied:
-                self._emptied.append(self.segments.pop(segment.id).path)
+                self._emptied.append(self.segments.pop(segment.id))
                 self._unsynced.pop(segment.id, None)
                 self._listed.add(segment.id)
         if self._listing:
@@ -158,23 +174,29 @@ class SegmentFiles:
                 raise
 
     def _take_back(self, appends: list[Append]) -> None:
-        self.failed = True  # unless all of this works
+        """No erasure could reach the blocks that this frees, so it overwrites them first."""
         self._names_changed_at = self._changes
-        for append in appends:
-            segment = append.segment
-            if segment is self.active:
-                self.disk.truncate(segment.path, segment.end)
-                self.disk.write(
-                    segment.path, slot_offset(segment.slots), bytes((append.slots - segment.slots) * SLOT_BYTES)
-                )
-                # Not further than was written, since that would need the space that is lacking.
-                written = self.disk.read(segment.path, segment.index_end, append.index_end - segment.index_end)
-                write_zeros(self.disk, segment.path, segment.index_end, segment.index_end + len(written.rstrip(b"\0")))
-                self._unsynced[segment.id] = segment
-            else:
-                self.disk.remove(segment.path)
+        try:
+            for append in appends:
+                if append.segment is self.active:
+                    self._cut_off(append)
+                else:
+                    self.disk.shred_file(append.segment.path)
+        except BaseException:
+            self.failed = True
+            raise
         self.active = None  # were its bytes used again, a power loss could mix the two attempts
-        self.failed = False
+
+    def _cut_off(self, append: Append) -> None:
+        disk, segment = self.disk, append.segment
+        write_zeros(disk, segment.path, slot_offset(segment.slots), slot_offset(append.slots))
+        for start, end in (segment.index_end, append.index_end), (segment.end, append.end):
+            # Not further than was written, since that would need the space that is lacking.
+            written = disk.read(segment.path, start, end - start)
+            write_zeros(disk, segment.path, start, start + len(written.rstrip(b"\0")))
+        self.sync_file(segment)
+        disk.truncate(segment.path, segment.end)
+        self._unsynced[segment.id] = segment
 
     def _durably(self, sync: Callable[[str], None], path: str) -> None:
         self.refuse_if_failed()
@@ -217,13 +239,26 @@ class SegmentFiles:
         if self._listing:
             self._listing.raise_listed(slots)
 
-    def _delete(self, emptied: list[str], strays: list[str]) -> None:
+    def _delete(self, emptied: list[Segment], strays: list[str]) -> None:
         for name in strays:
             path = f"{self.folder}/{name}"
             (self.disk.remove_tree if self.disk.is_folder(path) else self.disk.shred_file)(path)
-        for path in emptied:
-            self.disk.remove(path)
+        present = self.disk.listdir(self.folder)  # an earlier try may have deleted some
+        for segment in (one for one in emptied if layout.segment_name(one.id) in present):
+            if self._is_blank(segment):
+                self.sync_file(segment)
+                self.disk.remove(segment.path)
+            else:
+                log.error("%s should hold only zeros, and is overwritten again before it is deleted", segment.path)
+                self.disk.shred_file(segment.path)
         self._sync_names()
+
+    def _is_blank(self, segment: Segment) -> bool:
+        """No verification can read it once it is deleted."""
+        table = self.disk.read(segment.path, slot_offset(0), segment.capacity * SLOT_BYTES)
+        slots = {table[at : at + SLOT_BYTES].ljust(SLOT_BYTES, b"\0") for at in range(0, len(table), SLOT_BYTES)}
+        size = self.disk.size(segment.path)
+        return slots <= {EMPTY_SLOT, SHREDDED_SLOT} and is_zero(self.disk, segment.path, segment.start, size)
 
     def _destroy_files(self) -> None:
         disk = self.disk

@@ -53,6 +53,7 @@ class Findings(Struct):
     leftovers: int = 0  # replaced frames, and slots, bytes or files that belong to no frame
     corrupt: int = 0
     bytes_read: int = 0
+    segments: list[int] = []  # those that were judged, perhaps by bytes that the disk does not have yet
     full: bool = True  # otherwise `living` and `dead` are of the files that have changed since the last clean scan
     living: list[bytes] = []  # for each file, the concatenated keys of its unpurged records and artifacts with a body
     dead: list[bytes] = []  # and those of its other items
@@ -173,6 +174,7 @@ class _Scan:
         for choose in self._changed, self._suspected:
             for segment in choose():
                 tables.append(self._check_table(segment, audit))
+                found.segments.append(segment)
                 yield _A_TABLE_BYTES + layout.capacity_of(segment) * SLOT_BYTES
         for segment in self._later:
             self._check_later_segment(segment)

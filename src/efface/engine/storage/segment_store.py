@@ -281,6 +281,9 @@ class SegmentStore:
         """Makes all earlier puts durable."""
         await self._files.sync()
 
+    async def sync_anew(self, segments: Iterable[int]) -> None:
+        await self._files.sync_anew(segments)
+
     async def shred(self, until_unread: Callable[[], Awaitable[None]] | None = None) -> int:
         """Syncs, then durably overwrites what was replaced or dropped before the call. Returns the bytes written.
 
