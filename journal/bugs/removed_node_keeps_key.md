@@ -36,3 +36,6 @@ those only time out.
 they kept the key too. It now ends them at once, and empties the index's shared memory. That process's own memory is beyond any
 call, and erasures must complete without its node. Test: `test_a_child_that_cannot_be_killed_keeps_no_other_alive_and_no_index`, in
 which the signal is withheld. No real frozen disk was tried.
+
+**What the proof said.** A reviewer (a model) saw that the report called a revoked disk unreadable with no condition, and that `efface verify` had
+no line for `revoked`. Both now name the frozen machine's memory. Test: `test_a_proof_says_that_a_revoked_node_keeps_its_key_while_it_is_frozen`.

@@ -153,6 +153,8 @@ def _age_of(charter: trust.Charter) -> str:
 
 def _unchecked(certificates: list[Certificate]) -> Iterator[str]:
     custodians = [custodian for certificate in certificates for custodian in certificate.custodians]
+    if revoked := {custodian.name: None for custodian in custodians if custodian.outcome == "revoked"}:
+        yield f"not inspected, and unreadable unless frozen with its key and index in memory: {', '.join(revoked)}"
     if attested := {custodian.name: None for custodian in custodians if custodian.outcome == "attested"}:
         yield f"gone on the word of its purger, and perhaps not from its logs or backups: {', '.join(attested)}"
     if abandoned := {custodian.name: None for custodian in custodians if custodian.outcome == "abandoned"}:

@@ -58,6 +58,7 @@ def render(
         later=[reference for reference in references if reference != (shown.reference or "").strip()],
         servers=[one for one in shown.custodians if one.outcome == "verified" and one.kind == "node"],
         abandoned=[one for one in shown.custodians if one.outcome == "abandoned"],
+        revoked=[one for one in shown.custodians if one.outcome == "revoked"],
         attested=[one for one in shown.custodians if one.outcome == "attested"],
         others=[one for one in shown.custodians if one.outcome != "verified" or one.kind != "node"],
     )
