@@ -52,6 +52,7 @@ Three open bugs that had also been thought to have no fix are checked too: stopp
 - **Can be narrowed.** The subject is gone for good, but the doubt is known. Once an upgraded node has written the tail, `of_release` in
   `snapshots/restore/doubts.py` reports none. An erasure may then miss a record, and its certificate does not say so.
 - **Fix.** Log such a restore as resting on trust while the pass still owes subjects. It need not be refused for that.
+- **Outcome.** [Done](bugs/restore_within_the_pass_has_no_doubt.md).
 
 ### A clone or a rollback of the bundle passes for the original
 
@@ -60,6 +61,7 @@ Three open bugs that had also been thought to have no fix are checked too: stopp
   a restore can see that 0.2.0 or earlier wrote the tail, and so that it lacks the evidence which its own rule demands.
   That entry also admits an untried fix for a tail that is put back alone within 16 minutes.
 - **Fix.** Ask for `--trust-backup` for those releases' bundles, or at least list the doubt in certificates. Write an anchor with each tail.
+- **Outcome.** [Certificates list the doubt, and a note lies beside the tail](bugs/old_bundle_passes_for_original.md).
 
 ### An erasure completes beside an abandoned custodian, a drill or a plain copy
 
@@ -83,6 +85,7 @@ Three open bugs that had also been thought to have no fix are checked too: stopp
 - **Can be narrowed,** in what is said of it. The memory is out of reach. But the report says that a revoked disk's copies "can no longer be read"
   (`proof/report.html`), and `_unchecked` in `cli/verify.py` has no line for `revoked`.
 - **Fix.** Have both say that this holds unless the machine was frozen with its key in memory.
+- **Outcome.** [Done](bugs/removed_node_keeps_key.md).
 
 ### Verification cannot see a skipped `fsync` or overwrite
 
@@ -90,6 +93,7 @@ Three open bugs that had also been thought to have no fix are checked too: stopp
 - **Can be narrowed.** It can be read before it is deleted, and `remove` in `engine/storage/files.py` takes it on trust that an emptied segment holds
   only zeros. A sync need not be seen if the verifier makes its own. Only a disk that lies is beyond both.
 - **Fix.** Read an emptied segment's frames back with `is_zero` before deleting it, and let the verifier sync each file that it has read.
+- **Outcome.** [Done](bugs/verification_misses_skipped_step.md).
 
 ## Erased people who are served
 

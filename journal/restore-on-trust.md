@@ -34,10 +34,11 @@ which must restore with one command.
 - **A clone or a rollback of the volume at the original's mount point,** or a bucket's replica that keeps its name and times. It differs from
   the original that was moved to a new machine in nothing that can be read.
 - **A copy with new times of what 0.2.0 wrote,** in the original's folder or in a bucket. Its tail has no time, and an idle cluster
-  rewrote it for ever with no new entry. A folder that is younger than the log's last entry is refused.
-- **A tail that is put back alone, with a new time, within 16 minutes of its writing.** A write may really take that long by a bucket's clock.
-  An anchor that changed with each tail would narrow this, for a second write each time. That was not tried.
+  rewrote it for ever with no new entry. A folder that is younger than the log's last entry is refused. Any other restore of such a tail
+  goes on, and [certificates list the doubt](bugs/old_bundle_passes_for_original.md).
+- **Only the changed objects of both places are put back, with new times, within 16 minutes of their writing.** A write may really take that
+  long by a bucket's clock. A tail that comes back without `tail-position` [is noticed](bugs/old_bundle_passes_for_original.md).
 - **Releases before 1d888f0.** They recorded a gained subject only on the disks that are lost, and their programs read no claim. A
   restore of a cluster that still ran one [needs the word](bugs/first_releases_restore_unasked.md), which cures neither. If upgraded nodes have written to the bundle, they
   read claims, and only the subjects may be missing until the pass ends. We let that restore go on, since an upgrade must not make a bundle
-  harder to restore: the script `upgrade_hides_old_log` counts a refusal there as a bug.
+  harder to restore: the script `upgrade_hides_old_log` counts a refusal there as a bug. [Certificates list the doubt](bugs/restore_within_the_pass_has_no_doubt.md).

@@ -18,6 +18,7 @@ from efface.bundle.stores.folder import FolderStore
 from efface.bundle.stores.objects import ANCHOR
 from efface.bundle.stores.s3 import BucketStore
 from efface.bundle.tail import TAIL, Bundle, Tail
+from tests.set_up import need
 from tests.skips import may_not
 from tests.snapshots.servers import SERVERS
 
@@ -136,3 +137,52 @@ async def test_a_bucket_whose_objects_were_copied_is_no_original(environment):
         await store.delete([name])
         await store.put(name, stored.data)
     assert not await originals.is_original(bundle_in(BucketStore(url, environment)), url, 0)
+
+
+async def is_original(path):
+    return await originals.is_original(bundle_in(FolderStore(path)), "", 0)
+
+
+async def test_a_remounted_bundle_that_the_nodes_reached_by_a_link_is_the_original_at_its_real_path(tmp_path):
+    async def on_another_device():
+        found = await FolderStore(link).identity()
+        return found._replace(device=found.device + 1)
+
+    (real := tmp_path / "bundle").mkdir()
+    (link := tmp_path / "link").symlink_to(real)
+    with patch.object(store := FolderStore(link), "identity", on_another_device):
+        await write(store)
+    need(await is_original(link), "the original at the nodes' path")
+    assert await is_original(real)
+
+
+async def test_with_no_birth_times_a_read_that_keeps_the_access_time_leaves_the_original(tmp_path, monkeypatch):
+    monkeypatch.setattr(folder, "birth_ns", lambda _: 0)
+    await write(store := FolderStore(tmp_path))
+    written = (tmp_path / TAIL).stat()
+    monkeypatch.setattr(folder, "PUBLISHED_WITHIN_NS", written.st_ctime_ns - written.st_mtime_ns)
+    await let_its_clock_pass(store, written.st_ctime_ns)
+    need(await is_original(tmp_path), "the original before the read")
+    os.utime(tmp_path / TAIL, ns=(written.st_atime_ns, written.st_mtime_ns))
+    assert await is_original(tmp_path)
+
+
+@pytest.mark.parametrize("put_back", ["*", TAIL])
+async def test_with_no_birth_times_a_backup_that_keeps_its_times_is_no_original(tmp_path, monkeypatch, put_back):
+    monkeypatch.setattr(folder, "birth_ns", lambda _: 0)
+    await write(store := FolderStore(path := tmp_path / "bundle"))
+    written, backup = (path / TAIL).stat(), shutil.copytree(path, tmp_path / "backup")
+    monkeypatch.setattr(folder, "PUBLISHED_WITHIN_NS", written.st_ctime_ns - written.st_mtime_ns)
+    await let_its_clock_pass(store, written.st_ctime_ns)
+    assert await is_original(path)
+    await write(store)
+    for file in filter(os.path.isfile, backup.glob(put_back)):
+        shutil.copy2(file, path)
+    assert not await is_original(path)
+
+
+async def test_a_clone_of_the_blocks_at_the_originals_mount_point_cannot_be_told_from_it(place):
+    """It differs only in its device's number, as the original does on another machine. The manual says so."""
+    found = await (store := FolderStore(place.path)).identity()
+    with patch.object(store, "identity", AsyncMock(return_value=found._replace(device=found.device + 1))):
+        assert await originals.is_original(bundle_in(store), "", 0)

@@ -60,6 +60,7 @@ async def claim(
         if recovers is not None:
             require_recoverable(bundle, tail, recovers)
         tail = replace(tail, is_on_trust=tail.is_on_trust or is_on_trust)  # once rewritten, no copy looks like one
+        tail = replace(tail, had_no_home=tail.had_no_home or not tail.home)
         return replace(tail, generation=max(tail.generation, above) + 1, writer="", recovers=recovers)
 
     if snapshots:

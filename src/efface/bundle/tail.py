@@ -30,6 +30,7 @@ from efface.bundle.stores.objects import ANCHOR, ArchiveError, Conflict, Identit
 T = TypeVar("T")
 
 TAIL = "tail"
+LATEST = "tail-position"  # how far a tail has come, at least
 PARTS = "entries"
 
 _FORMAT = b"efface-bundle-3\n"
@@ -61,6 +62,7 @@ class Tail(Struct, frozen=True):
     is_incoming: bool = False  # a move's copy, which does not count yet: `moved_to` leads back to where it comes from
     home: Identity | None = None  # where and when it was written (originals.py). Earlier releases did not say
     is_on_trust: bool = False  # a restore took it on the operator's word, which its log does not show yet
+    had_no_home: bool = False  # when a restore took it, which its log does not show yet
     tag: str | None = None  # of the object that it was read from
 
 

@@ -134,6 +134,8 @@ def restore(
         say("Certificates will list the old nodes as abandoned, since nobody has inspected their disks: destroy those.")
         if done.survey.doubt:
             say("They will also say that this restore rests on your word. Repeat every erasure since the last entry.")
+        elif done.survey.caveat:
+            say(f"They will also say that this restore could not be checked: {done.survey.caveat}.")
         say(f"Give auditors the new {folder / trust.FILE}. Under it, those nodes can sign no further certificate.")
     return None
 
@@ -151,6 +153,8 @@ async def _check(source: Source) -> None:
         raise Stop(Exit.FAILED, "the snapshot is damaged; a restore would load all the rest")
     if doubt := await restoring.doubt_of(source, found.remains):
         say(f"A restore needs {doubts.WORD}: {doubt}.")
+    elif caveat := restoring.caveat_of(found):
+        say(f"Certificates would say that the restore could not be checked: {caveat}.")
     say("A restore would work. Nothing was stored.")
 
 

@@ -41,6 +41,7 @@ PAUSE_S = 0.002  # at most, and doubling, between rivals that have deleted each 
 PUBLISHED_WITHIN_NS = 30 * 10**9  # from the writing of a draft to its renaming
 
 _FULL = (errno.ENOSPC, errno.EDQUOT)
+_TWINNED, _TWIN = "tail", "tail-time"  # the object whose age a restore asks for
 _WRITER = "efface-writer-"  # and its turn
 _DRAFT = re.compile(r"([0-9a-f]{16}-)?[0-9a-f]{16}|taken-[0-9]+")
 
@@ -61,19 +62,32 @@ class FolderStore:
             mount = next((str(path) for path in (root, *root.parents) if os.path.ismount(path)), "")
             anchored_ns = anchor.stat().st_mtime_ns if anchor.exists() else 0
             at_ns = max(time.time_ns(), found[-1].st_mtime_ns)
-            return Identity(self.place, tuple(one.st_ino for one in found), found[0].st_dev, mount, anchored_ns, at_ns)
+            inodes = tuple(one.st_ino for one in found)
+            return Identity(self.place, inodes, found[0].st_dev, mount, anchored_ns, at_ns, str(root))
 
         return await self._run(look)
 
     async def times(self, name: str) -> Times:
-        """With no birth time, the inode's last change stands in. A later `chown` then looks like a copy."""
-
         def look() -> Times:
             with open(self._root / name, "rb") as file:  # the name may pass to a newer file at any time
                 found, born_ns = os.fstat(file.fileno()), birth_ns(Path(f"/proc/self/fd/{file.fileno()}"))
-            return Times(found.st_mtime_ns, born_ns or found.st_ctime_ns - PUBLISHED_WITHIN_NS, birth_ns(self._root))
+            return Times(found.st_mtime_ns, born_ns or self._made_since_ns(found), birth_ns(self._root))
 
         return await self._run(look)
+
+    def _made_since_ns(self, found: os.stat_result) -> int:
+        """With no birth time, the inode's last change stands in. A later `chown` then looks like a copy."""
+        changed_ns = found.st_ctime_ns
+        with contextlib.suppress(FileNotFoundError):
+            if (twin := (self._root / _TWIN).stat()).st_mtime_ns == found.st_mtime_ns:
+                changed_ns = min(changed_ns, twin.st_ctime_ns)
+        return changed_ns - PUBLISHED_WITHIN_NS
+
+    def _leave_twin(self, draft: Path) -> None:
+        """An empty file with the draft's time. A backup has nothing to read in it, so only a put-back changes it."""
+        with contextlib.suppress(OSError), self._drafted(draft.parent, _TWINNED, b"") as twin:
+            os.utime(twin, ns=(modified_ns := draft.stat().st_mtime_ns, modified_ns))
+            twin.replace(self._root / _TWIN)
 
     async def claim(self) -> None:
         self._drafts = await self._run(lambda: self._claim(self._root / "drafts"))
@@ -173,6 +187,8 @@ class FolderStore:
                         (drafts / rival).unlink(missing_ok=True)
                 if not _has_tag(path, tag):
                     raise Conflict(self.place)
+                if name == _TWINNED and not birth_ns(self._root):
+                    self._leave_twin(draft)
                 with contextlib.suppress(FileNotFoundError):
                     return self._publish(draft, path)
             time.sleep(random.uniform(0, PAUSE_S * 2**tried))

@@ -43,6 +43,7 @@ class Identity(NamedTuple):
     mount: str = ""  # where that device is mounted
     anchored_ns: int = 0  # when ANCHOR was modified
     at_ns: int = 0
+    path: str = ""  # of a folder, with no links
 
 
 class Times(NamedTuple):

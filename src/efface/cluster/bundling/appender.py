@@ -13,7 +13,7 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import Signal, attempt, now_s, together
 from efface.bundle.stores.objects import ArchiveError, Conflict, own_names
 from efface.bundle.tail import PARTS, Bundle, Part, Tail
-from efface.cluster.bundling.noting import Noting
+from efface.cluster.bundling.noting import Noting, NotingBesideTail
 from efface.cluster.bundling.site import Contradicted, Site
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
@@ -41,7 +41,7 @@ class Draft(NamedTuple):
 class Appender:
     def __init__(self, env: Environment, own: Log, site: Site) -> None:
         self._env, self._log, self._state, self._site = env, own, own.state, site
-        self._noting = Noting(env, own.state, site)
+        self._notings = Noting(env, own.state, site), NotingBesideTail(env, own.state, site)
         self.held = 0  # the bundle is known to have held our log through this position
         self.stamps: dict[str, int] = {}
         self._last: tuple[str, Bundle, Tail] | None = None  # its own last write, and the setting that led there
@@ -53,7 +53,8 @@ class Appender:
         self._counted: tuple[list[Part], float] = [], 0.0
 
     async def run(self) -> None:
-        await together(self._append_when_asked(), self._draft_parts(), self._sweep(), self._noting.run())
+        notings = (noting.run() for noting in self._notings)
+        await together(self._append_when_asked(), self._draft_parts(), self._sweep(), *notings)
 
     def beat(self) -> None:
         self._beat = True
@@ -75,8 +76,8 @@ class Appender:
             if self.held < position:
                 raise Unavailable(str(self._failure))
         held = self.held
-        if is_noted:
-            await self._noting.note(held)
+        for noting in self._notings if is_noted else ():
+            await noting.note(held)
         return held
 
     async def _append_when_asked(self) -> NoReturn:
@@ -132,12 +133,14 @@ class Appender:
             tail, generation=self._state.bundle.generation, position=position, link=self._log.feed.link(position),
             writer=self._env.node, stamps=tail.stamps | stamps, parts=parts, entries=entries,
             is_on_trust=tail.is_on_trust and position < self._state.snapshots.restored_at,
+            had_no_home=tail.had_no_home and position < self._state.snapshots.restored_at,
         )  # fmt: skip
         async with self._site.within(CALL_S):
             tail = await bundle.swap(tail)
         self._counted, self.held = (parts, self._counted[1]), max(self.held, position)
         self._env.metrics["efface_bundle_writes_total"] += 1
-        self._noting.ask(position)
+        for noting in self._notings:
+            noting.ask(position)
         return tail
 
     async def write_over(self, bundle: Bundle, earlier: Tail, tag: str) -> None:

@@ -1,4 +1,4 @@
-"""What a restore cannot check. It then needs the operator's word, and all later certificates say so."""
+"""What a restore cannot check. All later certificates say so, and most doubts need the operator's word too."""
 
 from collections.abc import Iterable
 
@@ -6,6 +6,7 @@ from efface.base.config import abandonments
 from efface.base.config.abandonments import Abandonment
 from efface.bundle.originals import is_original
 from efface.cluster.control import commands as c
+from efface.snapshots.restore import unlogged
 from efface.snapshots.restore.remains import Remains
 
 WORD = "--trust-backup"
@@ -54,3 +55,18 @@ def of_release(remains: Remains) -> str:
         "the cluster ran a release before 1d888f0. Its nodes serve again if they are started, and an erasure may miss"
         " a record that gained its person after the backup"
     )
+
+
+def unavoidable(remains: Remains, snapshot: str) -> str:
+    """Those that the original places leave too, so that they need no word. `snapshot` is empty if folders outdo it."""
+    if snapshot and unlogged.may_be_lost(remains, snapshot):
+        return (
+            f"a release before 1d888f0 took {snapshot}, and the pass at the upgrade had not ended, so an erasure may"
+            " miss a record that gained its person after that snapshot"
+        )
+    if remains.tail and (remains.tail.had_no_home or not remains.tail.home):
+        return (
+            f"release 0.2.0 or earlier last wrote {remains.site.bundle.place}, so it cannot be told from a copy, which"
+            " may lack erasures and shuts no old node out"
+        )
+    return ""

@@ -83,6 +83,7 @@ class Survey:
     log: apsw.Connection  # with folders, a scratch copy of the log
     folders: Examination | None = None
     doubt: str = ""  # what rests on the operator's word
+    caveat: str = ""  # a doubt that needs no word
 
 
 @dataclass(frozen=True)
@@ -159,6 +160,10 @@ async def doubt_of(source: Source, remains: Remains) -> str:
     )
 
 
+def caveat_of(found: Survey) -> str:
+    return doubts.unavoidable(found.remains, "" if found.folders and not found.folders.given_up else found.snapshot)
+
+
 async def rehearse(source: Source) -> tuple[Survey, Findings]:
     """Reads all that a restore would, and stores nothing."""
     found = _examined(source, await survey(source))
@@ -198,6 +203,7 @@ async def restore(
             tail, findings, first = await _shut_out(root, source, mode == "take over")
             # Now the log holds all that the old cluster ever acknowledged.
             found = replace(await survey(source, log_file), folders=first.folders, doubt=first.doubt)
+            found = replace(found, caveat=caveat_of(first))
             if found.remains.tail != tail:
                 raise ConfigError(
                     f"another restore has claimed {source.bundle} since this one did. Nothing was written"
@@ -389,9 +395,10 @@ def _founding(
     kept, marker = [found.snapshot] if is_drill else list(found.restorable), found.remains.site.new_marker()
     nodes = first.founders, first.control, first.admin_token_hash
     overlooked = tuple(one.move for one in doubts.overlooked(found.remains, abandonments))
+    is_on_trust = bool(found.doubt or found.caveat)
     commands: list[c.Command] = [
         *([c.SeedSettings("", {"encrypt": True})] if found.has_unlogged_encrypt else []),
-        c.Restored(*nodes, found.snapshot, kept, marker, is_drill, abandons_ms, bool(found.doubt), overlooked),
+        c.Restored(*nodes, found.snapshot, kept, marker, is_drill, abandons_ms, is_on_trust, overlooked),
         c.ClaimBundle(tail.origin, tail.generation),
         *entrusting(first, state.admissions),
         *map(c.Withdraw, state.nodes),

@@ -20,8 +20,7 @@ from efface.snapshots.section import Section
 
 async def gained_subjects(remains: Remains, snapshot: str) -> list[c.LogSubjects]:
     """What the log must be told before this snapshot is loaded. A record may have changed its shard meanwhile."""
-    state = remains.state
-    if state.upgrade.has_logged_subjects or state.snapshots.by_id[snapshot].number > remains.unlogged_through:
+    if not _may_lack_some(remains, snapshot):
         return []
     seen, gained = defaultdict[bytes, dict[bytes, bytes]](dict), defaultdict[bytes, dict[bytes, bytes]](dict)
 
@@ -35,6 +34,20 @@ async def gained_subjects(remains: Remains, snapshot: str) -> list[c.LogSubjects
 
     _require_a_later_one(remains, snapshot, await remains.each_slice(compare))
     return [c.LogSubjects(tenant, some, is_backdated=True) for tenant in gained for some in in_commands(gained[tenant])]
+
+
+def may_be_lost(remains: Remains, snapshot: str) -> bool:
+    """Whether a record may have gained a subject of whom nothing that is left knows."""
+    return _may_lack_some(remains, snapshot) and not _since_upgrade(remains)
+
+
+def _may_lack_some(remains: Remains, snapshot: str) -> bool:
+    state = remains.state
+    return not state.upgrade.has_logged_subjects and state.snapshots.by_id[snapshot].number <= remains.unlogged_through
+
+
+def _since_upgrade(remains: Remains) -> list[int]:
+    return [number for number in remains.catalog.ready if number > remains.unlogged_through]
 
 
 def _note(heads: list[Head], seen: dict[bytes, bytes], gained: dict[bytes, bytes]) -> None:
@@ -54,7 +67,7 @@ def _require_a_later_one(remains: Remains, snapshot: str, losses: list[c.Loss]) 
     chosen = remains.state.snapshots.by_id[snapshot].number
     shared = {loss.name for loss in losses if is_in(chosen, loss)}
     losses = [loss for loss in losses if loss.name not in shared]
-    later = [number for number in remains.catalog.ready if number > remains.unlogged_through]
+    later = _since_upgrade(remains)
     if later and all(any(map(partial(is_in, number), losses)) for number in later):
         raise ConfigError(
             f"{snapshot} was taken by a release that logged no subjects. Only the snapshots since the upgrade say whom"
