@@ -38,11 +38,11 @@ async def work_of_erasing(rig: Rig, *people: str) -> Counter[str]:
     return work
 
 
-async def test_a_lone_erasure_takes_one_call_to_overwrite_and_one_to_verify(rig):
+async def test_a_lone_erasure_takes_one_call_to_overwrite_and_two_to_verify(rig):
     rig.slice.admit([record(number, f"p{number % 20}") for number in range(1, 41)])
     size = rig.slice.segment_store.nbytes
     for person in "p1", "p7":
-        assert await work_of_erasing(rig, person) == {"run": 2, "sync": 2, "write": 3, "read": 3}
+        assert await work_of_erasing(rig, person) == {"run": 3, "sync": 3, "write": 3, "read": 3}
     assert rig.slice.segment_store.nbytes == size
 
 
@@ -51,7 +51,8 @@ async def test_a_burst_shares_its_syncs_and_reads_a_summary_once_to_purge_and_on
     rig.slice.admit([artifact(f"s{first}", *range(first, 1001, 50), recipe="summary") for first in range(1, 51)])
     work = await work_of_erasing(rig, *(f"p{person}" for person in range(50)))
     # Two for the summaries' stubs, one for the slots, and five for the frames, since the file still takes appends.
-    assert (work["run"], work["sync"]) == (4, 8)
+    # The last is the verifier's own.
+    assert (work["run"], work["sync"]) == (5, 9)
     assert work["read"] <= 2 * 2 * 50 + 30
 
 

@@ -2,14 +2,10 @@
 
 import asyncio
 import contextlib
-from unittest.mock import patch
 
 from efface.cluster.control.local_log import DATABASE
-from efface.snapshots.restore import restoration
 from tests.known_bugs.marks import known_bug
 from tests.set_up import need
-from tests.simulation import restoring
-from tests.simulation.archive import SlowStore
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
 
@@ -40,21 +36,3 @@ async def test_no_log_tells_which_record_an_erasure_reached(shop):
     with contextlib.closing(shop.world.machines["n1"].databases.open(DATABASE)) as log:
         is_on_disk = digests.of(digests.tenant(shop.name), "record", "ticket") in log.serialize("main")
     assert not is_on_disk
-
-
-@known_bug("no_certificate_lists_a_drill")
-@simulated(encrypt=False)
-async def test_a_certificate_lists_a_drill_that_holds_the_person(shop):
-    world, restore = shop.world, restoration.restore
-    await shop.store(record("a", "secret", who="ada"), record("b", "text", who="ben"))
-    taken = await shop.snapshot()
-    usual = await shop.outcomes(await shop.erase("ben"))
-    places = {"snapshot_dir": "/drill-snapshots", "bundle_path": "/drill-bundle"}
-    world.stores |= {place: SlowStore(place, world.random) for place in places.values()}
-    with patch.object(
-        restoration, "restore", lambda root, _, __, source, ___: restore(root, [], places, source, "drill")
-    ):
-        await restoring.run_command(world, world.successor([world.member(101)]), taken)
-    outcomes = await shop.outcomes(await shop.erase("ada"))
-    need(any(b"secret" in data for data in world.stores["/drill-snapshots"].objects.values()), "her text in the drill")
-    assert outcomes - usual

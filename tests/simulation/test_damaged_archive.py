@@ -20,6 +20,7 @@ KINDS = [
     ),
     ("bundle", "facts/*/*-*-new-*"),
     ("bundle", "facts/gate-*"),
+    ("bundle", "tail-position"),
     *((place, "anchor") for place in ("archive", "bundle")),
 ]
 

@@ -272,7 +272,10 @@ async def test_an_old_bundle_is_refused_unless_a_surviving_log_makes_up_for_it(c
     store.objects |= {name: data for name, data in older.items() if name == "tail"}
     with pytest.raises(ConfigError, match="old copy"):
         await restore(clients, snapshot)
-    await restore_and_wait(clients, snapshot, [LocalLog(surviving.open(DATABASE))])
+    with pytest.raises(ConfigError, match="may be a copy"):
+        await restore(clients, snapshot, logs := [LocalLog(surviving.open(DATABASE))])
+    world.trusts_backups = True
+    await restore_and_wait(clients, snapshot, logs)
     assert not await clients.get_record(record)
 
 

@@ -10,13 +10,14 @@ from msgspec.structs import replace
 from efface.api import schemas as s
 from efface.base.config import shared
 from efface.bundle.stores.objects import ArchiveError
+from efface.bundle.tail import Bundle
 from efface.cluster.control import commands as c
 from efface.cluster.etcd.calls import Standing
 from efface.cluster.etcd.stamps import LEAP
 from efface.cluster.keys.data_key import DataKeyHolder
 from efface.erasure.custodian import NodeCustodian
 from efface.snapshots.restore import restoration
-from efface.upgrade import replicas
+from efface.upgrade import passes, replicas
 from tests.set_up import need
 from tests.simulation import inspection
 from tests.simulation.archive import words_in_snapshots
@@ -293,8 +294,15 @@ async def log_subject(shop, name: str, person: str) -> None:
     await service.follower.propose(c.LogSubjects(tenant, gained))
 
 
-async def erasure_takes_record_after_unvouched_start(shop, leaps: int) -> bool:
-    """One node's stamp has leapt so often."""
+async def change_disk(shop, name):
+    (machine := shop.world.machines[name]).kill()
+    machine.swap_disk()
+    machine.start()
+    await reach("the new disk to be logged", lambda: machine.disk_is_current)
+    await shop.settle()
+
+
+async def fail_a_write_and_start_unvouched(shop):
     await shop.store(record("r", "text", who="bob"))
     await log_subject(shop, "r", "lin")  # as a write does before it fails
     for machine in shop.world.machines.values():
@@ -302,6 +310,11 @@ async def erasure_takes_record_after_unvouched_start(shop, leaps: int) -> bool:
         machine.standing = Standing(unvouched=True)
         machine.start()
     await shop.settle()
+
+
+async def erasure_takes_record_after_unvouched_start(shop, leaps: int) -> bool:
+    """One node's stamp has leapt so often."""
+    await fail_a_write_and_start_unvouched(shop)
     for name, machine in shop.world.machines.items():  # the starts that log the stamps
         machine.kill()
         machine.standing = Standing(stamp=(leaps if name == "n3" else 1) * LEAP + 100)
@@ -316,6 +329,33 @@ async def erasure_takes_record_after_unvouched_start(shop, leaps: int) -> bool:
 @founded_by(2)
 async def test_a_subject_that_no_record_has_counts_only_after_a_start_on_the_operators_word(shop, was_trusted):
     assert await erasure_takes_record_after_unvouched_start(shop, 1 + was_trusted) == was_trusted
+
+
+@pytest.mark.parametrize("was_trusted", [False, True])
+@founded_by(2)
+async def test_that_holds_though_a_node_of_the_bare_majority_once_changed_its_disk(shop, was_trusted):
+    await change_disk(shop, "n3")
+    assert await erasure_takes_record_after_unvouched_start(shop, 2 + was_trusted) == was_trusted
+
+
+@pytest.mark.parametrize("was_trusted", [False, True])
+@founded_by(2)
+async def test_that_holds_though_the_log_lacks_the_stamp_of_a_node_that_is_away(shop, was_trusted):
+    await fail_a_write_and_start_unvouched(shop)
+    for machine in shop.world.machines.values():
+        machine.kill()
+    stamps = {name: (1 + (was_trusted and name == "n3")) * LEAP + 100 for name in shop.world.machines}
+    await (bundle := Bundle.of(shop.world.config, shop.bundle)).swap(replace(await bundle.require(), stamps=stamps))
+    start_this_release(shop)
+    for name, machine in shop.world.machines.items():
+        if name == "n3":
+            await asyncio.sleep(passes.STRAGGLERS_S)
+            await reach("the pass to begin", lambda: shop.world.etcd.state.upgrade.began_at)
+        machine.standing = Standing(stamp=stamps[name])
+        machine.start()
+    await shop.settle()
+    await shop.certificate(await shop.erase("lin"))
+    assert bool(await shop.found("text")) != was_trusted
 
 
 @pytest.mark.parametrize("is_erased_before", [False, True])

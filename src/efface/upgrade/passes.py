@@ -2,10 +2,14 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from functools import partial
 
 from efface.base.ages import Age
 from efface.base.tasks import attempt, insist, together
+from efface.bundle.stores.objects import ObjectStore
+from efface.bundle.succession import follow_moves
+from efface.bundle.tail import Bundle
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.local_log import DATABASE, LocalLog
@@ -21,17 +25,27 @@ STRAGGLERS_S = 300.0
 ROTATION_RETRY_S = 2.0
 
 
-async def begin(follower: StateFollower, erasures: LedgerStore) -> None:
+async def begin(follower: StateFollower, erasures: LedgerStore, open_store: Callable[[str], ObjectStore]) -> None:
     """Returns once the log says what is to be mended. The node must sign no receipt before that."""
     env, state = follower.env, follower.state
     own_log = LocalLog(env.open_database(DATABASE))
     if not state.upgrade.began_at and needs_pass(own_log):
-        found = await survey(own_log, state, erasures.complete_through, env.wall_ms())
+        found = await survey(own_log, state, erasures.complete_through, env.wall_ms(), {})
         if found.unvouched_starts:  # the nodes that have yet to start may clear those
             await attempt(follower.changed.until(lambda: has_all_stamps(state), STRAGGLERS_S, "a node is away"))
-            found = await survey(own_log, state, erasures.complete_through, env.wall_ms())
+            heard = await insist(partial(_heard_stamps, follower, open_store), LOOK_S)
+            found = await survey(own_log, state, erasures.complete_through, env.wall_ms(), heard)
         if not state.upgrade.began_at:
             await insist(partial(follower.propose, found))
+
+
+async def _heard_stamps(follower: StateFollower, open_store: Callable[[str], ObjectStore]) -> dict[str, int]:
+    """The bundle also has those of the nodes that are away, or have left."""
+    env, state = follower.env, follower.state
+    if not state.bundle.shared or state.upgrade.began_at or state.snapshots.moving:  # a move waits for the pass
+        return {}
+    bundle, _ = await follow_moves(Bundle.of(env.config, open_store(env.settings.bundle_path)), open_store)
+    return (await bundle.require()).stamps
 
 
 async def finish(follower: StateFollower) -> None:

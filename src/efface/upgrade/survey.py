@@ -1,6 +1,7 @@
 """Reads from the control log what earlier releases have left to be mended."""
 
-from collections.abc import AsyncIterator, Callable
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Mapping
 from itertools import takewhile
 
 from efface.base.tasks import paced
@@ -23,14 +24,17 @@ def has_all_stamps(state: ClusterState) -> bool:
     return all(node.speaks >= LOGS_TRUST for name, node in state.nodes.items() if node.started and state.usable(name))
 
 
-async def survey(log: LocalLog, state: ClusterState, proven_by: Callable[[int, int], int], now_ms: int) -> c.Upgraded:
+async def survey(
+    log: LocalLog, state: ClusterState, proven_by: Callable[[int, int], int], now_ms: int, heard: Mapping[str, int]
+) -> c.Upgraded:
     """`proven_by` gives the position through which all erasures were complete at an entry's position and time.
+    `heard` has the last stamps that the nodes heard of each other.
 
     A start on old folders forked the log, and what the bundle had beyond them was then logged again, with no mark.
     So a start counts as made after all subjects that were logged until the bundle is known to have had it.
     """
     then, swapped, starts = ClusterState(), dict[str, int](), list[tuple[int, int, int]]()
-    unbundled_start, sound = 0, await _sound_starts(log, state.position)
+    unbundled_start, sound = 0, await _sound_starts(log, state.position, heard)
     async for entry in _entries_while(log, lambda entry: entry.format < LOGS_TRUST):
         then.position = entry.position
         for command in entry.commands:
@@ -57,23 +61,35 @@ async def survey(log: LocalLog, state: ClusterState, proven_by: Callable[[int, i
     )
 
 
-async def _sound_starts(log: LocalLog, end: int) -> dict[str, range]:
+async def _sound_starts(log: LocalLog, end: int, heard: Mapping[str, int]) -> dict[str, range]:
     """By node, the positions at which a start that nobody vouched for has lost nothing.
 
     1d888f0 logged a start with a bare majority just like one on the operator's word. But only the second made the
-    disk's stamp leap, as its first start did, and later releases log that stamp. A bare majority loses writes only if
-    a replica is revoked before it has been merged.
+    disk's stamp leap, as its first start and each change of its disk did, and later releases log that stamp. A bare
+    majority loses writes only if a replica is revoked before it has been merged.
+
+    One change may be logged by several starts, so it counts once the node has gone on. `old_disk` alone is no change,
+    since a node that leaves a fork says that too.
     """
     then, through, lost_at = ClusterState(), dict[str, int](), 0
+    changes, changing, stamped = Counter[str](), set[str](), set[str]()
     async for entry in _entries_while(log, lambda entry: entry.position <= end):
         then.position = entry.position
         for command in entry.commands:
             match command:
-                case c.Restarted(trusted=False, old_disk=False) if command.stamp // LEAP == 1:
-                    through[command.node] = entry.position
+                case c.Restarted(old_disk=True) if command.stray_key or command.lost_stamp:
+                    changing.add(command.node)
+                case c.Restarted(old_disk=False) | c.Rejoin() if command.node in changing:
+                    changing.remove(command.node)
+                    changes[command.node] += 1
                 case c.Revoke() | c.RevokeReplicas() if any(command.node in shard.unmerged for shard in then.shards):
                     lost_at = entry.position
+            if isinstance(command, c.Restarted) and command.stamp:
+                stamped.add(command.node)
+                if not (command.trusted or command.old_disk) and command.stamp // LEAP == 1 + changes[command.node]:
+                    through[command.node] = entry.position
             then.apply(command)
+    through |= {node: end for node in heard.keys() - stamped if heard[node] // LEAP == 1 + changes[node]}
     return {node: range(lost_at + 1, position + 1) for node, position in through.items()}
 
 

@@ -1,5 +1,6 @@
 """Notes in both places how far the bundle is, so that a restore can tell an old copy of it, or of its tail alone."""
 
+import contextlib
 from typing import NoReturn
 
 from efface.base.environment import Environment
@@ -111,6 +112,12 @@ class NotingBesideTail(Noting):
         return True
 
     async def _find(self, place: str) -> tuple[Bundle, Tail | None]:
+        """Beside our tail, any other note is one that an earlier bundle has left."""
         bundle, tail = await self._site.find()
-        self._site.require_ours(bundle, tail)
-        return bundle, await self._read(bundle)
+        origin = self._site.require_ours(bundle, tail).origin
+        if (stored := await bundle.store.get(LATEST)) is None:
+            return bundle, None
+        with contextlib.suppress(ArchiveError):
+            if (old := bundle.decode(stored, LATEST)).origin == origin:
+                return bundle, old
+        return bundle, Tail("", 0, tag=stored.tag)

@@ -43,7 +43,7 @@ async def of_bundle(remains: Remains, is_destroyed: bool) -> str:
         return ""
     original = tail.home.place if tail and tail.home else setting
     is_in_place = original == place.rstrip("/")
-    cure = "Its times or inodes are not the original's" if is_in_place else f"Give the original, at {original}"
+    cure = "Its tail, times or inodes are not the original's" if is_in_place else f"Give the original, at {original}"
     return f"{place} may be a copy of the bundle, {harm}. {cure}"
 
 
