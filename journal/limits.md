@@ -45,6 +45,7 @@ Three open bugs that had also been thought to have no fix are checked too: stopp
   node wipes its shares and replicas but not the key with which it signs (`wipe` in `node/enrolment.py`).
 - **Fix.** Shred that key as the node leaves, and its copy in the cluster's folder. Then ask for a majority's signatures, and let a file
   with no date need `--trust-old-key`. Earlier copies of a former majority's folders stay out of reach.
+- **Outcome.** [The key is destroyed. A majority's signatures were tried, and failed](bugs/former_nodes_sign_under_old_key_file.md).
 
 ### A cluster from before 1d888f0 is lost before its upgrade's pass has ended
 
@@ -70,6 +71,7 @@ Three open bugs that had also been thought to have no fix are checked too: stopp
   is made by our own command, which chooses not to tell (`snapshots/restore/drill.py`).
 - **Fix.** A drill first leaves a note in the real bundle, and certificates list it until the operator says that it is destroyed. It
   then needs the right to write there.
+- **Outcome.** [Done](bugs/no_certificate_lists_a_drill.md).
 
 ### Erased text stays in freed memory, swap and old blocks
 
@@ -78,6 +80,7 @@ Three open bugs that had also been thought to have no fix are checked too: stopp
   Data keys rotate only on command. A failed append is truncated or removed with no overwrite (`_take_back` in `engine/storage/files.py`).
 - **Fix.** Refuse to start where memory can swap, overwrite a failed append, and rotate data keys on a schedule, which also restarts the processes
   that hold them. Each rotation copies the node's replicas. The time until then, clusters of one or two nodes, and the kernel's memory remain.
+- **Outcome.** [Failed appends and swap are done, and the schedule is not](bugs/erased_text_stays_in_old_blocks.md).
 
 ### A frozen node keeps its key
 

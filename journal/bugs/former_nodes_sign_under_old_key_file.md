@@ -24,6 +24,12 @@ another or the auditor passes on the operator's word. `efface verify` prints the
 the same if those two nodes have stayed and signed truly, so refusing it would refuse every certificate that is newer than the file. A shorter
 life only moves the line, and needs the offline key more often.
 
-That argument covers only the verifier, as a tester (a model) pointed out. Two measures on the signers' side have not been tried. A node that leaves in
-good order could destroy its key, and `efface cluster remove` the copy in the cluster's folder. And a majority could have to sign, instead of two. Neither
-reaches earlier copies of a former majority's folders.
+That argument covers only the verifier, as a tester (a model) pointed out. Two measures on the signers' side followed.
+
+**The key is destroyed.** A node that leaves overwrites its own key in `secrets.toml`, and the operator's commands overwrite the copy in the cluster's folder.
+The file is changed in place, so that its owner and its links stay. A node that is started from such a folder wipes its data and exits with 0.
+Test: `test_a_removed_nodes_folders_lose_the_key_with_which_it_signed`, on real nodes. A dead machine's folder, or a copy, stays out of reach.
+
+**Tried, and failed: a majority signs** ([the patch](../../experiments/majority_signs.patch)). Two former nodes of five then forge nothing. But the number is in each
+node's endorsement, so five nodes that have shrunk to three need all three, and give no certificate with one down. New endorsements need `signing.key`, without
+which a node must be removable. Weaker ones that were made beforehand would lie in the former nodes' folders too.

@@ -4,6 +4,8 @@ import contextlib
 import http.client
 import json
 import shutil
+import subprocess
+import sys
 
 import pytest
 import uvloop
@@ -19,6 +21,7 @@ from efface.base.net.rpc import Address
 from efface.base.net.tcp import TcpNetwork
 from efface.base.notices import Checkup
 from efface.cli.main import main
+from efface.cluster.keys import keeper
 from efface.cluster.keys.data_key import GetDataKey
 from efface.node.local import LocalCluster
 from tests.cluster.test_membership import SMALL, admit, command, settled, stops_by_itself
@@ -94,6 +97,29 @@ def test_a_removed_nodes_folder_opens_no_port(tmp_path):
         cluster.start(0)  # alone, so that it can ask nobody
         wait_for(lambda: "supervisor" in opened(folder / "n2", first), "the node to listen")
         assert not opened(copies[1], first)
+
+
+def test_a_removed_nodes_folders_lose_the_key_with_which_it_signed(tmp_path):
+    """n4 leaves in good order, and n5 is down. Only the operator's command can reach the folder of that one."""
+    folder = tmp_path / "cluster"
+
+    def can_sign(node):
+        return load(folder / f"n{node + 1}").node_signing_key == cluster.configs[node].node_signing_key
+
+    with LocalCluster(folder, nodes=5, shards=1, **SMALL) as cluster, Client(cluster.client_toml) as client:
+        client.remove_node("n4")
+        stops_by_itself(cluster, 3)
+        assert not can_sign(3)
+        cluster.stop(4)
+        client.put_settings({"evict_after_s": 10})
+        command(cluster, "remove", "n5", "--yes", "--wait")
+        assert list(filter(can_sign, range(5))) == [0, 1, 2]
+        assert verified(tmp_path, certify(client, "first"), folder / "cluster.pub").exit_code == 0
+        started = subprocess.run(
+            [sys.executable, "-m", "efface", "node", folder / "n5"], capture_output=True, timeout=120
+        )
+        assert started.returncode == 0 and b"has been removed" in started.stderr + started.stdout
+        assert not list((cluster.configs[4].data / keeper.FOLDER).glob("*"))
 
 
 def test_certificates_outlive_growth_and_a_change_of_key(tmp_path):

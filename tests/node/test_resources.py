@@ -1,6 +1,7 @@
 """A node sizes itself by its real limits, and keeps its memory out of swap."""
 
 import asyncio
+import contextlib
 import os
 import re
 import socket
@@ -12,6 +13,7 @@ import pytest
 
 from efface.base import headroom, memory, resources
 from efface.base.config import layout
+from efface.base.config.settings import ConfigError, Member
 from efface.node import swap
 from tests.skips import may_not
 
@@ -122,6 +124,17 @@ async def test_memory_is_locked_where_it_could_be_swapped(system, monkeypatch, a
     system({"swaps": SWAPS.strip()})
     await asyncio.sleep(0.05)
     assert not warnings
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost", "db.example"])
+@pytest.mark.parametrize("areas", ["", "/swap"])
+@pytest.mark.parametrize("lockable", [True, False])
+def test_only_a_node_on_loopback_starts_where_its_memory_could_be_swapped(system, monkeypatch, host, areas, lockable):
+    system({"own": "0::/node", "node/memory.swap.max": "max", "swaps": (SWAPS + areas).strip()})
+    monkeypatch.setattr(memory, "may_lock_all", lambda: lockable)
+    is_refused = (host, areas, lockable) == ("db.example", "/swap", False)
+    with pytest.raises(ConfigError, match="turn swap off") if is_refused else contextlib.nullcontext():
+        swap.require_kept_out(Member("n1", host, 7700))
 
 
 @pytest.mark.parametrize(

@@ -39,11 +39,16 @@ def resident_bytes() -> int:
 
 def lock_all() -> bool:
     """Keeps every page that this process touches out of swap, if it may. A fork does not inherit that."""
+    if not may_lock_all():
+        return False
     limit = resource.getrlimit(resource.RLIMIT_MEMLOCK)[1]
-    if limit != resource.RLIM_INFINITY and not _may_pass_the_limit():
-        return False  # under any limit, an allocation would fail sooner or later
     resource.setrlimit(resource.RLIMIT_MEMLOCK, (limit, limit))
     return not _libc.mlockall(_MCL_CURRENT | _MCL_FUTURE | _MCL_ONFAULT)
+
+
+def may_lock_all() -> bool:
+    """Under any limit, an allocation would fail sooner or later."""
+    return resource.getrlimit(resource.RLIMIT_MEMLOCK)[1] == resource.RLIM_INFINITY or _may_pass_the_limit()
 
 
 def _may_pass_the_limit() -> bool:

@@ -12,8 +12,9 @@ import click
 
 from efface.api import schemas as s
 from efface.base.config import layout
+from efface.base.config.authority import public_key_of
 from efface.base.config.places import DOES_NOT_JOIN
-from efface.base.config.settings import NODE_FILE, ConfigError, Member, load, parse_member
+from efface.base.config.settings import NODE_FILE, ConfigError, Member, destroy_key, load, parse_member
 from efface.base.errors import Refused
 from efface.cli.cluster import cluster, folder_argument
 from efface.cli.keys import publish_changes, publish_key, rotate_keys
@@ -278,6 +279,17 @@ def _bring_up_to_date(client: Client, folder: Path) -> None:
     if urls := [url for url in _urls(folder) if url not in gone] + [one.url for one in staying if one.name in back]:
         layout.set_urls(folder, urls)
     publish_changes(client, folder, keys)
+    for name, node in keys.nodes.items():
+        if node.removed and node.admission and name not in listed and (folder / name / NODE_FILE).exists():
+            _destroy_copy_of_key(folder / name, node.admission.public_key)
+
+
+def _destroy_copy_of_key(folder: Path, public_key: bytes) -> None:
+    try:
+        if public_key_of((config := load(folder)).node_signing_key) == public_key:
+            destroy_key(config)
+    except (OSError, ConfigError) as error:
+        remark(f"{folder} is a removed node's, and may still sign: {error}. Destroy that folder.")
 
 
 def _follow_removal(folder: Path, name: str) -> None:

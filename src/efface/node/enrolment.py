@@ -6,7 +6,7 @@ import os
 import signal
 from functools import partial
 
-from efface.base.config.settings import NodeConfig
+from efface.base.config.settings import NodeConfig, destroy_key
 from efface.base.disk import Disk, RealDisk
 from efface.base.errors import Unavailable
 from efface.base.net.roll import Roll, read_roll, write_roll
@@ -17,6 +17,7 @@ from efface.cluster.etcd.process import bar_withdrawn
 from efface.cluster.keys import keeper, replica_keys
 
 LOOK_S = 0.5
+REMOVED = "this node has been removed from the cluster and its key destroyed; its folder can be deleted"
 
 log = logging.getLogger(__name__)
 
@@ -67,11 +68,21 @@ async def report_dismissal(network: TcpNetwork, node: str) -> None:
 async def leave_once_withdrawn(network: TcpNetwork, config: NodeConfig) -> None:
     """In the etcd manager, which is the last process to be stopped, so that nothing writes while it wipes."""
     await _withdrawn(network)
-    stop_node()
+    leave(config)
     try:
         await asyncio.Event().wait()
     finally:
         wipe(RealDisk(config.data))
+
+
+def leave(config: NodeConfig) -> None:
+    """An auditor's cluster.pub from before the removal would go on taking this node's signature."""
+    try:
+        destroy_key(config)
+    except OSError as error:
+        log.error("cannot destroy this node's own key, which can still sign: %s. Destroy that file", error)
+    log.warning(REMOVED)
+    os.kill(os.getppid(), signal.SIGTERM)
 
 
 def wipe(disk: Disk) -> None:
@@ -83,8 +94,3 @@ def wipe(disk: Disk) -> None:
 async def _withdrawn(network: TcpNetwork) -> None:
     while not network.is_withdrawn:
         await network.roll_changed.wait(LOOK_S)
-
-
-def stop_node() -> None:
-    log.warning("this node has been removed from the cluster and its key destroyed; its folder can be deleted")
-    os.kill(os.getppid(), signal.SIGTERM)

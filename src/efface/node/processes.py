@@ -98,7 +98,7 @@ async def _run_role(context: Context, env: Environment) -> None:
 
             await roles.run_log(env, store, context.disk_is_current, follow_control)
         case "coordinator":
-            await roles.run_coordinator(env, on_removed=enrolment.stop_node)
+            await roles.run_coordinator(env, on_removed=lambda: enrolment.leave(env.config))
         case "store":
             index = IndexHeap(context.arena_fd, slot, env.disk.run)
             await together(roles.run_store(env, index), trim_after_growth(env.disk, index.heap.trim))

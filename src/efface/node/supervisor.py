@@ -30,7 +30,7 @@ from efface.base.net.rpc import Address
 from efface.base.presence import open_presence
 from efface.base.signals import stop_signals
 from efface.engine.index.arena import create_arena
-from efface.node import child, etcd_manager, logs, ports, wal_indexes
+from efface.node import child, enrolment, etcd_manager, logs, ports, swap, wal_indexes
 from efface.node.context import BOARD_BYTES, Context
 from efface.node.watchdog import LeaderHeartbeat
 from efface.placement.checkup import SETTLED_S
@@ -57,6 +57,11 @@ def run_node(config: NodeConfig, run: Run, *, parent: int | None = None) -> None
     folder = _claim(config)
     ownership.check(RealDisk(config.data), config)
     logs.configure(config.me.name, "node")
+    if config.is_removed:
+        enrolment.wipe(RealDisk(config.data))
+        logger.warning(enrolment.REMOVED)
+        return
+    swap.require_kept_out(config.me)
     logger.info("starting on %s with its data in %s", config.me.url(config.settings.tls), config.data)
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCHLD, *stop_signals()})
     gc.freeze()  # or each child's first collection would copy every page that it shares with this process

@@ -3,6 +3,7 @@
 import asyncio
 
 from efface.base import memory, resources
+from efface.base.config.settings import ConfigError, Member
 from efface.base.notices import Notices
 
 LOOK_S = 10.0
@@ -10,6 +11,12 @@ EXPOSED = (
     "erased text can reach swap, where no erasure finds it: turn swap off, or let the node lock its memory "
     "(`ulimit -l unlimited`, LimitMEMLOCK=infinity or the capability IPC_LOCK)"
 )
+
+
+def require_kept_out(me: Member) -> None:
+    """At a start. A node on loopback, as on a laptop, only warns, and so does one that gains swap while it runs."""
+    if not me.is_loopback and resources.may_swap() and not memory.may_lock_all():
+        raise ConfigError(EXPOSED)
 
 
 def keep_out(notices: Notices) -> None:

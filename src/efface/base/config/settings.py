@@ -170,6 +170,11 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
         return self.admin_token_hash[:4].hex()
 
     @property
+    def is_removed(self) -> bool:
+        """Its own key has been destroyed."""
+        return not any(self.node_signing_key)
+
+    @property
     def listening_host(self) -> str:
         """Where the node's name means loopback on its own machine, as on Debian, it listens on every address."""
         if self.settings.listen or self.me.host == "localhost" or _address(self.me.host):
@@ -224,6 +229,16 @@ def save(config: NodeConfig) -> None:
     for name, keys in ((SECRETS_FILE, (*_SECRET_KEYS, "checksum", *endorsed)), (NODE_FILE, _PUBLIC_KEYS)):
         content = msgspec.toml.encode({"format": FORMAT} | {key: fields[key] for key in keys})
         write_file(config.folder / name, content, secret=name == SECRETS_FILE)
+
+
+def destroy_key(config: NodeConfig) -> None:
+    """Overwrites a removed node's own key where it lies, so that its folder can sign nothing. The rest still loads."""
+    keyless = msgspec.structs.replace(config, node_signing_key=bytes(len(config.node_signing_key)))
+    keys = [msgspec.to_builtins(each.node_signing_key) for each in (config, keyless)]
+    with open(config.folder / SECRETS_FILE, "r+b", buffering=0) as file:
+        text = file.readall().decode().replace(*keys)
+        os.pwrite(file.fileno(), text.replace(_checksum(config), _checksum(keyless)).encode(), 0)
+        os.fsync(file.fileno())
 
 
 def parse_settings(given: Mapping[str, Any]) -> Settings:
