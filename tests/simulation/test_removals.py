@@ -135,7 +135,8 @@ async def test_what_a_removed_node_left_with_a_lagging_one_is_not_appended(shop)
     await asyncio.sleep(0.1)
     need(not reply.done(), "the proposal to wait")
     shop.world.wires.cuts.clear()
-    assert not await attempt(reply)
+    await asyncio.wait([reply], timeout=30)  # a node that has stopped gets neither a reply nor its time-out
+    assert not await attempt(reply) if reply.done() else removed.process.dead
     assert b"hash" not in shop.world.etcd.state.tokens
 
 
