@@ -7,6 +7,7 @@ from efface.base.tasks import attempt
 from efface.cluster.etcd.calls import Standing
 from tests.set_up import need
 from tests.simulation.bundling import Backup
+from tests.simulation.engine_faults import put_back, shards_of
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
 from tests.simulation.test_facts import sheets_of
@@ -103,3 +104,23 @@ async def test_a_current_disk_answers_alone_though_the_bundle_has_gone_back_to_b
         del shop.bundle.objects[name]
     shop.bundle.objects.update(old)
     assert await found_alone(shop, machine) == ["first"]
+
+
+@simulated()
+async def test_two_old_replicas_that_agree_do_not_answer_without_a_write(shop):
+    *pair, away = shop.world.machines.values()
+    away.kill()
+    await shop.store(record("first", "text"))
+    await asyncio.sleep(5)
+    images = [shards_of(machine, manifests=True) for machine in pair]
+    await shop.store(record("last", "text"))
+    for machine, image in zip(pair, images, strict=True):
+        machine.kill(power=True)
+        put_back(machine, image)
+    for machine in *pair, away:
+        machine.start()
+
+    async def is_missing():
+        return await shop.once("get_record", id="last") is None
+
+    assert not await within(60, is_missing)

@@ -5,6 +5,7 @@ living record that lacks one is from an old disk, and an erasure of that person 
 ends before a seqno which the bundle has as committed.
 """
 
+import asyncio
 import logging
 from collections import defaultdict
 
@@ -12,7 +13,7 @@ from efface.base.digests import unpack
 from efface.base.items import Head, Kind
 from efface.cluster.control import commands as c
 from efface.engine.slice import Slice
-from efface.shard.facts.sheets import Sheets
+from efface.shard.facts.sheets import LOOK_S, Sheets
 from efface.shard.regaining import keys_in_steps
 from efface.shard.replica import Replica
 
@@ -36,11 +37,18 @@ async def step_down_if_old(replica: Replica, nodes: list[str], sheets: Sheets | 
 
 
 async def _lacks_a_commit(replica: Replica, sheets: Sheets) -> bool:
-    """A replica that has been compared with all its peers need not ask."""
+    """A replica that has been compared with all its peers does not wait for a bundle that is away."""
     state, shard = replica.state, replica.shard
-    if not state.bundle.shared or (len(shard.trusted) > 1 and not shard.unmerged):
+    if not state.bundle.shared:
         return False
-    seqnos = await sheets.last_seqnos()
+    is_vouched_for = len(shard.trusted) > 1 and not shard.unmerged
+    try:
+        async with asyncio.timeout(LOOK_S if is_vouched_for else None):
+            seqnos = await sheets.last_seqnos()
+    except (Unavailable, TimeoutError):
+        if is_vouched_for:
+            return False
+        raise
     replica.require_open()
     held = {slice_.tenant: slice_.catalog.last_seqno for slice_ in replica.slices()}
     living = (key for key in seqnos if key in state.tenants and not state.tenants[key].gone)
