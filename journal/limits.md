@@ -219,3 +219,16 @@ The author of the fixes wrote these arguments, after that review.
 - **Argument** ([the bug](bugs/unbounded_tokens.md)). A bound must refuse an erasure or forget one.
 - **Impossible.** An exact set grows with its members, and a filter of fixed size would come to hide bystanders. A quota on ids that match
   nothing would refuse an erasure that has overtaken its write. Keeping them on fewer nodes would save space, and bound nothing.
+
+## Cases in which two histories leave the same evidence
+
+The developer (a model) who worked on these bugs wrote the arguments. In each, any rule that is right for one history is wrong for the other.
+
+| Limit | The two histories | Which is served, and why |
+| --- | --- | --- |
+| A registration by 0.2.0 after a give-up hides the lost record | That release stored a registration and a write with no content as the same item. | The empty record stays. The other rule would bring back text that a client had removed. |
+| The upgrade leaves `meta` that an erasure reached before a first build | [That release's first build](old-meta.md) is the same item whether or not an erased record had been among its parents. | The `meta` stays. The other rule would delete that of nearly every built artifact in a tenant with any erasure. |
+| A redaction that is sent again after a later one is refused | A repeat, and a new redaction at that revision which removes a word that the later one has added. Only a digest of the earlier text tells them apart. | It is refused aloud. Such a digest would confirm guesses of the words that the later redaction has erased. |
+| A roll-up is built before its tenant's first embedder calls | A tenant that will never have an embedder has sent [the same requests](bugs/rollup_without_parents_vector.md). | It is built, and built again when the vector comes. Waiting was tried, and left the other kind of tenant with no roll-up. |
+| A broken worker with no lasting name gets a sound input set aside | Every lease that holds that input fails, and every other succeeds. So it goes for a sound worker that embeds a whole lease at once and meets a bad input, even if the lease has another job. | It is set aside, listed, and can be queued again. Demanding a name would break released workers, and any name that is new each time has the same effect. |
+| A preview may count an uncommitted write once its shard has committed nothing for four seconds | The write will be committed, or it will be lost, and the shard cannot yet say which. | The preview is given. `efface erase` needs it, and hiding a person must not wait for a shard's writes. |
