@@ -6,12 +6,12 @@ from efface.api import schemas as s
 from efface.base.tasks import attempt
 from efface.cluster.etcd.calls import Standing
 from tests.set_up import need
-from tests.simulation.bundling import Backup
+from tests.simulation.bundling import Backup, bundle_away
 from tests.simulation.engine_faults import put_back, shards_of
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
 from tests.simulation.test_facts import sheets_of
-from tests.simulation.test_following import deletion
+from tests.simulation.test_following import deletion, note
 from tests.simulation.test_markers import KEEP_S, forgotten
 
 
@@ -124,3 +124,15 @@ async def test_two_old_replicas_that_agree_do_not_answer_without_a_write(shop):
         return await shop.once("get_record", id="last") is None
 
     assert not await within(60, is_missing)
+
+
+@simulated()
+async def test_a_primary_whose_peers_vouch_for_it_starts_while_the_bundle_is_away(shop):
+    await shop.store(record("first", "text"))
+    primary = shop.world.machines[shop.shards[0].primary]
+    other = shop.through(next(name for name in shop.world.machines if name != primary.name))
+    with bundle_away(shop.world):
+        primary.kill()
+        primary.start()
+        assert await within(60, lambda: other.is_stored(note("made", "text", "first")))
+        need(shop.shards[0].primary == primary.name, "the same primary")

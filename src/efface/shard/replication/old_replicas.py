@@ -10,6 +10,7 @@ import logging
 from collections import defaultdict
 
 from efface.base.digests import unpack
+from efface.base.errors import Unavailable
 from efface.base.items import Head, Kind
 from efface.cluster.control import commands as c
 from efface.engine.slice import Slice
