@@ -105,8 +105,15 @@ Three open bugs that had also been thought to have no fix are checked too: stopp
 - **Argument** ([N6](outcomes.md), [the lease](bundle-lease.md)). Only a look at the bundle in each request would show it, and then every outage of the bundle would stop searches at once.
 - **Merely costly.** The two seconds can go without that: look first, and fall back on the lease only if the look fails. The rest of the
   lease does trade against outages, but only while the bundle is one place.
-- **Fix.** Each batch of reads waits for a look that began after it arrived (`cluster/bundling/lookout.py`). That adds the bundle's latency
-  to every search. With the mirrors below, the fallback can go too.
+- **Fixed** while the bundle answers ([the bug](bugs/clocks_stood_still.md)). If it does not, the machine sees just what a sound cluster sees in an
+  outage of the bundle. Refusing then would stop all searches at the first slow read, which the lease exists to prevent.
+
+### A restore from two abandoned places lacks the erasures since
+
+- **Impossible** ([the bug](bugs/abandoned_places_come_back.md)). A restore reads the two places and the folder of `recovery.key`. If the cluster never
+  reached the places again, and that folder lacks `abandoned-bundles.txt`, all three are byte for byte what they would be had the cluster been
+  lost as the places went away. That loss must restore. A signed head from the operator is only that file under another name, and the age of
+  the backup is the same in both histories.
 
 ### Nodes of a release before 1d888f0 serve again after a restore
 
@@ -161,6 +168,14 @@ The author of the fixes wrote these arguments, after that review.
 - **A fix was [tried, and failed](bugs/any_member_gets_key_shares.md).** A member holds plain text and a vote, and sees every token that clients send it.
   It can append whatever an admin could ask for, so to guard admin tokens alone guards nothing.
 
+### A cut-off node that sees only an abandoned bundle takes a revoked token
+
+- **Tried** ([the patch](../experiments/tokens_need_both_places.patch)). The node took the bundle's word only if the snapshots' place had a note of its
+  position. The expected failure passed, and nine tests of `tests/simulation/test_cut_off_tokens.py` failed. With no snapshot there is no note,
+  and with that place destroyed `cluster recover` would be refused for good, since no move can be logged without a majority.
+- **No reading of the places is enough.** If both were abandoned, the node sees just what it would if the others were dead. Only a credential
+  that cannot be revoked would do, at [the price](bugs/cut_off_node_takes_revoked_token.md) of status and metrics in every outage.
+
 ### A node that has missed a removal gives the removed node its log
 
 - **Argument** ([the bug](bugs/lagging_node_accepts_removed_node.md)). It sees just what it would if the others were dead and the bundle away, when its peers need its log to answer searches.
@@ -176,6 +191,13 @@ The author of the fixes wrote these arguments, after that review.
   snapshots' keys are in the bundle, so a purge could do without their place if the bundle also said whose each row is.
 - **Fix.** Keep three mirrors of the bundle, with the rows' heads, and let leases, acknowledgements and claims each need two. That is a new protocol.
   Completion still waits for an absent mirror, unless the keys are split among them. With one place, the present rules are right.
+- **The two places that a cluster has cannot stand in for each other.** This was reasoned, and the first point [was seen](bundle-lease.md).
+  - Whatever gives a lease, every restore must claim. A restore may be given any copy of the snapshots, or data folders and none, so it claims
+    only the bundle for certain. When either place gave a lease, a replaced cluster served on for ever.
+  - An erasure that only the snapshots' place knew of would be forgotten by those same restores.
+  - Making every restore claim both originals would allow both. But the loss of either place with the cluster would then leave only a restore on
+    the operator's word, so a wait would be traded for erased people who may be served. Two places have no majority that outlasts one.
+  - A purge must read the rows to know whose keys to destroy. Destroying all of a tenant's keys instead would lose its bystanders' snapshots.
 
 ### An erasure passes 24 hours for a purger, a faulty row or a dead plain node
 
@@ -200,7 +222,7 @@ The author of the fixes wrote these arguments, after that review.
 
 - **Argument** ([the bug](bugs/give_up_without_shares.md)). No minority's disks may open a key.
 - **Merely costly.** Shares are not the only way to it. The bundle's head has that secret under the recovery key, as a restore relies on, and an operator is present.
-- **Fix.** Let `give-up` take `recovery.key`, open the secret and have it dealt again. Today the only way on without the node destroys sound snapshots.
+- **Fixed.** `give-up` opens the secret with `recovery.key`, and has it dealt again.
 
 ### A node without data or shares, or a dead one, counts against the majority
 

@@ -23,7 +23,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N3 | Separate machines run with no bundle by default | Fixed | `test_founders_that_share_no_bundle_take_no_data_until_that_is_cured` |
 | N4 | Old copies of all folders go unnoticed | Partly fixed | As N3. Where the operator does without a bundle, or puts it back too, nothing is left that knows of the present |
 | N5 | `--trust-disk` on an old folder | Partly fixed | `test_an_old_disk_is_not_trusted_while_a_majority_runs_without_it`. With no majority running, it is the operator's word that the newer folders are lost |
-| N6 | A replaced machine whose clock stood still answers for 2 s | Partly fixed | `test_machines_that_resume_from_suspension_answer_nothing_before_they_have_looked`. Where every clock stood still, only a look at the bundle in each request would show it. Shown by `test_a_replaced_machine_whose_clocks_stood_still_serves_nobody_erased` |
+| N6 | A replaced machine whose clock stood still answers for 2 s | Partly fixed | `test_machines_that_resume_from_suspension_answer_nothing_before_they_have_looked`. Where every clock stood still, [a look at the bundle before each answer](bugs/clocks_stood_still.md) shows it, unless the bundle is away |
 | N7 | An older bundle is put in place | Partly fixed | `test_a_copy_of_the_bundle_that_lacks_only_the_last_erasure_is_refused`. An older head [is purged again](bugs/old_bundle_holds_erased_keys.md). A place that is away cannot be told how far the bundle is. [Refusing erasures meanwhile](bugs/old_bundle_while_snapshots_away.md) ends that, and was kept only [later](bundle-lease.md) |
 | N8 | A fork of etcd, or `recover`, forgets changes | Fixed | `test_cut_off_voters_acknowledge_no_new_member_that_a_recovery_would_forget`, `test_a_request_that_is_held_through_a_restore_of_etcd_loses_no_tenant`. [The voters agree on each entry](outside-etcd.md) before an outside etcd gets it |
 | N9 | A restore forgets whose a new record was | Tried and failed | [Logging each first write](bugs/restore_forgets_first_subjects.md) fixes it, and pairs every record with its people for ever, on every node. Shown by `test_a_restore_does_not_part_a_new_record_from_its_person` |

@@ -13,6 +13,7 @@ import msgspec
 from efface.base.config import shared
 from efface.base.config.layout import Credentials
 from efface.bundle.stores.objects import ArchiveError, Stored, TakenOver
+from efface.cluster.bundling.lookout import Lookout
 from efface.cluster.keys import vault
 from efface.snapshots import slices
 from efface.snapshots.archive import Archive
@@ -50,7 +51,7 @@ class SlowStore(MemoryStore):
         super()._change()
 
     async def _travel(self) -> None:
-        await asyncio.sleep(self._random.uniform(0, 0.01))
+        await asyncio.sleep(0 if _IS_GLANCE.get(False) else self._random.uniform(0, 0.01))
         if self._random.random() < self.trouble:
             raise ArchiveError(f"{self.place} does not answer")
 
@@ -93,6 +94,7 @@ class Folder(SlowStore):
 
 
 _WRITER = ContextVar[tuple[str, object]]("writer")
+_IS_GLANCE = ContextVar[bool]("is_glance")
 
 
 class _Part:
@@ -164,6 +166,17 @@ def _secret(world: "World") -> bytes:
         world.secrets.get(name)
         or hashlib.blake2b(name.encode(), key=world.config.cluster_secret, digest_size=32).digest()
     )
+
+
+def hasten_glances() -> None:
+    """The look before each request takes no time in the store. A pause there would hide races with the last reply."""
+    keep_glancing = Lookout._keep_glancing
+
+    async def marked(self: Lookout) -> None:
+        _IS_GLANCE.set(True)
+        await keep_glancing(self)
+
+    Lookout._keep_glancing = marked
 
 
 def watch_dealings(world: "World") -> None:

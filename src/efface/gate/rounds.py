@@ -18,6 +18,7 @@ from efface.base.read_index import ReadIndex
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.log_ids import LogIds, position_of
 from efface.cluster.control.model import majority
+from efface.gate.glances import Glances
 from efface.gate.witness import Witness
 
 WAITING = 4096
@@ -57,6 +58,7 @@ class Rounds:
         self._log_ids = LogIds.of(self._env)
         self._urgent: list[Callback] = []
         self._waiting: list[Callback] = []
+        self._glances = Glances(self._env, self._enqueue)
         self._busy = False
         self._next_s = 0.0
         self._spaced_s = 0.0  # when the next round would be due if all had been spaced out
@@ -74,12 +76,20 @@ class Rounds:
     def when_fresh(self, callback: Callback, urgent: bool = False) -> None:
         """Calls back, after a round that begins after this call: with its read index, or None if it failed."""
         queue, limit = (self._urgent, WAITING_URGENT) if urgent else (self._waiting, WAITING)
-        if len(queue) + (0 if urgent else len(self._cleared)) >= limit:
+        if len(queue) + (0 if urgent else len(self._cleared) + len(self._glances)) >= limit:
             raise Overloaded("too many requests wait for a freshness round")
+        if not urgent and self._state.bundle.shared:
+            self._glances.hold(callback)
+            return
         queue.append(callback)
         if urgent and self._spacer:
             self._spacer.cancel()
             self._busy, self._spacer = False, None
+        if not self._busy:
+            self._schedule()
+
+    def _enqueue(self, callbacks: list[Callback]) -> None:
+        self._waiting += callbacks
         if not self._busy:
             self._schedule()
 

@@ -31,6 +31,12 @@ class Vouch(Call[Word]):
     """Asked by a node that cannot look at the bundle."""
 
 
+class Glance(Call[None]):
+    """Returns after a look for a claim of the bundle that began after this call. A claim ends the node's lease."""
+
+    own_node_only = True
+
+
 class Keep(Call[None]):
     """Returns once the node has synced the log through this position."""
 

@@ -58,10 +58,13 @@ class Lease:
             self.ends_s, self.host = ends_s, host
             self._env.board.lease_until(ends_s)
 
-    def give_up(self) -> None:
-        """Not while a question is under way."""
+    def end(self) -> None:
         self.ends_s = -math.inf
         self._env.board.lease_until(0)
+
+    def give_up(self) -> None:
+        """Not while a question is under way."""
+        self.end()
         self._env.presence.release()
 
     def _may_hold(self, host: bytes) -> bool:
