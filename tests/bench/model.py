@@ -6,6 +6,7 @@ from collections import defaultdict
 
 import numpy as np
 
+from efface.api import node_proof
 from efface.api import schemas as s
 from efface.base.read_index import ReadIndex
 from efface.server.front import not_found
@@ -23,6 +24,9 @@ class Model:
 
     def grant(self, token):
         return s.Grant("admin", "admin", None)
+
+    def prove(self, request):
+        return node_proof.prove(node_proof.secret_of(b"secret"), request, direct=True)
 
     def metrics(self):
         return f"efface_node_cpu_seconds_total {time.process_time()}\nefface_jobs_waiting 0\n"
