@@ -11,7 +11,7 @@ from tests.simulation.clients import vector_of
 from tests.simulation.folders import remains_on_disks, restore_folders
 from tests.simulation.plain import record, summary
 from tests.simulation.redactions import CARD, first_version, open_shop, redact, redacted, result_of, ticket
-from tests.simulation.scripted import simulated
+from tests.simulation.scripted import simulated, within
 
 layouts = pytest.mark.parametrize("is_remote", [False, True])
 
@@ -284,7 +284,13 @@ async def test_records_keep_their_new_keys_across_a_spread_a_restart_and_a_scan(
         machine.kill()
         machine.start()
     rest = await shop.ask("scan", s.Scan(cursor=page.next))
-    assert sorted(each.id for each in page.records + rest.records) == sorted(names) == await shop.found("clean")
+    assert sorted(each.id for each in page.records + rest.records) == sorted(names)
+
+    async def whole_answer():
+        found = await shop.ask("search", s.Search(text="clean", k=1000))
+        return None if found.partial else found  # a shard may still be starting
+
+    assert sorted(hit.record or hit.artifact for hit in (await within(10, whole_answer)).hits) == sorted(names)
     assert {each.status for each in (await shop.put(*map(first_version, names))).results} == {"stale"}
     await shop.serve()
     assert await shop.text("digest") == " + ".join(["clean"] * 30)
