@@ -1,12 +1,20 @@
+import sys
 from unittest.mock import AsyncMock
 
 import pytest
 
 from efface.bundle.stores.folder import FolderStore
 from efface.bundle.stores.objects import Times
+from efface.cluster.control import commands as c
+from efface.snapshots.restore import restoration
 
 
 @pytest.fixture
 def as_the_release_left_it(monkeypatch):
-    """An unpacked sample stands for the original, so a restore must not see when its files were made."""
+    """An unpacked sample stands for the original, so a restore must not see when its files were made.
+
+    Its nodes ran on another machine, and their leases ended long ago. A restored cluster would wait them out.
+    """
+    founding = restoration._founding
+    monkeypatch.setattr(restoration, "_founding", lambda *given: [*founding(*given), c.LeasesLapsed(sys.maxsize)])
     monkeypatch.setattr(FolderStore, "times", AsyncMock(return_value=Times()))
