@@ -44,6 +44,24 @@ load of 50 to 80 on 32 cores, so the first two rows show only that the cost is b
 - A record that is sent or registered again unchanged gets a new fact each time, unless the present primary has changed it.
   Without snapshots nothing removes those.
 
+## The binder
+
+At first each write made a sheet of its own, sealed under the cluster's secret, and a listing told which there were. So
+[nothing missed a lost sheet](bugs/restore_misses_lost_sheet.md), and [one that came back](bugs/late_put_brings_sheet_back.md)
+counted again. Now each shard has one *binder*, replaced by compare-and-swap, with the latest 32 KiB of facts and a random key
+for each sheet. The costs above were measured before this.
+
+| Option | Verdict |
+| --- | --- |
+| Each sheet names the one before it | Nothing names the last, which is the likeliest to be lost. |
+| The tail lists the sheets | Every write would wait for the one appender of the whole cluster. |
+| Empty objects in place of purged sheets | They stop a late PUT only in a bucket, and for a day. They show no loss. |
+| A binder that lists one sheet for each write | Two writes in a row before each reply. |
+| A binder that holds the latest facts itself | Chosen. A small write still costs one PUT, and the merging of small sheets could go. |
+
+It costs one entry of the log for each shard, once, and two writes in each term. Each write sends the whole binder: up to 64 KiB of facts, and about 75 bytes for
+each sheet. A batch that fills a sheet waits for two writes in a row. A binder that is lost takes all its sheets with it.
+
 ## Wrong guesses
 
 - Versions alone were to tell whether a record came before its deletion. A restore from folders gives a united record a new one,
@@ -52,9 +70,8 @@ load of 50 to 80 on 32 cores, so the first two rows show only that the cost is b
 
 ## Limits
 
-- A PUT that a deposed primary has sent can land after a purge, and an old copy of the bundle brings purged sheets back.
-  The next listing purges them, within a minute.
-- A PUT that is held up until a move has cleared its bucket stays there, if its sender has died or given it up.
-- Sheets that the bundle loses are written again from the slice only if a running primary had seen them, or one is damaged.
-- A restore cannot tell that a sheet is missing. Of one that is damaged in both copies, `efface status` warns.
+- An old copy of a binder brings its facts back. A running primary replaces it at its next write, or within a minute. A new primary
+  and a restore take it for the latest.
+- The facts of a forgotten record cannot be saved again if all of them are lost. Every snapshot that is kept has its deletion, so
+  only a restore from folders then needs the operator's word.
 - Writes under earlier releases have no facts.

@@ -16,10 +16,10 @@ Three open bugs that had also been thought to have no fix are checked too: stopp
 ### From seven nodes up, a minority holds all replicas of a shard
 
 - **Argument** ([N32](outcomes.md)). A shard has three replicas by design, so more disks are lost than there are copies.
-- **Merely costly.** That fixes the number of replicas, and not where else a write is kept. From five nodes up every write already
-  waits for [a sheet in the bundle](facts.md), which holds no content (`bundle/facts.py`).
-- **Fix.** Put the sealed items into that sheet, and replay them over the snapshot. It adds no round trip. The bundle then holds all
-  content since the last snapshot, and each erasure must purge and verify it there.
+- **Fixed, but for a window.** That fixes the number of replicas, and not where else a write is kept. Each write now has
+  [a carbon in the bundle](carbons.md).
+- **What is left.** Writes have none while the cluster has no snapshots or under seven nodes. A snapshot that is taken unasked as the
+  seventh node joins would narrow that.
 
 ### A lost shard's erasures wait, and so does a shard whose only whole copy is gone
 
@@ -27,8 +27,8 @@ Three open bugs that had also been thought to have no fix are checked too: stopp
   may lack acknowledged writes, and a node that is gone looks like one that is cut off.
 - **Both can be narrowed.** The waits are right while those are the only copies (`guarded` in `cluster/control/revocation.py`).
   They are the only ones because of the limit above.
-- **Fix.** With the writes in the sheets, rebuild the shard with no operator and then revoke as usual. The waits stay if the snapshot or a
-  sheet is lost too, so a missing sheet must first be made detectable.
+- **Fix, not tried.** From seven nodes up, [the carbons](carbons.md#what-is-left) could let the cluster give a shard up by itself. It must
+  first prove that they and the snapshot are whole. Three nodes have no carbons, so a shard with only a lagging replica still waits.
 
 ### After a restore, an erasure takes the artifacts of a record that stays
 

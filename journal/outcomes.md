@@ -49,7 +49,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N29 | Verification skips files, and counts may be low | Partly fixed | A count of records is exact or marked: `test_a_restore_does_not_certify_that_an_erasure_found_nothing`. The rest is as it was |
 | N30 | A `write` token can test for erased ids, unlisted | Fixed | `test_writes_that_tell_who_is_erased_are_in_the_trail_though_the_process_is_killed_as_it_replies` |
 | N31 | Nodes, `fsync` and etcd are trusted | Not reached | A node cannot check its own code or disk. But entries of the log could be signed, and are not |
-| N32 | A minority holds all three replicas | No fix possible | More disks are lost than there are copies. With three replicas on seven nodes, some minority holds them all |
+| N32 | A minority holds all three replicas | Partly fixed | `test_an_acknowledged_write_outlasts_the_disks_of_three_nodes_in_seven`. [The bundle has the writes](carbons.md) from the first snapshot on |
 | N33 | Under five nodes, a write is on two disks | No fix possible | More disks are lost than there are copies, and a majority with them. To ask for three of three would let one loss stop all writes |
 | N34 | A bare majority with one old disk | Tried and failed | To wait for a peer fixed it, and stopped shards that had only lost a minority. [No fix among the nodes can tell the two apart](bugs/bare_majority_with_old_disk.md), and a wait for the bundle in each write was not built. Shown by `test_a_bare_majority_with_an_old_disk_misses_no_write` |
 | N35 | A disk or `shards` folder that is only just old | Partly fixed | `test_files_that_lack_only_the_last_write_do_not_answer_even_with_no_peer_up`. For a whole disk that is 200 ms old, with both peers down, the attempt failed as for N34 |

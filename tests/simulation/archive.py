@@ -6,13 +6,17 @@ import random
 import zlib
 from collections.abc import Callable
 from contextvars import ContextVar
+from itertools import chain, product
 from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 
 from efface.base.config import shared
 from efface.base.config.layout import Credentials
+from efface.base.items import Item
+from efface.bundle import carbons, facts
 from efface.bundle.stores.objects import ArchiveError, Stored, TakenOver
+from efface.bundle.tail import Bundle
 from efface.cluster.bundling.lookout import Lookout
 from efface.cluster.keys import vault
 from efface.snapshots import slices
@@ -138,6 +142,7 @@ async def words_in_snapshots(world: "World", unshown: bool = False) -> set[str]:
     config, state = world.config, world.etcd.state
     content, bundle = (world.stores[place].copy() for place in places_of(world))
     found = set(words_in(b"\0".join(data for store in world.stores.values() for data in store.objects.values())))
+    found.update(words_in(msgspec.msgpack.encode(items_in_carbons(world, bundle))))
     if not state.snapshots.marker or HEAD not in bundle.objects:
         return found
     credentials = Credentials(config.cluster_secret, config.audit_key, config.cluster_signing_key)
@@ -153,6 +158,19 @@ async def words_in_snapshots(world: "World", unshown: bool = False) -> set[str]:
             for number, file in ((v.since, file) for v in keys.views for file, _ in slices.files_in(keys, v.since)):
                 async for items in slices.read(section, tenant, keys, file, number):
                     found.update(words_in(msgspec.msgpack.encode(items)))
+    return found
+
+
+def items_in_carbons(world: "World", store: MemoryStore) -> list[Item]:
+    """All that its binders open, with any secret that the snapshots have had."""
+    bundle, objects = Bundle.of(world.config, store), {name: Stored(data, "") for name, data in store.objects.items()}
+    secrets = {_secret(world), world.inherited_secret, *(v for k, v in world.secrets.items() if "archive" in k)}
+    found = []
+    for shard in range(len(world.etcd.state.shards)):
+        binder = facts.open_binder(bundle, shard, objects.get(facts.binder_of(shard)))
+        for key, secret in product(binder.carbons if binder else (), filter(None, secrets)):
+            stored = objects.get(facts.sheet_of(shard, facts.items_key(key)))
+            found += chain(*(carbons.open_items(key, carbons.secret_from(secret), stored) or {}).values())
     return found
 
 

@@ -5,6 +5,7 @@ import re
 
 import pytest
 
+from efface.base.config.settings import ConfigError
 from tests.damage import DAMAGES, deleted, flipped, kind_of
 from tests.simulation.plain import record
 from tests.simulation.restoring import destroy
@@ -18,7 +19,7 @@ KINDS = [
         ("bundle", kind)
         for kind in ("head", "manifests/*.*-*", "keys/*.*-*", "tail", "entries/*-*", "markers/*-*", "pulses/*")
     ),
-    ("bundle", "facts/*/*-*-new-*"),
+    ("bundle", "facts/*/binder"),
     ("bundle", "facts/gate-*"),
     ("bundle", "tail-position"),
     *((place, "anchor") for place in ("archive", "bundle")),
@@ -84,7 +85,10 @@ async def test_after_a_loss_a_restore_is_right_or_says_what_it_lacks(shop, place
     taken = await filled(shop)
     destroy(shop.world)
     damage_one(getattr(shop, place), kind, damage)
-    if not await shop.try_to_restore(taken):
+    if kind.endswith("binder") and damage is not flipped:
+        with pytest.raises(ConfigError, match="has lost facts"):
+            await shop.restore(taken)
+    elif not await shop.try_to_restore(taken):
         assert damage is not flipped, "one bit has cost the whole restore"
     elif lost := await lacking(shop):
         assert damage is not flipped or (len(lost) == 1 and kind.startswith("content"))

@@ -5,9 +5,10 @@ import asyncio
 import pytest
 
 from efface.api import schemas as s
-from efface.bundle.facts import Fact, Sheet
+from efface.bundle.facts import Binder, Fact, open_binder, open_sheet, sheet_of
+from efface.bundle.stores.objects import Stored
 from efface.bundle.tail import Bundle
-from efface.shard.facts.sheets import SMALL_SHEETS
+from efface.shard.facts.sheets import RECENT_BYTES
 from efface.shard.facts.upkeep import TIDY_S
 from tests.set_up import need
 from tests.simulation.archive_faults import move_to
@@ -28,10 +29,28 @@ def sheets_of(shop) -> dict[str, bytes]:
     return {name: data for name, data in objects if name.startswith("facts/") and "gate" not in name}
 
 
+def binders_of(shop) -> list[tuple[int, Binder]]:
+    """With their shards."""
+    bundle, stores = Bundle.of(shop.world.config, shop.bundle), shop.world.stores.values()
+    objects = (each for store in stores for each in store.objects.items() if each[0].endswith("/binder"))
+    numbered = ((int(name.split("/")[1]), Stored(data, "")) for name, data in objects)
+    return [(shard, binder) for shard, stored in numbered if (binder := open_binder(bundle, shard, stored))]
+
+
 def facts_of(shop) -> list[Fact]:
-    bundle = Bundle.of(shop.world.config, shop.bundle)
-    sheets = (bundle.unseal(name, data, Sheet) for name, data in sheets_of(shop).items())
-    return [fact for sheet in sheets for fact in sheet.facts.get(shop.world.digests.tenant(shop.name), ())]
+    """All that any binder has, or has the key to."""
+    objects, binders = sheets_of(shop), binders_of(shop)
+    keys = {sheet_of(shard, key): key for shard, binder in binders for key in binder.sheets}
+    sheets = [open_sheet(key, Stored(objects[name], "")) or {} for name, key in keys.items() if name in objects]
+    tenant = shop.world.digests.tenant(shop.name)
+    return [fact for facts in (*sheets, *(binder.recent for _, binder in binders)) for fact in facts.get(tenant, ())]
+
+
+async def fill_a_sheet(shop) -> None:
+    """The facts so far go into it."""
+    before = len(sheets_of(shop))
+    await shop.store(*(s.Record(f"filler {before} {n}", ["nobody"]) for n in range(RECENT_BYTES // 48 + 1)))
+    need(len(sheets_of(shop)) > before, "a new sheet")
 
 
 def is_named(shop, person: str) -> bool:
@@ -186,13 +205,13 @@ async def test_the_id_of_a_forgotten_record_is_still_free_after_a_restore(shop):
 
 
 @simulated()
-async def test_sheets_are_merged_and_go_once_every_snapshot_has_their_facts(shop):
-    for number in range(3 * SMALL_SHEETS):
-        await shop.store(record(f"r{number}", "text"))
-    assert await within(5, lambda: len(sheets_of(shop)) <= SMALL_SHEETS)
+async def test_small_writes_share_sheets_which_go_once_every_snapshot_has_their_facts(shop):
+    for number in range(200):
+        await shop.store(*(record(f"r{number}{letter}", "text") for letter in "abcd"))
+    assert len(sheets_of(shop)) == 2
     first = await shop.snapshot()
     await asyncio.sleep(TIDY_S + 1)
-    assert len(facts_of(shop)) == 3 * SMALL_SHEETS
+    assert len(facts_of(shop)) == 800
     await shop.snapshot()
     await shop.ask("delete_snapshot", id=first)
     assert await within(2 * TIDY_S, lambda: not facts_of(shop), 5)

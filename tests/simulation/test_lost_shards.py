@@ -11,6 +11,7 @@ from efface.cluster.keys import replica_keys
 from tests.simulation import inspection
 from tests.simulation.scenarios import scenario, summarise, write
 from tests.simulation.schedule import simulate
+from tests.simulation.scripted import losing_writes
 from tests.simulation.world import Shape
 
 SHAPE = {"nodes": 7, "shards": 7, "evict_after_s": 5.0}
@@ -21,7 +22,8 @@ def bare(**shape):
 
     def make_test(script):
         def test():
-            outcome = simulate(0, script, Shape(**SHAPE | shape), tell=True)
+            with losing_writes():
+                outcome = simulate(0, script, Shape(**SHAPE | shape), tell=True)
             assert not outcome.failure, "\n".join(line[:200] for line in [*outcome.story[-60:], outcome.failure])
 
         return test

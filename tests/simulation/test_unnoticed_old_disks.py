@@ -2,16 +2,19 @@
 
 import asyncio
 
+import pytest
+
 from efface.api import schemas as s
 from efface.base.tasks import attempt
 from efface.cluster.etcd.calls import Standing
+from efface.shard.facts.sheets import TENANTS_WITH_SEQNOS
 from tests.set_up import need
 from tests.simulation.bundling import Backup, bundle_away
 from tests.simulation.engine_faults import put_back, shards_of
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
 from tests.simulation.test_facts import sheets_of
-from tests.simulation.test_following import deletion, note
+from tests.simulation.test_following import deletion, note, told
 from tests.simulation.test_markers import KEEP_S, forgotten
 
 
@@ -44,13 +47,18 @@ async def found_alone(shop, machine):
     return None if reply is None or reply.partial else sorted(hit.record for hit in reply.hits)
 
 
+@pytest.mark.parametrize("late_events", [0, TENANTS_WITH_SEQNOS])
 @simulated(nodes=5)
-async def test_a_disk_from_just_before_the_last_write_does_not_answer_alone(shop):
+async def test_a_disk_from_just_before_the_last_write_does_not_answer_alone(shop, late_events):
+    for other in (others := [shop.other(f"t{number}") for number in range(late_events)]):
+        await other.store(record("r", "text", revision=2))
     await shop.store(record("first", "text"))
     await asyncio.sleep(5)
     machine, *peers = map(shop.world.machines.get, shop.shards[0].members)
     image = machine.disk.image(), machine.databases.after_kill()
     await shop.store(record("last", "text"))
+    for other in others:
+        need(await told(other, record("r", "old", revision=1)) == ["stale"], "an event that changes nothing")
     for each in machine, *peers:
         each.kill(power=True)
     machine.swap_disk(image)

@@ -1,28 +1,33 @@
 """What must outlast the loss of a shard's latest writes: their deletions, and whose their records were.
 
-Each shard's primary keeps these *facts* in small objects, its *sheets*, which are written once. They hold keyed digests
-and numbers, and no id or content.
+Each shard's primary keeps the latest of these *facts* in one object, its *binder*, which it replaces by
+compare-and-swap. Earlier ones are in *sheets*, which are written once. Facts are keyed digests and numbers, with no id
+or content. The binder has each sheet's key. So it shows which are missing, and nobody can read one that it has dropped.
 
 Whatever is done to them counts only if the object `gate` is found open afterwards. An empty mount point has no gate,
 and a move closes it before it lists what to copy (models/facts.py).
 """
 
 import contextlib
+import hashlib
 import re
-import secrets
+import struct
 from enum import IntEnum
-from typing import NamedTuple
 
 from msgspec import Struct
 
 from efface.base.tasks import paced, together
-from efface.bundle.stores.objects import Conflict, ObjectStore
+from efface.bundle.copies import Damaged, either, twice
+from efface.bundle.sealing import seal, unseal
+from efface.bundle.stores.objects import Conflict, ObjectStore, Stored
+from efface.bundle.tail import Bundle
 
 FOLDER = "facts"
 OPEN = b"efface-facts-1\n"  # a gate that is closed goes on with a position of the log
 PARALLEL = 16
 
-_NAME = re.compile(rf"{FOLDER}/([0-9]+)/([0-9]+)-([0-9]+)-([0-9]+|new)-([0-9a-f]{{32}})")
+_NAME = re.compile(rf"{FOLDER}/[0-9]+/(binder|[0-9a-f]{{32}})")
+_AGE = struct.Struct(">QQ")  # in the open before a binder: a position of the log, and a count of its writer's writes
 
 
 class Did(IntEnum):
@@ -46,57 +51,88 @@ class Fact(Struct, array_like=True, frozen=True, gc=False):
 Facts = dict[bytes, list[Fact]]  # by tenant
 
 
-class Sheet(Struct, array_like=True, frozen=True):
-    facts: Facts
-    seqnos: dict[bytes, int]  # committed ones, of the tenants that were written last. Only the last sheet's count
+class Binder(Struct, array_like=True, frozen=True):
+    term: int = 0
+    writer: bytes = b""  # random for each primary
+    recent: Facts = {}
+    # By key. Every snapshot with a higher number was begun after the sheet's facts. None until that is known.
+    sheets: dict[bytes, int | None] = {}
+    seqnos: dict[bytes, int] = {}  # committed ones, of the tenants that were written last
     reloaded_at: int = 0  # the position at which the shard had last begun again. The next time voids the seqnos
+    has_gap: bool = False  # facts were lost, and have yet to be saved again
+    lacks_forgotten: bool = False  # those may have been of forgotten records, which no slice can tell again
+    settled_term: int = 0  # all deletions of earlier terms have facts, also those that were never acknowledged
+    carbons: dict[bytes, int | None] = {}  # as `sheets` (carbons.py)
+    archive: str = ""  # the marker of the snapshots that they add to. Empty while the shard makes none
+
+    @property
+    def keys(self) -> set[bytes]:
+        """Of all the objects that it lists."""
+        return {*self.sheets, *self.carbons, *map(items_key, self.carbons)}
 
 
-class Name(NamedTuple):
-    """Of a sheet. A shard's sort in the order in which they were made."""
+def items_key(carbon: bytes) -> bytes:
+    """The other of a carbon's two objects."""
+    return carbon + b"items"
 
-    shard: int
-    term: int
-    serial: int
-    id: str
-    taken: int | None  # every snapshot with a higher number was begun after its facts. None until that is known
 
-    @classmethod
-    def new(cls, shard: int, term: int, serial: int, taken: int | None) -> "Name":
-        return cls(shard, term, serial, secrets.token_hex(16), taken)
+def binder_of(shard: int) -> str:
+    return f"{FOLDER}/{shard}/binder"
 
-    def __str__(self) -> str:
-        return (
-            f"{FOLDER}/{self.shard}/{self.term}-{self.serial}-{'new' if self.taken is None else self.taken}-{self.id}"
-        )
+
+def sheet_of(shard: int, key: bytes) -> str:
+    return f"{FOLDER}/{shard}/{hashlib.blake2b(key, digest_size=16, person=b'efface-sheet').hexdigest()}"
 
 
 def gate_of(generation: int) -> str:
     return f"{FOLDER}/gate-{generation}"
 
 
-async def names_in(store: ObjectStore, shard: int | None = None) -> list[Name]:
-    found = filter(None, map(_NAME.fullmatch, await store.names(FOLDER if shard is None else f"{FOLDER}/{shard}")))
-    return sorted(Name(int(m[1]), int(m[2]), int(m[3]), m[5], None if m[4] == "new" else int(m[4])) for m in found)
+def seal_binder(bundle: Bundle, shard: int, binder: Binder, age: tuple[int, int]) -> bytes:
+    return _AGE.pack(*age) + bundle.seal(binder_of(shard), binder)
 
 
-async def write_once(store: ObjectStore, name: Name, data: bytes) -> None:
-    """If it is there already, an earlier try has written it."""
-    with contextlib.suppress(Conflict):
-        await store.swap(str(name), data, None)
+def open_binder(bundle: Bundle, shard: int, stored: Stored | None) -> Binder | None:
+    """None if it is missing or damaged."""
+    with contextlib.suppress(Damaged):
+        return bundle.unseal(binder_of(shard), stored.data[_AGE.size :], Binder) if stored else None
+    return None
+
+
+def seal_sheet(key: bytes, facts: Facts) -> bytes:
+    return twice(seal(key, FOLDER, facts))
+
+
+def open_sheet(key: bytes, stored: Stored | None) -> Facts | None:
+    """None if it is missing or damaged."""
+    with contextlib.suppress(Damaged):
+        return either(FOLDER, stored.data, lambda copy: unseal(key, FOLDER, copy, Facts)) if stored else None
+    return None
+
+
+async def names_in(store: ObjectStore, shard: int | None = None) -> list[str]:
+    return sorted(filter(_NAME.fullmatch, await store.names(FOLDER if shard is None else f"{FOLDER}/{shard}")))
 
 
 async def close(store: ObjectStore, generation: int, position: int) -> None:
-    """Until the move that is switching at this position of the log has ended."""
+    """Until the move that is switching at this position of the log has ended, or for good if the generation has."""
     gate = await store.get(gate_of(generation))
     await store.swap(gate_of(generation), b"%s%d" % (OPEN, position), gate.tag if gate else None)
 
 
 async def copy(source: ObjectStore, target: ObjectStore) -> None:
-    async def copy_one(name: Name) -> None:
-        if stored := await source.get(str(name)):
-            await write_once(target, name, stored.data)
+    """A binder replaces one that an earlier try has left, and never one that a primary has written since."""
+
+    async def copy_one(name: str) -> None:
+        old, new = await target.get(name) if name in present else None, await source.get(name)
+        if new and (not old or old.data[: _AGE.size] < new.data[: _AGE.size]):
+            try:
+                await target.swap(name, new.data, old.tag if old else None)
+            except Conflict:
+                present.add(name)
+                await copy_one(name)
 
     present = set(await names_in(target))
-    async for some in paced([name for name in await names_in(source) if name not in present], PARALLEL):
+    due = [name for name in await names_in(source) if name not in present or name.endswith("binder")]
+    async for some in paced(due, PARALLEL):
         await together(*map(copy_one, some))

@@ -53,9 +53,10 @@ class ReachedRecords:
                             commands, size = [], 0
                 if commands:
                     await self._propose(primary, commands)
-                await purge_facts(primary, call.erasures)
                 primary.check()
                 self._through[call.shard] = call.through
+            await purge_facts(primary, call.erasures, call.through)
+            primary.check()
 
     async def _propose(self, primary: Primary, commands: list[c.Command]) -> None:
         async with self._proposing:

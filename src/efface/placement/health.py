@@ -170,7 +170,8 @@ class Health:
         return self._state.absences.limit_s(node, self._env.settings.evict_after_s)
 
     def is_long_gone(self, node: str) -> bool:
-        if self.in_touch and self._regained_s < AWAY_S:  # if all were cut off, it may only be the last to come back
+        # If all were cut off, it may only be the last to come back, and its last beat may have yet to time out.
+        if self.in_touch and self._regained_s < AWAY_S + 2 * HEARTBEAT_S:
             return False
         logged_s = self._state.absences.mark(node).away_s
         return node in self.away_s and max(self.away_s[node], logged_s) >= self.limit_s(node)

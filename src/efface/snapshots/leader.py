@@ -15,6 +15,7 @@ from efface.base.duties import keep_up
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, now_s, together
+from efface.bundle.carbons import secret_from
 from efface.bundle.stores.objects import ArchiveError, Full, ObjectStore, TakenOver
 from efface.bundle.succession import require_unclaimed
 from efface.cluster.control import calls as control_calls
@@ -23,6 +24,7 @@ from efface.cluster.control.follower import StateFollower
 from efface.cluster.keys.vault import Vault
 from efface.erasure.ledger import Ledger
 from efface.proof.receipt import Signer
+from efface.shard.facts.access import GetCarbonSecret
 from efface.snapshots.archive import Archive
 from efface.snapshots.election import Election, NotShared
 from efface.snapshots.heartbeats import HEARTBEAT_S
@@ -82,6 +84,7 @@ class SnapshotLeader:
         self._failing_s = 0.0
         self._first_failed: tuple[object, float] = None, 0.0  # at which work, and when; it outlasts a turn as leader
         self._reported_s = self._searched_s = float("-inf")
+        self._env.net.handle(GetCarbonSecret, self._carbon_secret)
 
     async def run(self) -> None:
         await together(
@@ -342,6 +345,12 @@ class SnapshotLeader:
         except ArchiveError:
             return True
         return False
+
+    async def _carbon_secret(self, call: GetCarbonSecret) -> bytes:
+        await self._follower.reach(call.position)
+        if call.name != self._snapshots.secret:
+            raise Unavailable("the snapshots have a new key")
+        return secret_from(await self._secret())
 
     async def _secret(self) -> bytes:
         name, config = self._snapshots.secret, self._env.config

@@ -12,6 +12,7 @@ from typing import Protocol, TypeVar
 from efface.base.config import shared
 from efface.base.config.layout import Credentials
 from efface.base.config.settings import PLACE_KEYS
+from efface.bundle import facts
 from efface.bundle.stores.objects import ANCHOR, ArchiveError, Conflict, Full, ObjectStore, TakenOver
 from efface.cluster.control.follower import StateFollower
 from efface.snapshots.bundle import HEAD, Head, last_part
@@ -73,8 +74,9 @@ class Site:
         return head
 
     async def require_no_history(self, folder: str = CONTENT) -> None:
-        """An old head holds erased keys, and an old plain file erased text. Old sealed files open with neither."""
-        await self.bundle.require_no_history(HEAD)
+        """An old head or binder holds erased keys, and an old plain file erased text. Old sealed files need those."""
+        for name in HEAD, facts.FOLDER:
+            await self.bundle.require_no_history(name)
         if self.holds_plain:
             await self.content.require_no_history(folder)
 

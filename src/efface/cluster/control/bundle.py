@@ -13,17 +13,20 @@ class BundleState(Struct):
     generation: int = 0
     holds: int = 0  # the log through this position, at least
     irrevocable_at: int = 0  # no erasure and no revocation of a token comes after this position, once it is decided
+    binders: dict[int, int] = {}  # by shard: the position at which the log learnt that it has one
 
     @property
     def shared(self) -> bool:
         return bool(self.origin)
 
-    def apply(self, command: c.ShareBundle | c.ClaimBundle | c.Bundled, position: int) -> None:
+    def apply(self, command: c.ShareBundle | c.ClaimBundle | c.Bundled | c.BinderMade, position: int) -> None:
         match command:
             case c.ShareBundle() if command.decided_at == self.decided_at:
                 self.decided_at, self.origin, self.seen_by = position, command.origin, command.seen_by
             case c.Bundled() if self.shared:
                 self.holds = max(self.holds, command.position)
+            case c.BinderMade():
+                self.binders.setdefault(command.shard, position)
             case c.ClaimBundle():
                 self.decided_at, self.origin, self.seen_by = position, command.origin, ()
                 self.generation = command.generation

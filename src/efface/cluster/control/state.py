@@ -192,10 +192,11 @@ class ClusterState(StateFields):
                 self.leases.runs_on(command, self.nodes, self.position)
             case c.LeasesLapsed():
                 self.leases.lapse(command)
-            case c.ShareBundle() | c.ClaimBundle() | c.Bundled():
+            case c.ShareBundle() | c.ClaimBundle() | c.Bundled() | c.BinderMade():
                 if isinstance(command, c.ClaimBundle):
                     is_drill = self.snapshots.is_drill and self.snapshots.restored_at == self.position
                     self.leases.claim(self.bundle.generation, self.position, is_drill)
+                    self.bundle.binders = {} if is_drill else self.bundle.binders
                 self.bundle.apply(command, self.position)
                 if isinstance(command, c.ClaimBundle) and self.snapshots.restored_at == self.position:
                     self.reload(range(len(self.shards)))

@@ -7,12 +7,10 @@ from functools import cache
 from typing import Any, Generic, TypeVar, cast
 
 from efface.base.errors import Unavailable
-from efface.base.net.rpc import Call, Reply
+from efface.base.net.rpc import Address, Call, Reply
 from efface.base.tasks import TaskGroup, now_s
 from efface.bundle import facts
-from efface.bundle.copies import Damaged
-from efface.bundle.facts import Name, Sheet
-from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, takes_any_writer
+from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, Stored, takes_any_writer
 from efface.bundle.tail import Bundle
 from efface.cluster.control.follower import StateFollower
 
@@ -21,28 +19,37 @@ T = TypeVar("T")
 NEXT_S = 1.0  # then another node is asked too
 CALL_S = 30.0
 DETOUR_S = 60.0  # for which a node that has stood in is asked first
-DAMAGED = Sheet({}, {})
 
 
 class UseSheets(Call[Reply], Generic[Reply]):
     position: int
 
 
-class ListSheets(UseSheets[list[Name]]):
+class ListSheets(UseSheets[list[str]]):
     shard: int
 
 
-class ReadSheet(UseSheets[bytes | None]):
-    name: Name
+class ReadSheet(UseSheets[Stored | None]):
+    name: str
 
 
-class WriteSheet(UseSheets[None]):
-    name: Name
+class WriteSheet(UseSheets[str | None]):
+    name: str
     data: bytes
+    replaces: str | None
 
 
 class DeleteSheets(UseSheets[None]):
-    names: list[Name]
+    names: list[str]
+
+
+class GetCarbonSecret(Call[bytes]):
+    """To the coordinator."""
+
+    own_node_only = True
+
+    position: int
+    name: str  # of the snapshots' secret
 
 
 class Access:
@@ -53,33 +60,34 @@ class Access:
         self._open_store = cache(open_store)
         self._stand_in = "", 0.0  # and until when
         self._found_closed = False  # the gate, at the last look
+        self._secrets: dict[str, bytes] = {}
         for kind in UseSheets.__subclasses__():
             self._env.net.handle(kind, self._serve)
 
     @property
-    def _bundle(self) -> Bundle:
+    def bundle(self) -> Bundle:
         return Bundle.of(self._env.config, self._open_store(self._env.settings.bundle_path))
 
-    async def names(self, shard: int, of_shard: int) -> list[Name]:
-        return await self._ask(shard, ListSheets(self._state.position, of_shard))
+    async def secret(self) -> bytes:
+        """Of the carbons."""
+        if (name := self._state.snapshots.secret) not in self._secrets:
+            call = GetCarbonSecret(self._state.position, name)
+            self._secrets = {name: await self._env.net.call(Address(self._env.node, "coordinator"), call, CALL_S)}
+        return self._secrets[name]
 
-    async def read(self, shard: int, name: Name) -> Sheet | None:
-        """None if it has gone."""
-        if (data := await self._ask(shard, ReadSheet(self._state.position, name))) is None:
-            return None
-        try:
-            return self._bundle.unseal(str(name), data, Sheet)
-        except Damaged:
-            harm = "A restore or a give-up that has needed it may have brought deleted records back"
-            self._env.notices.warning("facts_damaged", f"found {name} damaged in the recovery bundle. {harm}")
-            self._env.metrics["efface_corruption_total"] += 1
-            return DAMAGED
+    async def names(self, shard: int) -> list[str]:
+        return await self._ask(shard, ListSheets(self._state.position, shard))
 
-    async def write(self, name: Name, sheet: Sheet) -> None:
-        await self._ask(name.shard, WriteSheet(self._state.position, name, self._bundle.seal(str(name), sheet)))
+    async def read(self, shard: int, name: str) -> Stored | None:
+        return await self._ask(shard, ReadSheet(self._state.position, name))
 
-    async def delete(self, shard: int, names: list[Name]) -> None:
-        await self._ask(shard, DeleteSheets(self._state.position, names))
+    async def write(self, shard: int, name: str, data: bytes, replaces: str | None = None) -> str | None:
+        """The new tag. None if the object has not the one that it replaces, as when a stand-in has written it first."""
+        return await self._ask(shard, WriteSheet(self._state.position, name, data, replaces))
+
+    async def delete(self, shard: int, names: list[str]) -> None:
+        if names:
+            await self._ask(shard, DeleteSheets(self._state.position, names))
 
     async def _ask(self, shard: int, call: UseSheets[T]) -> T:
         env, answers, failures = self._env, dict[str, T](), dict[str, Unavailable]()
@@ -109,7 +117,7 @@ class Access:
 
     async def _serve(self, call: UseSheets[Any]) -> Any:
         await self._follower.reach(call.position)
-        bundle = self._bundle
+        bundle = self.bundle
         try:
             async with asyncio.timeout(CALL_S):
                 while True:
@@ -128,11 +136,12 @@ class Access:
             case ListSheets():
                 return await facts.names_in(store, call.shard)
             case ReadSheet():
-                return stored.data if (stored := await store.get(str(call.name))) else None
+                return await store.get(call.name)
             case WriteSheet():
-                await facts.write_once(store, call.name, call.data)
+                with contextlib.suppress(Conflict):
+                    return await store.swap(call.name, call.data, call.replaces)
             case DeleteSheets():
-                await store.delete(list(map(str, call.names)))
+                await store.delete(call.names)
         return None
 
     async def _counts(self, bundle: Bundle, call: UseSheets[Any]) -> bool:
@@ -143,8 +152,8 @@ class Access:
             if isinstance(call, WriteSheet):
                 if self._found_closed:
                     await self._follower.propose()
-                if not self._is_switching and self._bundle.store.place != bundle.store.place:
-                    await bundle.store.delete([str(call.name)])
+                if not self._is_switching and self.bundle.store.place != bundle.store.place:
+                    await bundle.store.delete([call.name])
             raise
 
     @property
@@ -152,7 +161,10 @@ class Access:
         return any(move.stage == "switching" for move in self._state.snapshots.moves.values())
 
     async def _was_open(self, bundle: Bundle) -> bool:
-        """If the gate is missing or was left closed, it is opened, provided that this is the bundle in force."""
+        """If the gate is missing or was left closed, it is opened, provided that this is the bundle in force.
+
+        The gates of the clusters that this one has replaced are closed first, so they acknowledge no fact unseen.
+        """
         state, store, name = self._state, bundle.store, facts.gate_of(self._state.bundle.generation)
         gate = await store.get(name)
         self._found_closed = gate is not None and gate.data != facts.OPEN
@@ -166,5 +178,7 @@ class Access:
         if tail.moved_to or (tail.origin, tail.generation) != (state.bundle.origin, state.bundle.generation):
             raise ArchiveError(f"the one in {store.place} is not in force")
         with contextlib.suppress(Conflict):
+            for earlier in range(tail.generation):
+                await facts.close(store, earlier, 0)
             await store.swap(name, facts.OPEN, gate.tag if gate else None)
         return False

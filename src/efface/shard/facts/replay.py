@@ -15,6 +15,7 @@ from efface.base.tasks import paced
 from efface.bundle.facts import Did, Fact
 from efface.engine.slice import Slice
 from efface.shard.facts.items import after, lost_record
+from efface.shard.facts.reclaiming import reclaim
 from efface.shard.jobs.deleting import deletion_of, vacated
 from efface.shard.replica import Replica
 from efface.shard.replication.primary import Primary
@@ -30,6 +31,8 @@ async def replay(primary: Primary) -> None:
     state, sheets = primary.state, primary.facts.sheets
     if primary.replica.number not in state.losses.reloading or not state.bundle.shared:
         return
+    await primary.facts.binding.claim()  # the shard's former members may only be cut off, and still take writes
+    await reclaim(primary)
     lacking = await _lacking(primary)
     # They are saved anew, since their sheets may count as covered by a snapshot that was made of old folders.
     again = {tenant: [fact for facts in its.values() for fact in facts] for tenant, its in lacking.items()}

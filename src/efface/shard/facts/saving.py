@@ -1,7 +1,7 @@
 """Puts the facts of a primary's commits into the bundle, before clients are told of them.
 
 Only committed facts are saved, so a restore never deletes a record, or gives it to a person, for a write that failed.
-Those that come while one sheet is being written share the next.
+Those that come during one write share the next.
 """
 
 from collections import deque
@@ -13,6 +13,8 @@ from efface.base.tasks import Signal, insist
 from efface.bundle.facts import Fact, Facts
 from efface.cluster.control.model import majority
 from efface.shard.facts.access import Access
+from efface.shard.facts.binding import Binding
+from efface.shard.facts.carbons import Carbons, Leader
 from efface.shard.facts.sheets import Sheets, weight_of
 from efface.shard.replica import Replica
 
@@ -21,8 +23,10 @@ UNSAVED_BYTES = 8 << 20
 
 
 class Saving:
-    def __init__(self, replica: Replica, access: Access) -> None:
-        self._replica, self._state, self.sheets = replica, replica.state, Sheets(replica, access)
+    def __init__(self, replica: Replica, access: Access, primary: Leader) -> None:
+        self._replica, self._state, self.binding = replica, replica.state, Binding(replica, access, primary.propose)
+        self.sheets, self.carbons = Sheets(replica, self.binding), Carbons(replica, self.binding, primary)
+        self.purged_through = 0  # a position of the log
         self._noted = 0  # counts the calls of `note`
         self._committed = self._saved = 0
         self._unsaved: deque[tuple[int, bytes, list[Fact]]] = deque()
@@ -40,6 +44,17 @@ class Saving:
             self._unsaved_keys |= {fact.key: self._noted for fact in facts}
             self._unsaved_bytes += sum(map(weight_of, facts))
 
+    def note_changes(self, tenant: bytes, keys: Iterable[bytes]) -> None:
+        """In the step in which any items are put."""
+        if self.carbons.note(tenant, keys):
+            self._wanted = self._begun + 1
+            self._due.notify()
+
+    async def save_carbons(self) -> None:
+        """Of all that has been put, before the only other copy of an item goes."""
+        if self.carbons.are_in_use:
+            await self.save(0, even_if_saved=True)
+
     async def admit(self, tenant: bytes) -> None:
         """Before records are written. A restore looks for their facts only in the shards that its log gives them."""
         if tenant not in self._admitted and self._state.bundle.shared:
@@ -54,15 +69,16 @@ class Saving:
             return self._noted if self._unsaved else 0
         return max([self._unsaved_keys.get(key, 0) for key in keys], default=0)
 
-    async def vouch(self, noted: int, tenant: bytes, seqno: int) -> None:
+    async def vouch(self, noted: int, tenant: bytes, seqno: int, ticket: int) -> None:
         """As `save`, before a client is told of a commit.
 
         If the nodes that it has not reached are a majority with just one that it has, that one's disk could go back
         unnoticed. Then its seqno must be in the bundle too.
         """
-        self.sheets.note_committed(tenant, seqno)
+        self.sheets.note_committed(tenant, seqno, ticket)
         size = self._state.size
-        await self.save(noted, even_if_saved=size - len(self._replica.shard.writers) + 1 >= majority(size))
+        is_exposed = size - len(self._replica.shard.writers) + 1 >= majority(size)
+        await self.save(noted, even_if_saved=is_exposed or self.carbons.are_in_use)
 
     async def save(self, noted: int, even_if_saved: bool = False) -> None:
         """Returns once the bundle has the facts of so many notes, which are committed."""
@@ -82,8 +98,6 @@ class Saving:
                 await self._due.wait()
             await insist(self._write)
             self._progress.notify()
-            if self.sheets.are_many_small:
-                self.untidy.notify()
 
     async def _write(self) -> None:
         self._begun += 1
@@ -91,7 +105,8 @@ class Saving:
         for _, tenant, facts in (each for each in self._unsaved if each[0] <= through):
             due.setdefault(tenant, []).extend(facts)
         try:
-            await self.sheets.add(due)
+            async with self.carbons.saving() as listing:
+                await self.sheets.add(due, listing)
         except Unavailable as failure:
             self._obstacle = str(failure)
             raise

@@ -1,11 +1,10 @@
-"""A shard's sheets, as one primary keeps them: it adds them, merges small ones, purges them and lets old ones go.
+"""A shard's facts, as one primary keeps them: it adds them, purges them and lets old ones go.
 
-A sheet is deleted only after its facts are in another, or in every snapshot that is kept. So a deposed primary that
-still does any of this loses nothing, and whatever it leaves is found by the next listing.
+A sheet is dropped as its successor is listed, or once every snapshot that is kept has its facts.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Collection
 from typing import NamedTuple
 
 import numpy as np
@@ -14,15 +13,17 @@ from numpy.typing import NDArray
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.errors import Unavailable
-from efface.base.tasks import TaskGroup, paced, paced_by
-from efface.bundle.facts import PARALLEL, Fact, Facts, Name, Sheet
+from efface.base.tasks import paced, paced_by
+from efface.bundle.facts import Binder, Fact, Facts, open_sheet, seal_sheet, sheet_of
+from efface.bundle.sealing import new_key
 from efface.engine.catalog import TERM_SHIFT
-from efface.shard.facts.access import DAMAGED, Access
+from efface.shard.facts.binding import Binding, Edit, unchanged
 from efface.shard.replica import Replica
 
 SHEET_BYTES = 256 << 10
+RECENT_BYTES = 32 << 10  # then the binder's own facts go into a sheet
 LOOK_S = 1.0
-SMALL_SHEETS = 64  # then they are merged
+SHEETS_A_STEP = 64
 TENANTS_WITH_SEQNOS = 8
 _A_FACT_BYTES = 32
 
@@ -33,7 +34,6 @@ class _Summary(NamedTuple):
     tenants: tuple[bytes, ...]
     subjects: NDArray[np.uint32]  # the start of each digest, sorted
     nbytes: int
-    facts: Facts | None  # of a small one, so that a merge need not read it back
 
     def may_name(self, subjects: NDArray[np.uint32]) -> bool:
         few, many = sorted((self.subjects, subjects), key=len)
@@ -50,21 +50,31 @@ def _starts(digests: bytes) -> NDArray[np.uint32]:
 
 def _summary(facts: Facts) -> _Summary:
     subjects = b"".join([fact.subjects or b"" for some in facts.values() for fact in some])
-    nbytes = len(subjects) + _A_FACT_BYTES * sum(map(len, facts.values()))
-    return _Summary(tuple(facts), _starts(subjects), nbytes, facts if nbytes < SHEET_BYTES // 8 else None)
+    return _Summary(tuple(facts), _starts(subjects), _weight(facts))
+
+
+def _weight(facts: Facts) -> int:
+    return sum([weight_of(fact) for some in facts.values() for fact in some])
+
+
+def _united(*all_facts: Facts) -> Facts:
+    united = Facts()
+    for tenant, some in (each for facts in all_facts for each in facts.items() if each[1]):
+        united.setdefault(tenant, []).extend(some)
+    return united
 
 
 class Sheets:
-    def __init__(self, replica: Replica, access: Access) -> None:
-        self._replica, self._state, self._access = replica, replica.state, access
-        self._shard, self._term, self._serial = replica.number, replica.shard.term, 0
-        self._seqnos: dict[bytes, int] | None = None  # until this term has its own, or has read the last sheet
-        self._known: dict[Name, _Summary] = {}
-        self._small: dict[Name, None] = {}  # of those, the new ones that are worth merging
-        self._tainted: dict[Name, None] = {}  # and those that may name somebody who is erased
-        self._knows_all = False  # unless others have changed the bundle
-        self._turn = asyncio.Lock()
-        self.bereft: set[bytes] = set()  # the tenants of which the bundle has lost facts
+    def __init__(self, replica: Replica, binding: Binding) -> None:
+        self._replica, self._state, self._binding = replica, replica.state, binding
+        self._shard, self._term = replica.number, replica.shard.term
+        self._seqnos: dict[bytes, int] | None = None  # until this term has its own
+        self._latest: dict[bytes, tuple[int, int]] = {}  # those, each after its ticket
+        self._known: dict[bytes, _Summary] = {}
+        self._tainted: set[bytes] = set()  # of those, the ones that may name somebody who is erased
+        self._knows_all = False
+        self._turn, self._recent_turn = asyncio.Lock(), asyncio.Lock()
+        self.gaps = 0  # how often it has found sheets lost
 
     @property
     def _reloaded_at(self) -> int:
@@ -72,76 +82,79 @@ class Sheets:
 
     # Reading
 
-    async def read(self, names: Iterable[Name]) -> AsyncIterator[tuple[Name, Sheet | None]]:
-        async for some in paced(names, PARALLEL):
-            async with TaskGroup() as group:
-                reads = [group.start(self._access.read(self._shard, name)) for name in some]
-            for name, read in zip(some, reads, strict=True):
-                yield name, read.result()
-
     async def all_of(self, shard: int) -> AsyncIterator[Facts]:
-        """Its primary may be merging them, and one listing may then miss both the old sheet and the new."""
-        seen, calm_rounds = set[Name](), 0
-        while calm_rounds < 2:
-            names = [name for name in await self._access.names(self._shard, shard) if name not in seen]
-            seen.update(names)
-            calm_rounds += 1
-            async for _, sheet in self.read(reversed(names)):
-                calm_rounds *= sheet is not None
-                yield sheet.facts if sheet else {}
+        """Its primary may be replacing them, so a sheet is lost only if the binder goes on listing it."""
+        seen, missed = set[bytes](), set[bytes]()
+        while True:
+            binder, count = await self._binding.peek(shard), len(missed)
+            yield binder.recent
+            async for key, stored in self._binding.read(shard, [key for key in binder.sheets if key not in seen]):
+                seen.add(key)
+                if (facts := open_sheet(key, stored)) is None:
+                    missed.add(key)
+                yield facts or {}
+            if len(missed) == count:
+                break
+        if (binder.has_gap or missed & binder.sheets.keys()) and self._shard in self._state.losses.reloading:
+            harm = f"so deleted records may be back on shard {self._shard}. Send the latest deletions and writes again"
+            self._replica.env.notices.warning("facts_lost", f"found that the recovery bundle has lost facts, {harm}")
 
     async def last_seqnos(self) -> dict[bytes, int]:
-        while names := await self._access.names(self._shard, self._shard):
-            if sheet := await self._access.read(self._shard, names[-1]):
-                return sheet.seqnos if sheet.reloaded_at >= self._reloaded_at else {}
-        return {}
+        binder = await self._binding.peek(self._shard)
+        return binder.seqnos if binder.reloaded_at >= self._reloaded_at else {}
 
     # Adding
 
-    def note_committed(self, tenant: bytes, seqno: int) -> None:
-        """A slice's last seqno. One of an earlier term may be of an item that was never committed, and has gone."""
+    def note_committed(self, tenant: bytes, seqno: int, ticket: int) -> None:
+        """A slice's last seqno. One of an earlier term may be of an item that was never committed, and has gone.
+
+        Only a later change can stand for it, so tenants go by the tickets of their last, and not by their calls.
+        """
         if seqno >> TERM_SHIFT == self._term:
-            seqnos = self._seqnos or {}
-            seqnos[tenant] = max(seqno, seqnos.pop(tenant, 0))
-            self._seqnos = dict(list(seqnos.items())[-TENANTS_WITH_SEQNOS:])
+            self._latest[tenant] = max((ticket, seqno), self._latest.get(tenant, (0, 0)))
+            self._latest = dict(sorted(self._latest.items(), key=lambda each: each[1])[-TENANTS_WITH_SEQNOS:])
+            self._seqnos = {tenant: seqno for tenant, (_, seqno) in self._latest.items()}
 
     def forget_seqnos(self) -> None:
-        """From the next sheet on, since the writes that they stand for are given up."""
+        """From the next write on, since the writes that they stand for are given up."""
         self._seqnos = {}
 
-    async def add(self, facts: Facts, taken: int | None = None) -> None:
-        """Writes at least one sheet."""
-        pairs = ((tenant, fact) for tenant, some in facts.items() for fact in some)
-        async for some in paced_by(pairs, SHEET_BYTES, lambda pair: weight_of(pair[1])):
-            part = Facts()
-            for tenant, fact in some:
-                part.setdefault(tenant, []).append(fact)
-            await self._write(part, taken)
-        if not any(facts.values()):
-            await self._write({}, taken)
+    async def add(self, facts: Facts, also: Edit = unchanged) -> None:
+        """Writes the binder, even if there are none."""
+        await self._binding.announce()
+        async with self._recent_turn:
+            await self._set_recent(_united(self._binding.held.recent, facts), also=also)
 
-    async def _write(self, facts: Facts, taken: int | None) -> None:
-        if self._seqnos is None:
-            inherited = await self.last_seqnos()
-            self._seqnos = self._seqnos or inherited
-        self._serial += 1
-        name = Name.new(self._shard, self._term, self._serial, taken)
-        try:
-            await self._access.write(name, Sheet(facts, self._seqnos, self._reloaded_at))
-        except BaseException:  # it may have landed
-            self._knows_all = False
-            raise
-        self._learn(name, facts)
+    async def _set_recent(self, facts: Facts, spills: bool = False, also: Edit = unchanged) -> None:
+        recent, spilled = (Facts(), facts) if spills or _weight(facts) >= RECENT_BYTES else (facts, Facts())
 
-    def _learn(self, name: Name, facts: Facts) -> None:
-        self._known[name] = _summary(facts)
-        if name.taken is None and self._known[name].facts is not None:
-            self._small[name] = None
+        def edit(binder: Binder) -> Binder:
+            if self._seqnos is None:
+                return replace(also(binder), recent=recent)
+            return replace(also(binder), recent=recent, seqnos=self._seqnos, reloaded_at=self._reloaded_at)
 
-    def _forget(self, names: Iterable[Name]) -> None:
-        for name in names:
-            for each in self._known, self._small, self._tainted:
-                each.pop(name, None)
+        await self._replace((), spilled, None, edit)
+
+    async def _replace(self, old: Collection[bytes], facts: Facts, taken: int | None, edit: Edit = unchanged) -> None:
+        """Lists sheets with these facts in place of the old ones."""
+        pairs, new = ((tenant, fact) for tenant, some in facts.items() for fact in some), dict[bytes, _Summary]()
+
+        def relist(binder: Binder) -> Binder:
+            kept = {key: its for key, its in binder.sheets.items() if key not in old} if old else binder.sheets
+            return edit(replace(binder, sheets=kept | dict.fromkeys(new, taken)))
+
+        with self._binding.writing() as writing:
+            async for some in paced_by(pairs, SHEET_BYTES, lambda pair: weight_of(pair[1])):
+                part = _united(*({tenant: [fact]} for tenant, fact in some))
+                await writing.write(key := new_key(), seal_sheet(key, part))
+                new[key] = _summary(part)
+            try:
+                await self._binding.change(relist)
+            finally:  # it may fail to delete what it has dropped
+                if old or new:
+                    listed = self._binding.held.sheets
+                    self._known = {key: its for key, its in (self._known | new).items() if key in listed}
+                    self._tainted.intersection_update(listed)
 
     # Erasing
 
@@ -158,87 +171,99 @@ class Sheets:
         return kept
 
     async def purge(self, erasures: dict[bytes, bytes]) -> None:
-        """Afterwards no sheet names these targets, which are by tenant. If none did, the bundle may be away."""
+        """Afterwards no fact names these targets, which are by tenant. If none did, the bundle may be away."""
         async with self._turn:
+            knew_all = self._knows_all and self._binding.is_sure
             try:
-                async with asyncio.timeout(LOOK_S if self._knows_all else None):
-                    await self._list()
+                async with asyncio.timeout(LOOK_S if knew_all else None):
+                    await self._look()
             except (Unavailable, TimeoutError) as failure:
-                if not self._knows_all:
-                    raise Unavailable(str(failure)) from None
+                if not (knew_all and self._binding.is_sure):
+                    raise Unavailable(str(failure) or "the recovery bundle is slow") from None
+            await self._purge_recent()  # first, since they may be going into a sheet
             targets = _starts(b"".join(erasures.values()))
             gone = {tenant for tenant in erasures if self._state.tenants[tenant].gone}
-            async for some in paced(list(self._known.items()), SMALL_SHEETS):
-                self._tainted |= {n: None for n, its in some if its.may_name(targets) or gone.intersection(its.tenants)}
+            async for some in paced(list(self._known.items()), SHEETS_A_STEP):
+                self._tainted |= {key for key, its in some if its.may_name(targets) or gone.intersection(its.tenants)}
             await self._rewrite_tainted()
+            if not self._binding.is_sure:  # a write that has failed meanwhile may have landed
+                await self._binding.change(unchanged)
+
+    async def _purged(self, facts: Facts) -> Facts:
+        """As `screened`, once no restore can take those erasures back."""
+        kept, tenants = self.screened(facts), self._state.tenants
+        changed = [tenant for tenant, its in facts.items() if kept.get(tenant) != its]
+        await self._replica.follower.bundled(max((tenants[tenant].erased_at for tenant in changed), default=0))
+        return kept
+
+    async def _purge_recent(self) -> None:
+        await self._purged(self._binding.held.recent)  # so that writes need not wait for the log meanwhile
+        async with self._recent_turn:
+            if (kept := await self._purged(recent := self._binding.held.recent)) != recent:
+                await self._set_recent(kept)
 
     async def _rewrite_tainted(self) -> None:
-        for taken in dict.fromkeys(name.taken for name in self._tainted):
-            await self._rewrite([name for name in self._tainted if name.taken == taken], taken)
+        listed = self._binding.held.sheets
+        for taken in dict.fromkeys(its for key, its in listed.items() if key in self._tainted):
+            keys = [key for key, its in listed.items() if its == taken and key in self._tainted]
+            async for some in paced_by(keys, 4 * SHEET_BYTES, lambda key: self._known[key].nbytes):
+                kept = [await self._purged(facts) async for _, facts in self._read(some)]
+                await self._replace(set(some), _united(*kept), taken)
 
-    async def _list(self) -> None:
-        """Reads those that are new to it: of earlier terms, of writes that seemed to fail, or of an old copy."""
-        before, names = set(self._known), await self._access.names(self._shard, self._shard)
-        for name in before.difference(names):
-            self.bereft.update(self._known[name].tenants)
-            self._forget([name])
-        async for name, sheet in self.read([name for name in reversed(names) if name not in self._known]):
-            if sheet:
-                self._learn(name, sheet.facts)
-                if sheet is DAMAGED:
-                    self.bereft.update(self._replica.tenants())
-                if sheet is DAMAGED or self.screened(sheet.facts) != sheet.facts:
-                    self._tainted[name] = None
+    async def _look(self) -> None:
+        """Reads the sheets of earlier terms, and drops those that are lost."""
+        gone = await self._binding.look()
+        due = [key for key in self._binding.held.sheets if key in gone or key not in self._known]
+        async for key, facts in self._read(due):
+            self._known[key] = _summary(facts)
+            if self.screened(facts) != facts:
+                self._tainted.add(key)
         self._knows_all = True
+
+    async def _read(self, keys: list[bytes]) -> AsyncIterator[tuple[bytes, Facts]]:
+        """The key of one that is lost goes at once, since no purge would reach that sheet if it came back."""
+        lost = set[bytes]()
+        async for key, stored in self._binding.read(self._shard, keys):
+            if (facts := open_sheet(key, stored)) is not None:
+                yield key, facts
+                continue
+            lost.add(key)
+            if stored:
+                self._binding.note_damage(sheet_of(self._shard, key))
+        if lost:
+            self.gaps += 1
+            await self._replace(lost, {}, None, lambda binder: replace(binder, has_gap=True))
 
     # Tidying
 
-    @property
-    def are_many_small(self) -> bool:
-        return len(self._small) >= SMALL_SHEETS
-
-    async def tidy(self, catch_up: Callable[[], Awaitable[object]]) -> None:
-        """`catch_up` brings the state up to date, which costs an entry of the log. So it is done once a snapshot."""
-        snapshots = self._state.snapshots
+    async def tidy(self) -> None:
         async with self._turn:
-            await self._list()
+            await self._look()
+            await self._purge_recent()
             await self._rewrite_tainted()
-            new = [name for name in self._known if name.taken is None]
-            has_facts = any(self._known[name].nbytes for name in new)
-            if has_facts and snapshots.taken > max(name.taken or 0 for name in self._known):
-                await catch_up()
-                await self._rewrite(new, snapshots.taken)
-            elif self.are_many_small:
-                await self._rewrite(list(self._small), None)
-            if covered := list(filter(self._is_covered, self._known)):
+            await self._date_new()
+            if covered := {key for key, taken in self._binding.held.sheets.items() if self._is_covered(taken)}:
                 await self._replica.follower.bundled(self._state.position)  # so that no restore loads an older one
-                await self._write({}, None)  # for the seqnos
-                await self._delete(covered)
+                await self._replace(covered, {}, None)
 
-    def _is_covered(self, name: Name) -> bool:
+    async def _date_new(self) -> None:
+        """The state must be up to date for that, which costs an entry of the log. So it is done once a snapshot."""
+        binding, snapshots = self._binding, self._state.snapshots
+        dates = [*binding.held.sheets.values(), *binding.held.carbons.values()]
+        if (binding.held.recent or None in dates) and snapshots.taken > max((each or 0 for each in dates), default=0):
+            async with self._recent_turn:
+                await self._set_recent(binding.held.recent, spills=True)
+            new = {key for key, taken in (binding.held.sheets | binding.held.carbons).items() if taken is None}
+            await binding.propose()
+
+            def dated(listed: dict[bytes, int | None]) -> dict[bytes, int | None]:
+                return {key: snapshots.taken if key in new else taken for key, taken in listed.items()}
+
+            await binding.change(lambda old: replace(old, sheets=dated(old.sheets), carbons=dated(old.carbons)))
+
+    def _is_covered(self, taken: int | None) -> bool:
         """A shard that is being loaded may need any other's facts, and the snapshot of a restore may lack them."""
         snapshots = self._state.snapshots
-        if name.taken is None or self._state.losses.reloading or not snapshots.newest_whole:
+        if taken is None or self._state.losses.reloading or not snapshots.newest_whole:
             return False
-        return name.taken < min(snapshots.kept)
-
-    async def _rewrite(self, names: list[Name], taken: int | None) -> None:
-        async for some in paced_by(names, 4 * SHEET_BYTES, lambda name: self._known[name].nbytes):
-            held = {name: self._known[name].facts for name in some}
-            unread = [name for name, facts in held.items() if facts is None]
-            held |= {name: sheet.facts async for name, sheet in self.read(unread) if sheet}
-            merged, erased_at = dict[bytes, dict[Fact, None]](), 0
-            for facts in filter(None, held.values()):
-                kept = self.screened(facts)
-                for tenant, its in facts.items():
-                    merged.setdefault(tenant, {}).update(dict.fromkeys(kept.get(tenant, ())))
-                    if kept.get(tenant) != its:
-                        erased_at = max(erased_at, self._state.tenants[tenant].erased_at)
-                await asyncio.sleep(0)
-            await self._replica.follower.bundled(erased_at)  # or a restore might take the erasure back
-            await self.add({tenant: list(its) for tenant, its in merged.items()}, taken)
-            await self._delete(some)
-
-    async def _delete(self, names: list[Name]) -> None:
-        await self._access.delete(self._shard, names)
-        self._forget(names)
+        return taken < min(snapshots.kept)

@@ -1,13 +1,23 @@
 """A primary's duties to its sheets."""
 
+from functools import partial
+
+from msgspec.structs import replace
+
 from efface.base.duties import keep_up
 from efface.base.items import Head, Item, Kind
 from efface.base.tasks import every, insist
+from efface.bundle.facts import Did, Fact
+from efface.engine.catalog import FORGOTTEN_KEY, TERM_SHIFT
+from efface.engine.heads import DELETED, keys_in
+from efface.engine.slice import Slice
 from efface.shard.facts.items import facts_of
+from efface.shard.jobs.watermarks import watermark_of
 from efface.shard.regaining import keys_in_steps
 from efface.shard.replication.primary import Primary
 
 TIDY_S = 60.0
+RETRY_S = 1.0
 
 
 async def keep_facts(primary: Primary) -> None:
@@ -17,27 +27,85 @@ async def keep_facts(primary: Primary) -> None:
         await insist(primary.writable)
         await primary.follower.wait_until(lambda: primary.state.bundle.shared)
         await _save_all(primary)
-        await sheets.tidy(primary.propose)
-        for tenant in list(sheets.bereft):
-            await _save_again(primary, tenant)
-            sheets.bereft.remove(tenant)
+        await sheets.tidy()
+        if primary.facts.binding.held.has_gap:
+            await _fill_gap(primary)
+        await primary.facts.carbons.tidy(primary.facts.save_carbons)
+
+    async def follow_bundle() -> None:
+        """One that is made in place of an abandoned one has no facts, and a restore from it needs them."""
+        place = primary.env.settings.bundle_path
+        await primary.follower.wait_until(lambda: primary.env.settings.bundle_path != place)
+        await insist(tidy, RETRY_S)
+
+    async def settle_and_tidy() -> None:
+        await insist(partial(_settle_earlier_terms, primary), RETRY_S)
+        await every(TIDY_S, tidy, primary.facts.untidy)
 
     await keep_up(
-        primary.env, saving_facts=primary.facts.run, tidying_facts=lambda: every(TIDY_S, tidy, primary.facts.untidy)
+        primary.env,
+        saving_facts=primary.facts.run,
+        tidying_facts=settle_and_tidy,
+        moving_facts=lambda: every(0.0, follow_bundle),
     )
 
 
-async def purge_facts(primary: Primary, erasures: dict[bytes, bytes]) -> None:
-    if primary.state.bundle.shared:
+async def purge_facts(primary: Primary, erasures: dict[bytes, bytes], through: int) -> None:
+    """Once in each term, since a merge may have brought a subject by which more has died."""
+    facts, pace = primary.facts, primary.env.pace
+    if primary.state.bundle.shared and through > facts.purged_through:
         await _save_all(primary)
-        await primary.env.pace.run_purge(primary.facts.sheets.purge(erasures))
-        if primary.facts.sheets.bereft:
-            primary.facts.untidy.notify()
+        await pace.run_purge(facts.sheets.purge(erasures))
+        if facts.binding.held.has_gap:
+            facts.untidy.notify()
+        await pace.run_purge(facts.carbons.purge(erasures, through, facts.save_carbons))
+        facts.purged_through = through
 
 
-async def _save_again(primary: Primary, tenant: bytes) -> None:
-    """All that the slice can tell, since the bundle is damaged, new, or an old copy."""
-    if not (slice_ := primary.replica.find(tenant)):
+async def _settle_earlier_terms(primary: Primary) -> None:
+    """Reads show a deletion whose primary has died before it saved the fact, so its sender may never repeat it."""
+    binding = primary.facts.binding
+    await primary.writable()
+    await primary.follower.wait_until(lambda: primary.state.bundle.shared)
+    await binding.claim()
+    for tenant in primary.replica.tenants():
+        await _save_again(primary, tenant, deleted_after=binding.held.settled_term << TERM_SHIFT)
+    await binding.change(lambda binder: replace(binder, settled_term=primary.term))
+
+
+async def _fill_gap(primary: Primary) -> None:
+    """The binder shows the gap until the end, so that a restore does too."""
+    sheets, gaps = primary.facts.sheets, primary.facts.sheets.gaps
+    for tenant in primary.replica.tenants():
+        await _save_again(primary, tenant)
+    if has_forgotten := any(watermark_of(slice_, FORGOTTEN_KEY) for slice_ in primary.replica.slices()):
+        await _forget_again(primary)
+    await primary.facts.binding.change(
+        lambda old: replace(old, has_gap=sheets.gaps > gaps, lacks_forgotten=old.lacks_forgotten or has_forgotten)
+    )
+
+
+async def _forget_again(primary: Primary) -> None:
+    """The facts that are left of a forgotten record would give its id to its former people."""
+    replica = primary.replica
+
+    def is_forgotten(slice_: Slice, fact: Fact) -> bool:
+        is_ours = primary.state.tenants[slice_.tenant].shard_of(fact.key) == replica.number
+        is_gone = fact.key not in slice_.catalog.heads and fact.version <= watermark_of(slice_, FORGOTTEN_KEY)
+        left_a_marker = fact.did is Did.DELETE or (fact.did is Did.WRITE and bool(fact.subjects))
+        return is_ours and is_gone and left_a_marker and not replica.context.door.is_named(fact.key)
+
+    async for facts in primary.facts.sheets.all_of(replica.number):
+        for slice_ in filter(None, map(replica.find, facts)):
+            forgotten = [fact for fact in facts[slice_.tenant] if is_forgotten(slice_, fact)]
+            highest = watermark_of(slice_, FORGOTTEN_KEY)  # the id's next record gets a version above it
+            primary.facts.note(slice_.tenant, [Fact(fact.key, Did.FORGET, highest) for fact in forgotten])
+        await _save_all(primary)
+
+
+async def _save_again(primary: Primary, tenant: bytes, deleted_after: int | None = None) -> None:
+    """All that the slice can tell, or only its deletions after a seqno."""
+    if not (slice_ := primary.replica.find(tenant)) or slice_.catalog.last_seqno < (deleted_after or 0):
         return
 
     def has_fact(head: Head) -> bool:
@@ -46,6 +114,10 @@ async def _save_again(primary: Primary, tenant: bytes) -> None:
         return head.kind is Kind.RECORD and not slice_.is_erased(head)
 
     async for keys in keys_in_steps(slice_):
+        if deleted_after is not None:
+            rows = (table := slice_.catalog.heads).find(keys_in(b"".join(keys)))
+            is_deleted = table.column("flags", rows) & DELETED != 0
+            keys = table.keys_at(rows[is_deleted & (table.column("seqno", rows) > deleted_after)])
         heads = filter(has_fact, map(slice_.catalog.heads.__getitem__, keys))
         items = (slice_.stored(head.key) if head.deleted else Item(head, None) for head in heads)
         primary.facts.note(tenant, [fact for item in items for fact in facts_of(item)])

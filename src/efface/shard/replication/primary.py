@@ -73,7 +73,7 @@ class Primary:
         self.term = replica.shard.term
         self.on_job: Callable[[Slice, bytes], None] | None = None
         self.turns = Turns(lambda: self._uncommitted_bytes < WINDOW_BYTES or not self.current)
-        self.publishing, self.facts = Publishing(), Saving(replica, sheets)
+        self.publishing, self.facts = Publishing(), Saving(replica, sheets, self)
         self.finishing: dict[bytes, asyncio.Event] = {}  # by record, while a write's second half is being stored
         self._announcer, self._lookout = announcer, lookout
         self._recruiter = recruiting.Recruiter(replica, probations)
@@ -88,6 +88,7 @@ class Primary:
         self._uncommitted: deque[tuple[calls.Change, int, int]] = deque()
         self._uncommitted_bytes = 0
         self._ticket = self._synced = self._committed = 0
+        self._last_tickets: dict[bytes, int] = {}  # by tenant: that of the last put that has raised its seqno
         self._held: deque[tuple[int, int]] = deque()  # the first and last ticket of uncommitted puts that are held back
         self._confirmable = self._shown = 0  # the first ticket of the last such put that is committed, and shown here
         self._newly_committed = Signal()
@@ -452,6 +453,12 @@ class Primary:
             and all(self._links[node][0].reconciled for node in self._others(shard.trusted))
         )
 
+    async def caught_up(self) -> None:
+        """Then it has every acknowledged write, though some that are half made may have yet to be finished."""
+        problem = f"shard {self.replica.number} has too few replicas in sync"
+        await self._progress.until(lambda: not self.current or self._is_caught_up, WRITABLE_S, problem)
+        self.check()
+
     async def writable(self, refilling: bool = False) -> None:
         """A shard that was given up is written only by its refill, until that has ended."""
         number, refills = self.replica.number, self.state.snapshots.refills
@@ -522,8 +529,11 @@ class Primary:
         first, heads = self._ticket + 1, slice_.catalog.heads
         records = (item.head.key for item in items if item.head.kind is Kind.RECORD)
         new = {key: (self.term, first) for key in records if key not in heads}
-        frames = frames or {}
+        frames, seqno = frames or {}, heads.last_seqno
         sent = [*again, *self.replica.apply(slice_.tenant, items, new=new, frames=frames, put=(self.term, first))]
+        if heads.last_seqno > seqno:
+            self._last_tickets[slice_.tenant] = first
+        self.facts.note_changes(slice_.tenant, (item.head.key for item in sent))
         for key in list(filter(slice_.catalog.pending.__contains__, frames)):
             del frames[key]  # it repeats the draft, with which the item alone may fill a call
         for step in steps(sent, frames) if sent else ():  # small drafts may stand for large items; a call has a limit
@@ -539,6 +549,7 @@ class Primary:
         """Forgets items on every member. Until the next purge, a crash may bring them back as they were last put."""
         self.check()
         self.replica.apply(slice_.tenant, [], keys)
+        self.facts.carbons.note_drop(slice_.tenant)
         self._send(slice_, calls.Change(slice_.tenant, [], keys, is_lazy=True), sum(map(len, keys)))
 
     def _send(self, slice_: Slice, change: calls.Change, size: int) -> None:
@@ -636,10 +647,10 @@ class Primary:
     async def vouched(self, tenant: bytes, keys: Sequence[bytes]) -> None:
         """As `committed`, before a client is told of its write of these items. The bundle then has their facts."""
         noted, slice_ = self.facts.last_of(keys), self.replica.find(tenant)
-        seqno = slice_.catalog.last_seqno if slice_ else 0
+        seqno, ticket = slice_.catalog.last_seqno if slice_ else 0, self._last_tickets.get(tenant, 0)
         await self.committed()
         if keys:
-            await self.facts.vouch(noted, tenant, seqno)
+            await self.facts.vouch(noted, tenant, seqno, ticket)
 
     async def flush(self, call: calls.Flush) -> int:
         """Before a purge. It waits for the learners too, since their queues here may hold what is to be purged."""

@@ -102,3 +102,5 @@ async def _take(
     if call.items:
         await require_finished(primary, call.tenant, (item.head.key for item in call.items))
     await primary.committed()
+    if call.items and not isinstance(call, TakeMoved):
+        await primary.facts.save_carbons()

@@ -62,6 +62,8 @@ async def log_redactions(primary: Primary, tenant: bytes, keys: Iterable[bytes])
         for key in keys
         if key in staged
     }
+    if sizes:  # the entry erases the versions that the snapshots and the carbons have
+        await primary.facts.save_carbons()
     for some in in_parts(sizes, COMMAND_BYTES, sizes.__getitem__):
         wide = {key: heads[key].subjects for key in some if key in staged and sizes[key] > COMMAND_BYTES}
         await log_subjects(primary, tenant, wide)

@@ -412,6 +412,7 @@ class ArchiveMover:
         await _require_no_history(store, HEAD)
         if not move.failure:
             await self._delete_facts(move, "clearing", store)
+            await _require_no_history(store, facts.FOLDER)
         await self._discard_keys(move, store)
         await self._discard(move, store, [self._snapshots.marker, heartbeats.name_of(signpost.cluster)])
 

@@ -46,6 +46,7 @@ from efface.snapshots.folders.inputs import BUNDLE, Inputs
 from efface.snapshots.folders.places import open_remains, require_no_snapshots
 from efface.snapshots.restore import doubts, drill, liveness, seed
 from efface.snapshots.restore.checking import Findings, check
+from efface.snapshots.restore.lost_facts import doubt_of_facts
 from efface.snapshots.restore.remains import Pages, Remains
 from efface.snapshots.restore.unlogged import gained_subjects
 from efface.snapshots.section import Section
@@ -158,6 +159,7 @@ async def doubt_of(source: Source, remains: Remains) -> str:
         doubts.of_abandonment(remains, source.abandonments)
         or await doubts.of_bundle(remains, is_destroyed and not (remains.tail and remains.tail.home))
         or doubts.of_release(remains)
+        or await doubt_of_facts(remains, bool(source.folders))
     )
 
 

@@ -27,6 +27,14 @@ class Bundled(Base):
     position: int
 
 
+class BinderMade(Base):
+    """The bundle has a binder of this shard's facts (bundle/facts.py). From now on, one that is missing is lost."""
+
+    since = 5
+
+    shard: int
+
+
 class RunsOn(Base):
     """The host on which the node runs now, as base/presence.py names it."""
 
@@ -113,6 +121,7 @@ RecoveryCommand = (
     ShareBundle
     | ClaimBundle
     | Bundled
+    | BinderMade
     | RunsOn
     | LeasesLapsed
     | LogSubjects

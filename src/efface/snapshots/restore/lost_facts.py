@@ -1,0 +1,37 @@
+"""Whether the bundle still has every deletion and first subject that it was given (bundle/facts.py)."""
+
+from efface.base.tasks import paced, together
+from efface.bundle.facts import PARALLEL, Binder, binder_of, open_binder, open_sheet, sheet_of
+from efface.bundle.tail import Bundle
+from efface.snapshots.restore.remains import Remains
+
+
+async def doubt_of_facts(remains: Remains, has_folders: bool) -> str:
+    """A marker is forgotten only once every snapshot has its deletion. So only old folders can need those facts."""
+    for shard in remains.state.bundle.binders:
+        if lack := await _lack(remains.log, shard, has_folders):
+            return (
+                f"{remains.log.store.place} has lost facts of shard {shard} ({lack}), so deleted records may come"
+                " back, and an erasure may miss a record that is written again"
+            )
+    return ""
+
+
+async def _lack(bundle: Bundle, shard: int, needs_forgotten: bool) -> str:
+    lost = set[bytes]()
+
+    async def read_binder() -> Binder | None:
+        return open_binder(bundle, shard, await bundle.store.get(binder_of(shard)))
+
+    async def check(key: bytes) -> None:
+        if open_sheet(key, await bundle.store.get(sheet_of(shard, key))) is None:
+            lost.add(key)
+
+    binder = await read_binder()
+    async for some in paced(binder.sheets if binder else (), PARALLEL):
+        await together(*map(check, some))
+    if not (binder := await read_binder() if lost else binder):  # a cluster that runs on may have replaced them
+        return f"{binder_of(shard)} is missing or damaged"
+    if lost := lost.intersection(binder.sheets):
+        return f"{sheet_of(shard, min(lost))} is missing or damaged"
+    return "its nodes had not saved all again" if binder.has_gap or (needs_forgotten and binder.lacks_forgotten) else ""

@@ -1,0 +1,287 @@
+"""From seven nodes up, writes outlast all their shard's disks, and erasures reach their copies in the bundle."""
+
+import asyncio
+import contextlib
+import os
+import random
+from unittest.mock import AsyncMock, patch
+
+import msgspec
+import pytest
+
+from efface.api import schemas as s
+from efface.bundle.stores.objects import ArchiveError, Conflict
+from efface.shard.facts.carbons import SMALL_CARBONS, Carbons
+from efface.shard.facts.upkeep import TIDY_S
+from tests.set_up import need
+from tests.simulation.archive import items_in_carbons, places_of
+from tests.simulation.archive_faults import move_to
+from tests.simulation.bundling import bundle_away
+from tests.simulation.plain import record, summary
+from tests.simulation.redactions import CARD, first_version, redact
+from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.test_after_give_ups import lose_and_give_up
+from tests.simulation.test_facts import binders_of, restored, sheets_of
+from tests.simulation.test_following import deletion, note, told
+from tests.simulation.test_markers import KEEP_S, forgotten
+
+HISTORIES = int(os.environ.get("EFFACE_CARBON_HISTORIES", "4"))
+
+
+def copied(shop) -> bytes:
+    """In any place, in force or not."""
+    return msgspec.msgpack.encode([items_in_carbons(shop.world, store) for store in shop.world.stores.values()])
+
+
+async def begin(shop) -> str:
+    await shop.store(record("early", "text"))
+    return await shop.snapshot()
+
+
+@pytest.mark.parametrize("encrypt", [True, False])
+def test_an_acknowledged_write_outlasts_the_disks_of_three_nodes_in_seven(encrypt):
+    @simulated(keeps_writes=True, nodes=7, evict_after_s=5.0, encrypt=encrypt)
+    async def script(shop):
+        await begin(shop)
+        await shop.store(record("late", "text"))
+        shop.lose(*shop.shards[0].holders)
+        if not await within(30, lambda: shop.once("get_record", id="early")):
+            await shop.give_up_first_shard()
+        await reach("the shard to serve", lambda: shop.has_text("early", "text"))
+        assert await shop.text("late") == "text"
+
+    script()
+
+
+@simulated(nodes=6)
+async def test_a_cluster_in_which_no_minority_holds_a_shard_puts_no_content_into_the_bundle(shop):
+    await begin(shop)
+    await shop.store(record("late", "text"))
+    assert [(binder.archive, binder.carbons) for _, binder in binders_of(shop)] == [("", {})]
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+@pytest.mark.parametrize("how", ["person", "record", "redaction", "tenant"])
+@simulated(keeps_writes=True, nodes=7)
+async def test_no_carbon_keeps_erased_text_at_the_certificate_and_no_late_write_brings_it_back(shop, how, fails_over):
+    await begin(shop)
+    hers = first_version("a")
+    with patch.object(shop.bundle, "swap", AsyncMock(wraps=shop.bundle.swap)) as swap:
+        await shop.store(hers, record("b", "bystander"))
+        [made] = (await shop.put(summary("made", ["a", "b"], CARD))).results
+        await shop.store(note("above", CARD, s.Parent(artifact="made", version=made.version)))
+        await shop.store(note("moved", CARD, "a"))
+        await shop.store(note("moved", "harmless", "b"))
+        await shop.other("other").store(record("c", "neighbour"))
+    need(copied(shop).count(CARD.encode()) >= 4, "her text in the carbons")
+    if fails_over:
+        await shop.fail_over(0)
+    target = {"person": {"subject": hers.subjects[0]}, "record": {"record": "a"}, "tenant": {"everything": True}}
+    await shop.certificate(await (redact(shop, "a") if how == "redaction" else shop.erase(**target[how])))
+    digest = shop.world.digests.of(shop.world.digests.tenant(shop.name), "subject", hers.subjects[0])
+    for call in None, *(call for call in swap.call_args_list if call.args[0].startswith("facts/")):
+        with contextlib.suppress(Conflict):
+            _ = call and await shop.bundle.swap(*call.args)
+        assert CARD.encode() not in copied(shop) and (how == "redaction" or digest not in copied(shop))
+    assert (b"bystander" in copied(shop)) == (how != "tenant")
+    await lose_and_give_up(other := shop.other("other"))
+    assert await other.text("c") == "neighbour"
+    if how != "tenant":
+        assert not await shop.found(CARD) and await shop.text("b") == "bystander"
+        assert await shop.found("clean") == ["a"] * (how == "redaction")
+
+
+@simulated(keeps_writes=True, nodes=7, evict_after_s=5.0)
+async def test_a_person_who_is_erased_while_her_shard_is_lost_does_not_come_back_from_the_carbons(shop):
+    await begin(shop)
+    await shop.store(record("a", CARD, who="ada"), record("b", "kept"))
+    await shop.store(note("made", CARD, "a", "b"))
+    shop.lose(*shop.shards[0].holders)
+    erasure = await shop.erase("ada")
+    await shop.give_up_first_shard()
+    await reach("the shard to serve", lambda: shop.has_text("b", "kept"))
+    assert not await shop.found(CARD)
+    await shop.certificate(erasure)
+    assert CARD.encode() not in copied(shop)
+    assert await told(shop, record("a", "again", who="bob")) == ["erased"]
+
+
+@simulated(keeps_writes=True, nodes=7)
+async def test_a_write_that_is_sent_again_to_the_next_primary_gets_the_carbon_that_the_first_could_not_make(shop):
+    await begin(shop)
+    await shop.store(record("other", "text"))
+    with bundle_away(shop.world):
+        assert not await within(1, lambda: shop.is_stored(record("late", "text")))
+        (machine := shop.world.machines[shop.shards[0].primary]).kill()
+    machine.start()
+    await shop.store(record("late", "text"))
+    await shop.settle()
+    await lose_and_give_up(shop)
+    assert await shop.text("late") == "text"
+
+
+@pytest.mark.parametrize("at", [0, 1, 2])
+@simulated(keeps_writes=True, nodes=7, shards=3, evict_after_s=5.0)
+async def test_writes_outlast_any_shard_of_a_spread_and_are_erased_from_all(shop, at):
+    await shop.ask("put_tenant", s.TenantSettings(2))
+    await begin(shop)
+    names = [f"r{number:02}" for number in range(40)]
+    await shop.store(*(record(name, f"{CARD} {name}") for name in names))
+    await shop.spread(3)
+    await lose_and_give_up(shop, at)
+    assert await shop.found(CARD) == names
+    digests, state = shop.world.digests, shop.world.etcd.state
+    known = state.tenants[tenant := digests.tenant(shop.name)]
+    moved = [name for name in names if known.shard_of(digests.of(tenant, "record", name)) == known.shards[2]]
+    await shop.certificate([await shop.erase(f"of {name}") for name in moved][-1])
+    assert [name for name in moved if f"{CARD} {name}".encode() in copied(shop)] == []
+
+
+@simulated(keeps_writes=True, nodes=7)
+async def test_a_restore_goes_back_to_its_snapshot_and_leaves_no_carbon_of_the_lost_cluster(shop):
+    taken = await begin(shop)
+    await shop.store(record("a", CARD, who="ada"))
+    await restored(shop, taken)
+    assert not await shop.found(CARD)
+    await shop.certificate(await shop.erase("ada"))
+    assert CARD.encode() not in copied(shop)
+    await shop.store(record("late", "text"))
+    await lose_and_give_up(shop)
+    assert await shop.found("text") == ["early", "late"]
+
+
+@simulated(keeps_writes=True, nodes=7)
+async def test_carbons_move_with_the_bundle(shop):
+    await begin(shop)
+    await shop.store(record("a", CARD, who="ada"), record("late", "text"))
+    need((await move_to(shop.world, s.Places(None, "/new"))).state == "done", "the move")
+    await shop.certificate(await shop.erase("ada"))
+    assert CARD.encode() not in copied(shop)
+    await lose_and_give_up(shop)
+    assert await shop.text("late") == "text"
+
+
+@pytest.mark.parametrize("abandons", [False, True])
+@simulated(keeps_writes=True, nodes=7)
+async def test_no_certificate_overlooks_the_carbons_in_a_place_that_the_bundle_has_left(shop, abandons):
+    await begin(shop)
+    await shop.store(record("a", CARD, who="ada"))
+    delete = shop.bundle.delete
+
+    async def delete_no_facts(names: list[str]) -> None:
+        if any(name.startswith("facts/") for name in names):
+            raise ArchiveError("it does not answer")
+        await delete(names)
+
+    with patch.object(shop.bundle, "delete", delete_no_facts):
+        with patch.object(Carbons, "purge", AsyncMock(side_effect=ArchiveError("it is slow"))):
+            erasure = await shop.erase("ada")
+            await asyncio.sleep(10)
+            shop.world.spawn(move_to(shop.world, s.Places(None, "/new", abandon=abandons)))
+            await reach("the switch", lambda: places_of(shop.world)[1] == "/new")
+        need(CARD.encode() in copied(shop), "her text in the old place")
+        if (await shop.status_after(30, erasure)).state == "complete":
+            assert "abandoned" in {outcome for _, outcome in await shop.outcomes(erasure)}
+    await shop.certificate(erasure)
+    assert abandons or CARD.encode() not in copied(shop)
+
+
+@simulated(keeps_writes=True, nodes=7)
+async def test_carbons_that_the_bundle_has_lost_are_made_again(shop):
+    await begin(shop)
+    await shop.store(record("late", "text"))
+    for name in sheets_of(shop):
+        del shop.bundle.objects[name]
+    await asyncio.sleep(TIDY_S + 5)
+    await lose_and_give_up(shop)
+    assert await shop.text("late") == "text"
+
+
+@simulated(keeps_writes=True, nodes=7)
+async def test_small_carbons_are_merged_and_go_once_a_whole_snapshot_has_their_items(shop):
+    await begin(shop)
+    for number in range(3 * SMALL_CARBONS):
+        await shop.store(record(f"r{number}", CARD))
+    assert len(binders_of(shop)[0][1].carbons) <= SMALL_CARBONS
+    assert copied(shop).count(CARD.encode()) == 3 * SMALL_CARBONS
+    for _ in range(2):
+        await shop.snapshot()
+        await asyncio.sleep(TIDY_S + 1)
+    assert CARD.encode() not in copied(shop)
+    await shop.fail_over(0)
+    await shop.store(record("late", "text"))
+    assert CARD.encode() not in copied(shop)
+
+
+@simulated(keeps_writes=True, nodes=7, deleted_keep_s=KEEP_S, evict_after_s=5.0)
+async def test_no_carbon_gives_a_forgotten_records_id_back_to_its_person(shop):
+    taken = await begin(shop)
+    await shop.store(record("a", CARD, who="ada"))
+    await shop.store(deletion("a"))
+    await asyncio.sleep(2 * KEEP_S)
+    await shop.snapshot()
+    await shop.ask("delete_snapshot", id=taken)
+    need(await forgotten(shop, "a"), "the marker to go")
+    await asyncio.sleep(1)
+    await lose_and_give_up(shop)
+    await shop.store(record("a", "his", who="bob"))
+    await shop.certificate(await shop.erase("ada"))
+    assert await shop.text("a") == "his"
+
+
+@pytest.mark.parametrize("seed", range(HISTORIES))
+@simulated(keeps_writes=True, nodes=7, shards=2, evict_after_s=20.0)
+async def test_any_history_reads_the_same_after_its_shard_is_lost_amid_writes(shop, seed):
+    rng, words = random.Random(seed), dict[str, set[str]]()  # by id, all that it has held
+    records, artifacts, busy = [f"r{n}" for n in range(10)], [f"a{n}" for n in range(5)], dict[str, int]()
+    await shop.ask("put_tenant", s.TenantSettings(1))
+    await begin(shop)
+
+    async def write_on(name: str) -> None:
+        while True:
+            if await shop.is_stored(record(name, str(count := busy.get(name, 0) + 1), revision=count)):
+                busy[name] = count
+            await asyncio.sleep(0.01)
+
+    async def erase(person: str) -> None:
+        before = {name for name in records if await shop.text(name)}
+        await shop.certificate(await shop.erase(person))
+        taken = [word for name in sorted(before) if not await shop.text(name) for word in words[name]]
+        assert [word for word in taken if word.encode() in copied(shop)] == []
+
+    async def read_all() -> list[object]:
+        found = [await shop.ask("get_record", id=name) for name in records]
+        return found + [await shop.text(name) for name in artifacts]
+
+    for step in range(60):
+        name, word, person, dice = rng.choice(records), f"w{step:03}w", f"p{rng.randrange(12)}", rng.random()
+        if dice < 0.45:
+            await shop.put(record(name, word, who=person))
+            words.setdefault(name, set()).add(word)
+        elif dice < 0.75:
+            below, made = sorted(rng.sample(artifacts, 2))
+            cited = await shop.ask("get_artifact", id=below)
+            more = [s.Parent(artifact=below, version=cited.version)] if cited and cited.text else []
+            await shop.put(rng.choice([note(made, word, name, *more), summary(made, [name], word, *more)]))
+            words.setdefault(name, set()).add(word)
+        elif dice < 0.83:
+            await shop.put(rng.choice([deletion(name), s.Artifact(rng.choice(artifacts), deleted=True)]))
+        elif dice < 0.89:
+            await erase(person)
+        elif dice < 0.93:
+            await shop.fail_over(rng.randrange(2))
+            await shop.settle()
+        elif dice < 0.97:
+            await shop.snapshot()
+            await asyncio.sleep(rng.choice([0, TIDY_S]))
+        else:
+            await shop.spread(2)
+    await asyncio.sleep(5)
+    expected, writers = await read_all(), [shop.world.spawn(write_on(f"busy{n}")) for n in range(4)]
+    await asyncio.sleep(rng.random())
+    for writer in writers:
+        writer.cancel()
+    await lose_and_give_up(shop, rng.randrange(len(shop.shards)))
+    assert [(one, other) for one, other in zip(expected, await read_all(), strict=True) if one != other] == []
+    assert [name for name, count in busy.items() if int(await shop.text(name) or 0) < count] == []
+    await erase(f"p{rng.randrange(12)}")
