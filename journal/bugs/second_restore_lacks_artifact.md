@@ -13,3 +13,6 @@ deleted. In a restore from folders it ranks at that fact's seqno, however often 
 **Test.** `test_a_restore_of_an_older_snapshot_takes_no_post_from_a_newer_one` and `test_the_lost_post_itself_comes_back_from_old_folders`.
 
 **Cost.** Such a post waits for the bundle.
+
+**A gap in the fix.** Its tester (a model) posted the older text again after the give-up, and the lost post still outranked it
+(`lost_post_outranks_later_repost`). A repeat now ends the mark: `test_a_repeat_of_the_older_post_after_a_give_up_outranks_the_lost_one`.

@@ -10,6 +10,7 @@ from tests.simulation.plain import record, summary
 from tests.simulation.scripted import simulated
 from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_facts import restored
+from tests.simulation.test_folder_forks import lose
 from tests.simulation.test_following import deletion, note
 
 REFRESH_S = 4
@@ -149,3 +150,12 @@ async def test_a_restore_of_an_older_snapshot_takes_no_post_from_a_newer_one(sho
         await shop.work(2 * REFRESH_S)
         await shop.store(record("later", "saves every fact"))
         assert await shop.text("monday") == text
+
+
+@simulated(nodes=7)
+async def test_a_repeat_of_the_older_post_after_a_give_up_outranks_the_lost_one(shop):
+    await post_month(shop)
+    restore = await lose(shop, posted("monday", "c", "new"))
+    await shop.store(posted("monday", "a", "canary"))
+    await restore()
+    assert await shop.text("monday") == "canary"

@@ -11,7 +11,7 @@ from efface.base.items import EMBED, Item, Kind, artifact_detail, record_detail
 from efface.base.job_states import Event, Job, State, job_of, with_job
 from efface.engine.catalog import Catalog
 from efface.engine.slice import Slice
-from efface.shard.writes.updates import body_of, revised, unembedded
+from efface.shard.writes.updates import body_of, revised, unembedded, with_detail
 
 
 def _after(artifact: Item, event: Event) -> Item:
@@ -95,6 +95,7 @@ def posted_again(slice_: Slice, artifact: Item, post: Item) -> Item:
     """It keeps its content. A post that asks for a build gets one if a parent record has changed since the last."""
     was, now = (artifact_detail(body_of(one).detail) for one in (artifact, post))
     is_behind = not post.head.chunks and was.read != now.read
+    artifact = with_detail(artifact, superseded_at=0) if was.superseded_at else artifact  # this follows the lost post
     return (to_refresh(slice_, artifact) if is_behind else None) or taken_back(artifact)
 
 
