@@ -71,7 +71,7 @@ Three open bugs that had also been thought to have no fix are checked too: stopp
   is made by our own command, which chooses not to tell (`snapshots/restore/drill.py`).
 - **Fix.** A drill first leaves a note in the real bundle, and certificates list it until the operator says that it is destroyed. It
   then needs the right to write there.
-- **Outcome.** [Done](bugs/no_certificate_lists_a_drill.md).
+- **Outcome.** [Built, and undone](bugs/no_certificate_lists_a_drill.md), since the manual promises that a drill only reads.
 
 ### Erased text stays in freed memory, swap and old blocks
 

@@ -48,8 +48,7 @@ def test_a_backup_and_later_folders_give_every_record_but_the_erased(tmp_path):
         Client(group.client_toml) as drill,
     ):
         assert names_in(drill) == ["kept", "late"]
-    [note] = (old / "recovery/bundle/drills").iterdir()
-    assert {path: data for path, data in contents(tmp_path) if "drill" not in path.parts} == before | {note: b""}
+    assert {path: data for path, data in contents(tmp_path) if "drill" not in path.parts} == before
 
     with restored(tmp_path / "new", *places, *folders, says=SAYS) as group, Client(group.client_toml) as client:
         assert names_in(client) == ["kept", "late"]

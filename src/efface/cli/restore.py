@@ -20,7 +20,6 @@ from efface.cli.output import counted, say
 from efface.cluster.control import commands as c
 from efface.cluster.control.snapshots import describe_loss
 from efface.proof.documents import rfc3339
-from efface.snapshots.drills import how_to_end
 from efface.snapshots.folders.examining import Examination
 from efface.snapshots.restore import doubts
 from efface.snapshots.restore import restoration as restoring
@@ -69,7 +68,7 @@ from efface.snapshots.restore.restoration import Source, Survey
 )
 @click.option("--set", "pairs", metavar="KEY=VALUE", multiple=True, help="Overrides an inherited setting. Repeatable.")
 @click.option("--check", "only_check", is_flag=True, help="Read and decrypt everything, print counts, store nothing.")
-@click.option("--drill", is_flag=True, help="Write a separate cluster with its own keys, and shut nobody out.")
+@click.option("--drill", is_flag=True, help="Only read both places, and write a separate cluster with its own keys.")
 @click.option("--take-over", is_flag=True, help="Go on although the old cluster lives, and shut it out for good.")
 @click.option(
     doubts.WORD,
@@ -121,13 +120,8 @@ def restore(
         say(f"{folder} belongs to root. Give each node's folder to the user who runs the node.")
     _describe(done.survey, done.findings)
     if drill:
-        say("This is a drill. Its cluster has its own signing keys, tokens and places, and the other goes on.")
+        say("This is a drill. Its cluster has its own signing keys, tokens and places, and the other is untouched.")
         say("It is an export: no erasure in the other reaches it, and no certificate covers it. Destroy it afterwards.")
-        if done.drill:
-            ending = how_to_end(done.drill, done.survey.remains.site.bundle.place)
-            say(f"The other's certificates list it as drill {done.drill}. {ending}")
-        else:
-            say("It was not made from the original bundle, so the other's certificates cannot list it.")
     else:
         if not done.survey.folders:
             taken_ms = done.survey.remains.state.snapshots.by_id[done.survey.snapshot].at_ms

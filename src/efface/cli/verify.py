@@ -12,7 +12,7 @@ from efface.base.config import trust
 from efface.base.digests import Digests, Named, redaction_name
 from efface.cli.output import counted, printable
 from efface.proof import check
-from efface.proof.documents import DRILL, RESTORE, Case, Certificate, Consistency, SignedHead, rfc3339
+from efface.proof.documents import RESTORE, Case, Certificate, Consistency, SignedHead, rfc3339
 
 _KEY_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
@@ -157,9 +157,7 @@ def _unchecked(certificates: list[Certificate]) -> Iterator[str]:
         yield f"not inspected, and unreadable unless frozen with its key and index in memory: {', '.join(revoked)}"
     if attested := {custodian.name: None for custodian in custodians if custodian.outcome == "attested"}:
         yield f"gone on the word of its purger, and perhaps not from its logs or backups: {', '.join(attested)}"
-    if drills := {custodian.name: None for custodian in custodians if custodian.kind == DRILL}:
-        yield f"a copy that no erasure reaches, and that may still hold the data: {', '.join(drills)}"
-    if abandoned := {one.name: None for one in custodians if one.outcome == "abandoned" and one.kind != DRILL}:
+    if abandoned := {custodian.name: None for custodian in custodians if custodian.outcome == "abandoned"}:
         yield f"not checked, and gone only on the operator's word: {', '.join(abandoned)}"
     if any(custodian.kind == RESTORE for custodian in custodians):
         yield "restored on the operator's word that the backup lacked no erasure, and that the old nodes were stopped"

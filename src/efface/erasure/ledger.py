@@ -38,7 +38,7 @@ from efface.erasure.ledger_store import STATES, Batch, LedgerStore, Proven, Step
 from efface.erasure.outside import EVERYTHING, OutsideLedger
 from efface.proof.completion import Custodian
 from efface.proof.custody import Asked, Debt
-from efface.proof.documents import DRILL, LOST_CLUSTER, RESTORE
+from efface.proof.documents import LOST_CLUSTER, RESTORE
 from efface.proof.receipt import Receipt
 
 _EVERYTHING = c.TARGET_KINDS.index("everything")
@@ -525,6 +525,4 @@ class Ledger:
         abandoned = [replace(one, shards=list(shards)) for one in self.tally.abandoned]
         swapped, since_ms = exposed_nodes(self.state), self.state.upgrade.began_ms
         abandoned += [Custodian(name, "node", "abandoned", list(shards), [], since_ms, []) for name in swapped]
-        drills = [(f"{DRILL} {name}", at_ms) for name, at_ms in self.state.snapshots.drills.items() if at_ms]
-        abandoned += [Custodian(name, DRILL, "abandoned", list(shards), [], at_ms, []) for name, at_ms in drills]
         return [*listed.values(), *(gone for gone in departed if set(gone.shards) & set(shards)), *abandoned]

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager
-from functools import cache, partial
+from functools import partial
 
 import msgspec
 
@@ -57,7 +57,6 @@ from efface.shard.jobs.service import JobService
 from efface.shard.spread.handover import Handovers
 from efface.shard.spread.moving import Mover
 from efface.shard.store import Store
-from efface.snapshots import drills
 from efface.snapshots.leader import SnapshotLeader
 from efface.snapshots.replicas import SnapshotService
 from efface.snapshots.sites import Sites
@@ -140,14 +139,9 @@ async def run_coordinator(
         await overseer.left_etcd()
         on_removed()
 
-    async def look_for_drills(open_once: Callable[[str], ObjectStore]) -> None:
-        if health.leads and follower.state.bundle.shared:
-            await drills.log_notes(follower, open_once(env.settings.bundle_path))
-
     async def once_upgrading() -> None:
         await passes.begin(follower, erasures, open_store)
         await together(
-            every(drills.LOOK_S, partial(look_for_drills, cache(open_store))),
             NodeCustodian(follower, ledger, signer).run(),
             SnapshotLeader(follower, ledger, vault, signer, open_store).run(),
             see_through(env, "upgrading", partial(passes.finish, follower)),

@@ -27,7 +27,6 @@ Outcome = Literal["verified", "revoked", "abandoned", "attested"]
 OUTSIDE = "outside"  # the kind of such a store's custodian
 RESTORE = "restore"  # the kind of what is listed after a restore on the operator's word
 LOST_CLUSTER = "the cluster before its restore"  # its name
-DRILL = "drill"  # the kind of a rehearsal's copy
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 

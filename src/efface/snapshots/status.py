@@ -6,7 +6,6 @@ from efface.base.ages import Age
 from efface.base.config.places import unshared_places
 from efface.cluster.control.follower import StateFollower
 from efface.proof.documents import rfc3339
-from efface.snapshots.drills import how_to_end
 from efface.snapshots.election import Election
 from efface.snapshots.take import schedule
 
@@ -65,11 +64,6 @@ class Outlook:
             "snapshot_failed": failure and f"the last snapshot failed: {failure}",
             "snapshots_damaged": damaged and f"damaged snapshots: {damaged}; see `efface snapshot list`",
             "refill_damaged": "; ".join(self._fallbacks()),
-            "drills": "; ".join(
-                f"certificates list drill {name} as not checked. {how_to_end(name, self._env.settings.bundle_path)}"
-                for name, at_ms in snapshots.drills.items()
-                if at_ms
-            ),
             "drill": (
                 "this cluster is a drill: an export of another's data, which no erasure there reaches and no"
                 " certificate covers. Destroy it afterwards"

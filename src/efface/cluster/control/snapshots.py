@@ -95,7 +95,6 @@ class Snapshots(Struct):
     restored_at: int = 0  # the position of the latest restore
     rolled_back: tuple[int, ...] = ()  # the numbers of those with writes that the restore of an older one has undone
     is_drill: bool = False  # it was restored beside a living cluster, and is an export of that one's data
-    drills: dict[str, int] = {}  # those of this cluster, by id: when it learnt of each, or 0 once that is destroyed
     inherits_plain: bool = False  # it was restored from a cluster that did not encrypt, or is not known to have
     restoring: str = ""  # the snapshot that a restored cluster is loading
     archive: str = ""  # the folder of its content

@@ -215,8 +215,6 @@ class ClusterState(StateFields):
                 self.note(command.shard, Event.MERGE, [command.node])
             case c.Restored():
                 self._restored(command)
-            case c.NoteDrill() if command.id not in self.snapshots.drills or not command.at_ms:
-                self.snapshots.drills[command.id] = command.at_ms
             case c.StartRebuild() if command.id not in self.snapshots.rebuilds:
                 self.snapshots.apply(command)
                 if any(len(shard.wanted) < REPLICAS for shard in self.shards):
@@ -268,7 +266,7 @@ class ClusterState(StateFields):
         self.era, self.awaited = Era(), ()
         self.tokens = {token_hash: token for token_hash, token in self.tokens.items() if token.id != FOUNDING_TOKEN}
         if command.drill:
-            self.tokens, self.outside.custodians, self.snapshots.drills = {}, {}, {}
+            self.tokens, self.outside.custodians = {}, {}
         self.tokens[command.admin_token_hash] = Token(FOUNDING_TOKEN, "admin", None)
         self.last_term = self.losses.restored_term = self.last_term + TERMS_LOST_AT_MOST
         for number, nodes in enumerate(first_placement(command.members, len(self.shards))):

@@ -26,7 +26,7 @@ from efface.erasure.ledger_store import Batch
 from efface.proof.custody import Clean, Debt, Leftovers, verdict
 from efface.proof.receipt import Signer
 from efface.shard.calls import REMOVED
-from efface.snapshots import calls, drills, heartbeats
+from efface.snapshots import calls, heartbeats
 from efface.snapshots.dispatch import Dispatcher, Waiting
 from efface.snapshots.erase import verify
 from efface.snapshots.sites import for_each
@@ -83,7 +83,6 @@ class ArchiveCustodian:
         """The caller holds the shard's turn. A restore must know of every erasure that has taken a row."""
         await self._await_bundle(debt.position)
         receipt = sign(self._follower, self._signer, CUSTODIAN, [await discharge(self._env, self, debt)])
-        await drills.log_notes(self._follower, self._archive.site.bundle)  # a later one finds the keys gone
         await self._follower.propose(self._archive.committed(), c.Receipted(receipt, self._env.boot))
 
     async def _await_bundle(self, position: int) -> None:

@@ -5,14 +5,13 @@ from dataclasses import replace
 
 from efface.base.config.settings import ConfigError
 from efface.bundle.sealing import new_key
-from efface.bundle.stores.objects import ArchiveError, ObjectStore
+from efface.bundle.stores.objects import ObjectStore
 from efface.bundle.succession import POSITION
 from efface.bundle.tail import TAIL
-from efface.snapshots import drills, slices
+from efface.snapshots import slices
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import HEAD, Catalog, KeyFile, Manifest, write_manifest
 from efface.snapshots.move.copying import copy
-from efface.snapshots.restore import doubts
 from efface.snapshots.restore.remains import Remains
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import MARKERS
@@ -22,16 +21,6 @@ async def require_vacant(*stores: ObjectStore) -> None:
     for store in stores:
         if any([await store.get(name) for name in (HEAD, TAIL, POSITION)]) or await store.names(MARKERS):
             raise ConfigError(f"a drill needs places of its own, and {store.place} is in use")
-
-
-async def announce(remains: Remains) -> str:
-    """Returns the drill's id. It is empty if the bundle is a copy, which no cluster reads."""
-    if not remains.tail or await doubts.of_bundle(remains, is_destroyed=False):
-        return ""
-    try:
-        return await drills.announce(remains.site.bundle)
-    except ArchiveError as error:
-        raise ConfigError(f"a drill must leave a note in the bundle, so that certificates list it: {error}") from None
 
 
 async def export(remains: Remains, snapshot: str, content: ObjectStore, bundle: ObjectStore) -> bytes:

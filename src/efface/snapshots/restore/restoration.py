@@ -29,7 +29,7 @@ from efface.base.config.authority import inherit
 from efface.base.config.files import write_file
 from efface.base.config.settings import PLACE_KEYS, ConfigError, NodeConfig, Settings, parse_settings
 from efface.bundle import succession
-from efface.bundle.stores.objects import ArchiveError, ObjectStore
+from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.stores.places import open_store
 from efface.bundle.tail import Tail
 from efface.cluster.bundling.union import ForeignLog
@@ -93,7 +93,6 @@ class Restoration:
     survey: Survey
     findings: Findings | None  # unless the snapshot is too large to be read while the old cluster is being shut out
     abandonment: Abandonment | None = None  # of the original bundle, if the restore may have had another
-    drill: str = ""  # the id under which the real cluster lists it
 
 
 async def survey(source: Source, log_file: BinaryIO | None = None) -> Survey:
@@ -198,15 +197,10 @@ async def restore(
         settings = {**settings, "snapshot_dir": source.snapshots, "bundle_path": source.bundle}
     _require_foundable(root, addresses, settings)
     findings: Findings | None
-    drill_id = ""
     with tempfile.TemporaryFile() as log_file:  # the log holds no personal data
         if mode == "drill":
-            first = _examined(source, await survey(source))
-            content, bundle = await _own_places(root, settings, first.remains)
-            drill_id = await drill.announce(first.remains)
-            # Now the log holds every erasure whose certificate will not list the drill.
-            found = replace(await survey(source, log_file), folders=first.folders)
-            secret, tail, findings = await _export(content, bundle, source, found, log_file)
+            found = _examined(source, await survey(source, log_file))
+            secret, tail, findings = await _export(root, settings, source, found, log_file)
         else:
             tail, findings, first = await _shut_out(root, source, mode == "take over")
             # Now the log holds all that the old cluster ever acknowledged.
@@ -236,7 +230,7 @@ async def restore(
             for node in nodes:  # started without its seed, a node would found an empty cluster under the old name
                 shutil.rmtree(node.folder)
             raise
-    return Restoration(nodes, found, findings, own, drill_id)
+    return Restoration(nodes, found, findings, own)
 
 
 async def _with_new_snapshot(
@@ -310,21 +304,16 @@ async def _require_replaceable(remains: Remains, source: Source, take_over: bool
         raise ConfigError(f"the cluster is not lost: {sign}. Nothing was changed. To practise, add --drill; {cure}")
 
 
-async def _own_places(root: Path, settings: Mapping[str, Any], remains: Remains) -> tuple[ObjectStore, ObjectStore]:
-    chosen = parse_settings(settings)
+async def _export(
+    root: Path, settings: Mapping[str, Any], source: Source, found: Survey, log_file: BinaryIO
+) -> tuple[bytes, Tail, Findings]:
+    chosen, remains = parse_settings(settings), found.remains
     places = [place if name in settings else os.path.abspath(root / "node" / place) for name, place in _places(chosen)]
     for place in places:
         if any(Path(place).is_relative_to(store.place) for store in remains.site.stores):
             raise ConfigError(f"a drill only reads the cluster's places, and {place} lies in one of them")
     content, bundle = map(open_store, places)
     await drill.require_vacant(content, bundle)
-    return content, bundle
-
-
-async def _export(
-    content: ObjectStore, bundle: ObjectStore, source: Source, found: Survey, log_file: BinaryIO
-) -> tuple[bytes, Tail, Findings]:
-    remains = found.remains
     generation = remains.state.bundle.generation + 1
     if gathering := _gathering(found):
         secret, findings = await gathering.save(replace(remains.site, content=content, bundle=bundle))

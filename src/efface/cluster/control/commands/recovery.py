@@ -108,15 +108,6 @@ class Restored(Base):
     overlooked: tuple[str, ...] = ()  # the abandonments that the operator has noted and this log lacks, with its own
 
 
-class NoteDrill(Base):
-    """A drill has taken a copy of this cluster's data (snapshots/drills.py)."""
-
-    since = 5
-
-    id: str
-    at_ms: int  # 0 once the operator says that it is destroyed
-
-
 RecoveryCommand = (
     ShareBundle
     | ClaimBundle
@@ -129,5 +120,4 @@ RecoveryCommand = (
     | LogReached
     | LogForgotten
     | Restored
-    | NoteDrill
 )
