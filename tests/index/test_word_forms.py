@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from efface.base.accented_endings import NEVER_ACCENTED
 from efface.base.languages import LANGUAGES
 from efface.engine.index.terms import query_words, words_of
 
@@ -55,3 +56,26 @@ def test_an_escape_is_read_in_either_letter_case(text):
 )
 def test_forms_that_meet_only_by_their_accents_still_do(language, one, other):
     assert finds(one, other, language) and finds(other, one, language)
+
+
+@pytest.mark.parametrize(
+    ("language", "query", "text"),
+    [
+        ("spanish", "casa", "casi"),
+        ("spanish", "estado", "estadio"),
+        ("spanish", "salir", "salario"),
+        ("french", "moi", "mois"),
+        ("polish", "pole", "polacy"),
+        ("turkish", "para", "parti"),
+        ("turkish", "kimse", "g\u00fcn\u00fc"),
+    ],
+)
+def test_no_word_is_found_by_a_spelling_that_it_cannot_have(language, query, text):
+    assert not finds(query, text, language)
+
+
+@pytest.mark.parametrize("language", NEVER_ACCENTED)
+def test_a_word_that_has_no_accent_is_found_by_one_that_is_put_on_it(language):
+    for word in NEVER_ACCENTED[language].split():
+        for mistyped in (f"{word[:at]}\u0301{word[at:]}" for at in range(1, len(word) + 1)):
+            assert finds(word, mistyped, language) and finds(mistyped, word, language)

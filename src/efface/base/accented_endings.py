@@ -137,3 +137,20 @@ IMPLIED = {
         löst
     """,
 }
+
+# Frequent words that would be no words with one of the endings, and would then get the stem of an unrelated word.
+NEVER_ACCENTED = {
+    "french": """
+        avis dis fois lis mis mois pis pris vis
+    """,
+    "polish": """
+        niemiec polacy prac pracy wraca
+    """,
+    "spanish": """
+        barrio bolivia casi colegio contrario copia estadio mario medio novia novio patio previa primaria
+        principio promedio rosario salario series serio victoria
+    """,
+    "turkish": """
+        analiz antik aziz bina dahi ege haydi kadir kesin kore parti romantik sanayi sinema takdir vakti
+    """,
+}

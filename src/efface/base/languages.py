@@ -8,7 +8,7 @@ from itertools import chain
 
 import Stemmer  # type: ignore[import-not-found]  # it has no stubs
 
-from efface.base.accented_endings import ENDINGS, IMPLIED
+from efface.base.accented_endings import ENDINGS, IMPLIED, NEVER_ACCENTED
 
 LANGUAGES: tuple[str, ...] = tuple(Stemmer.algorithms())
 NO_LANGUAGE = "none"
@@ -19,6 +19,7 @@ _ACCENTS = re.compile(r"(?<=[a-z])[\u0300-\u036f]+")
 _PLAIN_LETTERS = str.maketrans(
     {"\u00e6": "ae", "\u0153": "oe", "\u00f8": "o", "\u0142": "l", "\u0111": "d", "\u0131": "i"}
 )
+_NEVER_ACCENTED = {(word, language) for language, words in NEVER_ACCENTED.items() for word in words.split()}
 _TURKISH_PLURAL = re.compile("...l[ae]r")  # a stem keeps it only if the vowels lack their accents
 _TURKISH_VOWELS = str.maketrans("i", "\u0131"), str.maketrans("ou", "\u00f6\u00fc")
 
@@ -52,8 +53,11 @@ def _possible_stems(plain: list[str], language: str) -> dict[str, dict[str, None
 
 
 def _spellings(plain: str, language: str) -> list[str]:
+    if (plain, language) in _NEVER_ACCENTED:
+        return [plain]
     found = _with_endings(plain, ENDINGS.get(language, ""))
     if language == "turkish":  # whose endings count only if their vowels are in harmony with those before them
+        found = [each for each in found if not each.startswith("\u011f")]  # no word begins with a soft g
         found += [each.translate(vowels) for each in found for vowels in _TURKISH_VOWELS]
     if language == "serbian":  # which has other endings for a word with any accent
         found += [plain.replace(*letters, 1) for letters in zip("cszd", "\u010d\u0161\u017e\u0111", strict=True)]
