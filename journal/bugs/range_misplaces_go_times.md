@@ -6,8 +6,8 @@
 
 **Cause.** The pattern of a time knew neither Go's monotonic reading nor a zone that is named by digits, so the offset was not read.
 
-**Fix.** It reads both, and Java's `Z[UTC]`. A time with only a zone's abbreviation still has no offset, since `IST` and `CST` each name three zones. The manual now says how a value with no offset is compared, and `expire` refuses to go by one.
+**Fix.** It reads both, and Java's `Z[UTC]`. It also reads about forty abbreviations that name one offset, so `11:30 CET` is 10:30 in UTC. `IST`, `CST` and others each name several zones, and still give no offset. The manual says how a value with no offset is compared, and `expire` refuses to go by one.
 
-**Test.** `test_a_range_reads_the_offset_of_a_time_as_go_and_java_print_it`
+**Test.** `test_a_range_reads_the_offset_of_a_time_as_go_and_java_print_it` and `test_a_range_reads_an_abbreviation_that_names_one_offset`.
 
-**Cost.** None.
+**Cost.** Stored indexes are built again at the first start, as they are for the accents.

@@ -8,6 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from efface.base.iso_times import read_time
 from efface.api.conditions import check_conditions
 from efface.engine.index.tags import meta_test
 from tests.index.harness import TENANT, Node, clustered, digest, record
@@ -113,6 +114,20 @@ def test_a_time_with_a_zones_name_keeps_its_place_in_the_day(zone):
 def test_a_range_reads_the_offset_of_a_time_as_go_and_java_print_it(clock):
     is_then = meta_test({"at": {"$gte": "2026-01-05T10:30:00Z", "$lt": "2026-01-05 11:31:00 +0100 CET"}})
     assert is_then({"at": f"2026-01-05 {clock}"})
+
+
+@pytest.mark.parametrize(
+    "clock", ["11:30 CET", "12:30:00.000 CEST", "05:30:00 EST", "19:30JST", "20:00 acst", "07:00 NST", "16:00 +0530 CET"]
+)
+def test_a_range_reads_an_abbreviation_that_names_one_offset(clock):
+    named, in_utc = f"2026-01-05 {clock}", "2026-01-05T10:30:00Z"
+    for bound, value in (named, in_utc), (in_utc, named):
+        assert meta_test({"at": {"$gte": bound, "$lte": bound}})({"at": value})
+
+
+@pytest.mark.parametrize("zone", ["IST", "CST", "PST", "BST", "PM", "XYZ"])
+def test_no_offset_is_guessed_for_any_other(zone):
+    assert read_time(f"2026-01-05 11:30 {zone}") is None
 
 
 def test_a_bound_with_no_zone_goes_by_the_values_own_clock():

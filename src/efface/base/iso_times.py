@@ -4,9 +4,17 @@ import re
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
+# Abbreviations by their hours from UTC. Those of several zones are left out, such as AST, BST, CDT, CST, IST and PST.
+_ZONES = {
+    -10: "HST", -9: "AKST HDT", -8: "AKDT", -7: "MST PDT", -6: "MDT", -5: "EST", -4: "EDT", -3.5: "NST",
+    -3: "BRT", -2.5: "NDT", 0: "Z UTC GMT WET", 1: "CET MEZ WAT WEST", 2: "CAT CEST EET MESZ SAST",
+    3: "EAT EEST IDT MSK", 5: "PKT", 7: "ICT WIB", 8: "AWST HKT PHT SGT WITA", 9: "JST KST WIT",
+    9.5: "ACST", 10: "AEST", 10.5: "ACDT", 11: "AEDT", 12: "NZST", 13: "NZDT",
+}  # fmt: skip
+_OFFSETS = {name: timedelta(hours=hours) for hours, names in _ZONES.items() for name in names.split()}
 _TIME = re.compile(
     r"(\d{4}-\d\d-\d\d)(?:[T ](\d\d(?::?\d\d){0,2})(?:(?<=:\d\d:\d\d|\d{6})[.,](\d+))?"
-    r" ?(Z|UTC|GMT|[+-]\d\d(?::?\d\d)?)?"
+    rf" ?({'|'.join(_OFFSETS)}|[+-]\d\d(?::?\d\d)?)?"
     r"(?: UTC|(?<=[+-]\d{4}) (?:[A-Z]{3,5}|[+-]\d{2,4})|(?:(?<=[+-]\d\d:\d\d)|(?<=Z))\[[\w/+-]+\])?"
     r"(?: m=[+-][\d.]+)?)?",  # Go and Java add the zone's name, and Go the reading of its monotonic clock
     re.ASCII | re.IGNORECASE,
@@ -34,7 +42,7 @@ def read_time(text: str) -> IsoTime | None:
         return None
     day, time, fraction, zone = found.groups("")
     try:
-        moment = datetime.fromisoformat(f"{day}T{time or '00'}{'Z' if zone.isalpha() else zone}")
+        moment = datetime.fromisoformat(f"{day}T{time or '00'}{'' if zone.isalpha() else zone}")
     except ValueError:
         return None
-    return IsoTime(moment.replace(tzinfo=None), fraction, moment.utcoffset(), not time)
+    return IsoTime(moment.replace(tzinfo=None), fraction, _OFFSETS.get(zone.upper(), moment.utcoffset()), not time)
