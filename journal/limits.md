@@ -155,6 +155,20 @@ The author of the fixes wrote these arguments, after that review.
   key in the first, as the manual's own example asserts. Refusing both would blank the tenant after each erasure for as long as its purger is away.
 - **What could be added.** Readers could send each row's subjects too. That would let a `read` token ask who has been erased, and would not help today's readers.
 
+## Searches
+
+### The pages of a hybrid search overlap across a change of replica
+
+This section is by the developer, and no reviewer has checked it.
+
+- **Argument** ([the bug](bugs/hybrid_pages_out_of_step.md)). A later page does not say what the earlier ones held, and a first page looks like any
+  other search. So either every hybrid search ranks by the data alone, or its ranking is stored on other nodes before it is answered.
+- **Tried.** [The first](../experiments/exact_hybrid.patch) makes the expected failure pass. At 200,000 vectors a search scans 225,000 rows
+  in place of 8,700, and takes 1.04 ms in place of 0.27. At that rate it becomes a long search from two million vectors, which a
+  process runs one at a time, and passes the promised 50 ms at fifteen million with no other load. It was not kept.
+- **Not tried.** The second makes each search a replicated write, which lists records and which erasures must purge.
+- **No fix keeps both the promise of latency and today's request.** A new field that names the earlier pages' hits would be one.
+
 ## Who is believed
 
 ### A writer of an outside etcd stops the log

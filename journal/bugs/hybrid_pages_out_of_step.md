@@ -22,4 +22,5 @@ one fails, is named as slow, or answers no probe. If no call brings an answer, i
 them for 0.3 s, and one that answers probes but no searches for up to 2 s. Other searches are as before.
 
 **Left.** Pages on either side of a change of replica, or of a calibration, can still overlap. No request says which ranking the
-earlier pages came from, and a lost replica's is gone.
+earlier pages came from, and a lost replica's is gone. [An exact ranking was tried](../limits.md#the-pages-of-a-hybrid-search-overlap-across-a-change-of-replica).
+`test_the_pages_of_a_hybrid_search_are_in_step_though_their_replica_changes` is expected to fail.
