@@ -8,8 +8,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from efface.base.iso_times import read_time
 from efface.api.conditions import check_conditions
+from efface.base.iso_times import read_time
 from efface.engine.index.tags import meta_test
 from tests.index.harness import TENANT, Node, clustered, digest, record
 
@@ -117,7 +117,8 @@ def test_a_range_reads_the_offset_of_a_time_as_go_and_java_print_it(clock):
 
 
 @pytest.mark.parametrize(
-    "clock", ["11:30 CET", "12:30:00.000 CEST", "05:30:00 EST", "19:30JST", "20:00 acst", "07:00 NST", "16:00 +0530 CET"]
+    "clock",
+    ["11:30 CET", "12:30:00.000 CEST", "05:30:00 EST", "19:30JST", "20:00 acst", "07:00 NST", "16:00 +0530 CET"],
 )
 def test_a_range_reads_an_abbreviation_that_names_one_offset(clock):
     named, in_utc = f"2026-01-05 {clock}", "2026-01-05T10:30:00Z"

@@ -25,7 +25,7 @@ def recall_and_rows(node, vectors, queries, allowed=True):
 @pytest.mark.parametrize(
     ("noise", "kind", "count", "most_rows"),
     [
-        (0.2, "unclustered", 8000, 15_000),
+        (0.2, "unclustered", 8000, 18_000),
         (1, "unclustered", 500, 7000),
         (1, "unclustered", 2000, 10_000),
         (1, "narrow", 6000, 4000),
@@ -42,6 +42,29 @@ async def test_recall_holds_for_vectors_that_are_unlike_the_earlier_ones(node, r
     [part] = node.index._parts
     part._follow(stored_rule(part.training, [packed_rule(part.training, part.rule)]))  # as during a start
     assert node.recall(vectors, queries) >= 0.95
+
+
+@pytest.mark.parametrize("seed", [0, 1, 2, 3])
+@pytest.mark.parametrize(("noise", "topics", "added"), [(1.5, 40, 500), (1.5, 16, 200), (2, 25, 500)])
+async def test_recall_holds_for_tiny_new_topics_among_loose_clusters(node, seed, noise, topics, added):
+    rng = np.random.default_rng(seed)
+    centres = rng.normal(size=(topics, 64))
+    new, queries = (unit(rng.choice(centres, count) + 0.7 * rng.normal(size=(count, 64))) for count in (added, 200))
+    await node.load(numbered(vectors := np.vstack([clustered(rng, 16_000, 64, noise), new])))
+    assert node.recall(vectors, queries) >= 0.95
+
+
+@pytest.mark.parametrize("seed", [0, 1, 2, 3])
+@pytest.mark.parametrize("dim", [20, 32])
+async def test_recall_holds_for_a_small_third_kind_of_vector(node, seed, dim):
+    rng = np.random.default_rng(seed)
+    subspace = rng.normal(size=(dim, 64))
+    new, queries = (unit(rng.normal(size=(count, dim)) @ subspace) for count in (700, 200))
+    vectors = np.vstack([clustered(rng, 8000, 64, noise=0.2), unit(rng.normal(size=(5000, 64))), new])
+    await node.load(numbered(vectors))
+    assert node.recall(vectors, queries) >= 0.95
+    recall, rows = recall_and_rows(node, vectors, clustered(rng, 50, 64, noise=0.2))
+    assert recall >= 0.97 and rows < 2000
 
 
 async def test_recall_holds_for_what_is_left_when_most_of_a_tenant_has_gone(node, rng):

@@ -6,8 +6,9 @@ sample is in no list and no centroid.
 
 import math
 import struct
+from array import array
 from collections.abc import Iterator
-from itertools import product
+from itertools import chain, product
 from typing import NamedTuple
 
 import numpy as np
@@ -22,15 +23,18 @@ from efface.engine.index.training import HELD_OUT, lots
 TARGET_RECALL = 0.972  # 0.95 is promised. The rest is for the codes, and for queries unlike the stored rows.
 PART_FORMAT = struct.Struct("2Q6I")  # the start of Part in native/api.h
 
-_RULE_FORMAT = struct.Struct("6f4I")  # the start of Rule, which has its bands next. Then the part's axis follows
-_BAND_FORMAT, _END_FORMAT = struct.Struct("4f"), struct.Struct(f"={lib.MAX_BANDS * ffi.sizeof('Band')}sQ")
-_LEAST_QUERIES, _ROWS_A_QUERY, _MOST_QUERIES = 192, 96, 1024  # A large part counts for more.
+_RULE_FORMAT = struct.Struct("7f5I")  # the start of Rule. Its bands and spots follow, and then the part's axis
+_END_FORMAT = struct.Struct(f"={lib.MAX_BANDS * ffi.sizeof('Band')}s{lib.MAX_SPOTS * ffi.sizeof('Spot')}sQ")
+_LEAST_QUERIES, _ROWS_A_QUERY, _MOST_QUERIES = 448, 96, 1024  # A large part counts for more.
 _PILOTS, _BEYOND_THE_PILOTS = 24, 2  # The first few scan everything, and the others twice as far as those had to.
 _DRAWN, _MISFITS = 4, 0.25  # times the queries. Of the other rows drawn, those that fit the centroids worst are added.
 _TRAITS = (1, 0), (-1, 0), (1, -1)  # as in `Band`: far from the centroids, near one, or nearer to rows than to any
 # The share of their neighbours that the queries lowest in a trait may miss, by their share of all queries.
 _STRATA, _LEAST_STRATUM = {1 / 16: 0.08, 1 / 8: 0.06, 1 / 4: 0.05}, 8
 _BEYOND_THE_STRATUM = 1.5  # times its share: a kind of query seldom ends just where a stratum does
+# The same for the queries within so many cosines of any one, and how much more they may miss in all, in whole queries.
+_SPOT_RADIUS, _MISSED_IN_A_SPOT, _MISSED_BY_CHANCE = 0.09, 0.045, 0.1
+_MOST_BLAMED = 0.3  # of a query's neighbours, so that one odd query does not slow all those around it
 _LEAST_GROUPS, _MISSED_BY_GROUPS = 16, 0.005
 _NOT_AVERAGED = 0.12  # of the rows stand for those that will come later, and be in no centroid's mean
 _FIRST_SHARE = 0.3  # of the usual lists are scanned before the rule is first asked
@@ -45,6 +49,7 @@ _SAMPLING_ERROR = 0.04  # of the recall of one query
 # winner's true score it is then scored in full. Among a million like rows, the best estimates are over 4 too high.
 _WINDOWS = 6.4, 2.4
 _USUAL_LEADS = 0.9  # of the rehearsed queries have their best centroid counted in full
+_ODD_LEADS = 1 / 8  # of them lie below `least_lead`
 _NEARLY_ALL = 0.8  # of the rows. Stopping after so many would lose neighbours, and save next to nothing.
 _WHEN_SMALL, _SMALL_ROWS = 1.5, 400  # times as far, where that costs next to nothing
 
@@ -56,6 +61,16 @@ class Band(NamedTuple):
     by_best: float
     by_kth: float
     edge: float
+    constant: float
+
+
+class Spot(NamedTuple):
+    """The rule's constant is at most this one while those two cosines, as a point, lie within `radius` of these.
+    Lower ones make a search go farther anyway, and that counts towards it."""
+
+    best: float
+    kth: float
+    radius: float
     constant: float
 
 
@@ -71,12 +86,17 @@ class Rule(NamedTuple):
     first_lists: int = 1
     groups: int = 0  # only the lists of this many nearest groups are considered
     least_fit: float = -2  # a new row is a stray if no centroid has this cosine with it
+    # Rows that are much nearer than the best centroid are of a kind that the lists were not made for, and that may have
+    # come since the rehearsal. So the constant falls by as much as that centroid's lead is less than this.
+    least_lead: float = -4
     bands: tuple[Band, ...] = ()
+    spots: tuple[Spot, ...] = ()
 
     def packed(self, code: Code, rows: int) -> bytes:
         error = code.deviation * (_WHEN_SMALL if rows < _SMALL_ROWS else 1)
-        start = _RULE_FORMAT.pack(*self[:4], *[error * each for each in _WINDOWS], *self[4:7], len(self.bands))
-        return start + _END_FORMAT.pack(b"".join([_BAND_FORMAT.pack(*band) for band in self.bands]), code.axis)
+        windows = [error * each for each in _WINDOWS]
+        start = _RULE_FORMAT.pack(*self[:4], self.least_lead, *windows, *self[4:7], *map(len, self[-2:]))
+        return start + _END_FORMAT.pack(*[array("f", chain(*some)).tobytes() for some in self[-2:]], code.axis)
 
 
 SCAN_ALL = Rule(constant=-4)
@@ -106,7 +126,9 @@ def calibrate(blocks: Blocks, code: Code, layout: Layout, table: Array, before: 
         first_lists=min(rule.first_lists for rule in rules),
         groups=max(rule.groups for rule in rules),
         least_fit=before.least_fit if before.usual_rows else rules[0].least_fit,  # later samples hold strays
+        least_lead=min(rule.least_lead for rule in rules),
         bands=tuple(band for rule in rules for band in rule.bands),
+        spots=tuple(spot for rule in rules for spot in rule.spots),
     )
 
 
@@ -141,7 +163,7 @@ def _rehearsed(
 
         def rehearse(queries: Array, lists: int) -> tuple[Array, Array]:
             """The tenth best estimate of each query, and its neighbours' lists."""
-            rule = _RULE_FORMAT.pack(0, 0, 2, 0, 0, 0, 1, lists, 0, 0) + _END_FORMAT.pack(b"", code.axis)
+            rule = _RULE_FORMAT.pack(0, 0, 2, 0, -4, 0, 0, 1, lists, 0, 0, 0) + _END_FORMAT.pack(b"", b"", code.axis)
             tenth, neighbours = _rehearse(reader, part + rule, allowed, queries)
             return tenth, homes[np.minimum(neighbours, len(table))]
 
@@ -232,16 +254,37 @@ def _bands(margins: Array, best: Array, kth: Array, constant: float, target: flo
             yield Band(by_best, by_kth, far_edge, _for_recall(margins[stratum], target))
 
 
+def _spots(margins: Array, best: Array, kth: Array, constants: Array, target: float) -> Iterator[Spot]:
+    """A rare kind of query may lie between the others in every trait. So each query is also judged together with those
+    most like it, and the worst such groups get a constant of their own. `constants` are those that they have so far."""
+    alike = np.hypot(best[:, None] - best, kth[:, None] - kth) <= _SPOT_RADIUS
+    moving = _BY_BEST * best + _BY_KTH * kth
+    for _ in range(lib.MAX_SPOTS // 2):  # for each of two rehearsals
+        missed = np.minimum((margins < constants[:, None]).mean(axis=1), _MOST_BLAMED)
+        excess = (alike * (missed - _MISSED_IN_A_SPOT).astype(np.float32)).sum(axis=1)
+        if excess[centre := excess.argmax()] <= _MISSED_BY_CHANCE:
+            return
+        farther = np.maximum(0, moving[centre] - moving)
+        constant = _for_recall((margins - farther[:, None])[alike[centre]], target)
+        constants = np.where(alike[centre], np.minimum(constants, constant + farther), constants)
+        yield Spot(float(best[centre]), float(kth[centre]), _SPOT_RADIUS, constant)
+
+
 def _fit_rule(kth: Array, cosines: Array, homes: Array, sizes: Array, target: float, usual: int) -> Rule:
     """Only the first `usual` queries are a fair sample."""
     best, needed = cosines.max(axis=1), _needed(cosines, homes)
     needed[needed == best[:, None]] = np.inf
-    lead = float(np.quantile((best - kth)[:usual], _USUAL_LEADS))
+    least_lead, lead = np.quantile((best - kth)[:usual], [_ODD_LEADS, _USUAL_LEADS]).tolist()
     moving = (_BY_KTH * kth + _BY_BEST * np.minimum(best, kth + lead))[:, None]
     constant = min(_for_recall((needed - moving)[:usual], target), (best[:, None] - moving)[:usual].min())
     bands = tuple(_bands(needed - moving, best, kth, constant, target))
+    constants = np.full(len(best), constant)
+    for band in bands:
+        np.minimum(constants, band.constant, out=constants, where=band.by_best * best + band.by_kth * kth <= band.edge)
+    spots = tuple(_spots(needed - moving, best, kth, constants, target))
     scanned = np.count_nonzero(cosines[:usual] >= moving[:usual] + constant, axis=0) / usual
     rows, first_lists = int((scanned * sizes[:-1]).sum()), math.ceil(_FIRST_SHARE * scanned.sum())
     if rows > _NEARLY_ALL * sizes[:-1].sum():
         constant = SCAN_ALL.constant
-    return Rule(_BY_KTH, _BY_BEST, float(constant), lead, max(1, rows), max(2, first_lists), bands=bands)
+    rule = Rule(_BY_KTH, _BY_BEST, float(constant), lead, max(1, rows), max(2, first_lists))
+    return rule._replace(least_lead=least_lead, bands=bands, spots=spots)

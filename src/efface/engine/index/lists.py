@@ -21,6 +21,7 @@ LISTS_FORMAT = struct.Struct("3Q4I")  # Lists in native/api.h
 
 _GROUPS_FOR_A_NEW_ROW = 8
 _LEAST_UNEVEN_ROWS, _NEW_STRAY_SHARE, _UNEVEN_SHARE = 64, 1 / 256, 1 / 32
+_UNEVEN_SHARE_A_CHUNK = 1 / 128  # An item's chunks land together, so with few of them less happens by chance.
 
 
 class Layout(NamedTuple):
@@ -95,8 +96,7 @@ class Lists:
     def note_sizes(self) -> None:
         self._noted_sizes, self._noted_arrivals = self.sizes.copy(), int(self.arrivals.sum())
 
-    @property
-    def has_changed_unevenly(self) -> bool:
+    def has_changed_unevenly(self, chunks_an_item: float) -> bool:
         """Since `note_sizes`. Rows of a kind that was new or rare then crowd into some lists, or among the strays."""
         before, gained = self._noted_sizes, self.sizes - self._noted_sizes
         shares = before / (rows := max(1, int(before.sum())))
@@ -104,7 +104,8 @@ class Lists:
             return True
         by_chance = 2 * np.sqrt(shares * (2 * (self.arrivals.sum() - self._noted_arrivals) - gained.sum()))
         beyond_chance = np.maximum(gained - shares * gained.sum() - by_chance, 0).sum()
-        return bool(beyond_chance > max(_LEAST_UNEVEN_ROWS, _UNEVEN_SHARE * rows))
+        share = min(_UNEVEN_SHARE, _UNEVEN_SHARE_A_CHUNK * chunks_an_item)
+        return bool(beyond_chance > max(_LEAST_UNEVEN_ROWS, share * rows))
 
     def adopt(self, layout: Layout, sizes: Array, slab: int) -> None:
         """In place of the first `insert`: rows that lie in their lists already."""

@@ -68,6 +68,7 @@ class Part:
         self._trained_rows = self._planned_rows = 0
         self._changes = self._calibrated_at = 0  # records' rows written since the training, now and then
         self._calibrated_rows = 0
+        self._chunks = self._items = 1  # ever added, and one more
         self._drifted = self._has_stored_rule = self._has_restored_lists = False
         self.is_retired = False  # its vectors are of an earlier model, so only its words are searched
 
@@ -157,6 +158,7 @@ class Part:
             self.recoder.encode(self.code, loose.next_tags(vectors), coded, batch.vectors)
         loose.count += vectors
         self.vectors += batch.vector_count
+        self._chunks, self._items = self._chunks + batch.rows, self._items + batch.items
         self._changes += max(0, vectors - batch.kinds.count(ARTIFACT))  # a rebuilt summary lies where the last one did
         self._is_filling |= batch.vectors is None
         self.postings.sorts_later = homes is not None
@@ -435,7 +437,7 @@ class Part:
         has_its_size = _RECALIBRATE_BELOW <= (self.vectors + 1) / (self._calibrated_rows + 1) <= _RECALIBRATE_ABOVE
         if self.rule is _NO_RULE or not self.lists:
             return False
-        return is_rewritten or not has_its_size or self.lists.has_changed_unevenly
+        return is_rewritten or not has_its_size or self.lists.has_changed_unevenly(self._chunks / self._items)
 
     async def recalibrate(self, run: OnThread) -> None:
         assert self.lists

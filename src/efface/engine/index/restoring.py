@@ -34,9 +34,9 @@ def training_of(part: int, lists: Lists) -> int:
 
 
 def packed_rule(training: int, rule: Rule) -> bytes:
-    """It serves a start until the lists have been calibrated again, which takes seconds. It goes as far as any band."""
-    farthest = min([rule.constant, *(band.constant for band in rule.bands)])
-    return _RULE.pack(training, *rule._replace(constant=farthest)[:-1])
+    """It serves a start until the lists have been calibrated again, which takes seconds. It has the lowest constant."""
+    farthest = min([rule.constant, *(band.constant for band in rule.bands), *(spot.constant for spot in rule.spots)])
+    return _RULE.pack(training, *rule._replace(constant=farthest)[:-3])
 
 
 def stored_rule(training: int, packed: Iterable[bytes]) -> Rule | None:

@@ -6,7 +6,7 @@ typedef uint64_t Lanes;  /* a block's offset << 16 | a bit for each of its 16 la
 
 enum { MAX_DIM = 4096, MAX_LISTS = 32768, MAX_HITS = 1000, MAX_TERMS = 8192, MAX_CANDIDATES = 16384, MAX_DOCS = 65536 };
 enum { GROUP_LISTS = 32, QUEUE_BLOCKS = 256, REHEARSED = 10, HIT_BITS = 20, HAS_VECTOR = 32768, ONE = 1048576,
-       MAX_FEW = 2048, MAX_BANDS = 18 };
+       MAX_FEW = 2048, MAX_BANDS = 18, MAX_SPOTS = 12 };
 enum { MAX_ON_DISK = 32768, OPEN = 2147483647, OPEN_DOCS = 256, FOR_MERGE = 1, DESPITE_SWAPS = 2, ALL_WORDS = 4 };
 enum { COLLAPSE = 16, WITH_META = 32, LAST_ROW = 16777216 };
 enum { ONLY_COUNT = 8, OPEN_POSTINGS = 4096, VALUE_BYTES = 48, BUCKET_TERMS = 4, RUNS_A_MERGE = 4, COLUMN_SAVING = 16 };
@@ -26,10 +26,12 @@ typedef struct { uint32_t tags, negated; char low[52], high[52]; } Condition;
 /* List `count` holds the strays, and has no centroid. The centroids of the `groups` follow those of the lists. */
 typedef struct { Offset centroids, starts, lanes; uint32_t count, groups, blocks, spare; } Lists;
 typedef struct { float by_best, by_kth, edge, constant; } Band;
+typedef struct { float best, kth, radius, constant; } Spot;
 typedef struct {
-    float by_kth, by_best, constant, most_lead, kept, scored; /* see index/calibration.py */
-    uint32_t usual_rows, first_lists, groups, band_count;
+    float by_kth, by_best, constant, most_lead, least_lead, kept, scored; /* see index/calibration.py */
+    uint32_t usual_rows, first_lists, groups, band_count, spot_count;
     Band bands[MAX_BANDS];
+    Spot spots[MAX_SPOTS];
 } Rule;
 typedef struct { Offset rows, live; uint32_t capacity, dim, bits, runs, loose, on_disk; Lists lists; Rule rule; Offset axis; } Part;
 /* A part's place in the directory. Its runs and its loose blocks follow the Part at `root`. A search is

@@ -6,6 +6,7 @@ enum { FUSION_OFFSET = 60, SCORE_BYTES = 32, SLOTS = 2048, MOST_ITEMS = 1600, FE
 enum { LINE_COST = 5, ROW_COST = 80, MASK_COST = 100 }; /* in postings: a line of memory, a row, and a thinned block */
 #define CROWD                                                                                                          \
     0.03f /* near-duplicates are split among lists at random, so lists this near the best are always scanned */
+#define BY_LAG 1.0f /* see `least_lead` in index/calibration.py */
 
 typedef struct {
     Reader *reader;
@@ -324,10 +325,16 @@ static void enqueue_list(Scan *scan, uint32_t list) {
 }
 
 INLINE float constant_for(const Rule *rule, float best, float last) {
-    float constant = rule->constant;
+    float constant = rule->constant - BY_LAG * MAX(0, rule->least_lead - (best - last) / ONE);
     FOR(i, MIN(rule->band_count, MAX_BANDS)) {
         Band band = rule->bands[i];
         if (band.by_best * best + band.by_kth * last <= band.edge * ONE) constant = MIN(constant, band.constant);
+    }
+    FOR(i, MIN(rule->spot_count, MAX_SPOTS)) {
+        Spot spot = rule->spots[i];
+        float x = best / ONE - spot.best, y = last / ONE - spot.kth;
+        if (x * x + y * y > spot.radius * spot.radius) continue;
+        constant = MIN(constant, spot.constant - MIN(0, rule->by_best * x + rule->by_kth * y));
     }
     return constant;
 }
