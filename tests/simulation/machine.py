@@ -20,11 +20,14 @@ from efface.cluster.control.shared import ring_of
 from efface.cluster.etcd.calls import (
     Bar,
     BootWitnessed,
+    ControlSet,
     DiskRecovered,
     EnterEra,
     FoundEra,
     GetStanding,
     LacksVote,
+    Recall,
+    Recollection,
     SetControl,
     ShowBundle,
     Standing,
@@ -121,6 +124,7 @@ class Machine:
         etcd_manager.handle(SetControl, lambda call: self.etcd.set_control(self.name, call))
         etcd_manager.handle(FoundEra, self._found_era)
         etcd_manager.handle(EnterEra, self._enter_era)
+        etcd_manager.handle(Recall, lambda _: Recollection(0, False, False, ControlSet([], 0, self.era)))
         etcd_manager.handle(Bar, lambda _: True)
         etcd_manager.handle(LacksVote, lambda _: False)
         etcd_manager.handle(DiskRecovered, lambda _: setattr(self, "disk_is_current", True))

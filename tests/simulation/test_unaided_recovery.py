@@ -108,3 +108,29 @@ async def test_nobody_begins_for_a_cut_off_minority_or_for_voters_that_start_las
         await asyncio.sleep(40)
     await check_all_serve(shop)
     assert shop.world.etcd.state.era.number == 0
+
+
+@pytest.mark.usefixtures("three_voters")
+@pytest.mark.parametrize("has_log", [False, True])
+@simulated(**SEVEN)
+async def test_nodes_of_two_eras_go_on_though_neither_has_a_majority(shop, has_log):
+    """The founder dies when only two nodes have heard of its era, and perhaps before they have its log."""
+
+    def is_held(sender, to, call):
+        if is_a(call, "EnterEra"):
+            return to.node not in ("n4", "n5")
+        return not has_log and machines["n3"].era.number and (to.node, to.role) == ("n3", "log") and sender.node != "n3"
+
+    machines = shop.world.machines
+    await store_two(shop)
+    delay(shop.clients, NEVER_S, is_held)
+    with Faults(shop.clients).cut(apart(LOST)):
+        await reach("two nodes to enter the new era", lambda: machines["n4"].era.number and machines["n5"].era.number)
+        if has_log:
+            await reach("one to start in it", lambda: not {"n4", "n5"} <= set(shop.world.etcd.state.awaited))
+        shop.lose("n3")
+        for name in "n4", "n5":
+            machines[name].kill()
+            machines[name].start()
+    shop.world.wires.taps.clear()
+    await check_all_serve(shop, but=["n3"])

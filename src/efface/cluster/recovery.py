@@ -34,7 +34,7 @@ from efface.cluster.control.log import Log
 from efface.cluster.control.model import majority
 from efface.cluster.control.state import ClusterState
 from efface.cluster.control.store import ControlStore
-from efface.cluster.etcd.calls import ControlSet, EnterEra, FoundEra
+from efface.cluster.etcd.calls import ControlSet, EnterEra, FoundEra, Recall
 
 log = logging.getLogger(__name__)
 
@@ -123,7 +123,8 @@ class Recovery:
         env.net.handle(Recover, self._begin)
 
     async def run(self) -> None:
-        await together(self._finish_attempts(), every(INVITE_S, self._spread_era), every(LOOK_S, self._look))
+        inviting = every(INVITE_S, self._spread_era), every(LOOK_S, self._pass_era_on)
+        await together(self._finish_attempts(), *inviting, every(LOOK_S, self._look))
 
     def _stand_still(self) -> None:
         if self._seceded_for > self._env.era.number:
@@ -303,5 +304,16 @@ class Recovery:
             await self._log.keep(state.position)
             await env.net.call(Address(env.node, "supervisor"), FoundEra(control), NODE_S)
         elif state.era == env.era and env.node in state.control and self._log.booted:
-            awaited = [name for name in state.awaited if state.nodes[name].state != "removed"]
-            await attempt_all(env.net.call(Address(name, "supervisor"), EnterEra(control), NODE_S) for name in awaited)
+            await self._invite(control)
+
+    async def _pass_era_on(self) -> None:
+        """Its voters may be lost before all have heard, and nodes of two eras cannot make a majority together."""
+        env, state = self._env, self._state
+        if env.era.number and (state.era != env.era or state.awaited):
+            await self._invite((await env.net.call(Address(env.node, "supervisor"), Recall(env.node), NODE_S)).control)
+
+    async def _invite(self, control: ControlSet) -> None:
+        env, state = self._env, self._state
+        names = state.awaited if state.era == env.era else state.nodes
+        awaited = [name for name in names if state.nodes[name].state != "removed"]
+        await attempt_all(env.net.call(Address(name, "supervisor"), EnterEra(control), NODE_S) for name in awaited)
