@@ -3,7 +3,6 @@ import uuid
 import pytest
 
 from tests.cli.conftest import client  # noqa: F401
-from tests.etcd.conftest import make_rig  # noqa: F401
 from tests.index.conftest import make_node, node, rng  # noqa: F401
 from tests.snapshots.conftest import minio  # noqa: F401
 

@@ -1,27 +1,20 @@
 """A change of members sticks, or a node cannot return."""
 
-import asyncio
-import contextlib
-
 from tests.known_bugs.marks import known_bug
 from tests.simulation.plain import record
-from tests.simulation.scripted import simulated, within
+from tests.simulation.scripted import reach, simulated, within
 
 
 @known_bug("two_voters_while_growing")
-async def test_two_of_three_go_on_if_the_second_voter_is_lost_before_the_third_votes(make_rig):
-    rig = make_rig(1, spares=2)
-    await rig.start()
-    second, third = rig.add_node(), rig.add_node()
-    await second.start()
-    await rig.settle([rig.nodes[0], second])
-    await second.kill()
-    await third.start()
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(20) as limit:
-            await rig.settle([rig.nodes[0], third])
-            await rig.append()
-    assert not limit.expired()
+@simulated()
+async def test_three_of_five_go_on_if_two_voters_are_lost_before_the_new_ones_vote(shop, monkeypatch):
+    await shop.store(record("r1", "text", who="ada"))
+    monkeypatch.setattr(shop.world.etcd, "set_control", lambda *_: False)
+    for _ in range(2):
+        (await shop.admit()).start()
+    await reach("the log to name five voters", lambda: len(shop.world.etcd.state.control) == 5)
+    shop.lose("n2", "n3")
+    assert await within(120, lambda: shop.try_to_erase("ada"))
 
 
 @known_bug("first_of_two_never_returns")

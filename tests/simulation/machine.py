@@ -25,6 +25,7 @@ from efface.cluster.etcd.calls import (
     EnterEra,
     FoundEra,
     GetStanding,
+    InterimVoters,
     LacksVote,
     Recall,
     Recollection,
@@ -125,6 +126,7 @@ class Machine:
         etcd_manager.handle(FoundEra, self._found_era)
         etcd_manager.handle(EnterEra, self._enter_era)
         etcd_manager.handle(Recall, lambda _: Recollection(0, False, False, ControlSet([], 0, self.era)))
+        etcd_manager.handle(InterimVoters, lambda _: [])
         etcd_manager.handle(Bar, lambda _: True)
         etcd_manager.handle(LacksVote, lambda _: False)
         etcd_manager.handle(DiskRecovered, lambda _: setattr(self, "disk_is_current", True))

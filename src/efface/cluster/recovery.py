@@ -10,8 +10,9 @@ The voters may only be cut off, and run on (models/restart.py). So the node that
 The others then start again in that era, and the overseer adds voters as usual. Nobody is revoked here.
 A node secedes only for a higher era than it has before, so of two attempts at once at most the later succeeds.
 
-Where a majority of all nodes can outlive the voters, the nodes ask themselves. A secession cannot be taken back, so
-they also begin again after any attempt that has stopped half-way.
+Where a majority of all nodes can outlive the voters, the nodes ask themselves. So they do if etcd loses half of its
+voters in the midst of a change. A secession cannot be taken back, so they also begin again after any attempt that has
+stopped half-way.
 """
 
 import asyncio
@@ -34,7 +35,8 @@ from efface.cluster.control.log import Log
 from efface.cluster.control.model import majority
 from efface.cluster.control.state import ClusterState
 from efface.cluster.control.store import ControlStore
-from efface.cluster.etcd.calls import ControlSet, EnterEra, FoundEra, Recall
+from efface.cluster.etcd.calls import ControlSet, EnterEra, FoundEra, InterimVoters, Recall
+from efface.cluster.etcd.roster import peer_url
 
 log = logging.getLogger(__name__)
 
@@ -157,9 +159,17 @@ class Recovery:
 
     async def _is_stuck(self) -> bool:
         state = self._state
-        if not (state.outnumbers_voters and state.bundle.shared):
+        if not state.bundle.shared:
             return False
-        return self._is_half_way or len(await self._ask(state.control, 0)) < majority(len(state.control))
+        if self._is_half_way or await self._has_lost_half():
+            return True
+        return state.outnumbers_voters and len(await self._ask(state.control, 0)) < majority(len(state.control))
+
+    async def _has_lost_half(self) -> bool:
+        """Of etcd's voters, as they change one at a time. The other half then cannot be going on either."""
+        urls = await attempt(self._env.net.call(Address(self._env.node, "supervisor"), InterimVoters(), NODE_S)) or []
+        voters = [name for name, node in self._state.nodes.items() if peer_url(node.member) in urls]
+        return bool(urls) and 2 * len(await self._ask(voters, 0)) == len(urls)
 
     @property
     def _is_half_way(self) -> bool:

@@ -38,6 +38,12 @@ class LacksVote(Call[bool]):
     own_node_only = True
 
 
+class InterimVoters(Call[list[str]]):
+    """The peer URLs of etcd's voters as some member lists them, or none if they are those that the log wants."""
+
+    own_node_only = True
+
+
 class FoundEra(Call[None]):
     """This node is to found a new etcd, as its only member. It then starts again."""
 

@@ -16,7 +16,7 @@ from efface.base.errors import Unavailable
 from efface.base.net.roll import Roll
 from efface.base.net.rpc import Network
 from efface.cluster.etcd.binary import Binary
-from efface.cluster.etcd.calls import Bar, ControlSet, FoundEra, LacksVote, SetControl
+from efface.cluster.etcd.calls import Bar, ControlSet, FoundEra, InterimVoters, LacksVote, SetControl
 from efface.cluster.etcd.gateway import Gateway
 from efface.cluster.etcd.notes import Notebook, Seat, read_notes
 from efface.cluster.etcd.process import Ending, Folder, Running, bar_withdrawn, diagnose, run_etcd
@@ -65,10 +65,12 @@ class EtcdMember:
         self._to_found: ControlSet | None = None
         self._is_held = False
         self._etcd: Running | None = None
+        self._registrar: Registrar | None = None
         self._to_bar = Roll()
         self._restart: tuple[float, set[str]] = 0.0, set()  # when it should be over, and the voters before it
         net.handle(Bar, self._on_bar)
         net.handle(LacksVote, lambda _: self._lacks_vote())
+        net.handle(InterimVoters, self._interim_voters)
         net.handle(FoundEra, self._on_found_era)
         net.handle(SetControl, self._on_set_control)
 
@@ -103,13 +105,15 @@ class EtcdMember:
         tasks = [asyncio.create_task(self._stamper.run()), asyncio.create_task(self._await_next_era())]
         if not self._config.settings.etcd_endpoints:
             upkeep = Upkeep(gateway, self._config.cluster_id + self._era.suffix)
-            tasks.append(asyncio.create_task(self._attend(Registrar(gateway), upkeep)))
+            self._registrar = Registrar(gateway)
+            tasks.append(asyncio.create_task(self._attend(self._registrar, upkeep)))
         try:
             ended, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         finally:
             for task in reversed(tasks):  # etcd first, so that the last stamp follows its last write
                 task.cancel()
                 await asyncio.wait([task])
+            self._registrar = None
             await gateway.close()
         ended.pop().result()
         if not self._is_era_over():
@@ -160,6 +164,12 @@ class EtcdMember:
         over_at, before = self._restart
         voters = self._voters or (before if self._loop.time() < over_at else set())
         return bool(self._config.settings.etcd_endpoints) or voters == set(map(peer_url, call.members))
+
+    async def _interim_voters(self, _: InterimVoters) -> list[str]:
+        if self._registrar is None or self._voters == self._wanted():
+            return []
+        voters = _voters_of(await self._registrar.glance([client_url(self._config.me), *self._others()]))
+        return [] if voters == self._wanted() else sorted(voters)
 
     def _on_bar(self, call: Bar) -> bool:
         self._to_bar = Roll(withdrawn=call.withdrawn)
