@@ -227,10 +227,9 @@ This section is by the developer, and no reviewer has checked it.
 ### A nearly full disk stops its shards' writes
 
 - **Argument** ([the bug](bugs/copies_fill_disks.md)). A write needs three disks, and erasures would wait for that node if it left.
-- **Can be narrowed.** [A cramped spare](cramped-spares.md) now gives a third disk with no room for a copy, but `_is_missed` in `placement/full_disk.py` counts only
-  roomy members. Erasures have 24 hours, and need the node only to catch up and sign.
-- **Fix.** Stay out while a cramped spare takes the writes, and go back to sign when an erasure is owed. Writes still stop for that time, or if
-  catching up would not fit in the reserve.
+- **Narrowed** to the one shard whose replica fits nowhere else. Staying out until an erasure is owed was tried, and left that erasure stuck.
+- **Fix.** Let a partial replica sign: it would drop every item that is not current, and take no new ones. Cramped spares would have to sign so too.
+  That changes what a receipt rests on, and was not tried.
 
 ### A `give-up` waits for shares of the snapshots' key
 

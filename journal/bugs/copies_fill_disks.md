@@ -31,6 +31,27 @@ A nearly full node that tries to leave in vain holds up its shards' erasures for
 it has to spare, and the leader sends the replica to a node with room. The shard's erasures wait for that copy.
 Tests: `tests/simulation/test_catching_up.py`, and on real nodes `test_a_replica_with_no_room_to_catch_up_goes_to_another_node`.
 
-**Left.** With three nodes, or if no other has taken its place in a minute, it still catches up out of its reserve. A replica that is behind cannot
-sign, so to refuse for good would stop the shard's erasures, and to destroy it would give up a third copy. The growth also counts no edits,
-whose earlier versions take room until they are compacted.
+**With no other node to take it,** as in a cluster of three, it still caught up out of its reserve. That stopped the writes of all the node's
+shards for a minute, after which it left them all. It now stays behind for as long as its shard has enough whole replicas for a write,
+and replicas that catch up together set their room aside. If the shard loses another replica, the primary asks again with no size,
+and the reserve is used. A replica that is behind cannot sign. So once it has had no room for a minute, and the others have signed for an
+erasure, its node deletes it. That used to happen after half of `evict_after_s`.
+
+| Option | Verdict |
+| --- | --- |
+| Catch up only when an erasure is owed | Erasures come all the time, so nothing would change |
+| Count a replica that is still loading as lacking all its bytes | After a restart on a half-full disk, those that loaded first would be refused |
+| **Stay behind, and delete the copy for an erasure** | Chosen. The shard has two replicas until there is room for a whole copy |
+
+**Edits** do not show in the growth, and their earlier versions kept the disk in its reserve until the next sweep, or for good if no file
+was half dead. A sweep now follows at once, and within the reserve it compacts files that are a quarter dead.
+The tests of both are in `tests/simulation/test_catching_up.py`, and on real nodes
+`test_a_replica_of_three_with_no_room_to_catch_up_stops_neither_writes_nor_erasures`.
+
+**One replica that fits nowhere else** kept a nearly full node in all its shards. The leader now moves its other replicas away, one at a
+time, until it has room. Test: `test_a_replica_that_fits_nowhere_else_stops_no_other_shard_of_its_nearly_full_node`.
+
+**Left.** From five nodes up, that one shard takes no writes if those moves free too little. We tried to let the node
+[stay out until an erasure is owed](../../experiments/full_node_stays_out.patch), while a cramped spare took the writes. In the simulation all
+45 writes were stored, where none is today. But the node then could not catch up, and an erasure had not completed after 300 s,
+which today it does. A stuck erasure is worse than a refused write. Missed edits that exceed all the free space were not tested.

@@ -12,6 +12,7 @@ from efface.api.schemas import Chunk, Record
 from efface.base.errors import Unavailable
 from efface.base.reserve import reserve_of
 from efface.node.local import LocalCluster
+from efface.shard.intake import RELIEF_S
 from tests.cluster.traffic import wait_for
 from tests.set_up import need
 from tests.skips import may_not
@@ -78,19 +79,36 @@ def test_writes_go_on_without_one_nearly_full_disk_and_its_node_catches_up_later
             assert [hit.record for hit in first.search("t", text="paper printer").hits] == ["late"]
 
 
+def outgrow_the_second_node(cluster, client):
+    cluster.wait_healthy()
+    need(client.cluster().nodes[1].replicas, "a replica on n2")
+    with (ballast := cluster.data(1) / "ballast").open("wb") as file:
+        usage = shutil.disk_usage(ballast)
+        os.posix_fallocate(file.fileno(), 0, usage.free - reserve_of(usage.total) - (10 << 20))
+    cluster.kill(1)
+    for batch in range(10):
+        chunks = [Chunk("toner " + "." * 50_000)] * 4
+        client.put_records("t", [Record(f"{batch}/{n}", [f"u{batch}"], chunks) for n in range(10)])
+    cluster.start(1)
+    return ballast
+
+
 def test_a_replica_with_no_room_to_catch_up_goes_to_another_node(tmp_path):
     cluster = LocalCluster(tmp_path, nodes=4, shards=1, workers=1, stores=1)
     with small_disk(cluster.data(1), 500), cluster, Client(cluster.client_toml, urls=cluster.urls[:1]) as client:
-        cluster.wait_healthy()
-        need(client.cluster().nodes[1].replicas, "a replica on n2")
-        with (ballast := cluster.data(1) / "ballast").open("wb") as file:
-            usage = shutil.disk_usage(ballast)
-            os.posix_fallocate(file.fileno(), 0, usage.free - reserve_of(usage.total) - (10 << 20))
-        cluster.kill(1)
-        for batch in range(10):
-            chunks = [Chunk("toner " + "." * 50_000)] * 4
-            client.put_records("t", [Record(f"{batch}/{n}", [f"u{batch}"], chunks) for n in range(10)])
-        cluster.start(1)
+        outgrow_the_second_node(cluster, client)
         wait_for(lambda: client.cluster().nodes[3].replicas, "the replica to move")
         client.erase("t", "u1").wait(60)
         assert "nearly full" not in cluster.log_path(1).read_text()
+
+
+def test_a_replica_of_three_with_no_room_to_catch_up_stops_neither_writes_nor_erasures(tmp_path):
+    cluster = LocalCluster(tmp_path, nodes=3, shards=1, workers=1, stores=1)
+    with small_disk(cluster.data(1), 500), cluster, Client(cluster.client_toml, urls=cluster.urls[:1]) as client:
+        ballast = outgrow_the_second_node(cluster, client)
+        wait_for(lambda: "no room for a replica" in str(client.cluster().warnings), "the replica to wait")
+        assert client.put_records("t", [Record("late", ["eve"], [Chunk("paper")])])[0].status == "stored"
+        client.erase("t", "u1").wait(RELIEF_S + 60)
+        assert "nearly full" not in cluster.log_path(1).read_text()
+        ballast.unlink()
+        cluster.wait_healthy()

@@ -8,7 +8,6 @@ from tests.known_bugs.marks import known_bug
 from tests.set_up import need
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
-from tests.simulation.test_catching_up import catch_up_beside_writes
 from tests.simulation.test_full_disks import leave_room, store_a_megabyte
 from tests.simulation.test_heavy_writes import chinese
 
@@ -22,12 +21,6 @@ async def test_the_longest_sort_of_words_does_not_grow_with_the_record(shop, mon
     of_the_short = max(need(sizes, "a record's words to be sorted"))
     await shop.store(record("long", *chinese("long", 16)))
     assert max(sizes) < 2 * of_the_short
-
-
-@known_bug("copies_fill_disks")
-@simulated(shards=2, evict_after_s=3600.0)
-async def test_a_replica_that_no_other_node_can_take_catches_up_and_stops_no_writes(shop):
-    await catch_up_beside_writes(shop)
 
 
 @known_bug("copies_fill_disks")

@@ -1,15 +1,19 @@
-"""A replica that has been away catches up out of its disk's reserve only if no other node can take its place."""
+"""A replica that has been away catches up out of its disk's reserve only if its shard cannot do without it."""
 
 import asyncio
 
+import pytest
+
 from efface.base.room import room_on
+from efface.shard.intake import RELIEF_S
 from tests.set_up import need
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
 from tests.simulation.test_full_disks import leave_room, store_a_megabyte
 
 
-async def catch_up_beside_writes(shop):
+async def return_with_no_room(shop):
+    """Returns the node's machine, and a tenant on a shard of which it has missed nothing."""
     await shop.store(record("first", "word"))
     await (other := shop.other("other")).store(record("first", "word"))
     need(other.shards[0] is not shop.shards[0], "two tenants on different shards")
@@ -19,12 +23,70 @@ async def catch_up_beside_writes(shop):
     await store_a_megabyte(shop)
     need(room_on(machine.disk).spare_bytes > 0, "room before the replica catches up")
     machine.start()
+    return machine, other
+
+
+async def write_for_a_minute(tenant):
     for number in range(60):
         await asyncio.sleep(1)
-        assert await within(10, lambda number=number: other.is_stored(record(f"r{number}", "word")))
+        assert await within(10, lambda number=number: tenant.is_stored(record(f"w{number}", "word")))
+
+
+async def catch_up_beside_writes(shop):
+    machine, other = await return_with_no_room(shop)
+    await write_for_a_minute(other)
     assert (await shop.status_after(60, await shop.erase("of first"))).state == "complete"
+    assert room_on(machine.disk).spare_bytes > 0
+    return machine
 
 
 @simulated(nodes=5, shards=2, evict_after_s=3600.0)
 async def test_a_replica_that_catches_up_on_a_nearly_full_disk_stops_no_other_shards_writes(shop):
     await catch_up_beside_writes(shop)
+
+
+@simulated(shards=2, evict_after_s=3600.0)
+async def test_a_replica_that_no_other_node_can_take_catches_up_and_stops_no_writes(shop):
+    machine = await catch_up_beside_writes(shop)
+    await write_for_a_minute(shop)
+    machine.disk.remove("ballast")
+    assert await within(60, lambda: machine.name in shop.shards[0].trusted)
+
+
+@pytest.mark.parametrize("lost", ["primary", "backup"])
+@simulated(shards=2, evict_after_s=200.0)
+async def test_a_replica_with_no_room_is_kept_and_uses_the_reserve_once_another_is_lost(shop, lost):
+    machine, _ = await return_with_no_room(shop)
+    await asyncio.sleep(2 * RELIEF_S)
+    shard = shop.shards[0]
+    assert machine.name in shard.holders and machine.name not in shard.members
+    shop.lose(next(name for name in shard.members if (name == shard.primary) == (lost == "primary")))
+    erasure = await shop.erase("of first")
+    assert await within(30, lambda: machine.name in shop.shards[0].trusted)
+    assert (await shop.status_after(300, erasure)).state == "complete"
+
+
+@simulated(shards=3, stores=2, evict_after_s=3600.0)
+async def test_replicas_that_catch_up_together_leave_a_disk_above_its_reserve(shop):
+    *grown, other = tenants = [shop, shop.other("second"), shop.other("other")]
+    for tenant in tenants:
+        await tenant.store(record("first", "word"))
+    need(len({id(tenant.shards[0]) for tenant in tenants}) == 3, "three tenants on different shards")
+    leave_room(shop, "n3", 1_600_000)
+    (machine := shop.world.machines["n3"]).kill()
+    for tenant in grown:
+        await store_a_megabyte(tenant)
+    machine.start()
+    await write_for_a_minute(other)
+    assert sum("n3" in tenant.shards[0].trusted for tenant in tenants) == 2
+
+
+@simulated(shards=2, evict_after_s=3600.0)
+async def test_a_replica_that_has_missed_only_edits_stops_no_writes(shop):
+    await store_a_megabyte(shop)
+    await (other := shop.other("other")).store(record("first", "word"))
+    leave_room(shop, "n3", 400_000)
+    (machine := shop.world.machines["n3"]).kill()
+    await shop.store(*(record(f"r{number}", "edit " * 10_000) for number in range(20)))
+    machine.start()
+    await write_for_a_minute(other)

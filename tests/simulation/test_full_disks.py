@@ -10,6 +10,7 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import insist
 from efface.cluster.control.placement import spare_order
 from efface.cluster.etcd.process import ROOM_BYTES
+from efface.placement.full_disk import FULL_S, MISSED_S
 from efface.shard.jobs import nightly
 from efface.shard.replication import recruiting
 from tests.set_up import need
@@ -166,6 +167,21 @@ async def test_one_nearly_full_disk_stops_no_writes_though_another_could_not_tak
     shop.nearly_fill(shop.shards[0].members[-1])
     await asyncio.sleep(2)
     assert await within(120, lambda: shop.is_stored(record("c", "text")))
+
+
+@simulated(nodes=5, shards=2, evict_after_s=3600.0)
+async def test_a_replica_that_fits_nowhere_else_stops_no_other_shard_of_its_nearly_full_node(shop):
+    await store_a_megabyte(shop)
+    await (other := shop.other("other")).store(record("a", "canary", who="ada"))
+    large, small = shop.shards[0], other.shards[0]
+    need(large is not small, "two tenants on different shards")
+    for outsider in sorted(shop.world.machines.keys() - large.members):
+        leave_room(shop, outsider, 400_000)
+    shop.nearly_fill(max({*large.members} & {*small.members}))
+    await asyncio.sleep(FULL_S + 3 * MISSED_S)
+    assert await within(20, lambda: other.is_stored(record("new", "text")))
+    for tenant in shop, other:
+        assert (await tenant.status_after(30, await tenant.erase("ada"))).state == "complete"
 
 
 @pytest.mark.parametrize("roomy", range(2))

@@ -23,6 +23,7 @@ from efface.erasure.ledger import Ledger
 from efface.erasure.ledger_store import Batch
 from efface.proof.custody import Clean, Debt
 from efface.proof.receipt import Receipt, Signer
+from efface.shard.calls import IsOutgrown
 from efface.shard.replication.steering import needed
 
 QUIET_S = 0.5
@@ -175,17 +176,23 @@ class NodeCustodian:
             and all(ledger.signed_through(name, number) >= batches[0].position for name in state.shards[number].trusted)
         }
 
+    async def _is_outgrown(self, shard: int) -> bool:
+        env, call = self._env, IsOutgrown(shard, self._state.position)
+        return bool(await attempt(env.net.call(env.store_of(env.node, shard), call, RETRY_S)))
+
     async def _release_former_replicas(self) -> None:
         """Deletes replicas that are no longer wanted here, once enough others are whole.
 
         So it does with one that its primary does not take back, in good time before the node is revoked for it.
+        No erasure waits that long for one which has no room to catch up.
         """
         state, me = self._state, self._env.node
         self._shut_out_s = {number: self._shut_out_s.get(number, now_s()) for number in self._shut_out()}
         patience_s = max(self._env.settings.evict_after_s, LEAST_OVERDUE_S) / 2
+        outgrown = [number for number in self._shut_out_s if await self._is_outgrown(number)]
         for number in range(len(state.shards)):
             shard = state.shards[number]
-            is_needed = me in needed(shard, state.min_disks)
+            is_needed = me in needed(shard, state.min_disks) and not (number in outgrown and me in shard.wanted)
             is_awaited = is_needed and now_s() < self._shut_out_s.get(number, now_s()) + patience_s
             unneeded = me not in shard.members and not is_awaited and len(shard.trusted) >= state.min_disks
             merged = me not in shard.unmerged

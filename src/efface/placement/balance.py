@@ -85,6 +85,26 @@ def pass_over_full(
     return wants
 
 
+def unload_full(state: ClusterState, present: Sequence[str], survey: Survey, full: Collection[str]) -> list[c.Want]:
+    """A nearly full node that cannot leave all its shards leaves those that fit elsewhere, until it has room again.
+
+    They go one at a time, the largest first.
+    """
+    load = node_loads(state, weights(survey)) if full else {}
+    others = [name for name in present if name not in full]
+    for name in filter(present.__contains__, full):
+        held = {number: shard for number, shard in enumerate(state.shards) if name in shard.holders}
+        leaving = (shard for shard in held.values() if name not in shard.wanted)
+        if any(taker in shard.roomy for shard in leaving for taker in shard.joining):
+            continue
+        for number in sorted(held, key=lambda number: -survey.shards[number].nbytes):
+            able = (state.nodes[n].member for n in others if survey.has_room(n, number, ROOM_TO_MOVE))
+            rest = without(held[number].wanted, name)
+            if rest != held[number].wanted and (best := ranked(able, [state.nodes[n].member for n in rest], load)):
+                return [c.Want(number, (*rest, best[0].name))]
+    return []
+
+
 def move_replicas(
     state: ClusterState,
     present: Sequence[str],

@@ -21,6 +21,7 @@ CHECKUP_S = 1.0
 ANSWER_S = 30.0
 SETTLED_S = 10.0  # a process that has lived this long is in no crash loop
 DISK_FULL = Notice("disk_full", "its disk is nearly full, so it takes no writes", True)
+MUST_STAY = Notice("must_stay", "its disk is nearly full, and a replica of it fits on no other node", False)
 STARTING = Notice("starting", "it is starting", True)
 
 
@@ -66,6 +67,8 @@ class Checkups:
             found[slow.name] = slow
         if self._room.spare_bytes <= 0:
             found[DISK_FULL.name] = DISK_FULL
+        if self._full_disk.must_stay:
+            found[MUST_STAY.name] = MUST_STAY
         if closed := self._closed_shards():
             found["loading"] = Notice("loading", f"it is loading (shards {', '.join(map(str, closed))})", True)
         return tuple(sorted(found.values()))

@@ -19,11 +19,17 @@ class FullDisk:
         """`roomy` gives the other nodes that are well, and above their reserve."""
         self._env, self._state, self._roomy = env, state, roomy
         self._wait_s, self._missed_s = FULL_S, 0.0
+        self._was_missed = False
 
     @property
     def should_leave(self) -> bool:
         state = self._state
         return self._wait_s <= 0 and len(self._roomy()) >= max(majority(state.size), state.min_disks)
+
+    @property
+    def must_stay(self) -> bool:
+        """It has tried to leave, and was missed."""
+        return self._was_missed and not self.should_leave
 
     async def run(self) -> None:
         await every(LOOK_S, self._look)
@@ -32,9 +38,9 @@ class FullDisk:
         self._wait_s -= LOOK_S
         self._missed_s = self._missed_s + LOOK_S if self.should_leave and self._is_missed() else 0.0
         if room_on(self._env.disk).spare_bytes > 0:
-            self._wait_s = FULL_S
+            self._wait_s, self._was_missed = FULL_S, False
         elif self._missed_s >= MISSED_S:
-            self._wait_s = AGAIN_S
+            self._wait_s, self._was_missed = AGAIN_S, True
 
     def _is_missed(self) -> bool:
         """Such a shard takes no write without this node either, and its erasures would wait for good."""

@@ -21,6 +21,7 @@ from efface.erasure.ledger import Ledger
 from efface.gate.witness import Announcer
 from efface.placement import balance, plan, voters
 from efface.placement.absences import AbsenceNotes
+from efface.placement.checkup import MUST_STAY
 from efface.placement.health import ETCD_MEMBERS, Health
 from efface.placement.load import Meter, Survey
 from efface.shard.intake import NO_ROOM
@@ -209,6 +210,7 @@ class Overseer:
             *next(in_parts(spreads, SPREADS_BYTES), ()),
         ]
         commands += balance.pass_over_full(state, present, survey, health.saying(NO_ROOM))
+        commands += balance.unload_full(state, present, survey, health.saying(MUST_STAY.name))
         # A node that has just started may still count as away, and is then yet to be given its share.
         if not wants and not spreads and len(present) == len(plan.staying(state, ())):
             health.balanced_at = position

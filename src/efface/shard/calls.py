@@ -87,6 +87,12 @@ class Probe(ToShard[None]):
     nbytes: int = 0  # that it would have to copy
 
 
+class IsOutgrown(ToShard[bool]):
+    """Has this node's replica long had no room to catch up?"""
+
+    own_node_only = True
+
+
 class Weights(Struct, array_like=True):
     shards: dict[int, int]
     large: list[tuple[int, bytes, int]]  # the shard, the tenant and its chunks there

@@ -1,5 +1,6 @@
 """Whether this node has room for one more replica. A copy into the reserve would stop all its shards' writes."""
 
+import math
 from collections.abc import Mapping
 
 from efface.base.errors import Unavailable
@@ -7,7 +8,6 @@ from efface.base.room import Room, room_on
 from efface.base.tasks import every, now_s
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Shard
-from efface.cluster.control.placement import REPLICAS
 from efface.cluster.etcd import log_files
 from efface.shard import calls
 from efface.shard.replica import Replica
@@ -49,14 +49,32 @@ class Intake:
             raise Unavailable(f"the disk of {me} has no room for shard {call.shard}")
 
     def _awaits_relief(self, call: calls.Probe, room: Room) -> bool:
-        """A holder catches up out of its reserve only if no other node takes its place, since erasures wait for it."""
-        me, state, replica = self._env.node, self._follower.state, self._replicas[call.shard]
-        shard = replica.shard
-        can_wait = len(shard.trusted) >= 2 and len(shard.roomy) >= state.min_disks and state.size > REPLICAS
+        """A holder catches up out of its reserve only if its shard has too few whole replicas, and gets no other."""
+        me, state, shard = self._env.node, self._follower.state, self._replicas[call.shard].shard
+        if not call.nbytes:
+            return False
+        can_wait = len(shard.trusted) >= 2 and len(shard.roomy) >= state.min_disks
         is_behind = me in shard.wanted and me not in (*shard.members, *shard.unmerged)
-        if can_wait and is_behind and 0 < room.spare_bytes <= call.nbytes - replica.nbytes:
-            return now_s() < self._unfitting_since_s.setdefault(call.shard, now_s()) + RELIEF_S
-        return False
+        if not (can_wait and is_behind and room.spare_bytes > 0) or self._offer_to_catch_up(call, room):
+            self._unfitting_since_s.pop(call.shard, None)
+            return False
+        self._env.board.set_incoming_bytes(call.shard, 1)  # it takes no room from those that fit
+        since_s = self._unfitting_since_s.setdefault(call.shard, now_s())
+        return len(shard.trusted) >= state.min_disks or now_s() < since_s + RELIEF_S
+
+    def _offer_to_catch_up(self, call: calls.Probe, room: Room) -> bool:
+        if (lacking := call.nbytes - self._replicas[call.shard].nbytes) <= 0:
+            return True
+        self._offers[call.shard] = call.nbytes, now_s() + OFFER_S
+        self._env.board.set_incoming_bytes(call.shard, lacking)
+        return room.spare_bytes > self._env.board.incoming_bytes()
+
+    def is_outgrown(self, call: calls.IsOutgrown) -> bool:
+        """One that only waits for other copies may yet fit."""
+        if now_s() < self._unfitting_since_s.get(call.shard, math.inf) + RELIEF_S:
+            return False
+        replica = self._replicas[call.shard]
+        return replica.open and self._offers[call.shard][0] - replica.nbytes >= self.room().spare_bytes
 
     def _is_needed_in(self, shard: Shard) -> bool:
         return self._env.node in (*shard.members, *shard.wanted) or len(shard.roomy) < self._follower.state.min_disks
@@ -88,14 +106,16 @@ class Intake:
 
     async def _look(self) -> None:
         for number, replica in self._replicas.items():
-            if self._is_copying(replica.shard):
-                self._offers.setdefault(number, (replica.shard.nbytes, 0.0))
-            else:
+            is_copying = self._is_copying(replica.shard)
+            if not is_copying or self._env.node in replica.shard.members:
                 self._unfitting_since_s.pop(number, None)
+            if is_copying:
+                self._offers.setdefault(number, (replica.shard.nbytes, 0.0))
         for number, (nbytes, ends_s) in list(self._offers.items()):
             replica = self._replicas[number]
-            if self._is_copying(replica.shard):  # never 0, which says that its size is unknown
-                self._env.board.set_incoming_bytes(number, max(1, nbytes - replica.nbytes))
+            if self._is_copying(replica.shard):  # 0 says that its size is unknown, as it is while it loads
+                lacking = 1 if number in self._unfitting_since_s else max(1, nbytes - replica.nbytes)
+                self._env.board.set_incoming_bytes(number, lacking if replica.open else 0)
             elif now_s() >= ends_s:
                 del self._offers[number]
                 self._env.board.set_incoming_bytes(number, 0)

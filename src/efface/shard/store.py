@@ -106,6 +106,7 @@ class Store:
         )
         net.handle(peer_repair.Lend, lambda call: peer_repair.lend(self.replicas[call.shard], call))
         net.handle(calls.Probe, self._intake.probe)
+        net.handle(calls.IsOutgrown, self._intake.is_outgrown)
         net.handle(succession.IsFollowed, lambda c: c.shard in self.primaries and self.primaries[c.shard].is_followed)
         net.handle(calls.Weigh, self._weigh)
         self.as_primary(calls.WriteRecords, once_bundled(records.write_records))

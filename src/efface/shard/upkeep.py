@@ -4,7 +4,8 @@ import asyncio
 from functools import partial
 from typing import NoReturn
 
-from efface.base.tasks import TaskGroup, attempt, every, paced, together
+from efface.base.room import room_on
+from efface.base.tasks import Signal, TaskGroup, attempt, every, paced, together
 from efface.engine.footprint import lineage_bytes
 from efface.engine.list_numbers import lacks_list_numbers, write_list_numbers
 from efface.engine.loading import read_content
@@ -106,9 +107,17 @@ async def sweep(store: Store) -> NoReturn:
             while replica.open and replica.unread:
                 await attempt(read_content(replica.unread.pop()))
 
-    positions = [store.state.position]
+    async def make_room() -> None:
+        """A replica that has caught up still has the versions that it replaced, and writes may wait for that room."""
+        for number, replica in store.replicas.items():
+            was_whole, whole[number] = whole.get(number), store.env.node in replica.shard.trusted
+            if whole[number] and not was_whole and room_on(store.env.disk).spare_bytes <= 0:
+                needs_room.notify()
+
+    positions, whole, needs_room = [store.state.position], dict[int, bool](), Signal()
     await asyncio.sleep(1.0)
-    await together(every(SWEEP_S, step), every(MENDED_S, forget_damage), every(UNREAD_S, finish_starts))
+    sweeping = every(SWEEP_S, step, needs_room), every(UNREAD_S, make_room)
+    await together(*sweeping, every(MENDED_S, forget_damage), every(UNREAD_S, finish_starts))
     raise AssertionError("unreachable")
 
 

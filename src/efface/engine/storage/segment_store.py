@@ -15,6 +15,7 @@ import numpy as np
 from efface.base.disk import Disk
 from efface.base.items import Body, Item
 from efface.base.pace import without_rests
+from efface.base.room import room_on
 from efface.engine.heads import Heads, Keys, Mask, Rows, keys_in
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
@@ -311,13 +312,16 @@ class SegmentStore:
         """Live keys of mostly dead files. Once the caller has put them again, `shred` deletes those files.
 
         Files that lack index frames count too, while the disk has much room, since they grow by that.
+        Within the disk's reserve, where writes wait for room, so do those that are a quarter dead.
         """
         may_grow = any(segment.unframed_bytes for segment in self._files.segments.values()) and self._is_roomy()
+        has_slack = any(4 * one.live_bytes < 3 * one.content_bytes for one in self._files.segments.values())
+        live_share = 0.75 if has_slack and room_on(self._disk).spare_bytes <= 0 else 0.5
         sparse = [
             segment
             for segment in self._files.segments.values()
             if segment.live_bytes
-            and 2 * (segment.live_bytes - may_grow * segment.unframed_bytes) < segment.content_bytes
+            and segment.live_bytes - may_grow * segment.unframed_bytes < live_share * segment.content_bytes
             and (segment is not self._files.active or segment.content_bytes > _WORTH_MOVING_BYTES)
         ]
         if self._files.active in sparse:

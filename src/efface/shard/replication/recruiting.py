@@ -48,6 +48,9 @@ class Recruiter:
         staying = [node for node in sound if node in grown or node not in relieved]
         found = await _available(replica, self._probations, needed, staying, down, nbytes)
         cramped = [node for node in shard.cramped if node not in (*grown, *found)]
+        if nbytes and len({*sound, *found}.difference(cramped)) < min(2, min_disks):  # a holder may use its reserve
+            behind = (node for node in shard.holders if node not in (*shard.members, *found, *cramped, *down))
+            found += await probed(replica, [node for node in behind if node in needed and _may_join(replica, node)])
         if nbytes and len(sound) + len(found) < min_disks:
             placed = (node for node in (*shard.holders, *needed) if node not in shard.cramped)
             but = [*down, *found, *placed]
@@ -56,6 +59,10 @@ class Recruiter:
         if owed := [node for node in cramped if node in needed and node not in (*shard.members, *found, *down)]:
             found += await probed(replica, [n for n in owed if replica.state.usable(n)])  # it may have to be merged
         return found, cramped
+
+
+def _may_join(replica: Replica, node: str) -> bool:
+    return replica.state.usable(node) and not replica.state.nodes[node].stopping
 
 
 async def _available(
@@ -70,7 +77,7 @@ async def _available(
     state, shard, nodes = replica.state, replica.shard, replica.state.nodes
     lacking = state.min_disks - len(sound)
     considered = (name for name in (nodes if lacking > 0 else needed) if name not in (*shard.members, *down))
-    outside = [name for name in considered if state.usable(name) and not nodes[name].stopping]
+    outside = [name for name in considered if _may_join(replica, name)]
     candidates = [name for name in needed if name in outside]
     rest: list[str] = []
     if lacking > 0:
