@@ -23,7 +23,12 @@ releases founded run on, with the same warning. Tests: `test_bad_input_is_named_
 | That, and each of two nodes holds every key whole | The cluster came back healthy. But an erasure then completed while a disk that was taken out of n2 could still be read, with its key. `test_the_second_of_two_nodes_gets_a_new_key` shows it. |
 
 With two disks, one alone either opens the key or does not. If it does, its loss leaves a copy that no erasure reaches. If it does not,
-the loss of the other loses the key. What is left is a rescue while n2 still runs: it would write its key down before it enters a new
-era, and certificates would list n1's disk as `abandoned`. The snapshots' key would be lost. That is a new protocol, and was not built.
+the loss of the other loses the key.
+
+**[A rescue while n2 still runs](../../../experiments/rescue_of_two.patch) was tried too.** n2 writes its key down and founds a new era, and n1's share
+of its own key is given up. On real nodes the cluster became healthy, found its record and completed an erasure, in one run.
+The simulation showed two reasons not to keep it. The certificate called n1 `verified`, though the disk that was taken out has the person
+and its own key. And if a snapshot had been taken, its key was lost, and erasures waited for an operator all the same.
+Certificates would first need a way to list one lost disk of a member as `abandoned`.
 
 **Test.** `test_the_first_node_of_two_comes_back_on_an_empty_disk` in `tests/known_bugs/test_stuck_membership.py`.
