@@ -263,7 +263,23 @@ The developer (a model) who worked on these bugs wrote the arguments. In each, a
 | --- | --- | --- |
 | A registration by 0.2.0 after a give-up hides the lost record | That release stored a registration and a write with no content as the same item. | The empty record stays. The other rule would bring back text that a client had removed. |
 | The upgrade leaves `meta` that an erasure reached before a first build | [That release's first build](old-meta.md) is the same item whether or not an erased record had been among its parents. | The `meta` stays. The other rule would delete that of nearly every built artifact in a tenant with any erasure. |
-| A redaction that is sent again after a later one is refused | A repeat, and a new redaction at that revision which removes a word that the later one has added. Only a digest of the earlier text tells them apart. | It is refused aloud. Such a digest would confirm guesses of the words that the later redaction has erased. |
+| A redaction that is sent again after a later one is refused | A repeat, and a new redaction at that revision which removes a word that the later one has added. The two can have the very same text. | It is refused aloud, since a false certificate is worse. |
 | A roll-up is built before its tenant's first embedder calls | A tenant that will never have an embedder has sent [the same requests](bugs/rollup_without_parents_vector.md). | It is built, and built again when the vector comes. Waiting was tried, and left the other kind of tenant with no roll-up. |
 | A broken worker with no lasting name gets a sound input set aside | Every lease that holds that input fails, and every other succeeds. So it goes for a sound worker that embeds a whole lease at once and meets a bad input, even if the lease has another job. | It is set aside, listed, and can be queued again. Demanding a name would break released workers, and any name that is new each time has the same effect. |
 | A preview may count an uncommitted write once its shard has committed nothing for four seconds | The write will be committed, or it will be lost, and the shard cannot yet say which. | The preview is given. `efface erase` needs it, and hiding a person must not wait for a shard's writes. |
+
+## A second reviewer's verdicts
+
+A tester (a model) that wrote neither the arguments on outside stores nor those on two histories checked them by reading. None of these fixes has been tried.
+
+| Limit | Verdict, and the fix |
+| --- | --- |
+| A lost deletion is repeated with no revision; a redaction is sent again | Impossible. |
+| A registration by 0.2.0 | Impossible to decide, though the restore could list such records. Its expected failure made a true empty write, which no correct product could pass, and is deleted. |
+| A purger of 0.2.0 relabels rows | Merely costly. Its token gives it away, so answer `conflict` to its undated registration of a revived record. |
+| `meta` before a first build | Merely costly. List the doubtful artifacts, and offer to strip them. |
+| A late row | Can be narrowed. Let `publish` open a publication and close it in its call to the gate, and wait for open ones. |
+| A row that has gained a person | Can be narrowed. `allowed` could send the rows' subjects, and a PostgreSQL trigger that runs afterwards sees generated columns. |
+| A roll-up before the first embedder | Impossible by default. A setting would help those who set it. |
+| A broken nameless worker | Impossible to judge. What only such workers have failed could be offered again, at growing intervals. |
+| A preview of an uncommitted write | Can be narrowed, by saying so in the reply. |

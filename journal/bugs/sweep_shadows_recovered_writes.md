@@ -18,7 +18,8 @@ registered, which is stored as an empty write.
 Three cases were left at first, and are fixed:
 
 - A patch hid a lost edit that had no revision. A record that is written after a loss now notes the version that it was left with, and the
-  parts that it has been given since. A later stamp for such events was rejected, since many rules take the lowest one for no revision at all.
+  parts that it has been given since. It does so for each loss: a tester (a model) beat a single note with a second give-up, and with
+  patches that changed nothing (`second_give_up_hides_first_lost_edit`, `idle_patches_hide_lost_edit`). A later stamp for such events was rejected, since many rules take the lowest one for no revision at all.
 - `restore_ignores_idle_event`: an event that changes no value takes no version, so the two sides were not united. They now are
   whenever their seqnos differ.
 - `cited_again_loses_lost_artifacts`: each side had given a remote record a number of its own, and only those of changed records were mapped.

@@ -388,7 +388,8 @@ class Clients:
         revocations = self.world.etcd.revocations_of(listed.name)
         if not (secrets := [secret for at_ms, secret in revocations if rfc3339(at_ms) == listed.revoked_at]):
             raise Violation(f"certificate: the log has no revocation of {listed.name} at {listed.revoked_at}")
-        inspection.check_unopenable(self.world.machines[listed.name], secrets[0], self._sound_machines(), listed.shards)
+        for secret in secrets:
+            inspection.check_unopenable(self.world.machines[listed.name], secret, self._sound_machines(), listed.shards)
 
     def _sound_machines(self) -> list[Machine]:
         """Also those that stay away, unless on an old image of their disk: no sweep can reach such a copy."""

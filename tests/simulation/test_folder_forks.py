@@ -177,3 +177,26 @@ async def test_lost_artifacts_come_back_though_later_ones_cite_the_same_remote_r
     for name in names:
         await shop.erase(f"of {name}")
     assert not await shop.found("made again")
+
+
+@pytest.mark.parametrize("between", ["a snapshot", "another give-up"])
+@pytest.mark.parametrize("state", ["open", "closed"])
+@simulated(nodes=7)
+async def test_two_patches_hide_no_lost_edit(shop, state, between):
+    await shop.store(record("r", "first", meta={"state": "open"}), record("kept", "other"))
+    await shop.snapshot()
+    await shop.store(record("r", "edited", meta={"state": "open"}))
+    backups = [Backup(shop.world)]
+    await lose_and_give_up(shop)
+    await shop.store(patch := s.Record("r", patch=True, meta={"state": state}))
+    await shop.snapshot()
+    if between == "another give-up":
+        for machine in [machine for machine in shop.world.machines.values() if machine.gone]:
+            machine.gone, machine.holds = False, 0
+            machine.start()
+        await shop.settle()
+        backups.append(Backup(shop.world))
+        await lose_and_give_up(shop)
+    await shop.store(patch)
+    await restore_folders(shop, *backups, Backup(shop.world))
+    assert (await shop.text("r"), (await shop.ask("get_record", id="r")).meta) == ("edited", {"state": state})

@@ -63,6 +63,9 @@ class Item(Struct, array_like=True, frozen=True, gc=False):
 
 # Which clients' writes have changed an item: the shard, seqno and digest of each. See shard/writes/fence.py.
 Writes = tuple[tuple[int, int, bytes], ...]
+# For each loss since which a record has been written: when it had last been written before, as a version, and the parts
+# that it has been given since. None stands for all. See shard/writes/given_parts.py.
+Forks = tuple[tuple[int, tuple[int | str, ...] | None], ...]
 
 
 class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
@@ -97,8 +100,7 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     undone: int = 0
     # If `rewritten` only allows for a lost edit: a range of the versions before that loss whose text still stands.
     same_text: tuple[int, int] = (0, 0)
-    forked_from: int = 0  # the version that the last loss had left, if it has been written since (folders/forks.py)
-    set_since: tuple[int | str, ...] | None = None  # the parts that those writes have given, unless that is all
+    forks: Forks = ()
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):

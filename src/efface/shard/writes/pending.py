@@ -44,7 +44,7 @@ def first_half(old: Item, planned: Item, draft: Item) -> Item:
     """The old content and version, with the planned subjects and the digests by which the fence knows the write."""
     detail = record_detail(body_of(planned).detail)
     draft = Item(replace(draft.head, version=planned.head.version), draft.body)
-    draft = with_detail(draft, write_size=detail.write_size, set_since=detail.set_since)
+    draft = with_detail(draft, write_size=detail.write_size, forks=detail.forks[-1:])
     record = with_detail(old, writes=detail.writes, pending=encode_detail(draft))
     head = planned.head
     return Item(replace(old.head, seqno=head.seqno, number=head.number, subjects=head.subjects), record.body)
@@ -106,7 +106,8 @@ def _draft_in(record: Item) -> Item:
 def _second_half(reviser: Reviser, record: Item, seqno: int) -> Item:
     draft = _draft_in(record)
     detail = record_detail(body_of(draft).detail)
-    whole = with_write_size(reviser.updated(record, draft, draft.head.version, detail.set_since), detail.write_size)
+    given = detail.forks[-1][1] if detail.forks else None
+    whole = with_write_size(reviser.updated(record, draft, draft.head.version, given), detail.write_size)
     return Item(replace(whole.head, seqno=seqno, version=draft.head.version), whole.body)
 
 

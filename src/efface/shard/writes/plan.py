@@ -19,8 +19,9 @@ from efface.shard.writes import lives
 from efface.shard.writes.drafts import Draft, encoded_stamps, event_of, under
 from efface.shard.writes.events import LIFE, Event, Record, Verdict, apply
 from efface.shard.writes.fence import Fence, without_content
+from efface.shard.writes.given_parts import with_parts
 from efface.shard.writes.pending import first_half
-from efface.shard.writes.updates import Reviser, body_of, with_detail, with_parts, with_write_size, writes_of
+from efface.shard.writes.updates import Reviser, body_of, with_detail, with_write_size, writes_of
 from efface.shard.writes.working_copy import WorkingCopy
 
 

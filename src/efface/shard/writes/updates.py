@@ -1,6 +1,6 @@
 """What an update keeps of the record that it replaces, and which of a record's chunks wait for a vector."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 from msgspec.structs import replace
@@ -26,9 +26,9 @@ from efface.engine.catalog import FORGOTTEN_KEY
 from efface.engine.slice import Slice
 from efface.engine.waiting import LARGE_WRITE
 from efface.shard.writes.events import Part, with_kept_vectors
+from efface.shard.writes.given_parts import forks_after
 
 NO_EDIT = RemoteDetail()
-PARTS_LISTED = 256
 
 
 def body_of(item: Item) -> Body:
@@ -75,9 +75,8 @@ class Reviser:
         if is_as_deleted and version not in (old.head.version, rewritten_in(record)):
             return record  # it has only gained subjects, which does not show that its deletion still stands
         if self.has_had_loss:
-            was, is_first = record_detail(body_of(old).detail), self.is_from_before_loss(old)
-            forked_from, earlier = (old.head.version, ()) if is_first else (was.forked_from, was.set_since)
-            record = with_detail(record, forked_from=forked_from, set_since=with_parts(earlier, given))
+            forks = forks_after(old.head, record_detail(body_of(old).detail), given, self.is_from_before_loss(old))
+            record = with_detail(record, forks=forks)
         return _after_loss(old if self._may_have_descendants else None, record, self._lost_at)
 
     @property
@@ -97,13 +96,6 @@ class Reviser:
         record = with_detail(record, birth=self.birth) if self.birth else record
         record = with_detail(record, deleted_ms=self._now_ms) if record.head.deleted else record
         return _after_loss(None, record, self._lost_at)
-
-
-def with_parts(some: Sequence[Part] | None, more: Collection[Part] | None) -> tuple[Part, ...] | None:
-    """None stands for all, and for too many to list."""
-    if some is None or more is None:
-        return None
-    return parts if len(parts := tuple(dict.fromkeys([*some, *more]))) <= PARTS_LISTED else None
 
 
 def over(old: Item, draft: Item, version: int, may_have_descendants: bool, now_ms: int = 0) -> Item:

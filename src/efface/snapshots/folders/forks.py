@@ -1,18 +1,17 @@
 """Unites the versions that a record has on the two sides of a loss, as if the cluster had had the events of both."""
 
 from collections import defaultdict
-from collections.abc import AsyncIterator, Container, Mapping, Sequence
-from functools import reduce
-from itertools import pairwise
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from functools import partial, reduce
 
 from msgspec.structs import replace
 
 from efface.base.digests import united
 from efface.base.items import Item, record_detail
 from efface.base.tasks import paced
-from efface.engine.catalog import TERM_SHIFT, VERSIONS_A_TERM
 from efface.shard.writes.drafts import record_in, whole_draft
 from efface.shard.writes.events import LIFE, UNORDERED, Part, Record, Stamp
+from efface.shard.writes.given_parts import given_in, written_in
 from efface.shard.writes.updates import body_of, over, with_detail
 from efface.snapshots.folders.sources import Source
 
@@ -32,7 +31,7 @@ async def unite(
         for key in keys:
             sides = [items[source, key] for source in forks[key]]
             latest = record_in(sides[0], (), None, model)
-            record = _all_joined(sorted(sides, key=lambda side: (_last_changed_in(side), side.head.seqno)), model)
+            record = _all_joined(sides, model)
             subjects = reduce(united, (side.head.subjects for side in sides))
             alone = joined(latest, latest)  # in the same form, so that all of the two can be compared
             is_edited = key in cited or (record.values, record.revision) != (alone.values, alone.revision)
@@ -41,35 +40,28 @@ async def unite(
                 yield _as_item(record, subjects, sides, version, is_edited)
 
 
-def _last_changed_in(side: Item) -> int:
-    """A stale event gives a marker a new version, which does not put its deletion after the write that undid it.
-
-    A repeat since a loss takes no version, and yet comes after all that was lost.
-    """
-    head, detail = side.head, record_detail(body_of(side).detail)
-    is_repeated = detail.forked_from == head.version and not head.deleted
-    return detail.undone or ((head.seqno >> TERM_SHIFT) * VERSIONS_A_TERM if is_repeated else head.version)
-
-
 def _all_joined(sides: Sequence[Item], model: int) -> Record:
-    """The earliest comes first."""
-    record = record_in(sides[0], (), None, model)
-    for earlier, side in pairwise(sides):
-        detail = record_detail(body_of(side).detail)
-        given = detail.set_since if detail.forked_from < earlier.head.version else None
-        record = joined(record_in(side, (), None, model), record, given)
+    def is_latest(at: int, part: Part | None) -> bool:
+        *earlier, own = (given_in(side.head, detail, part) for side, detail in in_order[: at + 1])
+        return own >= max(earlier)
+
+    in_order = [(side, record_detail(body_of(side).detail)) for side in sides]
+    in_order.sort(key=lambda each: (written_in(each[0].head, each[1]), each[0].head.seqno))
+    record, *others = (record_in(side, (), None, model) for side, _ in in_order)
+    for at, later in enumerate(others, 1):
+        record = joined(later, record, partial(is_latest, at))
     return record
 
 
-def joined(later: Record, lost: Record, given: Container[Part] | None = None) -> Record:
+def joined(later: Record, lost: Record, follows: Callable[[Part | None], bool] = lambda _: True) -> Record:
     """Each part has the value with the higher stamp. The subjects are left to the caller.
 
-    If the later side has been `given` only some parts, its others are from before the lost events.
+    `follows` says whether the later side was given a part after the lost events, or has only kept it from before.
     """
-    values, stamps, rest = {}, {}, max(_placed(later.rest, lost.rest) if given is None else later.rest, lost.rest)
+    values, stamps, rest = {}, {}, max(_placed(later.rest, lost.rest) if follows(None) else later.rest, lost.rest)
     for part in dict.fromkeys([*later.values, *later.stamps, *lost.values, *lost.stamps]):
         ours, theirs = later.stamp_of(part), lost.stamp_of(part)
-        if is_given := given is None or part in given:
+        if is_given := follows(part):
             ours = _placed(ours, theirs)
         if part in (winner := later if ours > theirs or (is_given and ours == theirs) else lost).values:
             values[part] = winner.values[part]

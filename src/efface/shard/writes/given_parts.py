@@ -1,0 +1,43 @@
+"""Which parts of a record are from before a loss. With no revision, nothing else orders them with the lost events."""
+
+from collections.abc import Collection, Sequence
+
+from efface.base.items import Forks, Head, RecordDetail
+from efface.engine.catalog import TERM_SHIFT, VERSIONS_A_TERM
+from efface.shard.writes.events import Part
+
+PARTS_LISTED, LOSSES_LISTED = 256, 16
+
+
+def with_parts(some: Sequence[Part] | None, more: Collection[Part] | None) -> tuple[Part, ...] | None:
+    """None stands for all, and for too many to list."""
+    if some is None or more is None:
+        return None
+    return parts if len(parts := tuple(dict.fromkeys([*some, *more]))) <= PARTS_LISTED else None
+
+
+def forks_after(head: Head, detail: RecordDetail, given: Sequence[Part] | None, is_first_since_loss: bool) -> Forks:
+    forks = (*detail.forks, (written_in(head, detail), ())) if is_first_since_loss else detail.forks
+    if not forks:
+        return ()
+    last = forks[-1][0], with_parts(forks[-1][1], given)
+    return (last,) if last[1] is None else (*forks[-LOSSES_LISTED:-1], last)
+
+
+def written_in(head: Head, detail: RecordDetail) -> int:
+    """A stale event gives a marker a new version, which does not put its deletion after the write that undid it.
+
+    A repeat since a loss takes no version, and yet comes after all that was lost.
+    """
+    is_repeated = detail.forks and head.version <= detail.forks[-1][0] and not head.deleted
+    return detail.undone or max(head.version, (head.seqno >> TERM_SHIFT) * VERSIONS_A_TERM if is_repeated else 0)
+
+
+def given_in(head: Head, detail: RecordDetail, part: Part | None) -> int:
+    """As `written_in`, at the latest. None stands for the parts that no event has named."""
+    version = written_in(head, detail)
+    for before, parts in reversed(detail.forks):
+        if parts is None or part in parts:
+            break
+        version = before
+    return version
