@@ -3,22 +3,9 @@
 import asyncio
 
 from efface.api import schemas as s
-from efface.server import reading
 from tests.known_bugs.marks import known_bug
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
-from tests.simulation.test_suggestions import tickets
-
-
-@known_bug("suggest_partial_when_healthy")
-@simulated(nodes=1, shards=2)
-async def test_suggestions_are_whole_though_more_phrases_have_the_prefix_than_are_counted(shop, monkeypatch):
-    """With both bounds scaled down."""
-    monkeypatch.setattr(reading, "SUGGEST_DEPTH", 320)
-    monkeypatch.setattr(reading, "SCANNED_PHRASES", 2000)
-    await shop.spread(2)
-    await shop.store(*tickets(3000))
-    assert not (await shop.ask("suggest", s.Suggest("order"))).partial
 
 
 @known_bug("nameless_workers_without_probes")

@@ -10,7 +10,7 @@ from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.base.items import artifact_detail
 from efface.base.read_index import ReadIndex
-from efface.base.tasks import attempt_all_for_client, paced
+from efface.base.tasks import attempt_all_for_client, now_s, paced
 from efface.base.text import caseless
 from efface.cluster.control.model import Tenant
 from efface.server.front import Front, not_found
@@ -22,11 +22,14 @@ from efface.shard.writes.updates import body_of
 
 SUGGEST_DEPTH = 16_384  # the most phrases asked of one shard
 SCAN_AFTER_DEPTH = 256
-SCANNED_PHRASES = 500_000  # the most that are counted one by one, over all shards: about half a second's work
+SCANNED_PHRASES = 500_000  # over all shards, and about a second's work. A scan of more is long
+LONG_SCAN_S, TRIAL_S = 15.0, 0.5  # its limit, and the time from which its pace is judged
 RANKED_A_STEP = 4096
 
 
 class Reading(Front):
+    _has_long_scan = False
+
     async def get_record(self, tenant: str, record: str, at: ReadIndex) -> s.StoredRecord:
         key = self.tenant_key(tenant)
         known, digest = self.living(key), self.names.digest(key, "record", record)
@@ -92,22 +95,37 @@ class Reading(Front):
     async def _scan(
         self, key: bytes, shards: list[int], request: s.Suggest, at: ReadIndex
     ) -> list[tuple[str, int]] | None:
-        """The best of all phrases with the prefix. None if there are too many, or a shard does not answer."""
-        totals, best, after, read = Counter[str](), list[tuple[str, int]](), dict.fromkeys(shards, ""), 0
-        while after:
-            pages = await attempt_all_for_client(
-                self.readers.read(at, shard, calls.ListPhrases, key, request.prefix, last)
-                for shard, last in after.items()
-            )
-            answered = {shard: page for shard, page in zip(after, pages, strict=True) if page}
-            read += sum(len(counts) for counts, _, _ in answered.values())
-            if len(answered) < len(after) or read + sum(left for _, _, left in answered.values()) > SCANNED_PHRASES:
-                return None
-            async for [(counts, _, _)] in paced(answered.values(), 1):
-                totals.update(dict(counts))
-            after = {shard: last for shard, (_, last, left) in answered.items() if left}
-        async for some in paced(totals.items(), RANKED_A_STEP):
-            best = heapq.nsmallest(request.k, best + some, key=_rank)
+        """The best of all phrases with the prefix, by merging the shards' lists. None if a shard does not answer.
+
+        Also if the scan is long, and either another long one is under way here or it would not end in time.
+        """
+        totals, best, after = Counter[str](), list[tuple[str, int]](), dict.fromkeys(shards, "")
+        left, read, began_s, is_long, due = dict[int, int](), 0, now_s(), False, shards
+        try:
+            while due:
+                pages = await attempt_all_for_client(
+                    self.readers.read(at, n, calls.ListPhrases, key, request.prefix, after[n]) for n in due
+                )
+                async for [(shard, page)] in paced(zip(due, pages, strict=True), 1):
+                    if page is None:
+                        return None
+                    counts, after[shard], left[shard] = page
+                    totals.update(dict(counts))
+                    read += len(counts)
+                if not is_long and read + sum(left.values()) > SCANNED_PHRASES:
+                    if self._has_long_scan:
+                        return None
+                    self._has_long_scan = is_long = True
+                took_s = now_s() - began_s
+                if is_long and took_s > TRIAL_S and took_s * sum(left.values()) > (LONG_SCAN_S - took_s) * read:
+                    return None
+                behind = sorted(filter(left.__getitem__, shards), key=lambda shard: _order(after[shard]))
+                due, least = behind[: (len(behind) + 1) // 2], _order(after[behind[0]]) if behind else None
+                async for some in paced(list(totals), RANKED_A_STEP):
+                    whole = [(each, totals.pop(each)) for each in some if not least or _order(each) <= least]
+                    best = heapq.nsmallest(request.k, best + whole, key=_rank)
+        finally:
+            self._has_long_scan &= not is_long
         return best
 
     async def _totals(
@@ -129,6 +147,10 @@ class Reading(Front):
             else:
                 totals.update(dict(zip(phrases, counts, strict=True)))
         return +totals
+
+
+def _order(phrase: str) -> tuple[str, str]:
+    return caseless(phrase), phrase
 
 
 def _rank(counted: tuple[str, int]) -> tuple[int, str, str]:
