@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import traceback
 from collections import Counter
 
 import pytest
@@ -12,12 +13,13 @@ from efface.base import spellings
 from efface.base.digests import unpack
 from efface.base.net import wire
 from efface.client.session import WRITE_PATIENCE_S
-from efface.engine.index import terms
+from efface.engine.index import runs, terms
 from efface.engine.purge import compact
 from efface.server import record_drafts, writing
 from efface.shard.replica import Replica
 from efface.shard.replication.primary import Primary
 from efface.shard.writes import budget
+from tests.set_up import need
 from tests.simulation.plain import Plain, record, result_of, summary
 from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, scenario
 from tests.simulation.scripted import Tenant, reach, simulated
@@ -351,3 +353,45 @@ def test_a_batch_that_outlasts_the_clients_patience_gets_further_at_each_try(mon
         assert [await plain.text(f"s{n}") for n in range(40)] == ["text"] * 40
 
     script()
+
+
+@simulated(nodes=2)
+async def test_the_longest_sort_of_words_on_the_loop_does_not_grow_with_the_record(shop, monkeypatch):
+    sizes, sort, sort_aside = [], runs._sort, runs.sort_aside
+
+    def on_a_thread(*item):
+        assert any(call.name == "run" and call.filename.endswith("disk.py") for call in traceback.extract_stack())
+        ready = sort_aside(*item)
+        sizes.pop()
+        return ready
+
+    monkeypatch.setattr(runs, "_sort", lambda base, open_, run: sizes.append(open_.postings) or sort(base, open_, run))
+    monkeypatch.setattr("efface.engine.index.writer.sort_aside", on_a_thread)
+    await shop.store(record("short", *chinese("short", 2)))
+    of_the_short = max(need(sizes, "a record's words to be sorted"))
+    texts = [*chinese("long", 16), "canary ada@x.org"]
+    await shop.store(record("before", "canary"), record("long", *texts, who="ann"), record("after", "canary"))
+    assert max(sizes) < 2 * of_the_short
+    for node in shop.world.machines:
+        assert await shop.through(node).found("canary") == ["after", "before", "long"]
+    assert (await shop.ask("preview", s.Preview([s.Target("ada@x.org")]))).results[0].mentions == ["long"]
+    assert (await shop.certificate(await shop.erase("ann")))["records"] == 1
+    assert await shop.found("canary") == ["after", "before"]
+
+
+@simulated(nodes=1)
+async def test_words_that_are_sorted_ahead_give_the_very_same_run(shop, monkeypatch):
+    pairs, sort = [], runs.OpenRun.sorted
+
+    def sort_both_ways(open_, blocks, ready=None):
+        run = sort(open_, blocks, ready)
+        if ready:
+            both = run, sort(open_, blocks)
+            pairs.append([bytes(blocks.arena.bytes[one.at : one.at + blocks.sizes[one.at][1]]) for one in both])
+            blocks.free(both[1].at)
+        return run
+
+    monkeypatch.setattr(runs.OpenRun, "sorted", sort_both_ways)
+    repeating = [" ".join(f"w{n * n % (97 + chunk)}" for n in range(2000)) for chunk in range(200)]
+    await shop.store(record("a", *chinese("a"), meta={"size": 3}), record("b", *repeating))
+    assert [ahead == in_place for ahead, in_place in pairs] == [True, True]

@@ -55,6 +55,7 @@ _PARSED_ITEMS = 4 * STEP_ITEMS
 _CHUNKLESS_ITEMS = 2 * STEP_ITEMS
 _LEAST_AS_COLUMNS = 100  # fewer records enter sooner one by one
 _SHOWN_CHUNKS = 1024  # of records that are parsed already
+_MANY_WORD_BYTES = 1 << 20  # sorting them takes about a step
 CONFIRM_S = 8.0
 
 T = TypeVar("T")
@@ -404,8 +405,8 @@ class Slice:
         """Shows the changes that are committed."""
         async with self._confirming:
             while due := self._due(through):
-                if unparsed := [item for (item, _), frame in due if not frame]:
-                    async with self.context.parsing(self.tenant, unparsed):
+                if preparing := self._preparing(due):
+                    async with preparing:
                         if due := self._due(through):  # an erasure or an update may have come meanwhile
                             self._show(due)
                 else:
@@ -414,6 +415,13 @@ class Slice:
                     await asyncio.sleep(0)
             self._confirmed = max(self._confirmed, through)
             self._newly_confirmed.notify()
+
+    def _preparing(self, due: list[Held]) -> AbstractAsyncContextManager[None] | None:
+        """What would make the step that shows them long."""
+        if unparsed := [item for (item, _), frame in due if not frame]:
+            return self.context.parsing(self.tenant, unparsed)
+        (item, _), frame = due[0]
+        return self.index.sorting_ahead(item, frame) if frame and len(frame.words) >= _MANY_WORD_BYTES else None
 
     @property
     def has_replaced_rows(self) -> bool:
@@ -435,6 +443,9 @@ class Slice:
 
     def _due(self, through: Put) -> list[Held]:
         due = [] if self.closed or self._failed else self.unconfirmed.due(through, _PARSED_ITEMS)
+        sizes = [len(frame.words) if frame else 0 for _, frame in due]
+        if sum(sizes) >= _MANY_WORD_BYTES:  # an item with so many goes alone
+            due = due[: max(1, bisect_left(list(accumulate(sizes)), _MANY_WORD_BYTES))]
         if not all(frame for _, frame in due):
             return due[next(steps([item for (item, _), _ in due]))]
         return due[: bisect_left(list(accumulate([item.head.chunks for (item, _), _ in due])), _SHOWN_CHUNKS) + 1]

@@ -67,12 +67,27 @@ class Fine(Struct, gc=False):
         return cls(b"".join(vectors), b"\n".join([*hits, b""]))
 
 
+class SortedWords(Struct, gc=False):
+    """The postings, terms and buckets that a run of just these words and tags has."""
+
+    words: bytes
+    tags: bytes
+    postings: int
+    terms: int
+    packed: Array
+
+
+def tags_of(head: Head, frame: IndexFrame) -> bytes:
+    return head.subjects + frame.tags if head.kind is Kind.RECORD else frame.tags
+
+
 class Batch:
     """Items with distinct keys, each with some chunks. `dim` is the slice's, if it has one yet."""
 
     __slots__ = (
         *("chunk_counts", "codes", "dim", "fine", "has_vector", "items", "keys", "kinds", "locators", "most_postings"),
         *("origins", "rows", "tag_counts", "tags", "value_count", "values", "vector_count", "vectors", "words"),
+        "sorted_words",
     )
     keys: bytes
     kinds: bytes
@@ -87,6 +102,7 @@ class Batch:
         self.dim, self.has_vector, self.tags = dim or max(dims), has_vector, tags
         self.items, self.rows, self.vector_count = len(frames), len(has_vector), has_vector.count(1)
         self.vectors: list[bytes] | None = None  # those that `fine` lacks, unless they are only on disk
+        self.sorted_words: SortedWords | None = None
         self.codes = b"".join([frame.codes for frame in frames])
         self.words = words = b"".join([frame.words for frame in frames] + [END])
         if len(words) < _COUNTED_BY_NUMPY:
@@ -112,7 +128,7 @@ class Batch:
         for head, body, its_locators, frame in entries:
             items.append((head, body))
             frames.append(frame)
-            tags.append(head.subjects + frame.tags if head.kind is Kind.RECORD else frame.tags)
+            tags.append(tags_of(head, frame))
             locators += its_locators
             origins.append(origin_in(its_locators))
             word_bytes += len(frame.words)

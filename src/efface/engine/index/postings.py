@@ -10,7 +10,7 @@ from typing import Protocol, TypeVar
 
 import numpy as np
 
-from efface.engine.index.batch import Batch
+from efface.engine.index.batch import Batch, SortedWords
 from efface.engine.index.heap import Blocks
 from efface.engine.index.kernel import Pointer, lib, u32, u64
 from efface.engine.index.rows import Rows
@@ -64,7 +64,7 @@ class Postings:
         run, place = shared or described(bytearray(open_.packed())), self._places.index(open_.at)
         open_.append(self._arena, run, batch, self._rows, numbers, u32(self._homes), place)
         if open_.most_documents > lib.OPEN_DOCS or open_.room > _MOST_OPEN_POSTINGS:
-            self._close()
+            self._close(batch.sorted_words if open_.documents == batch.rows else None)
 
     def switch(self, numbers: Pointer, count: int, is_hidden: bool) -> None:
         lib.switch_documents(self._arena.base, u64(self._places), u32(self._homes), numbers, count, is_hidden)
@@ -79,13 +79,13 @@ class Postings:
         self._give_place(self.open)
         return self.open
 
-    def _close(self) -> None:
+    def _close(self, ready: SortedWords | None = None) -> None:
         if open_ := self.open:
             self.open = None
             if self.sorts_later and open_.postings > _INLINE_EFFORT and len(self._unsorted) < _MOST_UNSORTED:
                 self._unsorted.append(open_)
             else:
-                self._replace([open_], open_.sorted(self._blocks))
+                self._replace([open_], open_.sorted(self._blocks, ready))
 
     async def sort_waiting(self, run: OnThread) -> None:
         if not (some := list(self._unsorted)):

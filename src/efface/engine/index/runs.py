@@ -11,11 +11,13 @@ from itertools import accumulate
 import numpy as np
 from msgspec import Struct
 
+from efface.base.digests import DIGEST_BYTES
 from efface.engine.index.arena import Arena
-from efface.engine.index.batch import Batch
+from efface.engine.index.batch import Batch, SortedWords
 from efface.engine.index.heap import Blocks
 from efface.engine.index.kernel import Array, Pointer, ffi, lib, u32, u64
 from efface.engine.index.rows import MOST_ROWS, Rows
+from efface.engine.index.terms import END_OF_CHUNK
 from efface.engine.index.values import OPEN_ENTRY, Values, open_entries, rewrite_values
 
 RUN_FORMAT, RUN_POINTER = struct.Struct("2Q8I"), ffi.typeof("Run *")
@@ -88,17 +90,50 @@ class OpenRun:
         lib.append_words(arena.base, run, *words, rows.pointer, numbers, batch.rows, homes, place)
         self.documents, self.postings = run.filled, run.postings
 
-    def sorted(self, blocks: Blocks) -> Run:
-        arena, postings = blocks.arena, self.postings
-        order = arena.array(self.at + _size(self.most_documents, self.room, 0), postings, np.uint64) & 0xFFFFFFFF << 32
-        order |= np.arange(postings, dtype=np.uint64)
-        order.sort()
-        run = _begin(blocks, self.documents, postings, postings, self.values * (OPEN_ENTRY.itemsize + 2))
-        lib.pack_run(arena.base, run, described(self.packed()), u64(order))
-        order.fill(0)
+    def sorted(self, blocks: Blocks, ready: SortedWords | None = None) -> Run:
+        """`ready` may have all its words, and no others."""
+        arena, value_bytes = blocks.arena, self.values * (OPEN_ENTRY.itemsize + 2)
+        open_ = described(bytearray(self.packed()))
+        if ready:
+            run = _begin(blocks, self.documents, ready.postings, ready.terms, value_bytes)
+            run.room = open_.postings = 0
+            lib.pack_run(arena.base, run, open_, ffi.NULL)  # only the documents
+            arena.array(run.at + _size(self.documents, 0, 0), len(ready.packed), np.uint8)[:] = ready.packed
+            run.postings, run.room, run.terms = ready.postings, ready.postings, ready.terms
+        else:
+            run = _begin(blocks, self.documents, self.postings, self.postings, value_bytes)
+            _sort(arena.base, open_, run)
         unsorted = Values(self.values_at, self.values, 0, lib.VALUE_BYTES)
         values = rewrite_values(arena, _end(run), [(unsorted, 0)], None)
-        return _finish(blocks, run, values, postings)
+        return _finish(blocks, run, values, self.postings)
+
+
+def sort_aside(words: bytes, tags: bytes, chunks: int, seed: int) -> SortedWords:
+    """Of one item, as its batch has them. It touches no arena, so any thread may do it at any time."""
+    letters = np.frombuffer(words, np.uint8)
+    if np.count_nonzero(letters == END_OF_CHUNK) != chunks:  # The kernel trusts this.
+        raise ValueError("an index frame was not made from its item")
+    room = len(words) - int(np.count_nonzero(letters)) + len(tags) // DIGEST_BYTES
+    room += -room % 32
+    sizes = _size(chunks, room, 8 * room), _size(chunks, room, _term_bytes(room))
+    base = ffi.from_buffer(memory := np.zeros(sum(sizes), np.uint8))
+    open_ = ffi.new(RUN_POINTER, {"documents": chunks, "terms": lib.OPEN, "room": room})
+    run = ffi.new(RUN_POINTER, {"at": sizes[0], "documents": chunks, "filled": chunks, "room": room})
+    rows, numbers = ffi.new("Row[]", [{"chunk": int(chunk > 0)} for chunk in range(chunks)]), list(range(chunks))
+    homes = ffi.new("uint32_t[]", chunks)
+    lib.append_words(base, open_, words, tags, [len(tags) // DIGEST_BYTES], seed, rows, numbers, chunks, homes, 0)
+    _sort(base, open_, run)
+    memory[: run.at] = 0
+    return SortedWords(words, tags, run.postings, run.terms, memory[run.at + _size(chunks, 0, 0) : _end(run)])
+
+
+def _sort(base: Pointer, open_: Pointer, run: Pointer) -> None:
+    hashes = ffi.buffer(base + open_.at + _size(open_.documents, open_.room, 0), 8 * open_.postings)
+    order = np.frombuffer(hashes, np.uint64) & 0xFFFFFFFF << 32
+    order |= np.arange(open_.postings, dtype=np.uint64)
+    order.sort()
+    lib.pack_run(base, run, open_, u64(order))
+    order.fill(0)
 
 
 def hidden_in(arena: Arena, run: Run | OpenRun) -> bytes:

@@ -4,8 +4,8 @@ A row is searchable when `add` returns, and no search that starts after `hide` r
 from a row that was hidden before it is left in the arena. No reader can hold the writer up for long, dead or alive.
 """
 
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import AsyncIterator, Callable, Container, Iterable, Iterator, Mapping, Sequence
+from contextlib import asynccontextmanager, contextmanager
 from functools import partial
 from itertools import count, filterfalse
 
@@ -16,7 +16,7 @@ from efface.base.items import Item
 from efface.engine.heads import Keys
 from efface.engine.index.arena import NAME, NAME_FORMAT, NEXT, Arena, scope_of
 from efface.engine.index.axis import ReadVectors
-from efface.engine.index.batch import Batch, Entry, Fine
+from efface.engine.index.batch import Batch, Entry, Fine, SortedWords, tags_of
 from efface.engine.index.filters import tagged_rows
 from efface.engine.index.framing import MoreTags, frames_of
 from efface.engine.index.heap import Blocks, Heap
@@ -29,7 +29,8 @@ from efface.engine.index.postings import OnThread
 from efface.engine.index.restoring import Restoring, packed_rule, worth_restoring
 from efface.engine.index.rowless import Rowless
 from efface.engine.index.rows import MOST_ROWS, NO_ROW
-from efface.engine.index.runs import Scratch
+from efface.engine.index.runs import Scratch, sort_aside
+from efface.engine.index.terms import END
 from efface.engine.index.upkeep import Upkeep
 from efface.engine.storage.index_frames import NO_TRAINING, IndexFrame, ListNumbers
 from efface.engine.storage.survey import Framed
@@ -109,6 +110,7 @@ class SliceIndex:
         self._writer, self._arena, self._name, self._folder = writer, writer.arena, (shard, tenant), folder
         self._blocks = Blocks(writer.heap, scope_of(tenant))
         self._former_keys: Mapping[bytes, bytes] = {}
+        self._sorted_ahead: SortedWords | None = None
         self._parts: list[Part] = []
         self._read = read
         self._more_tags, self._rowless, self.language = more_tags, Rowless(), language
@@ -152,6 +154,8 @@ class SliceIndex:
         left = ((item.head, body, locators, frames[item.head.key]) for item, body, locators in whole)
         to_add = len(whole)
         while to_add and (batch := Batch.next_of(left, self._dim, self.has_spare_memory)):
+            if (ahead := self._sorted_ahead) and (batch.items, batch.words, batch.tags) == (1, ahead.words, ahead.tags):
+                batch.sorted_words = ahead
             self._add(self._part_for(batch), batch)
             to_add -= batch.items
         if len(whole) < len(entries):
@@ -161,6 +165,17 @@ class SliceIndex:
                 if item.body:
                     self._rowless.add(item.head.key, self._more_tags(item.head, item.body))
         self._upkeep.reclaim_some()
+
+    @asynccontextmanager
+    async def sorting_ahead(self, item: Item, frame: IndexFrame) -> AsyncIterator[None]:
+        """Around the step that adds this item alone, which then only copies what a thread has sorted. One at a time."""
+        words, tags, chunks = frame.words + END, tags_of(item.head, frame), len(item.body.chunks if item.body else ())
+        self._sorted_ahead = ahead = await self._writer.run(partial(sort_aside, words, tags, chunks, self._arena.seed))
+        try:
+            yield
+        finally:
+            self._sorted_ahead = None
+            ahead.packed.fill(0)
 
     @contextmanager
     def replacing(self, former_keys: Mapping[bytes, bytes]) -> Iterator[None]:
