@@ -10,7 +10,7 @@ from efface.base.net.rpc import Address
 from efface.base.sensors import Totals
 from efface.cluster.control.calls import Stats
 from tests.simulation.scenarios import scenario
-from tests.simulation.slowness import SICKNESSES, slow_disk, slow_link, stall
+from tests.simulation.slowness import SICKNESSES, slow_disk, slow_link, stall, throttled
 
 REASONS = {
     "few_iops": "slow_disk",
@@ -179,5 +179,23 @@ def test_a_starved_node_is_named_beside_busy_peers_that_pass_their_tests(peers_r
         patient.sensors.rivals, patient.sensors.rates = 5, Totals(0.4, 2.0)
         await (world.until(lambda: thought_slow(world) != {("n1",)}, 5) if is_named else never_slow(world, 15))
         patient.sensors.rivals = 0
+
+    scenario()(script)()
+
+
+@pytest.mark.parametrize("stopped_s", [0.03, 0.05, 0.08])
+@pytest.mark.parametrize("lossy", [0, 1, 3])
+def test_only_a_lone_lossy_node_is_named_while_all_nodes_keep_stalling(lossy, stopped_s):
+    async def script(clients):
+        machines = list((world := clients.world).machines.values())
+        with contextlib.ExitStack() as everywhere:
+            for machine in machines:
+                everywhere.enter_context(throttled(machine, stopped_s, 0.25))
+            for machine in machines[:lossy]:
+                everywhere.enter_context(SICKNESSES["lossy_link"](machine))
+            if lossy == 1:
+                await world.until(lambda: thought_slow(world, but="n1") != {("n1",)}, 15)
+            else:
+                await never_slow(world, 30)
 
     scenario()(script)()

@@ -23,6 +23,7 @@ QUEUED_S = 0.02  # a narrow link delays a probe only a little, once the clients 
 RESENT_SHARE = 0.03  # the few probes may miss the losses for seconds
 OUTAGE_MEMORY_S = 4.0
 TEST_PINGS, TEST_S = 48, 0.2
+LOSING_TEST_S = 0.8  # or one loss that a stall excuses would use up the test
 BALLAST_BYTES = 128 << 10  # there and back, a link of 10 Mbit/s needs 0.2 s for them
 BALLAST_TRIPS = 10  # that TCP may need for so many bytes, whatever the bandwidth
 
@@ -45,6 +46,7 @@ class _Path:
     asked_s: float = math.inf  # when the probe that is under way began
     trip_s: float = 0.0
     least_s: float = math.inf
+    stood_s: float = 0.0  # the peer's, at its last answer to a test
     outage_s: float = 0.0
     outage_ended_s: float = -math.inf
 
@@ -108,9 +110,13 @@ class Link:
     def was_down(self) -> bool:
         return all(self._silences()) and any(path.recent_outage_s for path in self._paths.values())
 
+    @property
+    def _is_losing(self) -> bool:
+        return (rates := self._rates()).resent_packets > RESENT_SHARE * rates.sent_packets
+
     def is_doubtful(self) -> bool:
-        paths, rates = self._paths.values(), self._rates()
-        if rates.resent_packets > RESENT_SHARE * rates.sent_packets:
+        paths = self._paths.values()
+        if self._is_losing:
             return True
         is_late = any(path.trip_s > self.good_result or path.recent_outage_s for path in paths)
         return is_late or min((path.trip_s - path.least_s for path in paths), default=0.0) > QUEUED_S
@@ -141,29 +147,39 @@ class Link:
         return min(results)
 
     async def _worst_trip_s(self, peer: str, path: _Path) -> float:
-        if await self._trip_s(peer) == WORST_S:  # only from this ping on does the peer notice its short stalls
+        if await self._trip_s(peer, path) == WORST_S:  # only from this ping on does the peer notice its short stalls
             return WORST_S
-        ends_s, worst_s = now_s() + TEST_S, 0.0
+        ends_s, worst_s = now_s() + (LOSING_TEST_S if self._is_losing else TEST_S), 0.0
         for _ in range(TEST_PINGS):
-            if (worst_s := max(worst_s, await self._trip_s(peer))) > self.good_result:
+            if (worst_s := max(worst_s, await self._trip_s(peer, path))) > self.good_result:
                 return worst_s
             if now_s() > ends_s:
                 break
         least_s = min(path.least_s, self.good_result)
-        return max(worst_s, await self._trip_s(peer, bytes(BALLAST_BYTES), least_s) - BALLAST_TRIPS * least_s)
+        return max(worst_s, await self._trip_s(peer, path, bytes(BALLAST_BYTES), least_s) - BALLAST_TRIPS * least_s)
 
-    async def _trip_s(self, peer: str, ballast: bytes = b"", least_s: float = 0.0) -> float:
-        """It is zero if either end has stood still meanwhile."""
+    async def _trip_s(self, peer: str, path: _Path, ballast: bytes = b"", least_s: float = 0.0) -> float:
+        """It is zero if either end has stood still meanwhile.
+
+        A ping that is sent again takes so long that it may always meet a stall. So while the kernel sends many packets
+        again, only the length of the stalls is taken off.
+        """
         self._stalls.be_alert()
-        began_s = now_s()
+        began_s, stood_s, peer_stood_s = now_s(), self._stalls.awake().stood_s, path.stood_s
         patience_s = WORST_S + (BALLAST_TRIPS * least_s if ballast else 0.0)
         try:
             pong = await self._env.net.call(Address(peer, "coordinator"), Ping(True, ballast), patience_s)
         except Unavailable:
-            if (waited_s := now_s() - began_s) < patience_s / 2 or not self._stalls.awake().covers(waited_s):
+            waited_s, awake = now_s() - began_s, self._stalls.awake()
+            is_lost = self._is_losing and waited_s - (awake.stood_s - stood_s) >= patience_s / 2
+            if not is_lost and (waited_s < patience_s / 2 or not awake.covers(waited_s)):
                 raise
             return patience_s  # a peer that has stood still says so when it is asked for its own result
-        return trip_s if self._were_both_awake(pong, trip_s := now_s() - began_s) else 0.0
+        trip_s, path.stood_s = now_s() - began_s, pong.awake.stood_s
+        if self._were_both_awake(pong, trip_s):
+            return trip_s
+        stalled_s = self._stalls.awake().stood_s - stood_s + abs(path.stood_s - peer_stood_s)  # it may have restarted
+        return max(0.0, trip_s - stalled_s) if self._is_losing else 0.0
 
     def load(self, totals: Totals) -> float:
         return totals.sent_bytes

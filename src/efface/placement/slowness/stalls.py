@@ -19,6 +19,7 @@ class Awake(Struct, array_like=True):
 
     roughly_s: float
     surely_s: float
+    stood_s: float  # in all, at most. A stall may have begun a tick before it was noticed
 
     def covers(self, took_s: float) -> bool:
         """Whether no stall can explain that something, which has just ended, took so long."""
@@ -32,7 +33,7 @@ class Stalls:
         self._due_s = self._stalled_s = self._long_stalled_s = now_s()
         self._alert_since_s, self._alert_until_s = math.inf, -math.inf
         self._timer: asyncio.TimerHandle | None = None
-        self.total_s = 0.0
+        self.total_s = self._stood_s = 0.0
 
     def start(self) -> None:
         self._tick()
@@ -45,13 +46,16 @@ class Stalls:
 
     def awake(self) -> Awake:
         self._note_lateness(now := now_s())
-        return Awake(now - self._long_stalled_s, max(0.0, now - max(self._stalled_s, self._alert_since_s)))
+        return Awake(
+            now - self._long_stalled_s, max(0.0, now - max(self._stalled_s, self._alert_since_s)), self._stood_s
+        )
 
     def _note_lateness(self, now: float) -> None:
         if (late_s := now - self._due_s) > STALL_S:
             self._due_s = self._stalled_s = now
             self._long_stalled_s = now if late_s > LONG_STALL_S else self._long_stalled_s
             self.total_s += late_s
+            self._stood_s += late_s + ALERT_TICK_S
 
     def _tick(self) -> None:
         self._note_lateness(now := now_s())
