@@ -1,5 +1,6 @@
 """What `efface cluster add` leaves in DIR."""
 
+from contextlib import nullcontext
 from types import SimpleNamespace
 from unittest import mock
 
@@ -8,7 +9,7 @@ import pytest
 from efface.base.config import layout
 from efface.base.config.settings import load
 from efface.cli import membership
-from efface.client import PartlyRefused, Refused
+from efface.client import PartlyRefused, Refused, Unavailable
 
 
 @pytest.mark.parametrize(("refusal", "is_kept"), [(Refused, False), (PartlyRefused, True)])
@@ -39,3 +40,22 @@ def test_a_node_is_endorsed_for_the_members_that_stay(folders, members, replaces
         monkeypatch.setattr(membership, name, mock.Mock())
     added = membership._admit(client, tmp_path, "127.0.0.1:7900", replaces)
     assert load(tmp_path / added).admissions[added].signatures == signatures
+
+
+@pytest.mark.parametrize(
+    ("ahead", "tries"), [(["n16", "n16", "n17", "n18", "n18", "n18", "n19"], None), (["n16"] * 9, 4), ([""] * 9, 2)]
+)
+def test_a_replacement_waits_its_turn_while_those_before_it_keep_starting(ahead, tries, tmp_path, monkeypatch):
+    """Each try lasts for the client's 20 s. With nobody ahead, the cluster is only unavailable."""
+
+    layout.init_cluster(tmp_path, ["127.0.0.1:7700"])
+    client = mock.MagicMock()
+    listed = ([SimpleNamespace(name=name, state="added")] * bool(name) for name in ["", *ahead])
+    client.cluster.side_effect = (SimpleNamespace(nodes=nodes) for nodes in listed)
+    client.add_node.side_effect = [*(Unavailable("not now") for _ in ahead), None]
+    monkeypatch.setattr(membership, "time", SimpleNamespace(monotonic=lambda: 20.0 * client.add_node.call_count))
+    for name in "_await_second_signer", "_introduce", "_bring_up_to_date":
+        monkeypatch.setattr(membership, name, mock.Mock())
+    with pytest.raises(Unavailable) if tries else nullcontext():
+        membership._admit(client, tmp_path, "127.0.0.1:7900", "n1")
+    assert client.add_node.call_count == (tries or len(ahead) + 1)

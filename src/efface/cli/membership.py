@@ -15,7 +15,7 @@ from efface.base.config import layout
 from efface.base.config.authority import public_key_of
 from efface.base.config.places import DOES_NOT_JOIN
 from efface.base.config.settings import NODE_FILE, ConfigError, Member, destroy_key, load, parse_member
-from efface.base.errors import Refused
+from efface.base.errors import Refused, Unavailable
 from efface.cli.cluster import cluster, folder_argument
 from efface.cli.keys import publish_changes, publish_key, rotate_keys
 from efface.cli.options import confirm, connected, yes_option
@@ -27,7 +27,7 @@ from efface.cluster.etcd import history
 from efface.placement.plan import COMPARING
 
 POLL_S = 0.5
-START_S = 45.0  # for a second node that was started just before the third is added
+START_S = 45.0  # for a node that was started just before the next is added
 
 address_argument = click.argument("address", metavar="HOST:PORT[@ZONE]")
 wait_option = click.option("--wait", is_flag=True, help="Show progress until every replica is in its new place.")
@@ -207,7 +207,7 @@ def _admit(client: Client, folder: Path, address: str, replaces: str) -> str:
     me = config.me
     _introduce(folder, known, me)
     try:
-        client.add_node(s.NewNode(me.name, me.host, me.port, me.zone, replaces, config.admissions.get(me.name)))
+        _add_in_turn(client, s.NewNode(me.name, me.host, me.port, me.zone, replaces, config.admissions.get(me.name)))
     except Refused as refusal:
         if not written and not isinstance(refusal, PartlyRefused):  # which may have admitted the folder's key
             shutil.rmtree(config.folder)
@@ -216,6 +216,24 @@ def _admit(client: Client, folder: Path, address: str, replaces: str) -> str:
     say(f"Added {me.name}. Copy {folder / me.name} to its machine, and start it with: efface node {folder / me.name}")
     _bring_up_to_date(client, folder)
     return me.name
+
+
+def _add_in_turn(client: Client, new: s.NewNode) -> None:
+    """One node is replaced at a time, and a lost zone has many. It waits while those before it keep starting."""
+    awaited, end_s = None, 0.0
+    while True:
+        try:
+            client.add_node(new)
+            return
+        except Unavailable:
+            if not new.replaces:
+                raise
+            if (ahead := [node.name for node in client.cluster().nodes if node.state == "added"]) != awaited:
+                awaited, end_s = ahead, time.monotonic() + START_S * bool(ahead)
+                if ahead:
+                    remark(f"waiting for {', '.join(ahead)} to start and join, since one node is replaced at a time")
+            elif time.monotonic() > end_s:
+                raise
 
 
 def _await_second_signer(client: Client, asked: Member) -> None:
