@@ -18,4 +18,16 @@ Verification looks for those too. A preview that comes first shares that work, a
 
 - **Test.** `test_a_ticket_with_too_many_addresses_to_tag_is_parsed_ahead_of_previews`.
 - **Cost.** 8 bytes of memory for each reading of an address, and about a second's work for such a record on each replica, again after a start.
-  Until that is done, a preview may still get 503 (`tests/known_bugs/test_short_spans.py`).
+
+## Just after a start
+
+Until that work was done, a preview still got 503 if a shard had dozens of such records.
+
+- **Fix.** A preview knows the address, though a report does not. So it parses only those texts in one of whose readings the address's
+  letters, or the number's digits, occur. For 96,000 addresses that takes 0.1 s in place of 1.2 s, and for as many numbers 0.01 s in place of 2.6 s.
+- **Weighed.** Storing the digests. A record with text and no vectors has no index frame to hold them, and in its body they would have to follow
+  every patch and redaction.
+- **Wrong twice.** A test on random texts showed that the cheap look missed a number beside `(0`, and one whose mobile mark a reading drops.
+- **Tests.** `tests/simulation/test_unparsed_records.py`.
+- **Left.** A report, and a preview of over eight addresses, still wait for the whole parsing. So does, in effect, a preview whose address is
+  part of a longer one in nearly every chunk.

@@ -10,7 +10,7 @@ from itertools import pairwise
 from urllib.parse import unquote, unquote_plus
 
 from efface.base.mail import is_quoted_mail, unquoted_mail
-from efface.base.spellings import address_of
+from efface.base.spellings import address_of, lower_case
 from efface.base.text import UNSPACED, legible, parted
 
 _LOCAL_CHARS, _DOMAIN_CHARS = 128, 255
@@ -59,8 +59,7 @@ def addresses_in(text: str, *, is_id: bool = False) -> set[str]:
     """In the text as it stands, and as a link, markup, a quoted string or raw mail that holds it would be read."""
     found: set[str] = set()
     cut = _CUT_IN_ID if is_id else _CUT_IN_TEXT
-    read = readings_of(text)
-    for reading in set(map(plain, {*read, *map(parted, read), *map(_uninterrupted, read)})):
+    for reading in _plain_readings(text):
         for before, after in pairwise(reading.split("@")):
             local = _LOCAL_BACKWARDS.match(before[: -_LOCAL_CHARS - 1 : -1])
             domain = _DOMAIN.match(after, 0, _DOMAIN_CHARS)
@@ -68,6 +67,25 @@ def addresses_in(text: str, *, is_id: bool = False) -> set[str]:
                 domains = [name for name in _readings(domain[0], cut) if "." in name]
                 found.update(f"{name[::-1]}@{host}" for name in _readings(local[0], cut) for host in domains)
     return found
+
+
+def _plain_readings(text: str) -> set[str]:
+    read = readings_of(text)
+    return set(map(plain, {*read, *map(parted, read), *map(_uninterrupted, read)}))
+
+
+def may_hold_address(text: str, address: str) -> bool:
+    """False only if it is none of the `addresses_in` the text, nor their lower case. Far cheaper than finding them."""
+    for reading in _plain_readings(text) if count_at_signs(text) else ():
+        if address.lower() in reading.lower():
+            return True
+        if not reading.isascii() and (not address.isascii() or any(map(_may_become_ascii, set(reading)))):
+            return True
+    return False
+
+
+def _may_become_ascii(letter: str) -> bool:
+    return not letter.isascii() and (letter == "\N{COMBINING DOT ABOVE}" or lower_case(letter).isascii())
 
 
 def holds_contact(text: str) -> bool:

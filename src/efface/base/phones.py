@@ -35,6 +35,7 @@ _OTHER_NUMBER = re.compile(  # dates, IPv4 addresses and fractions
 _NO_WORD = "(?![A-WYZa-wyz])"  # an x begins an extension
 _IN_TEXT = re.compile(rf"[+0-9](?<![A-Za-z0-9].)[0-9]*+{_NO_WORD}(?:[{_SIGNS}]{{1,3}}[0-9]++{_NO_WORD})*")
 _GROUP = re.compile(rf"[0-9]{{{LEAST_DIGITS},}}")
+_BUT_ONE_TO_NINE = bytes(range(256)).translate(None, b"123456789")
 _NO_SIGNS = str.maketrans("", "", _SIGNS)
 _ALL_ZEROS = bytes.maketrans(b"123456789", b"0" * 9)
 _BETWEEN_DIGITS = f"{_SIGNS}\\%=&#;\r\n".encode() + bytes(range(0x80, 0x100))
@@ -115,6 +116,14 @@ def numbers_in(text: str) -> set[str]:
             for digits in _readings(part):
                 found.update(_keys(digits))
     return {number for number in found if LEAST_DIGITS <= len(number) <= MOST_DIGITS}
+
+
+def may_hold_number(text: str, key: str) -> bool:
+    """False only if these digits are none of the `numbers_in` the text. Far cheaper than finding them.
+
+    Zeros are left out, since a reading may drop one from the middle.
+    """
+    return key.replace("0", "").encode() in _in_ascii(text).encode(errors="ignore").translate(None, _BUT_ONE_TO_NINE)
 
 
 def _readings(run: str) -> set[str]:

@@ -11,9 +11,9 @@ import msgspec
 from efface.base.digests import Digests
 from efface.base.items import Body, Head, Kind, RecordDetail, names_of, namesakes_of, record_detail
 from efface.base.mail import base64_bodies, says_base64
-from efface.base.mentions import addresses_in, count_at_signs, readings_of
+from efface.base.mentions import addresses_in, count_at_signs, may_hold_address, readings_of
 from efface.base.near import forms_of, is_plain, sought_in_text
-from efface.base.phones import count_numbers, numbers_in
+from efface.base.phones import count_numbers, may_hold_number, numbers_in
 from efface.base.spellings import lower_case
 from efface.engine.index.tags import tag
 from efface.engine.storage.frames import meta_of
@@ -162,6 +162,13 @@ class Traces:
 
     def digest(self, subject: str) -> bytes:
         return self._digests.of(self._tenant, "subject", subject)
+
+
+def may_mention(text: str, sought: str) -> bool:
+    """False only if the digest of this address, or key of a number, is none of the text's `mentions`."""
+    if "@" in sought:
+        return may_hold_address(text, sought)
+    return not sought.isdigit() or any(may_hold_number(reading, sought) for reading in readings_of(text))
 
 
 def _numbers(text: str) -> set[str]:

@@ -4,14 +4,18 @@ Each is parsed once, in steps. Half of each address's digest is kept, until the 
 """
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping
 from itertools import compress
 
 import numpy as np
 from numpy.typing import NDArray
 
 from efface.base.items import Item, Kind, record_detail
-from efface.engine.traces import Traces, texts_of
+from efface.base.tasks import paced_by
+from efface.engine.traces import Traces, may_mention, texts_of
+
+FEW_SOUGHT = 8
+_STEP_CHARS = 1 << 15
 
 
 def _halves(digests: Iterable[bytes]) -> NDArray[np.uint64]:
@@ -33,10 +37,26 @@ class Addresses:
                 self._parts = [np.sort(np.concatenate(self._parts))]
             await asyncio.sleep(0)
 
-    async def among(self, addresses: Sequence[bytes]) -> list[bytes]:
+    async def among(self, sought: Mapping[bytes, str]) -> list[bytes]:
+        """Of these digests, each with its address if the asker knows that."""
+        if self._unparsed and len(sought) <= FEW_SOUGHT and all(sought.values()):
+            return await self._look_for(sought)
         await self.parse()
-        [held], asked = self._parts, _halves(addresses)
-        return list(compress(addresses, held.searchsorted(asked) < held.searchsorted(asked, "right")))
+        [held], asked = self._parts, _halves(sought)
+        return list(compress(sought, held.searchsorted(asked) < held.searchsorted(asked, "right")))
+
+    async def _look_for(self, sought: Mapping[bytes, str]) -> list[bytes]:
+        """Parses only the texts that may hold one, since all the items of a slice may take minutes after a start."""
+        parsed = np.concatenate(self._parts)
+        missing = dict(compress(sought.items(), [half not in parsed for half in _halves(sought)]))
+        async for texts in paced_by(list(self._unparsed), _STEP_CHARS, lambda text: (len(text) + 64) * len(sought)):
+            for text in texts:
+                if any(may_mention(text, address) for address in missing.values()):
+                    for digest in missing.keys() & self._traces.mentions(text):
+                        del missing[digest]
+            if not missing:
+                break
+        return [digest for digest in sought if digest not in missing]
 
 
 class Untagged(dict[bytes, Addresses]):

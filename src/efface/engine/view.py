@@ -216,7 +216,7 @@ class View(PeerView):
         """Most tenants have no id that needs such a tag, and each look passes over all their rows."""
         return self.tagged(near_tag(form)) if self._slice.traces.has_near else []
 
-    async def mentioned_in(self, record: bytes, addresses: list[bytes]) -> list[bytes]:
+    async def mentioned_in(self, record: bytes, addresses: dict[bytes, str]) -> list[bytes]:
         """Those of the addresses that a record holds which is tagged UNPARSED."""
         held = self._slice.untagged_addresses(record)
         return await held.among(addresses) if held else []

@@ -55,6 +55,7 @@ class Previewing(Front):
         if target.subject:
             question.forms = sorted(sought_forms(target.subject))
             question.address = self.sought(tenant, target.subject)
+            question.sought = self.names.spelling(tenant, sought) if (sought := sought_in_text(target.subject)) else ""
         return question
 
     def sought(self, tenant: bytes, subject: str) -> bytes:

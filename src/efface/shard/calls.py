@@ -287,6 +287,7 @@ class Question(Struct, array_like=True):
     target: bytes
     forms: list[str] = []  # its near forms
     address: bytes = b""  # the digest of the address or number to look for in other items
+    sought: str = ""  # what that is the digest of, if the asker knows
 
 
 class Reached(Struct, array_like=True):

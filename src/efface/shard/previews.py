@@ -221,7 +221,7 @@ async def _add_what_stays(
     view: View, call: calls.Preview, each: list[calls.Reached], tally: _Tally
 ) -> tuple[set[bytes], set[bytes]]:
     """Returns the records that mention any of the targets, and the artifacts that do."""
-    unparsed = await _parse_the_rest(view, {question.address for question in call.questions if question.address})
+    unparsed = await _parse_the_rest(view, {one.address: one.sought for one in call.questions if one.address})
     returning = await _named_until_rebuilt(view) if any(question.address for question in call.questions) else {}
     mentioning: set[bytes] = set()
     naming: set[bytes] = set()
@@ -265,10 +265,9 @@ async def _named_until_rebuilt(view: View) -> dict[bytes, list[bytes]]:
     return found
 
 
-async def _parse_the_rest(view: View, addresses: set[bytes]) -> dict[bytes, list[bytes]]:
+async def _parse_the_rest(view: View, asked: dict[bytes, str]) -> dict[bytes, list[bytes]]:
     """By address, the items that mention it among too many others to have been tagged."""
     found: dict[bytes, list[bytes]] = {}
-    asked = list(addresses)
     async for [key] in paced(view.tagged(UNPARSED) if asked else (), 1):
         is_own = key in view.catalog.artifact_keys or _own_record(view, key)
         for address in await view.mentioned_in(key, asked) if is_own else ():
