@@ -16,14 +16,13 @@ The list and its tests are gone: [the ledger now decides](found_from_the_log.md)
 - **Cost.** While later erasures wait, a purge looks each record up in the tombstones twice. A move may wait for one more commit.
 - **Left.** Memory still bridges two cases, which a crash of all replicas would lose: a sweep that reaches no primary, since
   removing the text comes first; and [a call that is under way](write_in_flight_loses_bystander.md) as a very large person is hidden.
-  Both are shown in `tests/known_bugs/test_short_spans.py`.
 
 ## A move while a person is hidden in steps
 
 A lead said that a move might copy what is not hidden yet. It does, and the target's door makes stubs of it, so nothing is
 served. But `FlipMove` made the census finish the hiding in one step. The mover now waits for the steps before it flips
 (`test_no_range_changes_its_owner_while_a_person_is_being_hidden`). An erasure that lands just before the flip, or a backup that
-is behind with its steps, still takes the long step. `tests/known_bugs/test_short_spans.py` shows 969 steps' work in one.
+is behind with its steps, still took the long step, with 969 steps' work in one. That is [fixed too](flip_hides_in_one_step.md).
 
 ## A thousand mailings
 

@@ -1,6 +1,7 @@
 """A tenant's language, all words and negative filters, through the whole path of a request."""
 
 import asyncio
+from collections import Counter
 from unittest.mock import patch
 
 import msgspec
@@ -11,6 +12,8 @@ from efface.base.languages import LANGUAGES
 from efface.base.tasks import attempt
 from efface.engine.index.terms import chunk_words, query_words
 from efface.engine.slice import Slice
+from efface.shard.calls import TakeRecords
+from efface.shard.spread import moving
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
 
@@ -125,3 +128,25 @@ def test_endings_and_accents_do_not_count(language, stored, asked):
 def test_no_language_loses_a_word(language):
     words = chunk_words(["a s \u00e9 \u0439 \u0627\u0644 \u9000 12 _ " + "x" * 9000, ""], None, language)
     assert len([*filter(None, words.split(b"\0"))]) == 9 + 2
+
+
+@pytest.mark.parametrize("a_record_s", [0, 0.02])
+@simulated(nodes=1, shards=2)
+async def test_ranges_stay_small_if_their_records_are_slow_to_move(shop, monkeypatch, a_record_s):
+    """As they are while their words are stemmed for the first time."""
+    sizes = Counter()
+
+    def delay(_, __, call):
+        if isinstance(call, TakeRecords) and call.items:
+            sizes[call.move.first] += len(call.items)
+            return a_record_s * len(call.items)
+        return None
+
+    monkeypatch.setattr(moving, "FIRST_CHUNKS", 40)
+    monkeypatch.setattr(moving, "RANGE_CHUNKS", 320)
+    shop.world.wires.taps.append(delay)
+    await shop.store(*(record(f"r{n}", "walking") for n in range(1000)))
+    await shop.ask("put_tenant", s.TenantSettings(2, language="english"))
+    await shop.world.until(lambda: shop.world.etcd.state.spreading, 120)
+    assert max(sizes.values()) < 80 if a_record_s else len(sizes) == 3
+    assert len(await shop.found("walked")) == 1000

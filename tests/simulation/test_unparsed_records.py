@@ -40,9 +40,7 @@ async def test_a_preview_is_answered_just_after_a_start_with_dozens_of_huge_reco
     assert await preview()
 
 
-@pytest.mark.parametrize(
-    ("subject", "written"), [("ada@x.org", "Ü Ada%40X.org"), ("+442079460958", "020 7946-0958")]
-)
+@pytest.mark.parametrize(("subject", "written"), [("ada@x.org", "Ü Ada%40X.org"), ("+442079460958", "020 7946-0958")])
 @pytest.mark.parametrize("parsed", [0, 8])
 @simulated(nodes=1)
 async def test_a_preview_parses_only_the_texts_that_may_mention_its_target(shop, monkeypatch, subject, written, parsed):

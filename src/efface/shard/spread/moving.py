@@ -34,7 +34,8 @@ from efface.shard.spread.strays import misplaced
 from efface.shard.store import Store
 from efface.shard.writes.pending import require_finished
 
-RANGE_CHUNKS = 16_000  # about how much is frozen at once
+FIRST_CHUNKS, RANGE_CHUNKS = 2000, 16_000  # about the least and the most that is frozen at once
+FROZEN_S = 1.0  # a range has as many chunks as would move in this time, at the last one's pace
 RETRY_S = 0.5
 BATCH_KEYS = 512
 
@@ -44,6 +45,7 @@ class Mover:
         self._follower, self._state = store.follower, store.state
         self._announcer = Announcer(store.env, store.state)
         self._stirred = Signal()
+        self._paces: dict[bytes, float] = {}  # by tenant, the chunks a second of its last range
         store.duties.append(lambda primary: keep_up(store.env, moving=lambda: self._move_ranges(primary)))
         store.follower.on_command.append(self._on_command)
         store.as_primary(calls.TakeRecords, taking.take_records)
@@ -67,6 +69,7 @@ class Mover:
                 # Half of the time is left to searches, and to reads that must start again when a range moves.
                 await asyncio.sleep(min(now_s() - began_s, RETRY_S) if done else RETRY_S)
             else:
+                self._paces = {key: pace for key, pace in self._paces.items() if key in self._state.spreading}
                 await self._stirred.wait(RETRY_S if self._state.spreading else 60)
 
     def _due(self, primary: Primary) -> list[tuple[bytes, Move]]:
@@ -91,11 +94,13 @@ class Mover:
         await primary.writable()
         slice_ = primary.slice(key)
         async with slice_.condensing:  # the nightly watermark must stand still while it is compared with numbers
-            if tenant.move is None:
+            chunks_a_slot, began_s, is_new = _chunks_a_slot(tenant, slice_), now_s(), tenant.move is None
+            if is_new:
                 # Nothing is frozen until the target has shown that it can take records.
                 forgotten = watermark_of(slice_, FORGOTTEN_KEY)  # which stands still while the tenant is being spread
                 await ask_primary(self._follower, move.target, calls.TakeRecords, key, move, [], [], forgotten)
-                move = _narrowed(move, tenant, slice_)
+                chunks = min(max(FIRST_CHUNKS, self._paces.pop(key, 0) * FROZEN_S), RANGE_CHUNKS)
+                move = replace(move, first=max(move.first, move.end - math.ceil(chunks / chunks_a_slot)))
                 await primary.propose(c.BeginMove(key, shaped_at, move))
             if tenant.move != move:
                 return False
@@ -111,14 +116,15 @@ class Mover:
             await self._follower.published(flipped_at)  # or a rebuilt control store might give the range back
             await _let_go(primary, slice_, slice_.catalog.records_in(move))
             await primary.propose(c.EndMove(key, flipped_at))
+        if is_new:
+            self._paces[key] = (move.end - move.first) * chunks_a_slot / max(now_s() - began_s, 1e-3)
         return True
 
 
-def _narrowed(move: Move, tenant: Tenant, slice_: Slice) -> Move:
+def _chunks_a_slot(tenant: Tenant, slice_: Slice) -> float:
     """Keys are digests, so each slot holds about the same."""
     size = max(slice_.catalog.chunks, slice_.catalog.records, 1)
-    slots = math.ceil(RANGE_CHUNKS * ranges.slots_owned(tenant)[move.source] / size)
-    return replace(move, first=max(move.first, move.end - slots))
+    return size / max(ranges.slots_owned(tenant).get(slice_.shard, 0), 1)
 
 
 async def _copy(primary: Primary, slice_: Slice, move: Move) -> None:
