@@ -46,7 +46,8 @@ Narrower is not always cheaper. Near ties make a search read more rows from disk
 8,000 erasures, the largest tenant's leaving and `efface chaos`, all but 379 erasures were certified after 123 s. That round gave no verdict,
 because of the wait for jobs. **The nodes used 16 cores before the burst began,** which we suspect of chaos's load and did not take apart. In
 the round `zone`, `efface cluster replace` failed just after the loss, and the script now repeats it. Two members of etcd stopped with a fatal
-error and were started again; the cause was not seen.
+error and were started again; the cause was not seen. Both have been explained since: [the command](bugs/replace_fails_after_zone_loss.md) and
+[the members](bugs/joining_member_of_etcd_ends.md).
 
 Six nodes on two crowded cores came through a lost zone and a rebuild, far over the limits on latency. Two sampled writes were not found in
 time, which is unexplained. `efface chaos` reported a late write. The history suggests a false alarm: a try that timed out had landed, and its

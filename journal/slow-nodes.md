@@ -85,7 +85,7 @@ On real nodes the gain is **not shown**. With the load above on four cores, the 
 code after 3.7 and 2.1 s. From 5 s on, the writes' p99 was 163 and 61 ms, and then 59 and 37 ms. At a more crowded time the old code had needed
 4.8 and 2.6 s, with 472 and 207 ms. On two cores for all, the peers fail their tests too, and the node is not named.
 
-**A lossy node is still not named if its processes keep stalling.** We stopped every simulated node for about 50 ms in each 300. A loss of 20% was then
+**A lossy node was not named if its processes keep stalling.** We stopped every simulated node for about 50 ms in each 300. A loss of 20% was then
 named within 15 s in none of 16 runs. The peers do not excuse the node, as we had guessed. It passes its own test: a resent ping takes 200 ms,
 so it nearly always overlaps a stall, and is discarded. Counting the part of such a trip that came after the stall also named none in 16 runs, and was not kept.
-To subtract the length of both ends' stalls, or to compare the kernels' shares of resent packets, is left to try.
+Subtracting the length of both ends' stalls [has cured it](bugs/lossy_node_unnamed.md).

@@ -28,3 +28,13 @@
 - **Since large calls [take turns](../neighbours.md),** with three nodes on two cores: neighbours' writes waited at most 0.6 s beside the phrases,
   0.3 s beside the `meta` keys, and 1.3 and 1.5 s beside the Chinese text. The script's limit is 1.5 s. Each replica still sorts a record's words in
   one step of 0.45 s. The search loops cannot read so large a run unsorted, so the sort cannot simply be left to a thread.
+
+## The sort
+
+- **Fix.** A record with a megabyte of words is shown in a step of its own. Before that, a thread builds its run in private memory (`sort_aside`
+  in `engine/index/runs.py`), which is wiped afterwards. The step only copies it, so no search meets an unsorted run.
+- **Gain.** For 4 MiB of Chinese, the sort's share of the step fell from 0.19 to 0.01 CPU-seconds, and the whole step from 0.25 to 0.08.
+- **Tests.** `test_the_longest_sort_of_words_on_the_loop_does_not_grow_with_the_record` and
+  `test_words_that_are_sorted_ahead_give_the_very_same_run`. The expected failure had counted every sort, so it would also have counted the thread's.
+- **Cost.** About 100 MB of memory while such a record is sorted, and its words are hashed twice.
+- **Left.** Hashing and copying still grow with the record, up to its limit of 4 MiB. A start, a copy and a move index it as before.
