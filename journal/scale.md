@@ -166,7 +166,8 @@ together, and we do not know which did more. They were not run with 200 million 
 45 nodes shared 32 cores with other work, at a load average of 170 and with memory nearly gone. From about 80 s after a zone
 was frozen, almost no new erasure was recorded. Later the leader proposed the same revocation every 5.5 s for 80 s, until we
 stopped the run. The cause was not found, and it did not happen on separate machines. Our guess: when etcd takes longer than
-the 0.4 s that nodes allow the hub, they all append by themselves, and lose the race for the tip to each other.
+the 0.4 s that nodes allow the hub, they all append by themselves, and lose the race for the tip to each other. That has been
+[shown and mended](bugs/voters_race_for_a_slow_store.md) since.
 
 ## Faults of the harness
 

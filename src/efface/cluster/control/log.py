@@ -28,7 +28,7 @@ from efface.cluster.control.follower import apply, learn_members
 from efface.cluster.control.images import Images
 from efface.cluster.control.indexing import Indexing
 from efface.cluster.control.introductions import Introductions
-from efface.cluster.control.log_appenders import FORWARD_S, LogAppenders
+from efface.cluster.control.log_appenders import LogAppenders
 from efface.cluster.control.log_ids import LogIds, position_of
 from efface.cluster.control.model import majority, without
 from efface.cluster.control.proposals import PROPOSAL_S, Proposal, Proposals, checked_size
@@ -376,7 +376,7 @@ class Log:
                 self._spacing.note_answered()
 
     def _can_append(self, _: calls.CanAppend) -> float | None:
-        return now_s() if self._admitted and now_s() < self._appending_since_s + FORWARD_S else None
+        return now_s() if self._admitted and now_s() < self._appending_since_s + self.appenders.patience_s else None
 
     async def _forwarded(self, call: calls.Forward) -> calls.Appended:
         node = self.state.nodes.get(self._env.node)
@@ -451,7 +451,9 @@ class Log:
                 return
             raw = await self._proposer.choose(voters, after, raw)
         ours = Tip(after.position + 1, c.link_of(raw))
+        began_s = now_s()
         tip = await self._store.append(after, raw, ours.link)
+        self.appenders.note_append(now_s() - began_s)
         if tip == ours:
             self.take([raw])
         elif tip.position > after.position:

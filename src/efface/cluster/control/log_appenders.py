@@ -17,6 +17,7 @@ from efface.cluster.control.state import ClusterState
 
 FORWARD_S = 0.4
 SLOW_FORWARD_S = 2.0
+LATE_APPENDS, LATE_MEMORY_S = 3, 10.0  # so many in a row show a slow store, and not just an election
 LOOK_S = 0.5
 LOOKS_PER_S = 250  # from all nodes together
 
@@ -34,6 +35,7 @@ class LogAppenders:
         self._env, self._state = env, state
         self._shunned: set[str] = set()
         self._ahead_s: dict[str, float] = {}  # how far at least each log appender's clock is ahead of ours
+        self._late_appends, self._appended_s = 0, 0.0
         env.net.handle(PassOver, lambda call: self._shunned.add(call.node))
 
     def _before_me(self) -> tuple[list[str], bool]:
@@ -45,10 +47,16 @@ class LogAppenders:
 
     @property
     def _is_slow(self) -> bool:
-        return self._env.node in self._env.notices.slow
+        """This node is, or else the store."""
+        is_store_slow = self._late_appends >= LATE_APPENDS and now_s() < self._appended_s + LATE_MEMORY_S
+        return is_store_slow or self._env.node in self._env.notices.slow
+
+    def note_append(self, took_s: float) -> None:
+        """If this node's own are late too, no appender is to blame. A prompt one, by either way, ends that."""
+        self._late_appends, self._appended_s = self._late_appends + 1 if took_s > FORWARD_S / 2 else 0, now_s()
 
     @property
-    def _patience_s(self) -> float:
+    def patience_s(self) -> float:
         """A slow node must not blame the appender for its own lateness. It would race it for the tip, and lose."""
         return SLOW_FORWARD_S if self._is_slow else FORWARD_S
 
@@ -72,9 +80,10 @@ class LogAppenders:
             if appender not in self._shunned and appender not in self._ahead_s:
                 await self._look(appender)
             if appender not in self._shunned:
-                ends_s = min(call.deadline_s, now_s() + 2 * self._patience_s)
+                ends_s = min(call.deadline_s, (began_s := now_s()) + 2 * self.patience_s)
                 copy = replace(call, deadline_s=ends_s + self._ahead_s[appender])
-                if appended := await attempt(self._env.net.call(Address(appender, "log"), copy, self._patience_s)):
+                if appended := await attempt(self._env.net.call(Address(appender, "log"), copy, self.patience_s)):
+                    self.note_append(now_s() - began_s)
                     return appended
                 self._shunned.add(appender)
                 # Several may have gone together, and finding that out in turn would cost a time-out for each.
@@ -94,7 +103,7 @@ class LogAppenders:
             await attempt_all(map(self._look, appenders[: in_use + 1]))
 
     async def _look(self, appender: str) -> None:
-        clock_s = await attempt(self._env.net.call(Address(appender, "log"), calls.CanAppend(), self._patience_s))
+        clock_s = await attempt(self._env.net.call(Address(appender, "log"), calls.CanAppend(), self.patience_s))
         if clock_s is None:
             self._shunned.add(appender)
         else:
