@@ -34,7 +34,9 @@
 - **Fix.** A record with a megabyte of words is shown in a step of its own. Before that, a thread builds its run in private memory (`sort_aside`
   in `engine/index/runs.py`), which is wiped afterwards. The step only copies it, so no search meets an unsorted run.
 - **Gain.** For 4 MiB of Chinese, the sort's share of the step fell from 0.19 to 0.01 CPU-seconds, and the whole step from 0.25 to 0.08.
+  On real nodes the gain is **not shown**: the script ran once, at a load average over 100, where a neighbour waited 1.5 s and it could not judge.
 - **Tests.** `test_the_longest_sort_of_words_on_the_loop_does_not_grow_with_the_record` and
   `test_words_that_are_sorted_ahead_give_the_very_same_run`. The expected failure had counted every sort, so it would also have counted the thread's.
 - **Cost.** About 100 MB of memory while such a record is sorted, and its words are hashed twice.
 - **Left.** Hashing and copying still grow with the record, up to its limit of 4 MiB. A start, a copy and a move index it as before.
+  A later write to the same shard is shown after that record, and so still waits for the thread.
