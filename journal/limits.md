@@ -283,3 +283,16 @@ A tester (a model) that wrote neither the arguments on outside stores nor those 
 | A roll-up before the first embedder | Impossible by default. A setting would help those who set it. |
 | A broken nameless worker | Impossible to judge. What only such workers have failed could be offered again, at growing intervals. |
 | A preview of an uncommitted write | Can be narrowed, by saying so in the reply. |
+
+Another tester (a model) checked the arguments on places and proofs. Those for two abandoned places, a block clone, stopped clocks with the
+bundle away and failed subjects with `encrypt=false` hold. These do not:
+
+| Limit | Verdict, and the fix |
+| --- | --- |
+| A cut-off node takes a revoked token | Can be narrowed. Ask for `recovery.key` in `cluster recover` alone, when the snapshots' note cannot be read. |
+| Searches stop and erasures wait while a place is away | Merely costly. The argument holds for two places, and three mirrors are untried. |
+| Former nodes sign | A key file with no date could still need `--trust-old-key`. |
+| Old blocks under a living key | The scheduled rotation is unfinished, and has not failed. |
+
+A third found that the argument for a captured member holds. That for [the pairs in the control log](bugs/open/revoked_disk_pairs_person_and_record.md)
+holds only for the entries that exist. It proposed a blinding key, wrapped under each data key and sealed to `recovery.key`, which is untried.

@@ -179,6 +179,25 @@ async def test_lost_artifacts_come_back_though_later_ones_cite_the_same_remote_r
     assert not await shop.found("made again")
 
 
+async def bring_back_lost_nodes(shop) -> None:
+    for machine in [machine for machine in shop.world.machines.values() if machine.gone]:
+        machine.gone, machine.holds = False, 0
+        machine.start()
+    await shop.settle()
+
+
+@simulated(nodes=7)
+async def test_a_repeat_after_one_give_up_hides_no_edit_that_the_next_one_loses(shop):
+    await shop.store(record("r", "first"))
+    await lose(shop)
+    await bring_back_lost_nodes(shop)
+    await shop.store(record("r", "first"))
+    restore = await lose(shop, record("r", "edited"))
+    await shop.store(s.Record("r", ["bob"], patch=True))
+    await restore()
+    assert await shop.text("r") == "edited"
+
+
 @pytest.mark.parametrize("between", ["a snapshot", "another give-up"])
 @pytest.mark.parametrize("state", ["open", "closed"])
 @simulated(nodes=7)
@@ -191,10 +210,7 @@ async def test_two_patches_hide_no_lost_edit(shop, state, between):
     await shop.store(patch := s.Record("r", patch=True, meta={"state": state}))
     await shop.snapshot()
     if between == "another give-up":
-        for machine in [machine for machine in shop.world.machines.values() if machine.gone]:
-            machine.gone, machine.holds = False, 0
-            machine.start()
-        await shop.settle()
+        await bring_back_lost_nodes(shop)
         backups.append(Backup(shop.world))
         await lose_and_give_up(shop)
     await shop.store(patch)

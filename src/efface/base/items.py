@@ -63,9 +63,9 @@ class Item(Struct, array_like=True, frozen=True, gc=False):
 
 # Which clients' writes have changed an item: the shard, seqno and digest of each. See shard/writes/fence.py.
 Writes = tuple[tuple[int, int, bytes], ...]
-# For each loss since which a record has been written: when it had last been written before, as a version, and the parts
-# that it has been given since. None stands for all. See shard/writes/given_parts.py.
-Forks = tuple[tuple[int, tuple[int | str, ...] | None], ...]
+# For each loss since which a record has been written: when it was last written before, as a version; the parts that
+# it has been given since, or None for all; and the term of the first such write. See shard/writes/given_parts.py.
+Forks = tuple[tuple[int, tuple[int | str, ...] | None, int], ...]
 
 
 class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):

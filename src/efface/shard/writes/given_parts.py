@@ -3,7 +3,7 @@
 from collections.abc import Collection, Sequence
 
 from efface.base.items import Forks, Head, RecordDetail
-from efface.engine.catalog import TERM_SHIFT, VERSIONS_A_TERM
+from efface.engine.catalog import VERSIONS_A_TERM
 from efface.shard.writes.events import Part
 
 PARTS_LISTED, LOSSES_LISTED = 256, 16
@@ -16,11 +16,12 @@ def with_parts(some: Sequence[Part] | None, more: Collection[Part] | None) -> tu
     return parts if len(parts := tuple(dict.fromkeys([*some, *more]))) <= PARTS_LISTED else None
 
 
-def forks_after(head: Head, detail: RecordDetail, given: Sequence[Part] | None, is_first_since_loss: bool) -> Forks:
-    forks = (*detail.forks, (written_in(head, detail), ())) if is_first_since_loss else detail.forks
+def forks_after(head: Head, detail: RecordDetail, given: Sequence[Part] | None, term: int | None) -> Forks:
+    """The `term` is given for the first write since a loss."""
+    forks = detail.forks if term is None else (*detail.forks, (written_in(head, detail), (), term))
     if not forks:
         return ()
-    last = forks[-1][0], with_parts(forks[-1][1], given)
+    last = forks[-1][0], with_parts(forks[-1][1], given), forks[-1][2]
     return (last,) if last[1] is None else (*forks[-LOSSES_LISTED:-1], last)
 
 
@@ -29,14 +30,14 @@ def written_in(head: Head, detail: RecordDetail) -> int:
 
     A repeat since a loss takes no version, and yet comes after all that was lost.
     """
-    is_repeated = detail.forks and head.version <= detail.forks[-1][0] and not head.deleted
-    return detail.undone or max(head.version, (head.seqno >> TERM_SHIFT) * VERSIONS_A_TERM if is_repeated else 0)
+    term = detail.forks[-1][2] if detail.forks and not head.deleted else 0
+    return detail.undone or max(head.version, term * VERSIONS_A_TERM)
 
 
 def given_in(head: Head, detail: RecordDetail, part: Part | None) -> int:
     """As `written_in`, at the latest. None stands for the parts that no event has named."""
     version = written_in(head, detail)
-    for before, parts in reversed(detail.forks):
+    for before, parts, _ in reversed(detail.forks):
         if parts is None or part in parts:
             break
         version = before

@@ -67,6 +67,7 @@ class Reviser:
         self.forgotten_version = mark.version if (mark := slice_.catalog.heads.get(FORGOTTEN_KEY)) else 0
         self.birth = state.outside.births(slice_.tenant)[-1] if state.outside.losses else 0
         self._now_ms = state.clock_ms
+        self._term = max(state.shards[slice_.shard].term, state.tenants[slice_.tenant].least_term)
 
     def updated(self, old: Item, draft: Item, version: int, given: Sequence[Part] | None = None) -> Item:
         """`given` are the parts that its events have given, unless that is all."""
@@ -75,8 +76,8 @@ class Reviser:
         if is_as_deleted and version not in (old.head.version, rewritten_in(record)):
             return record  # it has only gained subjects, which does not show that its deletion still stands
         if self.has_had_loss:
-            forks = forks_after(old.head, record_detail(body_of(old).detail), given, self.is_from_before_loss(old))
-            record = with_detail(record, forks=forks)
+            term = self._term if self.is_from_before_loss(old) else None
+            record = with_detail(record, forks=forks_after(old.head, record_detail(body_of(old).detail), given, term))
         return _after_loss(old if self._may_have_descendants else None, record, self._lost_at)
 
     @property
