@@ -279,7 +279,7 @@ A tester (a model) that wrote neither the arguments on outside stores nor those 
 | A purger of 0.2.0 relabels rows | Merely costly. Its token gives it away, so answer `conflict` to its undated registration of a revived record. |
 | `meta` before a first build | Merely costly. List the doubtful artifacts, and offer to strip them. |
 | A late row | Can be narrowed. Let `publish` open a publication and close it in its call to the gate, and wait for open ones. |
-| A row that has gained a person | Can be narrowed. `allowed` could send the rows' subjects, and a PostgreSQL trigger that runs afterwards sees generated columns. |
+| A row that has gained a person | Can be narrowed. `allowed` could send the rows' subjects. PostgreSQL's generated columns and triggers have since been [fixed](bugs/open/gained_person_passes_gate.md). |
 | A roll-up before the first embedder | Impossible by default. A setting would help those who set it. |
 | A broken nameless worker | Impossible to judge. What only such workers have failed could be offered again, at growing intervals. |
 | A preview of an uncommitted write | Can be narrowed, by saying so in the reply. |

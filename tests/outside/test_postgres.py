@@ -612,8 +612,56 @@ def test_a_row_is_marked_in_the_role_of_a_subscriptions_worker(database, rig):
     assert db.execute("UPDATE chunks SET people = '{cy}' RETURNING efface_keys").fetchall() == [([key(1), "changed"],)]
 
 
-@pytest.mark.parametrize("trigger", ["efface_mark", "efface_mark_undo"])
+@pytest.mark.parametrize("trigger", ["~efface_mark", "~efface_mark_undo"])
 def test_a_marking_trigger_that_was_dropped_is_renewed(database, rig, trigger):
     (store := rig.open(FIELDS)).prepare()
-    (db := database[1]).execute(f"DROP TRIGGER {trigger} ON chunks")
+    (db := database[1]).execute(f'DROP TRIGGER "{trigger}" ON chunks')
     assert store.bar(frozenset()) and db.execute("SELECT FROM pg_trigger WHERE tgname = %s", [trigger]).rowcount
+
+
+_COPYING = """
+ALTER TABLE chunks ADD cc text;
+CREATE FUNCTION copy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.cc = person_in(NEW.found); RETURN NEW; END';
+CREATE TRIGGER {} BEFORE INSERT OR UPDATE ON chunks FOR EACH ROW EXECUTE FUNCTION copy()
+"""
+_GENERATING = "ALTER TABLE chunks ADD cc text GENERATED ALWAYS AS {}"
+
+
+@pytest.mark.parametrize(
+    "deriving",
+    [
+        *map(_COPYING.format, ["a_first", "zz_last"]),
+        *map(_GENERATING.format, ["(person_in(found)) STORED", "(found #>> '{cc}') VIRTUAL"]),
+    ],
+    ids=["first trigger", "last trigger", "stored", "virtual"],
+)
+def test_a_row_is_marked_if_a_trigger_or_a_generated_column_adds_the_person(database, rig, deriving):
+    def keys_after(change):
+        return db.execute(f"UPDATE chunks SET {change} RETURNING efface_keys").fetchone()[0]
+
+    (db := database[1]).execute("""
+        ALTER TABLE chunks ADD found jsonb DEFAULT '{"cc": "cy"}';
+        CREATE FUNCTION person_in(jsonb) RETURNS text IMMUTABLE RETURN $1->>'cc'
+    """)  # PL/pgSQL has a variable of that column's name
+    db.execute(deriving)
+    (store := rig.open(replace(FIELDS, subjects=("people", "cc")))).prepare()
+    rig.put({"a": entry("a", key(1))})
+    assert keys_after("""found = '{"cc": "cy", "more": 1}'""") == [key(1)]
+    assert keys_after("""found = '{"cc": "di"}', efface_keys = efface_keys""") == [key(1)]
+    assert keys_after("""found = '{"cc": "ed"}'""") == [key(1), "changed"]
+    assert store.label([replace(row, keys=[key(1)]) for row in store.marked_page(None).rows]) == 1
+    assert keys_after("found = NULL") == [key(1)]
+
+
+def test_the_marking_trigger_is_renewed_when_a_generated_column_has_another_expression(database, rig):
+    def version():
+        return db.execute("SELECT xmin::text FROM pg_proc WHERE starts_with(proname, 'efface_mark')").fetchall()
+
+    (db := database[1]).execute(_GENERATING.format("(ticket || '!') STORED"))
+    (store := rig.open(replace(FIELDS, subjects=("people", "cc")))).prepare()
+    rig.put({"a": entry("a", key(1))})
+    first = version()
+    assert store.bar(frozenset()) and version() == first
+    db.execute("ALTER TABLE chunks ALTER cc SET EXPRESSION AS (lower(body))")
+    assert store.bar(frozenset())
+    assert db.execute("UPDATE chunks SET body = 'Cy' RETURNING efface_keys").fetchall() == [([key(1), "changed"],)]

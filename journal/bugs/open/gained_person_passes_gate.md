@@ -17,8 +17,15 @@ A row that gains a person or a record, without its keys being set, now gets a ke
 That hides an innocent row [until then](../orm_publish_stays_hidden.md), and each update of a row with keys calls a function, which was not timed.
 The test is `test_a_row_that_gains_a_person_is_hidden_until_it_is_swept`.
 
+**Fixed for generated columns and other triggers.** A tester (a model) proposed a trigger that runs after the write. That would have
+to update the row again, which fires the table's own triggers twice, so it was not built. Instead the triggers' names begin with a tilde,
+so that they fire last, and they work out a generated column from its expression, which serves for virtual ones too. The tests are
+`test_a_row_is_marked_if_a_trigger_or_a_generated_column_adds_the_person` and
+`test_the_marking_trigger_is_renewed_when_a_generated_column_has_another_expression`. Each update of a row with keys works out such an
+expression two or four times more, which was not timed.
+
 **What is left.** Valkey and OpenSearch have no trigger. In PostgreSQL, a program that writes every column back looks like a
-publisher, and the trigger sees neither a generated column nor what a later trigger changes.
+publisher, and a trigger whose name begins with a letter outside ASCII still fires later. A changed expression is followed only once the trigger is renewed.
 
 **Not tried.** `allowed` could take each row's subjects as an option. No program would have to change, and those that gave them would be safe in every store.
 

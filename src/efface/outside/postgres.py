@@ -74,6 +74,10 @@ attcollation IN (SELECT oid FROM pg_collation WHERE oid = attcollation AND NOT c
 FROM pg_attribute LEFT JOIN pg_constraint ON conrelid = attrelid AND contype = 'p'
 WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY 3
 """  # noqa: E501
+_EXPRESSIONS = """
+SELECT attname, '(' || pg_get_expr(adbin, adrelid) || ')' FROM pg_attrdef
+JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE adrelid = $1 AND attname = ANY ($2)
+"""
 # ORDER BY takes a type's own order, but `>` and `=` are looked up by name, and would fall back on those of text.
 _FIND_OPERATORS = """
 SELECT nspname, has_schema_privilege(n.oid, 'USAGE'),
@@ -91,15 +95,17 @@ CREATE OR REPLACE FUNCTION {refuse}() RETURNS trigger LANGUAGE plpgsql SECURITY 
 CREATE OR REPLACE TRIGGER efface_refuse_erased {when} INSERT OR UPDATE OF {keys} ON {table} FOR EACH ROW
 WHEN (NEW.{keys} IS NOT NULL AND current_setting('efface.labelling', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION {refuse}();
 CREATE OR REPLACE FUNCTION {mark}() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS {marking};
-CREATE OR REPLACE TRIGGER efface_mark BEFORE UPDATE ON {table} FOR EACH ROW
+CREATE OR REPLACE TRIGGER "~efface_mark" BEFORE UPDATE ON {table} FOR EACH ROW
 WHEN (cardinality(NEW.{keys}) > 0 AND current_setting('efface.labelling', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION {mark}();
-CREATE OR REPLACE TRIGGER efface_mark_undo BEFORE UPDATE OF {keys} ON {table} FOR EACH ROW
+CREATE OR REPLACE TRIGGER "~efface_mark_undo" BEFORE UPDATE OF {keys} ON {table} FOR EACH ROW
 WHEN (NEW.{keys}[cardinality(NEW.{keys})] = 'changed') EXECUTE FUNCTION {mark}('undo');
-ALTER TABLE {table} ENABLE ALWAYS TRIGGER efface_mark, ENABLE ALWAYS TRIGGER efface_mark_undo
+ALTER TABLE {table} ENABLE ALWAYS TRIGGER "~efface_mark", ENABLE ALWAYS TRIGGER "~efface_mark_undo"
 """  # noqa: E501
 # The cluster has not heard of what a row has gained, so the row gets a key of no record until it is swept. A publisher
 # has told it, and differs only in that it sets the keys, perhaps to what they were. That fires the second trigger.
+# Triggers fire in the order of their names, so the tilde lets these two see what the table's own have changed.
 _MARK = """
+#variable_conflict use_column
 DECLARE
     has_gained bool;
 BEGIN
@@ -150,11 +156,15 @@ END
 """
 _IS_GUARDED = f"""
 SELECT bool_and(tgenabled IN ('O', 'A')) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid IN {_TREE} AND prosrc = $2
-AND (SELECT count(*) FROM pg_trigger WHERE tgrelid = $1 AND tgname IN ('efface_mark', 'efface_mark_undo')) = 2
+AND (
+    SELECT count(*) FROM pg_trigger JOIN pg_proc mark ON mark.oid = tgfoid
+    WHERE tgrelid = $1 AND tgname IN ('~efface_mark', '~efface_mark_undo')
+    AND 0 < ALL (SELECT strpos(mark.prosrc, expression) FROM unnest($3::text[]) expression)
+) = 2
 """  # noqa: E501
 _HAS_UPDATE_TRIGGERS = f"""
 SELECT EXISTS (
-    SELECT FROM pg_trigger WHERE tgrelid IN {_TREE} AND NOT tgisinternal AND tgtype & 16 > 0 AND tgname NOT IN ('efface_refuse_erased', 'efface_mark', 'efface_mark_undo')
+    SELECT FROM pg_trigger WHERE tgrelid IN {_TREE} AND NOT tgisinternal AND tgtype & 16 > 0 AND tgname NOT IN ('efface_refuse_erased', '~efface_mark', '~efface_mark_undo')
 )
 """  # noqa: E501
 _NAMES = "SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
@@ -222,6 +232,17 @@ class _Table(NamedTuple):
     name: str
     caseless: list[str]  # the columns of ids in which it ignores letter case
     parts: dict[str, Composable]  # by their names in the queries
+    expressions: list[str]  # of the generated columns that name records or people
+
+
+def _expressions_of(db: psycopg.Connection[Any], oid: int, generated: list[str]) -> dict[str, str]:
+    """By column, and spelled for the search path of our triggers."""
+    if not generated:
+        return {}
+    with db.transaction(force_rollback=True):
+        db.execute(_TO_PRIMARY + "SET LOCAL search_path = pg_catalog, pg_temp")
+        found = db.execute(_TO_PRIMARY + _EXPRESSIONS, [oid, generated]).fetchall()
+    return dict(found)
 
 
 @contextmanager
@@ -323,9 +344,11 @@ class PostgresTable(Store):
         generated = next((how for column, _, _, how, *_ in columns if column == fields.tenant_field), "")
         self.can_be_bypassed = generated == "v"  # no trigger can read a virtual column
         caseless = [column for column, *_, is_blind, base in columns if is_blind or base.startswith(("citext", "uuid"))]
+        naming = fields.record, fields.sources, *fields.subjects
+        expressions = _expressions_of(db, oid, [each for each, _, _, how, *_ in columns if how and each in naming])
 
-        def as_id(column: str) -> Composable:
-            return SQL(_AS_IDS[bases[column]]).format(Identifier("t", column))
+        def as_id(column: str, expression: str | None = None) -> Composable:
+            return SQL(_AS_IDS[bases[column]]).format(SQL(expression) if expression else Identifier("t", column))
 
         def primary_key_in(json: str) -> Composable:
             return SQL(", ".join(f"({json}->>{at})::{types[column]}" for at, column in enumerate(primary)))
@@ -334,10 +357,10 @@ class PostgresTable(Store):
             return SQL(", ").join(Identifier("t", column) + SQL(cast) for column in names)
 
         def ids_in(names: Sequence[str | None], path: str = "$[*]") -> Composable:
-            """A generated column has no value yet for a trigger."""
+            """A generated column has no value yet for a trigger, which must work it out."""
             found = SQL("jsonb_path_query_array(coalesce(to_jsonb({}), '[]'), {})")
-            plain = (column for column, _, _, how, *_ in columns if column in names and not how)
-            return SQL(" || ").join([SQL("'[]'::jsonb"), *(found.format(as_id(each), path) for each in sorted(plain))])
+            values = (as_id(column, expressions.get(column)) for column in sorted(types) if column in names)
+            return SQL(" || ").join([SQL("'[]'::jsonb"), *(found.format(value, path) for value in values)])
 
         ids = ids_in([fields.record]), ids_in(fields.subjects)
         if fields.sources:
@@ -366,7 +389,8 @@ class PostgresTable(Store):
             "stamp": stamp,
             "row": SQL("jsonb_build_array({})::text, {}, t.xmin::text").format(listed(primary, "::text"), stamp),
         }
-        return _Table(oid, schema, name, [column for column in fields.lineage if column in caseless], parts)
+        caseless = [column for column in fields.lineage if column in caseless]
+        return _Table(oid, schema, name, caseless, parts, list(expressions.values()))
 
     def _address_of(self, db: psycopg.Connection[Any], schema: str, name: str) -> str:
         return repr([*self._server, db.info.dbname, schema, name])
@@ -504,7 +528,7 @@ class PostgresTable(Store):
     def bar(self, keys: frozenset[str]) -> bool:
         """The trigger may be an earlier release's, or have gone in a restore. One that is disabled stays so."""
         db, table = self._current()
-        if (is_guarded := self._ask(_IS_GUARDED, table.oid, self._function(_REFUSE))) is None:
+        if (is_guarded := self._ask(_IS_GUARDED, table.oid, self._function(_REFUSE), table.expressions)) is None:
             try:
                 with db.transaction():
                     self._set_up()
