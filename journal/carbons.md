@@ -47,3 +47,5 @@ Only from seven nodes up. It has not been measured.
 - The operator still gives the shard up. To do that unasked and then destroy the old nodes' keys, the cluster would have to read the snapshot
   and all carbons first, and know that the carbons began before that snapshot. The binder does not record that yet.
 - Nobody reads a carbon's items before a give-up, so damage to them shows only then, as a warning.
+- A tester (a model) showed with `writes_need_snapshot_shares` that a bare majority takes no write if it cannot open the snapshots' key. That is new with
+  the carbons. They stay, since a wait is better than the loss that they end.

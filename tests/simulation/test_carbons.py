@@ -10,6 +10,7 @@ import msgspec
 import pytest
 
 from efface.api import schemas as s
+from efface.bundle.facts import binder_of
 from efface.bundle.stores.objects import ArchiveError, Conflict
 from efface.shard.facts.carbons import SMALL_CARBONS, Carbons
 from efface.shard.facts.upkeep import TIDY_S
@@ -285,3 +286,34 @@ async def test_any_history_reads_the_same_after_its_shard_is_lost_amid_writes(sh
     assert [(one, other) for one, other in zip(expected, await read_all(), strict=True) if one != other] == []
     assert [name for name, count in busy.items() if int(await shop.text(name) or 0) < count] == []
     await erase(f"p{rng.randrange(12)}")
+
+
+@pytest.mark.parametrize("waits", [True, False])
+@pytest.mark.parametrize("lost", ["the newest snapshot", "the binder"])
+@simulated(keeps_writes=True, nodes=7)
+async def test_writes_that_are_in_no_snapshot_and_no_carbon_get_a_new_snapshot(shop, lost, waits):
+    await begin(shop)
+    await shop.store(record("late", "text"))
+    if lost == "the binder":
+        for machine in shop.world.machines.values():
+            machine.kill()
+        del shop.bundle.objects[binder_of(0)]
+        for machine in shop.world.machines.values():
+            machine.start()
+    else:
+        newest = await shop.snapshot()
+        await shop.store(record("later", "text"))
+        await asyncio.sleep(2 * TIDY_S)
+        newer = await shop.snapshot()
+        await asyncio.sleep(2 * TIDY_S)
+        need(b"late" not in copied(shop), "the carbons to have gone")
+        for taken in newest, newer:
+            await shop.ask("delete_snapshot", id=taken)
+    await shop.store(record("last", "text"))
+    await asyncio.sleep(2 * TIDY_S * waits)
+    await lose_and_give_up(shop)
+
+    async def is_warned():
+        return "has lost copies of writes" in repr(await shop.ask("cluster"))
+
+    assert await shop.text("late") == "text" or (not waits and await within(10, is_warned))

@@ -64,6 +64,7 @@ class Binder(Struct, array_like=True, frozen=True):
     settled_term: int = 0  # all deletions of earlier terms have facts, also those that were never acknowledged
     carbons: dict[bytes, int | None] = {}  # as `sheets` (carbons.py)
     archive: str = ""  # the marker of the snapshots that they add to. Empty while the shard makes none
+    builds_on: int = 0  # the carbons and a snapshot with a lower number may both lack a write
 
     @property
     def keys(self) -> set[bytes]:

@@ -130,7 +130,10 @@ class Carbons:
             first = Summary({}, {slice_.tenant: slice_.catalog.last_seqno for slice_ in self._replica.slices()}, 0)
             with binding.writing() as writing:
                 await writing.write(key := new_key(), seal_summary(key, first))
-                await binding.change(lambda binder: replace(binder, carbons={key: None}, archive=archive))
+                builds_on = self._state.snapshots.taken + 1 if binding.held.has_gap else 0
+                await binding.change(
+                    lambda old: replace(old, carbons={key: None}, archive=archive, builds_on=builds_on)
+                )
         through = dict[bytes, int]()
         async for listed, summary in self.summaries():
             self._learn(listed, summary or Summary({}, {}, 0))
@@ -262,7 +265,10 @@ class Carbons:
             raise Unavailable("the recovery bundle still has the key of a purged copy of writes")
 
     async def tidy(self, save: Callable[[], Awaitable[None]]) -> None:
-        """A give-up loads the newest whole snapshot, so a carbon need not wait for the older ones to go."""
+        """A give-up loads the newest whole snapshot, so a carbon need not wait for the older ones to go.
+
+        If that snapshot is deleted after all, or the binder is lost, only a new one has every write again.
+        """
         if not self.are_in_use:
             return
         await save()
@@ -270,8 +276,14 @@ class Carbons:
         lost = [key for key, its in self._known.items() if key in gone or (its.rows and items_key(key) in gone)]
         await self._copy_again(lost, save)
         dates, newest = self._binding.held.carbons, state.snapshots.newest_whole
+        snapshots = state.snapshots
+        if 0 < newest < self._binding.held.builds_on and not (snapshots.taking or snapshots.restoring):
+            await self._primary.propose(
+                c.TakeSnapshot(f"auto-{snapshots.taken + 1}", self._replica.env.wall_ms(), None)
+            )
         if covered := {key for key, taken in dates.items() if taken is not None and taken < newest}:
             await self._replica.follower.bundled(state.position)
+            await self._binding.change(lambda old: replace(old, builds_on=max(old.builds_on, newest)))
             self._covered |= covered & self._known.keys()
             await save()
 

@@ -15,6 +15,8 @@ async def reclaim(primary: Primary) -> None:
     """A restore has a new marker, and so takes none: it goes back to the snapshot that the operator has chosen."""
     archive = primary.facts.binding.held.archive
     if archive and archive == primary.state.snapshots.marker:
+        if primary.state.snapshots.newest_whole < primary.facts.binding.held.builds_on:
+            primary.facts.carbons.note_loss()
         summaries = {key: summary async for key, summary in primary.facts.carbons.summaries() if summary}
         await _take(primary, summaries, artifacts=False)
         while await _take(primary, summaries, artifacts=True):  # one may have died of a parent that was out of date
