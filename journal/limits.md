@@ -135,8 +135,9 @@ The author of the fixes wrote these arguments, after that review.
 
 ### A purger of 0.2.0 relabels a revived record's undated rows
 
-- **Impossible.** Its sweep registers a row without the row's key, and stores the key that it gets. A publisher makes the very same
-  call for a new row, and must get a key. The cure is to upgrade the purger.
+- **Argument.** Its sweep registers a row without the row's key, and stores the key that it gets. A publisher makes the very same
+  call for a new row, and must get a key.
+- **Merely costly.** The tokens differ. It is [fixed](bugs/old_purger_relabels_revived_rows.md) for the token of a custodian with no fingerprint, and open for the rest.
 
 ### A late row lands after the certificate
 
@@ -270,13 +271,13 @@ The developer (a model) who worked on these bugs wrote the arguments. In each, a
 
 ## A second reviewer's verdicts
 
-A tester (a model) that wrote neither the arguments on outside stores nor those on two histories checked them by reading. None of these fixes has been tried.
+A tester (a model) that wrote neither the arguments on outside stores nor those on two histories checked them by reading. A fix is untried unless its row says otherwise.
 
 | Limit | Verdict, and the fix |
 | --- | --- |
 | A lost deletion is repeated with no revision; a redaction is sent again | Impossible. |
 | A registration by 0.2.0 | Impossible to decide, though the restore could list such records. Its expected failure made a true empty write, which no correct product could pass, and is deleted. |
-| A purger of 0.2.0 relabels rows | Merely costly. Its token gives it away, so answer `conflict` to its undated registration of a revived record. |
+| A purger of 0.2.0 relabels rows | Merely costly, since its token gives it away. [Fixed](bugs/old_purger_relabels_revived_rows.md) while its custodian has no fingerprint. |
 | `meta` before a first build | Merely costly. List the doubtful artifacts, and offer to strip them. |
 | A late row | Can be narrowed. Let `publish` open a publication and close it in its call to the gate, and wait for open ones. |
 | A row that has gained a person | Can be narrowed. `allowed` could send the rows' subjects. PostgreSQL's generated columns and triggers have since been [fixed](bugs/open/gained_person_passes_gate.md). |

@@ -14,5 +14,5 @@ with no fingerprint are refused instead. A sweep for each erasure was rejected, 
 `test_a_purger_with_no_fingerprint_is_given_the_very_keys_that_rows_carry`,
 `test_a_purger_with_no_fingerprint_is_refused_once_a_record_has_more_lives_than_tasks_list`.
 
-**Cost.** In such a tenant, up to 64 entries in the log, and tasks up to 64 times as large. The old purger's own sweep
-[still relabels](../limits.md#a-purger-of-020-relabels-a-revived-records-undated-rows) the rows that no revision dates.
+**Cost.** In such a tenant, up to 64 entries in the log, and tasks up to 64 times as large. The old purger's sweep
+had [a bug of its own](old_purger_relabels_revived_rows.md).

@@ -1,11 +1,14 @@
 """What tells an outside row of a deleted record from a row of the record that is then written under its id."""
 
+from unittest import mock
+
 import pytest
 
 from efface.api import schemas as s
 from efface.base.errors import Refused
 from efface.cluster.control.outside import LISTED_LIVES
 from efface.outside import stem_of
+from tests.simulation import world
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
 from tests.simulation.test_outside_stores import adopted, confirm, go_back, is_held, purged, source, sweep, tasks_of
@@ -14,6 +17,16 @@ from tests.simulation.test_outside_stores import adopted, confirm, go_back, is_h
 async def revive(shop, deleted=None, written=None, who="ann"):
     await shop.store(s.Record("r", deleted=True, revision=deleted))
     return (await shop.put(record("r", "new", who=who, revision=written))).results[0].key
+
+
+async def swept_as_by_0_2_0(app, row):
+    """That purger registers with its custodian's token, does not give the row's key, and stores what it gets."""
+    issued, [its] = await app.client.put_custodian(app.name, [app.tenant]), app.rows[row]["sources"]
+    with mock.patch.object(world, "TOKEN", issued.token.encode()):
+        [result] = await app.client.register(app.tenant, [its])
+    if result.key:
+        app.rows[row]["keys"] = [result.key]
+    return result.status
 
 
 @pytest.mark.parametrize(
@@ -285,6 +298,32 @@ async def test_the_gate_hides_a_revived_records_old_row_though_a_custodian_has_n
     await (app := await adopted(shop, swept=False)).publish("row", source())
     await revive(shop, 2, 3)
     assert not await app.shown()
+
+
+@pytest.mark.parametrize(
+    ("row", "deleted", "written"), [(None, None, None), (None, 2, 3), (1, 2, None), (1, None, None)]
+)
+@simulated()
+async def test_a_purger_with_no_fingerprint_gets_no_key_for_a_row_that_may_precede_a_deletion(
+    shop, row, deleted, written
+):
+    await (app := await adopted(shop, swept=False)).publish("old", source(revision=row))
+    assert await swept_as_by_0_2_0(app, "old") == "stored"
+    await revive(shop, deleted, written)
+    status = await swept_as_by_0_2_0(app, "old")
+    assert await app.publish("new", source(revision=written)) and await app.shown() == {"new"}
+    assert status == "conflict"  # for which that purger deletes nothing
+    await sweep(app)
+    assert await app.shown() == {"new"} and "old" in app.rows
+
+
+@simulated()
+async def test_a_purger_with_no_fingerprint_gets_the_key_for_a_row_whose_revision_follows_the_deletion(shop):
+    await (app := await adopted(shop, swept=False)).publish("old", source())
+    await revive(shop, 2, 3)
+    app.write("new", [source(revision=3)], [])
+    assert [await swept_as_by_0_2_0(app, row) for row in ("old", "new")] == ["unknown", "stored"]
+    assert await app.shown() == {"new"}
 
 
 @simulated()

@@ -150,7 +150,8 @@ class Writing(Erasing):
         given = [chunk.vector for record in records for chunk in record.chunks if chunk.vector is not None]
         key, chunker = await self._prepare(tenant, given, request)
         made = RecordDrafts(self.names, key, chunker, self._write_digester(token))
-        await made.add(records, grant.id, has_seen=request.seen is not None)
+        may_be_old_purger = self.state.outside.lacks_fingerprint(grant.custodian or "")
+        await made.add(records, grant.id, has_seen=request.seen is not None, may_be_old_purger=may_be_old_purger)
         drafts = made.items
         if request.check:
             return _checked(given, request.seen)

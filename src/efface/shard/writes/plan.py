@@ -217,7 +217,7 @@ class Plan:
             refusal = refusal or copy.refusal(unconditional, event, verdict, after, is_covered=False)
         if is_covered and terms.register:
             self.unregistered.append(head)
-        if terms.register and self._is_in_doubt(copy, event.revision, terms.row_key, refusal):
+        if terms.register and self._is_in_doubt(copy, event.revision, terms, refusal):
             return "conflict", None
         if terms.register and terms.patch:  # it only asks
             return refusal or ("conflict", None)
@@ -250,21 +250,23 @@ class Plan:
         return "stored", version
 
     def _is_in_doubt(
-        self, copy: WorkingCopy, revision: int | None, row_key: bytes | None, refusal: calls.Outcome | None
+        self, copy: WorkingCopy, revision: int | None, terms: calls.Terms, refusal: calls.Outcome | None
     ) -> bool:
         """Whether a row may be on either side of its record's deletion. A purger deletes on `unknown`."""
         if not (copy.stored and copy.record):
             return False
-        row = copy.record, revision, lives.life_of(row_key, copy.stored.head.key)
+        row = copy.record, revision, lives.life_of(terms.row_key, copy.stored.head.key)
         if refusal == ("unknown", None):
             return lives.may_follow_lost_write(*row, self._reviser.is_from_before_loss(copy.stored))
-        return not refusal and row_key is not None and lives.may_precede_deletion(*row)
+        if terms.may_be_old_sweep:
+            return not refusal and lives.may_precede_deletion(copy.record, revision, life=0)
+        return not refusal and terms.row_key is not None and lives.may_precede_deletion(*row)
 
     def _is_registered(self, known: Head, event: Event, terms: calls.Terms) -> bool:
         """Whether the head alone shows that a registration changes nothing, so that the record need not be read."""
         if event.revision is not None or known.deleted or known.key in self.redacted or known.key in self._copies:
             return False
-        if terms.row_key and life_in(known.key + self.slice.catalog.birth_of(known.key)):
+        if (terms.row_key or terms.may_be_old_sweep) and life_in(known.key + self.slice.catalog.birth_of(known.key)):
             return False
         return set(unpack(known.subjects)).issuperset(event.subjects.values())
 
