@@ -15,3 +15,9 @@ not continue it made every node give up its own log, and a value that was no ent
 
 **Left.** Such a writer can stop the log until `efface cluster recover`, as it could by deleting keys. A cluster whose nodes have no keys of
 their own yet believes etcd until `rotate-keys`, for which `efface status` asks.
+
+## A node that has missed the removal
+
+This is open. Such a node still counts the removed node as a member, which can replace the entries in etcd that it has yet to read. If no peer gives it the true
+ones first, it takes the forged one. In the simulation it then gave its status to a forged admin token. The voters agree to none of its entries.
+The expected failure is `test_a_node_that_missed_a_removal_and_reaches_no_peer_takes_no_token_from_the_removed_node`.

@@ -64,8 +64,8 @@ async def test_a_token_that_a_removed_node_appends_to_an_outside_etcd_is_not_tak
     await shop.through("n1").erase("ada")
 
 
-@simulated(nodes=5, **OUTSIDE_ETCD)
-async def test_a_node_that_was_down_during_a_removal_takes_no_entry_that_the_removed_node_has_put_in_its_past(shop):
+async def forge_the_past_of_n5(shop):
+    """n5 is down while n4 is withdrawn, and n4 then signs the entry that n5 lacks first. Gives the tip before that."""
     world, etcd = shop.world, shop.world.etcd
     its_store = log_of(world, "n4")._store
     await shop.ask("remove_node", id="n4")
@@ -79,6 +79,12 @@ async def test_a_node_that_was_down_during_a_removal_takes_no_entry_that_the_rem
     while etcd.entries.tip.link != c.link_of(raw):
         etcd.restore(tip.position)
         await its_store.append(tip, raw := next_entry(etcd), c.link_of(raw))
+    return tip
+
+
+@simulated(nodes=5, **OUTSIDE_ETCD)
+async def test_a_node_that_was_down_during_a_removal_takes_no_entry_that_the_removed_node_has_put_in_its_past(shop):
+    world, etcd, tip = shop.world, shop.world.etcd, await forge_the_past_of_n5(shop)
     world.machines["n5"].start()
     await asyncio.sleep(10)
     assert "n4" in log_of(world, "n5").state.admissions.withdrawn
