@@ -6,7 +6,9 @@ from efface.api import node_proof
 from efface.api.routes import unauthorized
 from efface.base.config.settings import Member
 from efface.base.errors import Unavailable
+from efface.base.net.rpc import Address
 from efface.base.read_index import ReadIndex
+from efface.cluster.bundling.revocations import PATIENCE_S, AllMembers
 from efface.gate.rounds import Rounds
 from efface.server.access import Access
 
@@ -22,17 +24,24 @@ class Prover:
         access, hint = self._access, bytes.fromhex(request.hint)
         me = access.env.config.me
         is_direct = request.port == me.port and request.host in _hosts(me)
-        if not (access.secret_for(hint) and (is_direct or access.follower.booted)):
+        if not (access.secret_for(hint) and (is_direct or access.follower.booted or access.kept_its_log)):
             await self._catch_up()
         if not (secret := access.secret_for(hint)):
             raise unauthorized()
-        owners = (node.member for node in access.state.nodes.values() if _has(node.member, request))
-        if not is_direct and (owner := next(owners, None)):
+        members = () if is_direct else await self._members()
+        if owner := next((member for member in members if _has(member, request)), None):
             raise Unavailable(
                 f"another program listens on port {request.port}, which is or was {owner.name}'s, and has passed the"
                 f" call on to {me.name}. If that is your proxy, give it a port that no node has had"
             )
         return node_proof.prove(secret, request, is_direct)
+
+    async def _members(self) -> list[Member]:
+        """Until its start is logged, this node may have missed a join."""
+        access, env = self._access, self._access.env
+        if access.follower.booted:
+            return [node.member for node in access.state.nodes.values()]
+        return await env.net.call(Address(env.node, "log"), AllMembers(), PATIENCE_S + 1)
 
     async def _catch_up(self) -> None:
         if not self._access.follower.booted:

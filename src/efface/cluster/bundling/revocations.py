@@ -1,4 +1,4 @@
-"""Lets a node with no majority find out from the recovery bundle whether a token is revoked, or a node withdrawn.
+"""Lets a node with no majority find out from the recovery bundle which tokens are revoked, and who has left or joined.
 
 No revocation is acknowledged before the bundle has it. So a look that begins after a request has arrived is as good
 as a freshness round for judging that request's token, unless the snapshots' place shows that the log went on elsewhere.
@@ -10,6 +10,7 @@ import math
 from collections.abc import Callable
 from functools import cache
 
+from efface.base.config.settings import Member
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Call
@@ -36,16 +37,24 @@ class IsRevoked(Call[bool]):
     token_id: str
 
 
+class AllMembers(Call[list[Member]]):
+    """Present and former ones, with those that only the bundle knows."""
+
+    own_node_only = True
+
+
 class Revocations:
     def __init__(self, env: Environment, log: Log, open_store: Callable[[str], ObjectStore]) -> None:
         self._env, self._log, self._open_store = env, log, cache(open_store)
         self._revoked: set[str] = set()  # by entries that this node's log lacked
         self._withdrawn: set[str] = set()
+        self._joined: dict[str, Member] = {}
         self._read: tuple[str, int] = ("", 0)  # a bundle's origin, and how far it has been read
         self._asked = self._answered = 0  # counts of questions
         self._is_known, self._known_at_s = False, -math.inf
         self._changed = Signal()
         env.net.handle(IsRevoked, self._answer)
+        env.net.handle(AllMembers, self._all_members)
 
     async def run(self) -> None:
         """One look serves all who asked before it began. It goes on after they have given up, in case it is long."""
@@ -77,6 +86,12 @@ class Revocations:
         if not self._is_known:
             raise Unavailable(CANNOT_TELL)
         return False
+
+    async def _all_members(self, _: AllMembers) -> list[Member]:
+        await self._await_look(PATIENCE_S)
+        if not self._is_known:
+            raise Unavailable(CANNOT_TELL)
+        return [*(node.member for node in self._log.state.nodes.values()), *self._joined.values()]
 
     async def _look(self) -> bool:
         known, noted = self._log.state.bundle, await self._noted_position()
@@ -110,6 +125,7 @@ class Revocations:
         for raw in page:
             entry = c.decode(raw)
             self._withdrawn |= {command.node for command in entry.commands if isinstance(command, c.Withdraw)}
+            self._joined |= {each.member.name: each.member for each in entry.commands if isinstance(each, c.AddNode)}
             revoked = {command.id for command in entry.commands if isinstance(command, c.RemoveToken)}
             if revoked and self._log.local_log.link(entry.position) != c.link_of(raw):
                 self._revoked |= revoked
