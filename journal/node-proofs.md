@@ -18,7 +18,7 @@ loopback, and so had each `client.toml`, a proxy, and a client with only a URL a
 - **The stranger can pass the challenge on** to a living node, just as a proxy does. So the proof covers the address that the client has
   reached, and no node vouches for the address of another node, present or former. A stranger on a stopped *proxy's* port still passes.
 - **A stranger can answer 401.** No node can prove anything for a wrong token, so that answer has to be believed at some point. The client
-  believes it once it has tried every node and none has given another answer.
+  believes it once it has tried every node, if [more refuse the token than know it](bugs/revoked_token_looks_like_outage.md).
 - **`token recover` sent the new token's hash in the clear,** to any listener. It now knows nodes by the recovery key's public half, which
   is in no file that another user can read. A token that an earlier release recovered through a proxy has its hash in that proxy's log.
 - **A proxy may close each connection after one reply.** The client then dials again and asks nothing. A stopping node closes too, and is about

@@ -61,9 +61,9 @@ class Handler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         body = self.rfile.read(int(self.headers["content-length"]))
         request = Request(self.command, self.path, json.loads(body or "null"))
-        if proof := proof_for(self.path, self.server.tokens):
+        if (proof := proof_for(self.path, self.server.tokens)) and not self.server.frozen:
             answer = 200, proof
-        elif self.path == "/readyz":
+        elif proof or self.path == "/readyz":
             self.server.probes += 1
             answer = None if self.server.frozen else (200 if self.server.ready else 503, {})
         else:

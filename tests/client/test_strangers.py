@@ -16,6 +16,7 @@ from efface.client import Record, Refused, Unavailable
 from efface.node.local import LocalCluster
 
 NO_SUCH_PATH = 404, {"error": {"code": "no_such_path", "message": "no endpoint has this path"}}
+STARTING = 503, {"error": {"code": "unavailable", "message": "this node is starting"}}
 LIES = {
     "a web server": (404, {}),
     "a made-up proof": (200, {"direct": True, "proof": "é" * 64}),
@@ -33,8 +34,8 @@ def nodes(tmp_path_factory):
 
 
 @contextlib.contextmanager
-def listener(nodes, port, lie=None, version="HTTP/1.1"):
-    """It passes calls on to n1, but answers a challenge with the lie, if any. Gives its URL and the calls."""
+def listener(nodes, port, lie=None, version="HTTP/1.1", later=None):
+    """It relays to n1, but answers a challenge with `lie` and the rest with `later`. Gives its URL and calls."""
 
     class Handler(BaseHTTPRequestHandler):
         protocol_version = version
@@ -42,8 +43,8 @@ def listener(nodes, port, lie=None, version="HTTP/1.1"):
         def do_GET(self):
             body = self.rfile.read(int(self.headers["content-length"] or 0))
             calls.append((self.path.partition("?")[0], self.headers["authorization"], body))
-            if lie and self.path.startswith(node_proof.PATH):
-                status, reply = lie[0], json.dumps(lie[1]).encode()
+            if own := lie if self.path.startswith(node_proof.PATH) else later:
+                status, reply = own[0], json.dumps(own[1]).encode()
             else:
                 with contextlib.closing(http.client.HTTPConnection(nodes.urls[0].removeprefix("http://"))) as node:
                     node.request(self.command, self.path, body, dict(self.headers))
@@ -81,6 +82,31 @@ def test_a_wrong_token_is_refused_though_a_node_is_down(nodes, connect):
     with pytest.raises(Refused) as refusal:
         connect(nodes.client_toml, token="wrong").cluster()
     assert refusal.value.status == 401
+
+
+@pytest.mark.parametrize("reply", [(502, "Bad Gateway"), STARTING], ids=["a dead node's proxy", "a starting node"])
+def test_a_wrong_token_is_refused_though_one_url_answers_with_an_outage(nodes, connect, reply):
+    with listener(nodes, 0, reply) as (url, _):
+        client = connect(urls=[url, nodes.urls[0]], token="wrong", retry_s=2)
+        for _ in range(3):
+            with pytest.raises(Refused, match="valid token"):
+                client.cluster()
+
+
+@pytest.mark.parametrize(
+    ("reply", "refusing", "raised"),
+    [
+        pytest.param((502, "Bad Gateway"), 1, Refused, id="a proxy whose node has died since its proof"),
+        pytest.param(STARTING, 2, Refused, id="a node that has missed the revocation"),
+        pytest.param(STARTING, 1, Unavailable, id="a node's word against what may be a stranger's"),
+    ],
+)
+def test_a_token_is_refused_if_more_refuse_it_than_know_it(nodes, connect, reply, refusing, raised):
+    with contextlib.ExitStack() as stack:
+        listeners = [listener(nodes, 0, LIES["a refusal of the token"]) for _ in range(refusing)]
+        urls = [stack.enter_context(each)[0] for each in (*listeners, listener(nodes, 0, later=reply))]
+        with pytest.raises(raised):
+            connect(urls=urls, token=nodes.token, retry_s=1).cluster()
 
 
 def test_a_listener_that_says_nothing_gets_only_the_challenge(connect, monkeypatch):

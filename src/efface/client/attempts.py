@@ -90,7 +90,7 @@ class Attempts:
             if hedge and isinstance(error, TimeoutError) and lookout.was_heard(node, time.monotonic() - SILENCE_S):
                 self._note_failed_read(call, node)  # it may only be waiting for a lost shard, as any node would
             elif not isinstance(error, KeptConnectionLost):
-                lookout.shun(node, waited_s)
+                lookout.shun(node, waited_s, error)
             raise
         finally:
             under_way.discard(vigil)

@@ -13,6 +13,7 @@ from functools import partial
 from efface.base.latency import Latencies
 from efface.client.access import Node
 from efface.client.pool import CONNECT_TIMEOUT_S
+from efface.client.strangers import Unproven
 from efface.client.transport import Transport
 
 SHUN_S = 5.0  # from a failed call to the next probe
@@ -34,6 +35,7 @@ class Lookout:
         self._watched_until = dict.fromkeys(nodes, -math.inf)
         self._probing: set[Node] = set()
         self._gone: set[Node] = set()
+        self.refusing: set[Node] = set()  # gone only in that they know no such token, and so give no proof
         self._unready: set[Node] = set()
         # The time of a write or an erasure says little about the node that passed it on, so those go by the probes'.
         self.reads, self.probes = Latencies(time.monotonic, nodes), Latencies(time.monotonic, nodes)
@@ -88,14 +90,17 @@ class Lookout:
             for forgiven in list(self._probe_at) if len(self._gone) == len(self._probe_at) else [node]:
                 self._probe_at[forgiven] = -math.inf
             self._gone.discard(node)
+            self.refusing.discard(node)
 
-    def shun(self, node: Node, waited_s: float) -> None:
+    def shun(self, node: Node, waited_s: float, error: OSError) -> None:
         """A node that made a call wait is left alone for longer: it may answer probes and still keep calls waiting."""
-        self._failed(node, SHUN_S * (1 + min(waited_s, 5)))
+        self._failed(node, SHUN_S * (1 + min(waited_s, 5)), error)
 
-    def _failed(self, node: Node, pause_s: float) -> None:
+    def _failed(self, node: Node, pause_s: float, error: OSError) -> None:
         self._heard_at[node], self._probe_at[node] = -math.inf, time.monotonic() + pause_s
         self._gone.add(node)
+        refuses = isinstance(error, Unproven) and error.response.status == 401
+        (self.refusing.add if refuses else self.refusing.discard)(node)
 
     def probe(self, node: Node) -> None:
         """Starts a probe, unless one is under way or the node is being left alone."""
@@ -107,9 +112,9 @@ class Lookout:
     async def _probe(self, node: Node, began: float) -> None:
         try:
             reply = await self._transport.exchange(node, node.request(b"GET", "/readyz"), CONNECT_TIMEOUT_S)
-        except OSError:
+        except OSError as error:
             if self._heard_at[node] < began:
-                self._failed(node, PROBE_GAP_S)
+                self._failed(node, PROBE_GAP_S, error)
         else:
             (self._unready.add if reply.status >= 500 else self._unready.discard)(node)
             self.heard(node)

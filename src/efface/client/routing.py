@@ -51,6 +51,8 @@ class Router:
                 return min([node, *filter(lookout.is_prompt, untried)], key=lambda each: len(under_way[each]))
         if untried and (found := await lookout.find([*untried[turn % len(untried) :], *untried])):
             return found
+        if untried and lookout.refusing:  # their refusal is believed only once all have been asked
+            return min(untried, key=lambda node: not lookout.is_present(node))
         return min(self.nodes, key=lambda node: (not lookout.is_present(node), tried.count(node)))
 
     def _in_turn(self, its_turn: Node, nodes: Sequence[Node], is_hedged: bool) -> Node | None:

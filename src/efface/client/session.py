@@ -186,6 +186,10 @@ class Session:
         await self.transport.sleep(longest_s * random.uniform(0.5, 1))
 
 
+class _NoNodeBehind(Unavailable):
+    """A proxy's own reply."""
+
+
 class _Unproven:
     """Judges the refusals that came in place of a proof. A stranger's must not end a call that a node would answer."""
 
@@ -196,17 +200,18 @@ class _Unproven:
         self._failures: dict[Node, Exception | None] = {}
 
     def refusal_after(self, node: Node, failure: Exception | None) -> Refused | None:
-        """No node can prove that it knows a wrong token, so that refusal also holds if the rest are out of reach."""
-        is_error = isinstance(failure, Unproven) and failure.response.status >= 300
-        self._failures[node] = _failure(cast(Unproven, failure).response) if is_error else failure
+        """No node can prove that it knows a wrong token, so that refusal holds if more give it than give a proof."""
+        if isinstance(failure, Unproven) and failure.response.status >= 300:
+            failure = said if isinstance(said := _failure(failure.response), Refused) else failure
+        self._failures[node] = failure
         if len(self._failures) < len(self._nodes):
             return None
-        heard = [each for each in self._failures.values() if not isinstance(each, OSError)]
+        heard = [each for each in self._failures.values() if not isinstance(each, OSError | _NoNodeBehind)]
         refusals = [each for each in heard if isinstance(each, Refused)]
-        if len(refusals) < len(heard):
-            return None
-        of_token = next((each for each in refusals if each.code == "unauthorized"), None)
-        return of_token or (refusals[0] if len(refusals) == len(self._nodes) else None)
+        of_token = [each for each in refusals if each.code == "unauthorized"]
+        if len(of_token) > len(heard) - len(refusals) and None not in heard:  # None is a partial answer
+            return of_token[0]
+        return refusals[0] if len(refusals) == len(self._nodes) else None
 
 
 def _routing(nodes: Sequence[Node], transport: Transport) -> tuple[Router, Attempts]:
@@ -240,5 +245,5 @@ def _failure(response: Response) -> Refused | Unavailable:
     if response.status == 429:
         return Overloaded(message)
     if response.status == 408 or response.status >= 500:
-        return Unavailable(message)
+        return _NoNodeBehind(message) if code == "not_efface" else Unavailable(message)
     return Refused(response.status, code, message)
