@@ -18,7 +18,7 @@ the era, so that no true entry can be moved to where it would look like a fork.
 ## What needed care
 
 - **A node that was down may not know of a withdrawal,** and the removed node could sign an entry into the part of etcd that it has yet to
-  read. So until its start is logged, a node reads etcd only when its peers have nothing more for it. A node that lags and reaches no peer can still be misled so.
+  read. So until its start is logged, a node reads etcd only when its peers have nothing more for it, and takes only what the bundle has too. A running node that lags [can still be misled so](bugs/removed_node_appends_to_outside_etcd.md).
   It then holds another log than the voters, who agree to none of its entries. The first version asked the peers only for entries that it knew to
   exist. After a recovery on real nodes, the others then took 45 s to hear of the new era, so a starting node now polls them.
 - **The last entry of 0.2.0 may be in etcd alone,** unsigned. A node takes unsigned entries while its own log ends with one of an earlier format.

@@ -18,6 +18,11 @@ their own yet believes etcd until `rotate-keys`, for which `efface status` asks.
 
 ## A node that has missed the removal
 
-This is open. Such a node still counts the removed node as a member, which can replace the entries in etcd that it has yet to read. If no peer gives it the true
+Such a node still counts the removed node as a member, which can replace the entries in etcd that it has yet to read. If no peer gives it the true
 ones first, it takes the forged one. In the simulation it then gave its status to a forged admin token. The voters agree to none of its entries.
-The expected failure is `test_a_node_that_missed_a_removal_and_reaches_no_peer_takes_no_token_from_the_removed_node`.
+
+**Fixed for a node that starts.** When its peers give it nothing, it takes from etcd only entries that the recovery bundle has too. The test is
+`test_a_node_that_missed_a_removal_and_reaches_no_peer_takes_no_token_from_the_removed_node`. If the peers lack those entries and the bundle's copy is damaged, it waits.
+
+**Open for a node that runs.** Its watch takes each entry before the bundle has it, so the same check cannot serve. It would need a voter's word for each entry, which was not tried.
+The expected failure is `test_a_node_that_was_frozen_during_a_removal_takes_no_entry_from_the_removed_node`.

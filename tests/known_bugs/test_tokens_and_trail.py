@@ -14,7 +14,7 @@ from tests.simulation.archive import SlowStore
 from tests.simulation.bundling import bundle_away
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
-from tests.simulation.test_etcd_writers import TOKEN, forge_the_past_of_n5
+from tests.simulation.test_etcd_writers import ADDED, forge_the_past_of_n5, log_of
 from tests.simulation.test_eviction import cut_off
 from tests.simulation.test_restored_etcd import OUTSIDE_ETCD
 from tests.simulation.test_tokens import ask_as, trail
@@ -57,13 +57,12 @@ async def test_a_cut_off_node_that_sees_only_an_abandoned_bundle_takes_no_revoke
 
 @known_bug("removed_node_appends_to_outside_etcd")
 @simulated(nodes=5, **OUTSIDE_ETCD)
-async def test_a_node_that_missed_a_removal_and_reaches_no_peer_takes_no_token_from_the_removed_node(shop):
-    await forge_the_past_of_n5(shop)
+async def test_a_node_that_was_frozen_during_a_removal_takes_no_entry_from_the_removed_node(shop):
+    await forge_the_past_of_n5(shop, shop.world.machines["n5"].freeze)
     for node in "n1", "n2", "n3":
         shop.world.machines[node].kill()
-    shop.world.machines["n5"].start()
-    await reach("n5 to listen", lambda: shop.world.machines["n5"].services)
-    assert not await within(20, lambda: is_accepted(shop, TOKEN, "cluster", "n5"))
+    shop.world.machines["n5"].thaw()
+    assert not await within(20, lambda: ADDED.token_hash in log_of(shop.world, "n5").state.tokens)
 
 
 @known_bug("any_member_gets_key_shares")

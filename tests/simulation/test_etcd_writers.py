@@ -64,7 +64,7 @@ async def test_a_token_that_a_removed_node_appends_to_an_outside_etcd_is_not_tak
     await shop.through("n1").erase("ada")
 
 
-async def forge_the_past_of_n5(shop):
+async def forge_the_past_of_n5(shop, stop=None):
     """n5 is down while n4 is withdrawn, and n4 then signs the entry that n5 lacks first. Gives the tip before that."""
     world, etcd = shop.world, shop.world.etcd
     its_store = log_of(world, "n4")._store
@@ -73,7 +73,7 @@ async def forge_the_past_of_n5(shop):
     await reach("n4 to be removed", lambda: etcd.state.is_destroyed(node.secret) and node.state == "removed")
     tip = log_of(world, "n5").tip
     need("n4" not in etcd.state.admissions.withdrawn, "n5 to miss the withdrawal")
-    world.machines["n5"].kill()
+    (stop or world.machines["n5"].kill)()
     await reach("n4 to be withdrawn", lambda: "n4" in log_of(world, "n1").state.admissions.withdrawn)
     raw = b""
     while etcd.entries.tip.link != c.link_of(raw):
@@ -90,6 +90,18 @@ async def test_a_node_that_was_down_during_a_removal_takes_no_entry_that_the_rem
     assert "n4" in log_of(world, "n5").state.admissions.withdrawn
     assert not any(ADDED.token_hash in log_of(world, node).state.tokens for node in ("n1", "n2", "n5"))
     etcd.restore(tip.position)
+
+
+@simulated(nodes=5, **OUTSIDE_ETCD)
+async def test_a_node_that_missed_a_removal_and_reaches_no_peer_takes_no_token_from_the_removed_node(shop):
+    await forge_the_past_of_n5(shop)
+    for node in "n1", "n2", "n3":
+        shop.world.machines[node].kill()
+    shop.world.machines["n5"].start()
+    await reach("n5 to listen", lambda: shop.world.machines["n5"].services)
+    assert not await within(20, lambda: ADDED.token_hash in log_of(shop.world, "n5").state.tokens)
+    with pytest.raises((Refused, Unavailable)):
+        await ask_as(shop.clients, TOKEN, "cluster", node="n5")
 
 
 @simulated(**OUTSIDE_ETCD)

@@ -86,7 +86,7 @@ class Site:
     async def _follow(self, bundle: Bundle, tail: Tail) -> bool:
         log = self._log
         if tail.position > log.tip.position:
-            await log.fetch(tail.position)
+            await log.fetch(tail.position, lambda after: anext(bundle.pages(tail, after), list[bytes]()))
         if tail.position > (own := log.tip.position):
             async for page in bundle.pages(tail, own):
                 first = c.decode(page[0])

@@ -9,7 +9,7 @@ import asyncio
 import itertools
 import logging
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from typing import Protocol
 
@@ -231,11 +231,20 @@ class Log:
             elif not await self._fetch_some():
                 await asyncio.sleep(0.02)
 
-    async def fetch(self, position: int) -> None:
-        """Gets as near to a position as the control store and the peers can bring it. The position may not exist."""
+    async def fetch(self, position: int, read_bundle: Callable[[int], Awaitable[list[bytes]]]) -> None:
+        """Gets as near to the bundle's end as the control store and the peers can bring it."""
         tries = 0
         while self.tip.position < position and tries <= len(self._peers()):
-            tries = 0 if await self._fetch_some(is_last_try=tries == len(self._peers())) else tries + 1
+            tries = 0 if await self._fetch_some() else tries + 1
+            if tries > len(self._peers()) and not self._follows_store and await self._fetch_bundled(read_bundle):
+                tries = 0
+
+    async def _fetch_bundled(self, read_bundle: Callable[[int], Awaitable[list[bytes]]]) -> bool:
+        """The signer of an entry in the store may have been withdrawn unseen, so the bundle must have it too."""
+        after = self.tip.position
+        stored = await attempt(self._read_store()) or []
+        bundled = set(await read_bundle(after) if stored else ())
+        return self.take(itertools.takewhile(bundled.__contains__, stored))
 
     def _peers(self) -> list[str]:
         """Those to ask for entries. The voters that an old part of the log names may all be gone."""
@@ -245,10 +254,10 @@ class Log:
         introduced = () if self.booted else (*self._env.introduced, *config.control)
         return [name for name in dict.fromkeys([*introduced, *nodes]) if name != self._env.node]
 
-    async def _fetch_some(self, is_last_try: bool = False) -> bool:
+    async def _fetch_some(self) -> bool:
         self._turn += 1
         peers, helpful, self._helpful = self._peers(), self._helpful, None
-        sources = [self._read_store()] if self._follows_store or is_last_try else []
+        sources = [self._read_store()] if self._follows_store else []
         sources += [self._read_peer(helpful or peers[self._turn % len(peers)])] if peers else []
         before = self.tip
         fetches = [asyncio.ensure_future(attempt(source)) for source in sources]
