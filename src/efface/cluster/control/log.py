@@ -461,7 +461,12 @@ class Log:
             raw = await self._proposer.choose(voters, after, raw)
         ours = Tip(after.position + 1, c.link_of(raw))
         began_s = now_s()
-        tip = await self._store.append(after, raw, ours.link)
+        try:
+            tip = await self._store.append(after, raw, ours.link)
+        except Unavailable:
+            if self._is_store_outside:  # the voters have just answered, and may reach it
+                self.appenders.stand_aside()
+            raise
         self.appenders.note_append(now_s() - began_s)
         if tip == ours:
             self.take([raw])

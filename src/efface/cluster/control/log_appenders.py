@@ -18,6 +18,7 @@ from efface.cluster.control.state import ClusterState
 FORWARD_S = 0.4
 SLOW_FORWARD_S = 2.0
 LATE_APPENDS, LATE_MEMORY_S = 3, 10.0  # so many in a row show a slow store, and not just an election
+ASIDE_S = 30.0
 LOOK_S = 0.5
 LOOKS_PER_S = 250  # from all nodes together
 
@@ -36,13 +37,15 @@ class LogAppenders:
         self._shunned: set[str] = set()
         self._ahead_s: dict[str, float] = {}  # how far at least each log appender's clock is ahead of ours
         self._late_appends, self._appended_s = 0, 0.0
+        self._aside_until_s = 0.0
         env.net.handle(PassOver, lambda call: self._shunned.add(call.node))
 
     def _before_me(self) -> tuple[list[str], bool]:
         """The control nodes that rank before this node, and whether it is one itself."""
         appenders, me = list(self._state.usable_voters or self._env.config.control), self._env.node
         unfit, slow = self._env.notices.unfit, self._env.notices.slow
-        appenders.sort(key=lambda node: (node in unfit, node in slow))
+        aside = me if now_s() < self._aside_until_s else None
+        appenders.sort(key=lambda node: (node == aside, node in unfit, node in slow))
         return (appenders[: appenders.index(me)], True) if me in appenders else (appenders, False)
 
     @property
@@ -50,6 +53,10 @@ class LogAppenders:
         """This node is, or else the store."""
         is_store_slow = self._late_appends >= LATE_APPENDS and now_s() < self._appended_s + LATE_MEMORY_S
         return is_store_slow or self._env.node in self._env.notices.slow
+
+    def stand_aside(self) -> None:
+        """This node cannot reach the store, so for a while it forwards even to those that rank after it."""
+        self._aside_until_s = now_s() + ASIDE_S
 
     def note_append(self, took_s: float) -> None:
         """If this node's own are late too, no appender is to blame. A prompt one, by either way, ends that."""
