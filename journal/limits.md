@@ -279,7 +279,7 @@ A tester (a model) that wrote neither the arguments on outside stores nor those 
 | A registration by 0.2.0 | Impossible to decide, though the restore could list such records. Its expected failure made a true empty write, which no correct product could pass, and is deleted. |
 | A purger of 0.2.0 relabels rows | Merely costly, since its token gives it away. [Fixed](bugs/old_purger_relabels_revived_rows.md) while its custodian has no fingerprint. |
 | `meta` before a first build | Merely costly. List the doubtful artifacts, and offer to strip them. |
-| A late row | Can be narrowed. Let `publish` open a publication and close it in its call to the gate, and wait for open ones. |
+| A late row | Can be narrowed. Let `publish` open a publication and close it in its call to the gate, and wait for open ones. That is untried. A fenced write for OpenSearch was [tried, and is unfinished](bugs/open/late_outside_row.md). |
 | A row that has gained a person | Can be narrowed. `allowed` could send the rows' subjects. PostgreSQL's generated columns and triggers have since been [fixed](bugs/open/gained_person_passes_gate.md). |
 | A roll-up before the first embedder | Impossible by default. A setting would help those who set it. |
 | A broken nameless worker | Impossible to judge. What only such workers have failed could be offered again, at growing intervals. |

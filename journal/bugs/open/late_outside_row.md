@@ -11,6 +11,11 @@ hides the row, and the next check deletes it.
 with an erased key passed it, and it damaged living documents as they were written: `12345678901234567.89` was stored as
 `1.2345678901234568E16`.
 
+**Tried, and unfinished.** A publisher can write a placeholder, ask the gate, and then write the content on condition of the placeholder's `_seq_no`.
+On a real server, [the shard refused that content](../../../experiments/fenced_put.patch) after the certificate. But the placeholder itself can land late.
+With its lineage it names her, and without that the purger takes it for a faulty row. The purger would need a rule for placeholders, and there was no time
+to write one, so the adapter has no such `put`.
+
 **Valkey cannot refuse it.** Without a module, nothing runs before a plain `HSET`, and an ACL cannot look at values.
 
 **Not tried.** A tester (a model) pointed out that this shows no impossibility, and named two ways.
