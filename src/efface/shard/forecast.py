@@ -139,7 +139,7 @@ async def _parents_first(catalog: Catalog, artifacts: set[bytes]) -> Iterator[by
     children: dict[bytes, list[bytes]] = {}
     ready: list[bytes] = []
     async for keys in paced_by(artifacts, KEYS_A_STEP, lambda key: 1 + len(catalog.parents.get(key, ()))):
-        for key in filter(catalog.has_future, keys):
+        for key in filter(catalog.has_future, sorted(keys)):
             parents = [each for each in catalog.parents.get(key, ()) if each in artifacts and catalog.has_future(each)]
             for parent in parents:
                 children.setdefault(parent, []).append(key)
