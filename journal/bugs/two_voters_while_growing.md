@@ -28,3 +28,6 @@ none may be able to append. A recovery that has stopped half-way is now begun ag
 **Left.** As three nodes grew to five with one dead, a second died before etcd had promoted the new voters. That still takes
 `cluster recover`. The two may only be cut off, and go on as a majority of etcd. Below 11 nodes, changes do not wait until they
 are safe from such a recovery (`outnumbers_voters`), so we did not let the nodes begin one.
+
+The expected failure allowed 20 s, but ran supervisors alone, which cannot recover. Its successor on whole nodes allows about 120 s. A tester (a model)
+measured 40 to 48 s to the first erasure, in three runs.

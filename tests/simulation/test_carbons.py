@@ -10,10 +10,11 @@ import msgspec
 import pytest
 
 from efface.api import schemas as s
+from efface.base.errors import Refused
 from efface.bundle.facts import binder_of
-from efface.bundle.stores.objects import ArchiveError, Conflict
+from efface.bundle.stores.objects import ArchiveError, Conflict, Full
 from efface.shard.facts.carbons import SMALL_CARBONS, Carbons
-from efface.shard.facts.upkeep import TIDY_S
+from efface.shard.facts.upkeep import ROOM_S, TIDY_S
 from tests.set_up import need
 from tests.simulation.archive import items_in_carbons, places_of
 from tests.simulation.archive_faults import move_to
@@ -317,3 +318,19 @@ async def test_writes_that_are_in_no_snapshot_and_no_carbon_get_a_new_snapshot(s
         return "has lost copies of writes" in repr(await shop.ask("cluster"))
 
     assert await shop.text("late") == "text" or (not waits and await within(10, is_warned))
+
+
+@simulated(keeps_writes=True, nodes=7)
+async def test_carbons_leave_the_room_that_erasures_need(shop):
+    async def is_refused():
+        with contextlib.suppress(Refused):
+            return not await shop.is_stored(record("late", "text"))
+        return True
+
+    await begin(shop)
+    with patch.object(shop.bundle, "require_room", AsyncMock(side_effect=Full("but for its reserve"))):
+        assert await within(5, is_refused)
+        await shop.certificate(await shop.erase("of early"))
+        assert await is_refused()
+    await asyncio.sleep(2 * ROOM_S)
+    assert not await is_refused()

@@ -21,6 +21,7 @@ from efface.base.tasks import TaskGroup, paced
 from efface.bundle.carbons import Items, Summary, open_summary, seal_items, seal_summary
 from efface.bundle.facts import PARALLEL, Binder, items_key
 from efface.bundle.sealing import new_key
+from efface.bundle.stores.objects import Full
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import majority
 from efface.cluster.control.state import ClusterState
@@ -69,6 +70,7 @@ class Carbons:
         self._dropping: set[bytes] = set()  # the tenants that have forgotten items
         self._archive = ""  # for which it has read the carbons of earlier terms
         self._purged_through = 0  # a position of the log
+        self.lacks_room = False  # more of them would take what the bundle's disk keeps for erasures
 
     @property
     def are_in_use(self) -> bool:
@@ -83,6 +85,14 @@ class Carbons:
 
     def note_drop(self, tenant: bytes) -> None:
         self._dropping.add(tenant)
+
+    async def look_at_room(self) -> None:
+        try:
+            if archive_for(self._state):
+                await self._binding.access.bundle.store.require_room(CARBON_BYTES)
+            self.lacks_room = False
+        except Unavailable as failure:
+            self.lacks_room = isinstance(failure, Full)
 
     # Saving
 

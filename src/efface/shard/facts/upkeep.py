@@ -17,7 +17,7 @@ from efface.shard.regaining import keys_in_steps
 from efface.shard.replication.primary import Primary
 
 TIDY_S = 60.0
-RETRY_S = 1.0
+RETRY_S = ROOM_S = 1.0
 
 
 async def keep_facts(primary: Primary) -> None:
@@ -46,6 +46,7 @@ async def keep_facts(primary: Primary) -> None:
         primary.env,
         saving_facts=primary.facts.run,
         tidying_facts=settle_and_tidy,
+        measuring_bundle=lambda: every(ROOM_S, primary.facts.carbons.look_at_room),
         moving_facts=lambda: every(0.0, follow_bundle),
     )
 

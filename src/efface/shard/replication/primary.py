@@ -491,6 +491,9 @@ class Primary:
         if full := self._nearly_full(rooms := self._rooms()):
             problem = f"the disk of {', '.join(full)} is nearly full, so shard {self.replica.number} takes no writes"
             raise Refused(503, "disk_full", f"{problem} until there is room; searches and erasures go on")
+        if self.facts.carbons.lacks_room:
+            problem = f"the disk of the recovery bundle is nearly full, so shard {self.replica.number} takes no writes"
+            raise Refused(503, "disk_full", f"{problem} until there is room; searches and erasures go on")
         if short := _short_of_memory(rooms):
             problem = f"the memory of {', '.join(short)} is nearly full, so shard {self.replica.number} takes no writes"
             raise Refused(503, "memory_full", f"{problem} until there is room; searches and erasures go on")

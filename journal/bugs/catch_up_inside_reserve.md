@@ -1,0 +1,14 @@
+# A node that returns inside its reserve uses it up to catch up
+
+Found by a tester (a model), with `catch_up_inside_reserve`. It is open.
+
+**How it showed.** A node was 5 MB inside its reserve and had missed 170 MB. It filled its disk, and left both of its shards. Writes went on.
+
+**Cause.** `_awaits_relief` in `shard/intake.py` refuses only while the disk is above its reserve.
+
+**Fix.** None was tried. Dropping that condition would have an erasure delete a replica that lacks only a few bytes. The tester also saw a replica
+that fitted wait up to 27 s behind five that did not, since each refused probe announces its whole size again.
+
+**Test.** None yet.
+
+**Cost.** None.
