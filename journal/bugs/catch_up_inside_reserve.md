@@ -9,6 +9,7 @@ Found by a tester (a model), with `catch_up_inside_reserve`. It is open.
 **Fix.** None was tried. Dropping that condition would have an erasure delete a replica that lacks only a few bytes. The tester also saw a replica
 that fitted wait up to 27 s behind five that did not, since each refused probe announces its whole size again.
 
-**Test.** None yet.
+**Test.** `test_a_replica_that_catches_up_does_not_fill_its_disk`, expected to fail.
 
-**Cost.** None.
+**A sibling,** `missed_edits_exhaust_disk`. A node 10 MB above its reserve missed 154 MB of edits and did the same, since `_offer_to_catch_up`
+goes by the shard's growth, and edits make none.
