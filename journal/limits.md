@@ -296,4 +296,5 @@ bundle away and failed subjects with `encrypt=false` hold. These do not:
 | Old blocks under a living key | The scheduled rotation is unfinished, and has not failed. |
 
 A third found that the argument for a captured member holds. That for [the pairs in the control log](bugs/open/revoked_disk_pairs_person_and_record.md)
-holds only for the entries that exist. It proposed a blinding key, wrapped under each data key and sealed to `recovery.key`, which is untried.
+holds only for the entries that exist. It proposed a blinding key, wrapped under each data key and sealed to `recovery.key`.
+`experiments/record_key.patch` builds a simpler form of that for new clusters. It works on real nodes, and is unfinished.
