@@ -242,6 +242,37 @@ they had given 3,819 to 4,255 and 4,152 to 4,743. The two versions were not run 
 
 The one run that was not valid also waited longest for the host's CPUs: 62 s, against 2 to 11. We have not shown that to be the cause.
 
+These are the runs of `efface bench --dim 384 --rate 45000` at ead3147. The second over HTTP was not valid.
+
+| | Plain HTTP | The stream |
+| --- | --- | --- |
+| **Searches a CPU-second, in the 90 s from the first erasure** | **4,029; 3,976; 4,483** | **4,725; 4,462; 5,063** |
+| That, over Qdrant's engine in the same round | 0.61; 0.60; 0.66 | 0.72; 0.68; 0.74 |
+| Searches a CPU-second with no erasures | 5,190; 5,470; 6,790 | 6,868; 7,734; 7,858 |
+| CPU time of a search, µs | 123 to 164 | 94 to 114 |
+| CPU time of a write of 40 chunks, ms | 16 to 20 | 20 to 22 |
+| CPU time of the whole burst, s | 225 to 307 | 268 to 384 |
+| p50; p99 of the worst 10 s, ms (limit 50) | 13 to 14; 27 to 49 | 14; 28 to 39 |
+| Recall@10, large and small tenants, at least | 0.979, 0.993 | 0.979, 0.992 |
+| Request to `blocked`, p99 ms (limit 100) | 77; **111**; 77 | 77 to 79 |
+| Write p99 during the burst, ms | 97 to 114 | 100 to 109 |
+| Start of the burst to the last certificate, s | 91 to 96 | 88 to 98 |
+| Rebuilds for each summary | 1.05 | 1.05 |
+| Ingest, thousand chunks a second | 54 to 74 | 67 to 74 |
+
+Qdrant's engine ran between those runs, in process on one core, with no replicas, writes or erasures, and tuned to a recall of 0.95.
+The ratios are to its better setting, 8-bit quantisation, which made 6,558, 6,593 and 6,832 searches a CPU-second at best. Without
+quantisation it made 5,404, 5,604 and 5,422.
+
+The later changes to the request path were timed alternately on 600,000 chunks, with a shorter burst. They gave 4,445 to 4,681
+searches a CPU-second against 4,312 to 4,668, which shows no gain. **Two of their three runs were not valid,** with a worst p99 of
+1,410 ms on a crowded host and 126 ms for no known cause. The three runs without them stayed within 27 ms
+([journal](search-budget.md)).
+
+**Release 0.2.0 missed the limit on search latency.** Two runs of this workload over HTTP gave 3,832 and 4,382 searches a
+CPU-second. Neither was valid, since the p99 of the worst 10 s was 176 and 143 ms. No search failed. One run of the previous release,
+e656f5a, on the same machine gave 2,772, and was not valid either: its p99 was 53 ms, and 0.8% of its searches failed.
+
 ## Figures of earlier releases
 
 These are of 1d888f0 or, where they say so, of e2178d0, on idle virtual machines with 32 EPYC cores. They were counted up to the

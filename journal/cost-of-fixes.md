@@ -2,7 +2,8 @@
 
 Release 0.2.0 (7b6c808b) and 0f4a0122 were timed alternately, the release first, three runs each with no warm-up, on an
 otherwise idle virtual machine with 32 cores (AMD EPYC). Nothing was tuned, and no run is left out. Fixes after 0f4a0122
-are timed [below](#the-later-fixes-through-519dc7b9), and they slow small writes.
+are timed [below](#the-later-fixes-through-519dc7b9), and they slow small writes. **[The last fixes](#the-last-fixes-through-bd06e2fc)
+also lower the main figure, by about a quarter.**
 Each run was these two commands, in a checkout that `./dev run --help` had built:
 
 ```sh
@@ -68,7 +69,7 @@ leaked or lost a write.
 
 By 519dc7b9, writes could wait for an object in the recovery bundle, and overwrites needed `seen`. That commit and the
 release were timed by the method above, on the same kind of machine. Nothing was tuned, and no run is left out. Fixes after
-519dc7b9 were not timed. **One of them, e0a1b4c9, changes the calibration of vector search,** so its cost is not in these figures.
+519dc7b9 are timed in the next section. **One of them, e0a1b4c9, changes the calibration of vector search,** so its cost is not in these figures.
 
 **Small writes are slower.** In each of these medians, every run of 519dc7b9 was worse than every run of the release:
 
@@ -147,3 +148,85 @@ No run leaked or lost a write.
 | Taking the snapshot, s | 21.1; 23.6; 19.6 | 22.2; 18.6; 22.2 |
 | Memory, bytes a chunk | 1,795; 1,825; 1,838 | 1,820; 1,830; 1,846 |
 | Disk, bytes a chunk | 2,143; 2,143; 2,143 | 2,145; 2,145; 2,145 |
+
+## The last fixes, through bd06e2fc
+
+By bd06e2fc, each shard kept its facts in a binder (a4460c14), which is on the write path. That commit and the release were timed by
+the first method, on the same kind of machine, each under its own copy of the two programs. Nothing was tuned, and no run is left out.
+Fixes after bd06e2fc were not timed, and some of them touch writes and the log.
+
+**The main figure fell by 24%, from 4,314 to 3,279 searches a CPU-second.** In that median and each of these, every run of bd06e2fc
+was worse than every run of the release:
+
+- The p99 to `blocked` rose from 78 to 181 ms, and the search p99 of the worst 10 s from 51 to 67 ms. Both are over their limits.
+- A write's CPU time rose from 17.5 to 37.6 ms in the main job, and from 15.6 to 22.8 ms in `writes.py`.
+- The write p99 during the burst rose from 114 to 234 ms, and the search p50 from 13.5 to 17.2 ms.
+- Searches a CPU-second with no erasures fell from 6,464 to 5,470.
+
+With no erasures, the largest rise is in the log processes, from 0.03 to 0.84 cores. Nothing was profiled, and the runs do not tell
+which fix causes which cost. Recall is unchanged. The medians of a search's CPU time and of both ingest rates are worse, but inside
+the release's range.
+
+This time the cores waited longer for the host's in two of the later commit's runs than in the release's beside them, which favours
+the release. That does not explain the fall: the release's first run waited longest of all, and gave 4,044. The bundle was a local folder.
+
+| Each run, in order | 7b6c808b | bd06e2fc |
+| --- | --- | --- |
+| Time of both commands, s | 340; 311; 317 | 346; 337; 343 |
+| Time that the cores waited for the host's, s | 48.4; 7.8; 5.2 | 27.2; 42.8; 32.5 |
+
+### Writes at bd06e2fc
+
+The later `writes.py` sends a call again if the cluster puts it off. None was put off.
+
+| `benchmarks/writes.py` | 7b6c808b | bd06e2fc |
+| --- | --- | --- |
+| Bulk, chunks a second | 37,901; 62,243; 56,842 | 46,514; 50,436; 49,193 |
+| Bulk, CPU time of a chunk, µs | 329; 234; 244 | 332; 298; 323 |
+| Small calls, CPU time of one, ms | 16.4; 13.0; 15.6 | 23.2; 18.9; 22.8 |
+| Small calls, p50 ms | 14.1; 11.9; 12.8 | 18.8; 16.7; 19.8 |
+| Small calls, p99 ms | 30; 21; 24 | 36; 33; 38 |
+| Idle cores | 0.343; 0.321; 0.331 | 0.353; 0.351; 0.395 |
+
+### The main job at bd06e2fc
+
+**Only the release's first run was valid.** Its other two missed the limit on search latency. All three runs of bd06e2fc missed that
+limit and the one on `blocked`. In the second, 75 searches were refused as `overloaded`, all in one second. Every run counts in the
+medians. No run leaked or lost a write.
+
+| `efface bench` | 7b6c808b | bd06e2fc |
+| --- | --- | --- |
+| **Searches a CPU-second, in the 90 s from the first erasure** | **4,044; 4,314; 4,423** | **3,133; 3,279; 3,773** |
+| Searches a CPU-second with no erasures | 6,168; 6,464; 6,976 | 5,470; 4,624; 5,750 |
+| The burst's rate over the calm one | 0.66; 0.67; 0.63 | 0.57; 0.71; 0.66 |
+| Servers' cores | 9.65; 9.34; 9.12 | 12.21; 12.31; 10.46 |
+| Idle cores | 0.404; 0.375; 0.377 | 0.435; 0.419; 0.409 |
+| Cores with no erasures: serving processes | 5.93; 5.76; 5.37 | 5.94; 6.82; 5.54 |
+| Cores with no erasures: stores | 1.10; 0.93; 0.84 | 1.21; 1.60; 1.30 |
+| Cores with no erasures: log processes | 0.02; 0.03; 0.03 | 0.84; 1.06; 0.76 |
+| CPU time of a search, µs | 133.0; 126.9; 118.6 | 123.2; 165.2; 131.8 |
+| CPU time of a write of 40 chunks, ms | 18.2; 17.5; 14.7 | 45.0; 37.6; 29.7 |
+| CPU time of the whole burst, s | 345; 313; 335 | 552; 359; 369 |
+| Of that, the serving processes | 55; 37; 53 | 125; 33; 39 |
+| Of that, the stores | 216; 210; 215 | 294; 238; 235 |
+| Of that, the log processes | 29.1; 26.5; 25.5 | 83.5; 45.5; 50.0 |
+| Search p99 with no erasures, ms | 206.7; 29.4; 23.2 | 26.4; 29.4; 25.6 |
+| Search p50 during the burst, ms | 13.5; 13.8; 13.5 | 17.2; 17.5; 16.2 |
+| Search p99 of the worst 10 s, ms (limit 50) | 43.8; **56.7**; **51.3** | **65.2; 144.5; 67.1** |
+| Searches that failed | 0; 0; 0 | 0; 75; 0 |
+| Recall@10, large tenants | 0.9797; 0.9802; 0.9794 | 0.9803; 0.9814; 0.9787 |
+| Recall@10, small tenants | 0.9922; 0.9937; 0.9938 | 0.9927; 0.9931; 0.9936 |
+| Request to `blocked`, p99 ms (limit 100) | 78.7; 77.4; 78.5 | **180.9; 201.6; 103.7** |
+| Write p99 with no erasures, ms | 54; 51; 46 | 65; 80; 62 |
+| Write p99 during the burst, ms | 114; 131; 101 | 219; 234; 254 |
+| A write is searchable, p99 ms | 23; 23; 22 | 32; 33; 30 |
+| Start of the burst to the last certificate, s | 108; 107; 102 | 111; 110; 105 |
+| Start of the burst to the last rebuild, s | 114; 108; 107 | 134; 124; 119 |
+| Rebuilds for each summary | 1.051; 1.051; 1.051 | 1.051; 1.052; 1.051 |
+| The person in many summaries has them back, s | 4.3; 4.3; 4.8 | 5.2; 5.4; 5.6 |
+| All targets in one call, s | 0.37; 0.34; 0.37 | 0.36; 0.43; 0.33 |
+| Ingest, chunks a second | 58,335; 66,584; 75,872 | 60,088; 61,035; 54,819 |
+| Building the summaries, s | 20.7; 15.6; 16.1 | 19.1; 18.9; 19.9 |
+| Taking the snapshot, s | 25.2; 19.6; 20.1 | 20.7; 20.7; 24.7 |
+| Memory, bytes a chunk | 1,830; 1,839; 1,832 | 1,840; 1,835; 1,846 |
+| Disk, bytes a chunk | 2,143; 2,143; 2,143 | 2,147; 2,146; 2,146 |
