@@ -76,3 +76,5 @@ Indexing those small ones took up to 43% more processor time, in one run each on
 
 **Left.** One run in 360 stayed under 0.95. The stored rule has no `least_lead`, so new topics do without it until a start has ended.
 A tenant with four or more chunks a record is calibrated no sooner than before.
+
+One bound in `test_mixtures.py` rose with that fix, from 15,000 to 18,000 rows. The case now scans about 17,100, and three seeds of eight fell under 0.95 with fewer.

@@ -80,8 +80,8 @@ async def log_counts(
     def low(part: list[tuple[bytes, list[int]]]) -> tuple[bytes, ...]:
         return tuple(erasure for erasure, _ in part if erasure in undercounted)
 
-    *ahead, last = list(in_parts(counts.items(), COUNTS_BYTES)) or [[]]
-    *shared_ahead, last_shared = list(in_parts((shared or {}).items(), COUNTS_BYTES)) or [[]]
+    *ahead, last = list(in_parts(sorted(counts.items()), COUNTS_BYTES)) or [[]]
+    *shared_ahead, last_shared = list(in_parts(sorted((shared or {}).items()), COUNTS_BYTES)) or [[]]
     await follower.propose_each(c.Counted(custodian, shard, {}, shared=dict(some)) for some in shared_ahead)
     for part in ahead:
         await follower.propose(c.Counted(custodian, shard, dict(part), undercounted=low(part)))
