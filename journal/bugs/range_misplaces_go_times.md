@@ -11,3 +11,6 @@
 **Test.** `test_a_range_reads_the_offset_of_a_time_as_go_and_java_print_it` and `test_a_range_reads_an_abbreviation_that_names_one_offset`.
 
 **Cost.** Stored indexes are built again at the first start, as they are for the accents.
+
+`PDT` was read at first, though `PST` is not. A tester (a model) showed with `pacific_range_wrong` that a range across the change of clocks was then wrong by
+eight hours. So neither is read, and nor is `IDT`.

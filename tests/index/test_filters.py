@@ -126,7 +126,7 @@ def test_a_range_reads_an_abbreviation_that_names_one_offset(clock):
         assert meta_test({"at": {"$gte": bound, "$lte": bound}})({"at": value})
 
 
-@pytest.mark.parametrize("zone", ["IST", "CST", "PST", "BST", "PM", "XYZ"])
+@pytest.mark.parametrize("zone", ["IST", "CST", "PST", "PDT", "IDT", "BST", "PM", "XYZ"])
 def test_no_offset_is_guessed_for_any_other(zone):
     assert read_time(f"2026-01-05 11:30 {zone}") is None
 

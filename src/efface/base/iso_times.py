@@ -5,10 +5,11 @@ from datetime import datetime, timedelta
 from typing import NamedTuple
 
 # Abbreviations by their hours from UTC. Those of several zones are left out, such as AST, BST, CDT, CST, IST and PST.
+# So are their summer times, such as PDT, or one clock's times would be read in two ways.
 _ZONES = {
-    -10: "HST", -9: "AKST HDT", -8: "AKDT", -7: "MST PDT", -6: "MDT", -5: "EST", -4: "EDT", -3.5: "NST",
+    -10: "HST", -9: "AKST HDT", -8: "AKDT", -7: "MST", -6: "MDT", -5: "EST", -4: "EDT", -3.5: "NST",
     -3: "BRT", -2.5: "NDT", 0: "Z UTC GMT WET", 1: "CET MEZ WAT WEST", 2: "CAT CEST EET MESZ SAST",
-    3: "EAT EEST IDT MSK", 5: "PKT", 7: "ICT WIB", 8: "AWST HKT PHT SGT WITA", 9: "JST KST WIT",
+    3: "EAT EEST MSK", 5: "PKT", 7: "ICT WIB", 8: "AWST HKT PHT SGT WITA", 9: "JST KST WIT",
     9.5: "ACST", 10: "AEST", 10.5: "ACDT", 11: "AEDT", 12: "NZST", 13: "NZDT",
 }  # fmt: skip
 _OFFSETS = {name: timedelta(hours=hours) for hours, names in _ZONES.items() for name in names.split()}
