@@ -139,24 +139,28 @@ def test_each_record_is_summarised_once_and_embedded_wherever_it_ends():
 
 @pytest.mark.parametrize("nodes", [3, 7])
 def test_counts_and_hits_are_exact_at_every_moment(nodes):
-    async def script(clients: Clients) -> None:
+    async def checks_during_a_spread(clients: Clients, tenant: str) -> int:
         world = clients.world
         records = [s.Record(f"r{n}", ["all", f"u{n}"], [s.Chunk(COMMON)], ["shared"]) for n in range(100)]
-        await world.ask("write_records", TENANT, s.WriteRecords(records))
-        await world.ask("put_tenant", TENANT, s.TenantSettings(3))
+        await world.ask("write_records", tenant, s.WriteRecords(records))
+        await world.ask("put_tenant", tenant, s.TenantSettings(3))
         everything = s.Preview([s.Target(everything=True), s.Target(subject="all")])
 
         async def check(turn: int) -> None:
-            found = await world.ask("search", TENANT, s.Search(text=f"{COMMON} w{turn}", k=500))
+            found = await world.ask("search", tenant, s.Search(text=f"{COMMON} w{turn}", k=500))
             assert sorted(hit.record for hit in found.hits) == sorted(record.id for record in records)
-            assert (await world.ask("suggest", TENANT, s.Suggest("s", 5))).suggestions == [s.Suggestion("shared", 100)]
-            assert [reach.records for reach in (await world.ask("preview", TENANT, everything)).results] == [100, 100]
-            assert await world.ask("get_record", TENANT, id=f"r{turn % 100}")
+            assert (await world.ask("suggest", tenant, s.Suggest("s", 5))).suggestions == [s.Suggestion("shared", 100)]
+            assert [reach.records for reach in (await world.ask("preview", tenant, everything)).results] == [100, 100]
+            assert await world.ask("get_record", tenant, id=f"r{turn % 100}")
 
         turns = itertools.count()
         while world.etcd.state.spreading:
             await asyncio.gather(*(check(next(turns)) for _ in range(8)))
-        assert next(turns) > 50
+        return next(turns)
+
+    async def script(clients: Clients) -> None:
+        """How many checks fit into one spread goes by its speed, so there are two."""
+        assert sum([await checks_during_a_spread(clients, tenant) for tenant in (TENANT, "second")]) > 50
 
     run(script, nodes=nodes)
 

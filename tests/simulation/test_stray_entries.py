@@ -43,10 +43,10 @@ async def start_from_copies(shop, has_stray=True):
 @pytest.mark.parametrize("has_stray", [False, True])
 @simulated()
 async def test_old_folders_wait_and_do_not_start_on_each_others_word(shop, monkeypatch, has_stray, delay_s):
-    async def fetch_late(own, position):
+    async def fetch_late(own, *given):
         """As while etcd has yet to elect a leader."""
         await asyncio.sleep(until_s - shop.world.loop.now_s)
-        await fetch(own, position)
+        await fetch(own, *given)
 
     *_, log = await start_from_copies(shop, has_stray)
     fetch, until_s = Log.fetch, shop.world.loop.now_s + delay_s
