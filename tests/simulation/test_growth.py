@@ -173,6 +173,9 @@ async def change_nodes_under_faults(clients: Clients) -> None:
             machine.gone, machine.holds = True, 1
             machine.kill(power=True)
             clients.counts["removed"] += 1
+    # One that was shut out before it could say that it had given up its key counts as holding it until its lease ends.
+    lease_s = world.shape.evict_after_s + PATIENCE_S
+    await world.until(lambda: any(node.has_lease for node in world.etcd.state.nodes.values()), lease_s)
     await settle(clients, workload.recipes)
 
 
