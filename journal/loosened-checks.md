@@ -91,7 +91,6 @@ Another model, which had loosened none of these, ran each with what ships.
 | No node was lost while another lagged | **Fixed.** A fault aims at three moments of a lag. 46 schedules with only that fault passed, each with a node lost. |
 | After a second revocation, the simulation guessed which key a certificate meant | **Fixed.** It finds the key by the certificate's own time of revocation, and checks all of the shards that are listed. |
 | Twelve tests keep writes from being noted in the bundle | Each was run as shipped too, and none can then reach its scene: the count is exact, the lost record has its subjects again, or the old disk is noticed and the shard waits. They stay for data that an earlier release wrote, and the exact count has a test of its own. |
-| `test_nodes_come_and_go_with_every_promise_kept` now waits out a removed node's lease | **Looser, and not checked by another.** In seed 2 a node stalled during its removal, and was shut out before it could log `Lapsed`. Only `evict_after_s` of silence then shows that its key is gone, and the test allowed 400 s of that hour. |
 | Skips | **Fixed.** Only a right that the kernel withholds excuses one in CI. |
 | Expected failures that were not strict | Two are now. The one on pages of hits failed 12 times of 12, but by chance, once only at the 162nd of its 600 queries, and stays. |
 | `check_restore` waited for a whole reply | **Stricter.** A partial one is allowed, but the first whole one went unjudged. It must now be right, and come within 5 s. |

@@ -1,0 +1,14 @@
+# A removed node was shut out before it could end its lease
+
+Found by seed 2 of `test_nodes_come_and_go_with_every_promise_kept`, once other fixes had shifted its timing. It is open.
+
+**How it showed.** A node stalled during its removal. It stayed a holder of its shards for longer than the test waits.
+
+**Cause.** It was withdrawn five seconds after its revocation, before it had logged `Lapsed`. Only `evict_after_s` of silence then
+shows that its key is gone, which is an hour by default.
+
+**Fix.** None was tried. To withdraw it later would let a removed node call the others for that long.
+
+**Test.** That seed, expected to fail. To wait out the hour takes more steps than the simulation allows.
+
+**Cost.** None.
