@@ -189,6 +189,8 @@ class OpenSearchIndex(Store):
         sizes = {index: min(PAGE_ROWS, _window(about["settings"])) for index, about in indexes.items()}
         if found["indices"].keys() - sizes.keys():
             raise StoreError(f"OpenSearch: {self._index} has just gained an index")
+        if not all(found["shards"]):
+            raise StoreError(f"OpenSearch: a shard of {self._index} is not assigned to any node")
         return sorted((first["index"], first["shard"], sizes[first["index"]]) for first, *_ in found["shards"])
 
     @_failing
