@@ -92,3 +92,14 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator["LocalCluster"
         yield nodes
     for config in nodes.configs:
         shutil.rmtree(config.data)
+
+
+@pytest.fixture(autouse=True)
+def no_earlier_custodians(request: pytest.FixtureRequest) -> None:
+    """The purgers and servers of earlier tests are gone, and the shared cluster would wait for them and warn."""
+    if "cluster" in request.fixturenames:
+        from efface.client import Client
+
+        with Client(request.getfixturevalue("cluster").client_toml) as client:
+            for each in client.custodians():
+                client.retire_custodian(each.name, abandon=True)

@@ -160,7 +160,8 @@ def test_counts_and_hits_are_exact_at_every_moment(nodes):
 
     async def script(clients: Clients) -> None:
         """How many checks fit into one spread goes by its speed, so there are two."""
-        assert sum([await checks_during_a_spread(clients, tenant) for tenant in (TENANT, "second")]) > 50
+        checks = [await checks_during_a_spread(clients, tenant) for tenant in (TENANT, "second")]
+        assert min(checks) > 0 and sum(checks) > 50
 
     run(script, nodes=nodes)
 
