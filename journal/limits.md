@@ -293,7 +293,7 @@ bundle away and failed subjects with `encrypt=false` hold. These do not:
 | --- | --- |
 | A cut-off node takes a revoked token | Can be narrowed. Ask for `recovery.key` in `cluster recover` alone, when the snapshots' note cannot be read. |
 | Searches stop and erasures wait while a place is away | Merely costly. The argument holds for two places, and three mirrors are untried. |
-| Former nodes sign | A key file with no date could still need `--trust-old-key`. |
+| Former nodes sign | A key file with no date could still need `--trust-old-key`. [It now does](bugs/former_nodes_sign_under_old_key_file.md), from a year after 0.2.0. |
 | Old blocks under a living key | The scheduled rotation is unfinished, and has not failed. |
 
 A third found that the argument for a captured member holds. That for [the pairs in the control log](bugs/open/revoked_disk_pairs_person_and_record.md)

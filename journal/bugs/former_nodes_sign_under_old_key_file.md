@@ -16,6 +16,10 @@ another or the auditor passes on the operator's word. `efface verify` prints the
 | Let the nodes' endorsements expire | An operator who forgets would stop all certificates, and not only one auditor's check. |
 | Refuse a file with no date | Earlier releases' certificates must verify with the files that came with them. They get a line that says what is not proved. |
 
+**A file with no date** at first never expired. It now counts as written on the day of 0.2.0, the last release that wrote none. So an auditor's
+check goes on working at the upgrade, and there is a year in which to hand out a new file. After that it needs `--trust-old-key`, as any expired file does.
+The file's time on disk was no use, since a copy renews it.
+
 **Test.** `test_a_key_file_vouches_for_later_certificates_only_for_a_year`, on real nodes.
 
 **Cost.** One command a year, with `signing.key`. A true certificate is refused under an expired file, with the cure in the message.

@@ -130,4 +130,7 @@ def test_a_key_file_vouches_for_later_certificates_only_for_a_year(efface, clien
     assert "only the operator's word" in efface("verify", "ada.json", "--key", before, "--trust-old-key")
     assert "key file" not in efface("verify", "ada.json", "--key", folder / "cluster.pub")
     before.write_bytes(before.read_bytes().partition(b"-----BEGIN EFFACE")[0])  # as earlier releases wrote it
+    assert "or has no date" in efface("verify", "ada.json", "--key", before, code=Exit.FAILED)
+    assert "the key file has no date" in efface("verify", "ada.json", "--key", before, "--trust-old-key")
+    monkeypatch.setattr(trust, "time", SimpleNamespace(time=lambda: trust.UNDATED_MS / 1000 + 365 * 24 * 3600))
     assert "the key file has no date" in efface("verify", "ada.json", "--key", before)

@@ -1,12 +1,20 @@
 import sys
+import time
 from unittest.mock import AsyncMock
 
 import pytest
 
+from efface.base.config import trust
 from efface.bundle.stores.folder import FolderStore
 from efface.bundle.stores.objects import Times
 from efface.cluster.control import commands as c
 from efface.snapshots.restore import restoration
+
+
+@pytest.fixture(autouse=True)
+def soon_after_the_release(monkeypatch):
+    """A sample's cluster.pub has no date, and would expire as the sample ages."""
+    monkeypatch.setattr(trust, "UNDATED_MS", int(time.time() * 1000))
 
 
 @pytest.fixture

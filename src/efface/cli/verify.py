@@ -143,7 +143,7 @@ def _case_summary(case: Case, doubt: str) -> list[str]:
 
 
 def _age_of(charter: trust.Charter) -> str:
-    if not charter.written_ms:
+    if charter.written_ms == trust.UNDATED_MS:
         return "the key file has no date, and nodes that have left since it was written could have signed this"
     day = rfc3339(charter.written_ms)[:10]
     if charter.has_expired:

@@ -94,7 +94,7 @@ def check_case(case: Case, trust: Trust) -> str:
     if listed.restored_on_trust:
         return "the cluster was restored on the operator's word, and may have forgotten erasures"
     if trust.charter.has_expired and not trust.is_current:
-        return "the key file is over a year old, and nodes that have left since may have signed its list"
+        return "the key file is over a year old or has no date, and nodes that have left since may have signed its list"
     return ""
 
 
@@ -197,9 +197,9 @@ def _check_signers(certificate: Certificate, trust: Trust) -> None:
 def _require_current(trust: Trust, head: SignedHead) -> None:
     if trust.charter.has_expired and not trust.is_current and not trust.charter.vouches_for(bytes.fromhex(head.root)):
         raise Invalid(
-            "the key file is over a year old, and nodes that have left since may have signed this. Ask the operator"
-            " for a new one, from `efface cluster publish-key`. Only on their word that no node has left, add"
-            " --trust-old-key"
+            "the key file is over a year old or has no date, and nodes that have left since may have signed this. Ask"
+            " the operator for a new one, from `efface cluster publish-key`. Only on their word that no node has left,"
+            " add --trust-old-key"
         )
 
 

@@ -22,6 +22,7 @@ from efface.base.config.authority import is_signature
 FILE = "cluster.pub"
 ROOT_BYTES = 16  # of each earlier head's root. Nobody can aim a new tree at one of them.
 LASTS_S = 366 * 24 * 3600
+UNDATED_MS = 1_799_452_800_000  # 2027-01-09, the day of the last release that wrote no date, stands for a missing one
 
 _FORMAT = b"efface-charter-1\n"
 _BLOCK = re.compile(rb"-----BEGIN EFFACE CHARTER-----(.*)-----END EFFACE CHARTER-----", re.DOTALL)
@@ -92,11 +93,12 @@ def decode(text: bytes) -> Trust:
         raise ValueError("not an Ed25519 public key in PEM form")
     key = loaded.public_bytes_raw()
     if b"EFFACE CHARTER" not in text:
-        return Trust(key)
+        return Trust(key, Charter(written_ms=UNDATED_MS))
     signed = base64.b64decode(block[1]) if (block := _BLOCK.search(text)) else b""
     body, signature = signed[:-_SIGNATURE_BYTES], signed[-_SIGNATURE_BYTES:]
     if not is_signature(key, signature, body):
         raise ValueError("damaged: its key has not signed its charter")
     if not body.startswith(_FORMAT):
         raise ValueError("from a later release")
-    return Trust(key, msgspec.msgpack.decode(body[len(_FORMAT) :], type=Charter))
+    charter = msgspec.msgpack.decode(body[len(_FORMAT) :], type=Charter)
+    return Trust(key, msgspec.structs.replace(charter, written_ms=charter.written_ms or UNDATED_MS))
