@@ -39,7 +39,7 @@ Only from seven nodes up. It has not been measured.
 - The bundle holds the content of about two intervals between snapshots. The binder grows by about 75 bytes for each 256 to 512 items.
 - A new primary reads every carbon's summary before its first reply, and keeps 18 bytes for each item in them.
 - Every purge needs the bundle, and copies the living items of each carbon that it drops. Redactions and spreads wait for a carbon.
-- Writes need the snapshots' key, which the coordinator of each primary's node now holds.
+- Each carbon takes one X25519 exchange, [so that no write needs the snapshots' key](bugs/writes_need_snapshot_shares.md).
 
 ## What is left
 
@@ -47,5 +47,10 @@ Only from seven nodes up. It has not been measured.
 - The operator still gives the shard up. To do that unasked and then destroy the old nodes' keys, the cluster would have to read the snapshot
   and all carbons first, and know that the carbons began before that snapshot. The binder does not record that yet.
 - Nobody reads a carbon's items before a give-up, so damage to them shows only then, as a warning.
-- A tester (a model) showed with `writes_need_snapshot_shares` that a bare majority takes no write if it cannot open the snapshots' key. That is new with
-  the carbons. They stay, since a wait is better than the loss that they end.
+
+## The checks
+
+At first every simulated give-up skipped the carbons unless its test asked for them. With them on, 19 of about 900 cases in the files that
+mention a give-up failed, in tests that count on a write being lost. Those now ask for `losing_writes()`, and the random lives run both ways.
+
+A binder's bytes differed from one process to the next, since facts were saved again in the order of a hash table. `keys_in_steps` now sorts.

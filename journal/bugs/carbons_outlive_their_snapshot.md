@@ -12,3 +12,10 @@ snapshot goes was rejected: the binder would list a week's, and each write repla
 **Test.** `test_writes_that_are_in_no_snapshot_and_no_carbon_get_a_new_snapshot`.
 
 **Cost.** A snapshot that nobody asked for. The writes are still exposed until it is ready.
+
+## The deletion is now refused
+
+A give-up just after the deletion still lost the writes. Now a primary logs `CarbonsBuildOn` before it drops any carbon, and the log deletes
+the last snapshot that they build on only if no other is kept. So the log decides a race between the two. An operator who needs room must
+delete the older ones first. Damage to that snapshot, or a lost binder, still exposes writes until the next one is ready.
+The test is `test_the_snapshot_that_has_taken_the_place_of_carbons_is_deleted_only_after_a_newer_one_or_last`.

@@ -8,6 +8,7 @@ Found by a tester (a model), with `full_bundle_never_clears`, in [the copies of 
 
 **Fix.** Each primary looks at the bundle's disk once a second, and refuses writes but deletions while that is down to its reserve. A bucket does
 not tell its room, and a second's writes can pass a very small reserve. Writes still wait until the operator gives more room.
+At first status stayed healthy meanwhile. Each primary now posts the problem `bundle_full`.
 
 **Test.** `test_carbons_leave_the_room_that_erasures_need`.
 

@@ -4,12 +4,12 @@ import asyncio
 
 from tests.known_bugs.marks import known_bug
 from tests.simulation.plain import record
-from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.scripted import simulated, within
 from tests.simulation.test_after_give_ups import lose_and_give_up
 
 
 @known_bug("minority_holds_all_replicas")
-@simulated(keeps_writes=True, nodes=7, evict_after_s=5.0)
+@simulated(nodes=7, evict_after_s=5.0)
 async def test_a_write_before_the_first_snapshot_outlasts_the_disks_of_three_nodes_in_seven(shop):
     await shop.store(record("a", "text"))
     await lose_and_give_up(shop)
@@ -43,21 +43,3 @@ async def test_a_shard_whose_only_whole_copy_is_gone_serves_again_with_no_operat
     shop.lose("n3")
     await shop.erase("nobody")  # the other two are a working majority
     assert await within(60, lambda: shop.once("get_record", id="late")), (await shop.ask("cluster")).problems
-
-
-@known_bug("writes_need_snapshot_shares")
-@simulated(keeps_writes=True, nodes=7)
-async def test_a_majority_takes_writes_though_one_of_its_nodes_missed_the_first_snapshot(shop):
-    await shop.store(record("a", "text"))
-    machines, holders = shop.world.machines, list(shop.shards[0].holders)
-    absent = next(name for name in shop.world.etcd.state.control if name not in holders)
-    machines[absent].kill()
-    await asyncio.sleep(5)
-    await shop.snapshot()
-    for machine in machines.values():
-        machine.kill()
-    for name in *holders, absent:
-        machines[name].start()
-    reached = shop.through(holders[0])
-    await reach("the majority to serve", lambda: reached.once("get_record", id="a"))
-    assert await within(60, lambda: reached.is_stored(record("b", "text")))

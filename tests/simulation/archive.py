@@ -134,7 +134,7 @@ def places_of(world: "World") -> list[str]:
     return [settings.snapshot_dir, settings.bundle_path]
 
 
-async def words_in_snapshots(world: "World", unshown: bool = False) -> set[str]:
+async def words_in_snapshots(world: "World", unshown: bool = False, with_carbons: bool = True) -> set[str]:
     """All that the stores hold in the open, and all that their keys open. It does not wait, so nothing changes.
 
     With `unshown`, also in rows that no snapshot shows.
@@ -142,7 +142,8 @@ async def words_in_snapshots(world: "World", unshown: bool = False) -> set[str]:
     config, state = world.config, world.etcd.state
     content, bundle = (world.stores[place].copy() for place in places_of(world))
     found = set(words_in(b"\0".join(data for store in world.stores.values() for data in store.objects.values())))
-    found.update(words_in(msgspec.msgpack.encode(items_in_carbons(world, bundle))))
+    if with_carbons:
+        found.update(words_in(msgspec.msgpack.encode(items_in_carbons(world, bundle))))
     if not state.snapshots.marker or HEAD not in bundle.objects:
         return found
     credentials = Credentials(config.cluster_secret, config.audit_key, config.cluster_signing_key)

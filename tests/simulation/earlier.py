@@ -21,8 +21,6 @@ _acting = contextlib.ExitStack()
 
 # Decorates a test in which the bundle knows nothing of the writes that a loss takes, as under an earlier release.
 without_facts = patch.multiple(Saving, admit=AsyncMock(), note=Mock(), vouch=AsyncMock())
-# Or in which it has none of their content, though the cluster has seven nodes or more.
-without_carbons = patch("efface.shard.facts.carbons.archive_for", Mock(return_value=""))
 
 
 def _only_on_the_first_shard(tenant: model.Tenant, shard: int, _: bytes) -> bool:

@@ -33,23 +33,21 @@ PATIENCE_S = 120
 
 
 def losing_writes() -> Any:
-    """Meanwhile a give-up finds no carbons, as in a cluster of under seven nodes."""
+    """Decorates a test of what follows a loss of writes, which needs seven nodes only to keep a majority.
+
+    Carbons are made and purged, but no give-up reads them.
+    """
     return patch("efface.shard.facts.replay.reclaim", AsyncMock())
 
 
-def simulated(keeps_writes: bool = False, **shape: Any) -> Callable[[Callable[..., Any]], Callable[..., None]]:
-    """The script gets a `Tenant`, and then its parameters. Only its own `assert` gives an AssertionError.
-
-    Most scripts give a shard up to lose its writes, and need seven nodes to keep a majority. So carbons are made and
-    purged, but a give-up reads them only if it `keeps_writes`.
-    """
+def simulated(**shape: Any) -> Callable[[Callable[..., Any]], Callable[..., None]]:
+    """The script gets a `Tenant`, and then its parameters. Only its own `assert` gives an AssertionError."""
 
     def make_test(script):
         @functools.wraps(script)
         def test(**parameters):
             chosen = Shape(**{"shards": 1, "builtin_workers": False, "audit_pause_s": 3600.0} | shape)
-            with contextlib.nullcontext() if keeps_writes else losing_writes():
-                outcome = simulate(0, lambda clients: script(Tenant(clients), **parameters), chosen, tell=True)
+            outcome = simulate(0, lambda clients: script(Tenant(clients), **parameters), chosen, tell=True)
             if outcome.failure:
                 print(*(line[:200] for line in outcome.story[-60:]), sep="\n")
                 is_broken = outcome.failure.startswith("exception: AssertionError")

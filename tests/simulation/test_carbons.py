@@ -10,11 +10,13 @@ import msgspec
 import pytest
 
 from efface.api import schemas as s
-from efface.base.errors import Refused
+from efface.base.errors import Refused, Unavailable
 from efface.bundle.facts import binder_of
 from efface.bundle.stores.objects import ArchiveError, Conflict, Full
+from efface.cluster.keys.vault import Vault
 from efface.shard.facts.carbons import SMALL_CARBONS, Carbons
 from efface.shard.facts.upkeep import ROOM_S, TIDY_S
+from efface.snapshots.leader import SnapshotLeader
 from tests.set_up import need
 from tests.simulation.archive import items_in_carbons, places_of
 from tests.simulation.archive_faults import move_to
@@ -42,7 +44,7 @@ async def begin(shop) -> str:
 
 @pytest.mark.parametrize("encrypt", [True, False])
 def test_an_acknowledged_write_outlasts_the_disks_of_three_nodes_in_seven(encrypt):
-    @simulated(keeps_writes=True, nodes=7, evict_after_s=5.0, encrypt=encrypt)
+    @simulated(nodes=7, evict_after_s=5.0, encrypt=encrypt)
     async def script(shop):
         await begin(shop)
         await shop.store(record("late", "text"))
@@ -64,7 +66,7 @@ async def test_a_cluster_in_which_no_minority_holds_a_shard_puts_no_content_into
 
 @pytest.mark.parametrize("fails_over", [False, True])
 @pytest.mark.parametrize("how", ["person", "record", "redaction", "tenant"])
-@simulated(keeps_writes=True, nodes=7)
+@simulated(nodes=7)
 async def test_no_carbon_keeps_erased_text_at_the_certificate_and_no_late_write_brings_it_back(shop, how, fails_over):
     await begin(shop)
     hers = first_version("a")
@@ -93,7 +95,7 @@ async def test_no_carbon_keeps_erased_text_at_the_certificate_and_no_late_write_
         assert await shop.found("clean") == ["a"] * (how == "redaction")
 
 
-@simulated(keeps_writes=True, nodes=7, evict_after_s=5.0)
+@simulated(nodes=7, evict_after_s=5.0)
 async def test_a_person_who_is_erased_while_her_shard_is_lost_does_not_come_back_from_the_carbons(shop):
     await begin(shop)
     await shop.store(record("a", CARD, who="ada"), record("b", "kept"))
@@ -108,7 +110,7 @@ async def test_a_person_who_is_erased_while_her_shard_is_lost_does_not_come_back
     assert await told(shop, record("a", "again", who="bob")) == ["erased"]
 
 
-@simulated(keeps_writes=True, nodes=7)
+@simulated(nodes=7)
 async def test_a_write_that_is_sent_again_to_the_next_primary_gets_the_carbon_that_the_first_could_not_make(shop):
     await begin(shop)
     await shop.store(record("other", "text"))
@@ -123,7 +125,7 @@ async def test_a_write_that_is_sent_again_to_the_next_primary_gets_the_carbon_th
 
 
 @pytest.mark.parametrize("at", [0, 1, 2])
-@simulated(keeps_writes=True, nodes=7, shards=3, evict_after_s=5.0)
+@simulated(nodes=7, shards=3, evict_after_s=5.0)
 async def test_writes_outlast_any_shard_of_a_spread_and_are_erased_from_all(shop, at):
     await shop.ask("put_tenant", s.TenantSettings(2))
     await begin(shop)
@@ -139,7 +141,7 @@ async def test_writes_outlast_any_shard_of_a_spread_and_are_erased_from_all(shop
     assert [name for name in moved if f"{CARD} {name}".encode() in copied(shop)] == []
 
 
-@simulated(keeps_writes=True, nodes=7)
+@simulated(nodes=7)
 async def test_a_restore_goes_back_to_its_snapshot_and_leaves_no_carbon_of_the_lost_cluster(shop):
     taken = await begin(shop)
     await shop.store(record("a", CARD, who="ada"))
@@ -152,7 +154,7 @@ async def test_a_restore_goes_back_to_its_snapshot_and_leaves_no_carbon_of_the_l
     assert await shop.found("text") == ["early", "late"]
 
 
-@simulated(keeps_writes=True, nodes=7)
+@simulated(nodes=7)
 async def test_carbons_move_with_the_bundle(shop):
     await begin(shop)
     await shop.store(record("a", CARD, who="ada"), record("late", "text"))
@@ -164,7 +166,7 @@ async def test_carbons_move_with_the_bundle(shop):
 
 
 @pytest.mark.parametrize("abandons", [False, True])
-@simulated(keeps_writes=True, nodes=7)
+@simulated(nodes=7)
 async def test_no_certificate_overlooks_the_carbons_in_a_place_that_the_bundle_has_left(shop, abandons):
     await begin(shop)
     await shop.store(record("a", CARD, who="ada"))
@@ -188,7 +190,7 @@ async def test_no_certificate_overlooks_the_carbons_in_a_place_that_the_bundle_h
     assert abandons or CARD.encode() not in copied(shop)
 
 
-@simulated(keeps_writes=True, nodes=7)
+@simulated(nodes=7)
 async def test_carbons_that_the_bundle_has_lost_are_made_again(shop):
     await begin(shop)
     await shop.store(record("late", "text"))
@@ -199,7 +201,7 @@ async def test_carbons_that_the_bundle_has_lost_are_made_again(shop):
     assert await shop.text("late") == "text"
 
 
-@simulated(keeps_writes=True, nodes=7)
+@simulated(nodes=7)
 async def test_small_carbons_are_merged_and_go_once_a_whole_snapshot_has_their_items(shop):
     await begin(shop)
     for number in range(3 * SMALL_CARBONS):
@@ -215,7 +217,7 @@ async def test_small_carbons_are_merged_and_go_once_a_whole_snapshot_has_their_i
     assert CARD.encode() not in copied(shop)
 
 
-@simulated(keeps_writes=True, nodes=7, deleted_keep_s=KEEP_S, evict_after_s=5.0)
+@simulated(nodes=7, deleted_keep_s=KEEP_S, evict_after_s=5.0)
 async def test_no_carbon_gives_a_forgotten_records_id_back_to_its_person(shop):
     taken = await begin(shop)
     await shop.store(record("a", CARD, who="ada"))
@@ -232,7 +234,7 @@ async def test_no_carbon_gives_a_forgotten_records_id_back_to_its_person(shop):
 
 
 @pytest.mark.parametrize("seed", range(HISTORIES))
-@simulated(keeps_writes=True, nodes=7, shards=2, evict_after_s=20.0)
+@simulated(nodes=7, shards=2, evict_after_s=20.0)
 async def test_any_history_reads_the_same_after_its_shard_is_lost_amid_writes(shop, seed):
     rng, words = random.Random(seed), dict[str, set[str]]()  # by id, all that it has held
     records, artifacts, busy = [f"r{n}" for n in range(10)], [f"a{n}" for n in range(5)], dict[str, int]()
@@ -291,7 +293,7 @@ async def test_any_history_reads_the_same_after_its_shard_is_lost_amid_writes(sh
 
 @pytest.mark.parametrize("waits", [True, False])
 @pytest.mark.parametrize("lost", ["the newest snapshot", "the binder"])
-@simulated(keeps_writes=True, nodes=7)
+@simulated(nodes=7)
 async def test_writes_that_are_in_no_snapshot_and_no_carbon_get_a_new_snapshot(shop, lost, waits):
     await begin(shop)
     await shop.store(record("late", "text"))
@@ -302,14 +304,17 @@ async def test_writes_that_are_in_no_snapshot_and_no_carbon_get_a_new_snapshot(s
         for machine in shop.world.machines.values():
             machine.start()
     else:
-        newest = await shop.snapshot()
+        first, newest = set(shop.archive.objects), await shop.snapshot()
         await shop.store(record("later", "text"))
         await asyncio.sleep(2 * TIDY_S)
         newer = await shop.snapshot()
         await asyncio.sleep(2 * TIDY_S)
         need(b"late" not in copied(shop), "the carbons to have gone")
-        for taken in newest, newer:
-            await shop.ask("delete_snapshot", id=taken)
+        await shop.ask("delete_snapshot", id=newest)
+        for name in [name for name in shop.archive.objects if name.startswith("content-") and name not in first]:
+            del shop.archive.objects[name]
+        await shop.erase("of later")  # its purge finds the damage
+        await reach("the damage to show", lambda: shop.world.etcd.state.snapshots.by_id[newer].damage, 0.01)
     await shop.store(record("last", "text"))
     await asyncio.sleep(2 * TIDY_S * waits)
     await lose_and_give_up(shop)
@@ -320,17 +325,89 @@ async def test_writes_that_are_in_no_snapshot_and_no_carbon_get_a_new_snapshot(s
     assert await shop.text("late") == "text" or (not waits and await within(10, is_warned))
 
 
-@simulated(keeps_writes=True, nodes=7)
+@simulated(nodes=7)
 async def test_carbons_leave_the_room_that_erasures_need(shop):
     async def is_refused():
         with contextlib.suppress(Refused):
             return not await shop.is_stored(record("late", "text"))
         return True
 
+    async def is_shown():
+        return "bundle is nearly full" in repr((await shop.ask("cluster")).problems)
+
     await begin(shop)
     with patch.object(shop.bundle, "require_room", AsyncMock(side_effect=Full("but for its reserve"))):
         assert await within(5, is_refused)
         await shop.certificate(await shop.erase("of early"))
-        assert await is_refused()
+        assert await is_refused() and await within(10, is_shown)
     await asyncio.sleep(2 * ROOM_S)
     assert not await is_refused()
+    await asyncio.sleep(10)
+    assert not await is_shown()
+
+
+@simulated(nodes=7)
+async def test_a_majority_takes_writes_though_one_of_its_nodes_missed_the_first_snapshot(shop):
+    await shop.store(record("a", "text"))
+    machines, holders = shop.world.machines, list(shop.shards[0].holders)
+    absent = next(name for name in shop.world.etcd.state.control if name not in holders)
+    machines[absent].kill()
+    await asyncio.sleep(5)
+    await shop.snapshot()
+    for machine in machines.values():
+        machine.kill()
+    for name in *holders, absent:
+        machines[name].start()
+    reached = shop.through(holders[0])
+    await reach("the majority to serve", lambda: reached.once("get_record", id="a"))
+    assert await within(60, lambda: reached.is_stored(record("b", "text")))
+    for machine in (machine for machine in machines.values() if not machine.running):
+        machine.start()
+    await shop.settle()
+    await asyncio.sleep(10)  # for the absent node's share
+    await lose_and_give_up(shop)
+    assert await shop.text("b") == "text"
+
+
+@pytest.mark.parametrize("was_logged", [True, False], ids=["now", "under an earlier release"])
+@simulated(nodes=7)
+async def test_writes_go_on_though_the_snapshots_key_is_lost_for_good(shop, was_logged):
+    with contextlib.nullcontext() if was_logged else patch.object(SnapshotLeader, "_log_carbon_key", AsyncMock()):
+        await begin(shop)
+        for machine in shop.world.machines.values():
+            machine.kill()
+    lost, open_ = shop.world.etcd.state.snapshots.secret, Vault.open
+
+    async def open_others(vault: Vault, name: str) -> bytes:
+        if name == lost:
+            raise Unavailable("too few keepers gave their share of a key")
+        return await open_(vault, name)
+
+    with patch.multiple(Vault, open=open_others, is_beyond_recall=AsyncMock(side_effect=lost.__eq__)):
+        for machine in shop.world.machines.values():
+            machine.start()
+        assert await within(60, lambda: shop.is_stored(record("late", "text")))
+        assert (b"late" in copied(shop)) == was_logged
+
+
+@simulated(nodes=7)
+async def test_the_snapshot_that_has_taken_the_place_of_carbons_is_deleted_only_after_a_newer_one_or_last(shop):
+    async def is_deleted(snapshot: str) -> bool:
+        try:
+            await shop.ask("delete_snapshot", id=snapshot)
+        except Refused as refusal:
+            assert "Take a newer snapshot first" in refusal.message
+            return False
+        return True
+
+    first = await begin(shop)
+    await shop.store(record("late", "text"))
+    await asyncio.sleep(TIDY_S)
+    assert await is_deleted(await shop.snapshot())  # the carbons are still there
+    base = await shop.snapshot()
+    await reach("the carbons to go", lambda: b"late" not in copied(shop))
+    was_deleted = await is_deleted(base)
+    await lose_and_give_up(shop)
+    assert await shop.text("late") == "text" and not was_deleted
+    newer = await shop.snapshot()
+    assert [await is_deleted(each) for each in (base, newer, first, newer)] == [True, False, True, True]

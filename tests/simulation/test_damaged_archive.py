@@ -6,10 +6,14 @@ import re
 import pytest
 
 from efface.base.config.settings import ConfigError
+from efface.bundle.facts import items_key, sheet_of
 from tests.damage import DAMAGES, deleted, flipped, kind_of
 from tests.simulation.plain import record
 from tests.simulation.restoring import destroy
 from tests.simulation.scripted import PATIENCE_S, reach, simulated, within
+from tests.simulation.test_after_give_ups import lose_and_give_up
+from tests.simulation.test_facts import binders_of, fill_a_sheet
+from tests.simulation.test_following import deletion
 
 RECORDS = [record(f"r{n}", f"canary {n} " + "words " * 20) for n in range(300)]
 KEPT = RECORDS[:60]
@@ -49,6 +53,10 @@ async def filled(shop):
 def damage_one(store, kind, damage):
     """Returns its name, and what it was."""
     name = min(name for name in store.objects if kind_of(name) == kind)
+    return damage_named(store, name, damage)
+
+
+def damage_named(store, name, damage):
     if (data := damage(sound := store.objects.pop(name))) is not None:
         store.objects[name] = data
     return name, sound
@@ -137,3 +145,38 @@ def test_a_lost_file_of_which_the_newest_snapshot_shows_only_erased_rows_holds_u
         assert await shop.text("edited") == "new"
 
     script()
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+@simulated()
+async def test_a_damaged_sheet_undoes_no_deletion(shop, damage):
+    taken = await filled(shop)
+    await shop.store(deletion("his"))
+    await fill_a_sheet(shop)
+    destroy(shop.world)
+    for key in binders_of(shop)[0][1].sheets:
+        damage_named(shop.bundle, sheet_of(0, key), damage)
+    if damage is flipped:
+        await shop.restore(taken)
+        assert not await lacking(shop) and not await shop.found("private")
+    else:
+        with pytest.raises(ConfigError, match="has lost facts"):
+            await shop.restore(taken)
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+@pytest.mark.parametrize("part", [bytes, items_key], ids=["summary", "items"])
+@simulated(nodes=7)
+async def test_a_give_up_reads_a_damaged_carbon_rightly_or_says_that_it_is_lost(shop, part, damage):
+    async def is_warned():
+        return "has lost copies of writes" in repr(await shop.ask("cluster"))
+
+    await filled(shop)
+    await shop.store(record("recent", "text"), deletion("his"))
+    damage_named(shop.bundle, sheet_of(0, part([*binders_of(shop)[0][1].carbons][-1])), damage)
+    await lose_and_give_up(shop)
+    assert not await lacking(shop) and not await shop.found("private")
+    if part is bytes and damage is flipped:
+        assert await shop.text("recent") == "text"
+    else:
+        assert await shop.text("recent") is None and await within(10, is_warned)

@@ -14,7 +14,7 @@ from efface.cluster.keys.replica_keys import FOLDER, has_lost_replicas, manifest
 from tests.set_up import need
 from tests.simulation.plain import record
 from tests.simulation.scenarios import NEVER_S, delay, is_a
-from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.scripted import losing_writes, reach, simulated, within
 from tests.simulation.settling import has_lost_disks, unwhole
 from tests.simulation.test_lost_shards import (
     a_tenant_on_each_shard,
@@ -47,6 +47,7 @@ async def empty_all_replicas_of_the_first_shard(world, how):
     return tenant, earlier
 
 
+@losing_writes()
 @pytest.mark.parametrize("how", ["disk", "folder"])
 def test_a_shard_whose_replicas_all_come_back_empty_is_lost_until_it_is_given_up(how):
     @bare(evict_after_s=3600.0)

@@ -9,7 +9,7 @@ from tests.set_up import need
 from tests.simulation.bundling import Backup
 from tests.simulation.folders import but, remains_on_disks, restore_folders
 from tests.simulation.plain import record
-from tests.simulation.scripted import reach, simulated
+from tests.simulation.scripted import losing_writes, reach, simulated
 from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_following import deletion, note, told
 
@@ -44,6 +44,7 @@ async def test_a_registration_hides_neither_a_lost_record_nor_what_was_made_of_i
     assert not await shop.found("secret made") and not remains_on_disks(shop, "secret")
 
 
+@losing_writes()
 @simulated(nodes=7)
 async def test_a_lost_write_outranks_later_events_only_if_they_have_lower_revisions(shop):
     names = ["late", "newer", "unordered", "deleted", "patched"]

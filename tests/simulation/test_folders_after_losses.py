@@ -10,7 +10,7 @@ from tests.set_up import need
 from tests.simulation.bundling import Backup, bundled
 from tests.simulation.folders import but, restore_folders
 from tests.simulation.plain import record, summary
-from tests.simulation.scripted import reach, simulated
+from tests.simulation.scripted import losing_writes, reach, simulated
 from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_folders_of_two_ages import APART, forget, restore_with_one_old_shard
 from tests.simulation.test_following import deletion, note, on_last_shard
@@ -61,6 +61,7 @@ async def test_an_id_that_was_used_again_keeps_its_summaries_though_the_cluster_
     assert await shop.text("of bob") == "made"
 
 
+@losing_writes()
 @pytest.mark.parametrize("was_lost", [False, True])
 @simulated(**SPARES)
 async def test_a_folder_from_before_a_give_up_brings_back_no_record_whose_marker_was_forgotten(shop, was_lost):
@@ -109,6 +110,7 @@ async def test_a_record_that_was_lost_comes_back_though_markers_were_forgotten_b
     assert await shop.found("text") == ["again", "lost"]
 
 
+@losing_writes()
 @simulated(**SPARES)
 async def test_a_lost_write_that_undid_a_deletion_comes_back_though_the_marker_was_forgotten(shop):
     for number in range(5):

@@ -4,6 +4,7 @@ The schedules have more faults and clients at once, but give up no shard and res
 """
 
 import asyncio
+import contextlib
 import random
 
 import pytest
@@ -13,7 +14,7 @@ from tests.simulation import inspection
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.archive_faults import adopt_places, move
 from tests.simulation.plain import record, summary
-from tests.simulation.scripted import Tenant, reach, simulated
+from tests.simulation.scripted import Tenant, losing_writes, reach, simulated
 from tests.simulation.test_backups import moved
 from tests.simulation.test_given_up_moves import SHAPE, first_whole_search, give_up
 from tests.simulation.words import make_word
@@ -22,8 +23,8 @@ STEPS = 24
 
 
 class Life:
-    def __init__(self, shop: Tenant, seed: int) -> None:
-        self.shop, self.random = shop, random.Random(seed)
+    def __init__(self, shop: Tenant, seed: int, loses_writes: bool) -> None:
+        self.shop, self.random, self.loses_writes = shop, random.Random(seed), loses_writes
         self.people = [f"p{number}" for number in range(12)]
         self.subjects: dict[str, set[str]] = {}  # of every record that was ever written, whose id is its word too
         self.living: set[str] = set()
@@ -82,8 +83,10 @@ class Life:
             n for n in self.subjects if tenant.shard_of(shop.world.digests.of(key, "record", n)) == tenant.shards[at]
         }
         shop.lose(*shop.shards[at].members)
-        await give_up(shop, at)
-        self.living = (self.living - there) | (newest & there)
+        with losing_writes() if self.loses_writes else contextlib.nullcontext():
+            await give_up(shop, at)
+            await first_whole_search(shop)
+        self.living = (self.living - there if self.loses_writes else self.living) | (newest & there)
 
     async def erase(self):
         if self.living and self.random.random() < 0.3:
@@ -108,10 +111,11 @@ class Life:
             assert machine.gone or not inspection.remains(machine, sorted(words))
 
 
+@pytest.mark.parametrize("loses_writes", [False, True])
 @pytest.mark.parametrize("seed", range(8))
 @simulated(**SHAPE)
-async def test_a_random_life_keeps_what_the_model_keeps_and_signs_its_counts(shop, seed):
-    life = Life(shop, seed)
+async def test_a_random_life_keeps_what_the_model_keeps_and_signs_its_counts(shop, seed, loses_writes):
+    life = Life(shop, seed, loses_writes)
     rare = [life.spread, life.snapshot, life.snapshot, life.move, life.restore, life.give_up]
     common = [life.write, life.add_subject, life.summarise, life.erase, life.erase]
     steps = [*rare, *life.random.choices(rare, k=2), *life.random.choices(common, k=STEPS - len(rare) - 2)]

@@ -9,7 +9,7 @@ from efface.api import schemas as s
 from efface.snapshots.take import saving
 from tests.set_up import need
 from tests.simulation.plain import record, summary
-from tests.simulation.scripted import PATIENCE_S, reach, simulated, within
+from tests.simulation.scripted import PATIENCE_S, losing_writes, reach, simulated, within
 from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_counts import restart_all
 from tests.simulation.test_given_up_moves import NAMES, SHAPE, held_by
@@ -82,6 +82,7 @@ async def test_a_summary_follows_a_lost_reply_that_is_sent_again_as_edited(shop,
     assert await have_followed(shop)
 
 
+@losing_writes()
 @simulated(**SHAPE)
 async def test_a_summary_drops_a_lost_reply_that_is_left_out_and_stays_at_later_replies(shop):
     worker = await lose_the_second_shards_writes(shop, "opening")

@@ -9,7 +9,7 @@ from efface.shard.facts.upkeep import TIDY_S
 from tests.simulation.bundling import Backup
 from tests.simulation.folders import restore_folders
 from tests.simulation.plain import record, summary
-from tests.simulation.scripted import simulated
+from tests.simulation.scripted import losing_writes, simulated
 from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_facts import restored, sheets_of
 from tests.simulation.test_folder_forks import lose
@@ -18,6 +18,7 @@ from tests.simulation.test_following import deletion, told
 REFRESH_S = 4
 
 
+@losing_writes()
 @pytest.mark.parametrize("snapshot_has", [0, 1, 2], ids=["nothing", "the record", "the marker"])
 @simulated(nodes=9, shards=2)
 async def test_a_give_up_leaves_another_shards_artifact_to_await_the_record(shop, snapshot_has):

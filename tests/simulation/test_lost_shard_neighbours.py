@@ -8,7 +8,6 @@ from efface.cluster.keys.replica_keys import FOLDER
 from tests.set_up import need
 from tests.simulation import test_lost_shards as lost
 from tests.simulation.archive import words_in_snapshots
-from tests.simulation.earlier import without_carbons
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
 from tests.simulation.test_given_up_moves import NAMES, WORDS, held_by
@@ -33,7 +32,6 @@ async def test_a_lost_shard_holds_up_no_other_tenant_though_a_snapshot_is_older_
     assert status.state == "complete", status.waiting_on
 
 
-@without_carbons  # which keep her record until its shard is back, and the erasure open
 @simulated(nodes=9, shards=3, evict_after_s=5.0)
 async def test_the_old_row_of_a_record_that_gained_its_subject_on_the_lost_shard_is_purged(shop):
     await shop.store(*(record(name, WORDS[name]) for name in NAMES))
@@ -44,12 +42,13 @@ async def test_the_old_row_of_a_record_that_gained_its_subject_on_the_lost_shard
     lost.switch_off(shop.world, holders := shop.shards[2].holders)
     erasure = await shop.erase("ann")
     assert (await shop.status_after(60, erasure)).state != "complete"
-    words = await words_in_snapshots(shop.world, unshown=True)
+    words = await words_in_snapshots(shop.world, unshown=True, with_carbons=False)  # those wait for their shard
     assert WORDS[gained] not in words and WORDS[kept] in words
     for machine in map(shop.world.machines.get, holders):
         machine.holds = 0
         machine.start()
     assert ("snapshots", "verified") in await shop.outcomes(erasure)
+    assert WORDS[gained] not in await words_in_snapshots(shop.world, unshown=True)
 
 
 @simulated(nodes=9, shards=3)

@@ -22,8 +22,7 @@ def bare(**shape):
 
     def make_test(script):
         def test():
-            with losing_writes():
-                outcome = simulate(0, script, Shape(**SHAPE | shape), tell=True)
+            outcome = simulate(0, script, Shape(**SHAPE | shape), tell=True)
             assert not outcome.failure, "\n".join(line[:200] for line in [*outcome.story[-60:], outcome.failure])
 
         return test
@@ -128,6 +127,7 @@ async def test_a_lost_shard_holds_up_only_its_own_tenants_and_loses_nothing_if_a
     assert await put(world, tenants[0], "eve's", "eve") == "stored"
 
 
+@losing_writes()
 @bare()
 async def test_a_shard_that_is_given_up_is_refilled_through_the_door_and_its_erasures_complete(clients):
     world = clients.world

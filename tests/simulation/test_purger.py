@@ -15,7 +15,7 @@ from efface.erasure import outside_queries
 from efface.outside import AsyncPurger, RowError, StoreError, WrongStore, purger, tenant_key
 from tests.simulation.outside import Application
 from tests.simulation.plain import record
-from tests.simulation.scripted import simulated
+from tests.simulation.scripted import losing_writes, simulated
 from tests.simulation.test_outside_stores import adopted, confirm, go_back, is_held, purged, source, sweep, tasks_of
 
 
@@ -138,6 +138,7 @@ async def test_a_row_with_no_revision_outlives_the_loss_of_its_redacted_record(s
     assert not (await app.purger.run_once(check=True)).hidden and await app.shown() == {"row"}
 
 
+@losing_writes()
 @pytest.mark.parametrize("loss", ["restore", "give-up"])
 @simulated(nodes=7)
 async def test_a_deletion_that_a_loss_has_brought_back_condemns_only_older_rows(shop, loss):

@@ -10,7 +10,7 @@ from tests.simulation.bundling import Backup
 from tests.simulation.folders import restore_folders
 from tests.simulation.plain import record, summary
 from tests.simulation.redactions import CARD, first_version, open_shop, redact, result_of
-from tests.simulation.scripted import simulated
+from tests.simulation.scripted import losing_writes, simulated
 from tests.simulation.test_after_give_ups import lose_and_give_up
 
 
@@ -99,6 +99,7 @@ async def test_a_give_up_takes_no_redacted_record_from_its_summary(shop, is_remo
     assert await texts(shop, "own") == ["clean"]
 
 
+@losing_writes()
 @simulated(nodes=7, shards=6)
 async def test_a_rebuild_keeps_a_place_for_a_plain_record_that_a_give_up_has_lost(shop):
     name = await open_shop(shop, is_remote=True)

@@ -11,7 +11,7 @@ from tests.simulation.clients import vector_of
 from tests.simulation.folders import remains_on_disks, restore_folders
 from tests.simulation.plain import record, summary
 from tests.simulation.redactions import CARD, first_version, open_shop, redact, redacted, result_of, ticket
-from tests.simulation.scripted import simulated, within
+from tests.simulation.scripted import losing_writes, simulated, within
 
 layouts = pytest.mark.parametrize("is_remote", [False, True])
 
@@ -296,6 +296,7 @@ async def test_records_keep_their_new_keys_across_a_spread_a_restart_and_a_scan(
     assert await shop.text("digest") == " + ".join(["clean"] * 30)
 
 
+@losing_writes()
 @layouts
 @pytest.mark.parametrize("way", ["snapshot", "unpurged snapshot", "folders", "give-up"])
 def test_after_going_back_the_record_is_absent_until_it_is_sent_again(is_remote, way):

@@ -43,7 +43,7 @@ def test_every_schedule_keeps_the_promises():
     assert {name: counts.get(name, 0) for name, each in least.items() if counts.get(name, 0) < each * SCHEDULES} == {}
 
 
-@pytest.mark.parametrize("seed", [1, 22])
+@pytest.mark.parametrize("seed", [1, 5, 22])
 def test_a_seed_tells_the_same_story_in_any_process(seed):
     first, second = (run(seed, PYTHONHASHSEED=hashing).stdout for hashing in "12")
     assert "SETTLED" in first

@@ -17,7 +17,7 @@ from tests.simulation.bundling import Backup
 from tests.simulation.folders import remains_on_disks, restore_folders
 from tests.simulation.plain import record
 from tests.simulation.scenarios import NEVER_S, delay, is_a
-from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.scripted import losing_writes, reach, simulated, within
 from tests.simulation.words import make_word
 
 CANARY = make_word("t", 1)
@@ -130,6 +130,7 @@ async def test_an_erasure_between_the_halves_takes_the_record_for_good(shop, the
     assert await shop.text("r") is None
 
 
+@losing_writes()
 @pytest.mark.parametrize(("loss", "nodes"), [(restore, 3), (give_up, 9)])
 def test_no_loss_gives_a_record_the_person_of_a_write_that_had_no_effect(loss, nodes):
     @simulated(nodes=nodes, evict_after_s=5.0 if loss is give_up else 3600.0)

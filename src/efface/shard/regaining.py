@@ -35,7 +35,7 @@ async def keys_in_steps(slice_: Slice) -> AsyncIterator[list[bytes]]:
     catalog = slice_.catalog
     async for buckets in paced(range(BUCKETS), max(1, KEYS_A_STEP * BUCKETS // max(len(catalog.heads), 1))):
         slice_.require_open()
-        yield list(catalog.states(buckets))
+        yield sorted(catalog.states(buckets))  # the table's own order differs from one process to the next
 
 
 async def _regain(replica: Replica, slice_: Slice) -> bool:

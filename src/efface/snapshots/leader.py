@@ -15,7 +15,7 @@ from efface.base.duties import keep_up
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, now_s, together
-from efface.bundle.carbons import secret_from
+from efface.bundle.carbons import public_key_of, secret_from
 from efface.bundle.stores.objects import ArchiveError, Full, ObjectStore, TakenOver
 from efface.bundle.succession import require_unclaimed
 from efface.cluster.control import calls as control_calls
@@ -356,12 +356,21 @@ class SnapshotLeader:
         name, config = self._snapshots.secret, self._env.config
         if config.settings.encrypt:
             try:
-                return await self._vault.key(name)
+                secret = await self._vault.key(name)
             except Unavailable:
                 if await self._vault.is_beyond_recall(name):
+                    await self._log_carbon_key(name, b"")
                     raise ArchiveError(LOST_KEY) from None
                 raise
+            await self._log_carbon_key(name, public_key_of(secret_from(secret)))
+            return secret
         return hashlib.blake2b(name.encode(), key=config.cluster_secret, digest_size=32).digest()
+
+    async def _log_carbon_key(self, name: str, public: bytes) -> None:
+        """Also in a cluster that makes no carbons yet, since it may grow."""
+        known = self._snapshots.carbon_key
+        if not known and known != public and self._state.version >= c.CarbonKey.since:
+            await self._follower.propose(c.CarbonKey(name, public))
 
 
 class _Ended(Exception):

@@ -111,6 +111,8 @@ class Snapshots(Struct):
     rekeyed_at: int = 0  # a position
     salvaged_turn: int = 0  # leaders up to this turn have before them the archive that a move has copied and abandoned
     is_word_void: bool = False  # such a leader sent the last `ArchiveCommitted`, and so the command that follows it
+    carbon_keys: dict[str, bytes] = {}  # the latest, by the name of its secret
+    built_on: int = 0  # the carbons and a snapshot with a lower number may both lack a write
 
     def __post_init__(self) -> None:
         """Works out what a checkpoint of an earlier release lacks."""
@@ -124,6 +126,11 @@ class Snapshots(Struct):
     def secret(self) -> str:
         """The name under which the archive's key is dealt."""
         return f"archive/{max(self.restored_at, self.rekeyed_at)}"
+
+    @property
+    def carbon_key(self) -> bytes | None:
+        """As in `CarbonKey`. None until one is logged."""
+        return self.carbon_keys.get(self.secret)
 
     @property
     def own_markers(self) -> list[str]:
@@ -181,6 +188,11 @@ class Snapshots(Struct):
         operation, loaded = self.rebuilding, [self.restoring, *(refill.snapshot for refill in self.refills.values())]
         return snapshot in loaded or (operation is not None and self.rebuilds[operation].snapshot == snapshot)
 
+    def is_last_base(self, snapshot: str) -> bool:
+        """Whether, without it, there would still be snapshots, but none that the carbons bring up to date."""
+        bases = [name for name, each in self.by_id.items() if each.is_whole and each.number >= self.built_on > 0]
+        return bases == [snapshot] and len(self.kept) > 1
+
     def is_loading(self, shard: int) -> bool:
         """Whether the shard's replicas are being filled from a snapshot, and so take no role."""
         return bool(self.restoring) or (shard in self.refills and not self.refills[shard].is_loaded)
@@ -215,8 +227,12 @@ class Snapshots(Struct):
             # Not during a move, whose copy of the head is as good as any later one in the place that it leaves.
             case c.ArchiveCommitted() if self.marker and command.version > self.version and not self.is_frozen:
                 self.archive, self.version = command.archive, command.version
-            case c.DeleteSnapshot() if not self.in_use(command.id):
+            case c.DeleteSnapshot() if not (self.in_use(command.id) or self.is_last_base(command.id)):
                 self.by_id.pop(command.id, None)
+            case c.CarbonsBuildOn() if command.number <= self.newest_whole:
+                self.built_on = max(self.built_on, command.number)
+            case c.CarbonKey() if command.secret == self.secret and not self.carbon_key:
+                self.carbon_keys = {command.secret: command.public}
             case c.OpenArchive() if not self.marker and command.secret in ("", self.secret):
                 self.marker, self.version, self.unpurged = command.marker, (0, 0), ()
                 self.salvaged_turn = 0
@@ -354,7 +370,7 @@ class Snapshots(Struct):
         self.inherited = tuple(self.abandoned)
         self._leave(_places_in(settings, PLACE_KEYS), self.abandoned)  # the restore may have been given copies
         self.marker, self.trouble, self.is_drill = command.marker, "", self.is_drill or command.drill
-        self.salvaged_turn, self.is_word_void = 0, False
+        self.salvaged_turn, self.is_word_void, self.built_on = 0, False, 0
         self.restored_at, self.restoring, self.refills, self.given_up = position, command.snapshot, {}, {}
 
 

@@ -10,6 +10,7 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Call, Reply
 from efface.base.tasks import TaskGroup, now_s
 from efface.bundle import facts
+from efface.bundle.carbons import public_key_of
 from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, Stored, takes_any_writer
 from efface.bundle.tail import Bundle
 from efface.cluster.control.follower import StateFollower
@@ -68,8 +69,12 @@ class Access:
     def bundle(self) -> Bundle:
         return Bundle.of(self._env.config, self._open_store(self._env.settings.bundle_path))
 
+    async def public_key(self) -> bytes:
+        """It seals carbons."""
+        return self._state.snapshots.carbon_key or public_key_of(await self.secret())
+
     async def secret(self) -> bytes:
-        """Of the carbons."""
+        """It opens them."""
         if (name := self._state.snapshots.secret) not in self._secrets:
             call = GetCarbonSecret(self._state.position, name)
             self._secrets = {name: await self._env.net.call(Address(self._env.node, "coordinator"), call, CALL_S)}

@@ -50,9 +50,12 @@ class Leader(Protocol):
 
 
 def archive_for(state: ClusterState) -> str:
-    """Carbons are made only while the snapshots are a custodian, so that certificates list an abandoned bundle."""
+    """Carbons are made only while the snapshots are a custodian, so that certificates list an abandoned bundle.
+
+    Nor are they made if nobody could ever open them.
+    """
     is_needed = state.bundle.shared and state.size - state.min_disks >= majority(state.size)
-    return state.snapshots.marker if is_needed else ""
+    return state.snapshots.marker if is_needed and state.snapshots.carbon_key != b"" else ""
 
 
 def _fullness(summary: Summary) -> float:
@@ -86,13 +89,26 @@ class Carbons:
     def note_drop(self, tenant: bytes) -> None:
         self._dropping.add(tenant)
 
-    async def look_at_room(self) -> None:
+    async def _look_at_room(self) -> None:
         try:
             if archive_for(self._state):
                 await self._binding.access.bundle.store.require_room(CARBON_BYTES)
             self.lacks_room = False
         except Unavailable as failure:
             self.lacks_room = isinstance(failure, Full)
+
+    async def watch_room(self, pause_s: float) -> None:
+        notices = self._replica.env.notices
+        try:
+            while True:
+                await self._look_at_room()
+                if self.lacks_room:
+                    notices.problem("bundle_full", "refuses writes, because the recovery bundle is nearly full")
+                else:
+                    notices.clear("bundle_full")
+                await asyncio.sleep(pause_s)
+        finally:
+            notices.clear("bundle_full")
 
     # Saving
 
@@ -188,7 +204,7 @@ class Carbons:
         self, writing: Writing, taken: list[tuple[bytes, list[bytes]]], new: dict[bytes, Summary]
     ) -> None:
         """Until a step in which none is left, so that no artifact is copied without what it was made from."""
-        secret = await self._binding.access.secret()
+        public = await self._binding.access.public_key()
         is_whole = not self._changed
         while not is_whole:
             async with TaskGroup() as group:
@@ -202,7 +218,7 @@ class Carbons:
                         sum([size_of(item) for its in items.values() for item in its]),
                     )
                     group.start(writing.write(key, seal_summary(key, summary)))
-                    group.start(writing.write(items_key(key), seal_items(key, secret, items)))
+                    group.start(writing.write(items_key(key), seal_items(key, public, items)))
                     del items
                     if is_whole:
                         break
@@ -277,7 +293,7 @@ class Carbons:
     async def tidy(self, save: Callable[[], Awaitable[None]]) -> None:
         """A give-up loads the newest whole snapshot, so a carbon need not wait for the older ones to go.
 
-        If that snapshot is deleted after all, or the binder is lost, only a new one has every write again.
+        The log then keeps that snapshot. If it is damaged, or the binder is lost, only a new one has every write.
         """
         if not self.are_in_use:
             return
@@ -292,6 +308,10 @@ class Carbons:
                 c.TakeSnapshot(f"auto-{snapshots.taken + 1}", self._replica.env.wall_ms(), None)
             )
         if covered := {key for key, taken in dates.items() if taken is not None and taken < newest}:
+            if snapshots.built_on < newest and state.version >= c.CarbonsBuildOn.since:
+                await self._primary.propose(c.CarbonsBuildOn(newest))
+                if snapshots.built_on < newest:  # it has just been deleted
+                    return
             await self._replica.follower.bundled(state.position)
             await self._binding.change(lambda old: replace(old, builds_on=max(old.builds_on, newest)))
             self._covered |= covered & self._known.keys()

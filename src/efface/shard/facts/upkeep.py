@@ -46,7 +46,7 @@ async def keep_facts(primary: Primary) -> None:
         primary.env,
         saving_facts=primary.facts.run,
         tidying_facts=settle_and_tidy,
-        measuring_bundle=lambda: every(ROOM_S, primary.facts.carbons.look_at_room),
+        measuring_bundle=lambda: primary.facts.carbons.watch_room(ROOM_S),
         moving_facts=lambda: every(0.0, follow_bundle),
     )
 

@@ -53,6 +53,23 @@ class RekeyArchive(Base):
     secret: str
 
 
+class CarbonKey(Base):
+    """The public key that carbons are sealed to, so that no write needs the snapshots' key itself."""
+
+    since = 5
+
+    secret: str  # the name of that key
+    public: bytes  # empty if it was lost before any was logged
+
+
+class CarbonsBuildOn(Base):
+    """A primary is about to drop the carbons of writes that the snapshot with this number has."""
+
+    since = 5
+
+    number: int
+
+
 class CloseArchive(Base):
     """The archive is empty, and stops being a custodian unless more snapshots than these have been begun."""
 
@@ -150,6 +167,8 @@ SnapshotCommand = (
     | DeleteSnapshot
     | OpenArchive
     | RekeyArchive
+    | CarbonKey
+    | CarbonsBuildOn
     | CloseArchive
     | AbandonArchive
     | ArchiveCommitted
