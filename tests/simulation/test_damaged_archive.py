@@ -173,7 +173,9 @@ async def test_a_give_up_reads_a_damaged_carbon_rightly_or_says_that_it_is_lost(
 
     await filled(shop)
     await shop.store(record("recent", "text"), deletion("his"))
-    damage_named(shop.bundle, sheet_of(0, part([*binders_of(shop)[0][1].carbons][-1])), damage)
+    for key in binders_of(shop)[0][1].carbons:
+        if (name := sheet_of(0, part(key))) in shop.bundle.objects:
+            damage_named(shop.bundle, name, damage)
     await lose_and_give_up(shop)
     assert not await lacking(shop) and not await shop.found("private")
     if part is bytes and damage is flipped:
