@@ -13,3 +13,5 @@ At first status stayed healthy meanwhile. Each primary now posts the problem `bu
 **Test.** `test_carbons_leave_the_room_that_erasures_need`.
 
 **Cost.** One look at the free space each second for each shard, from seven nodes up.
+
+**Not tried, for a bucket.** Keep some objects of ballast there, delete one whenever a write meets the quota, and refuse clients' writes until all are back.
