@@ -15,6 +15,8 @@ A job with two that count may still be a bystander, leased with the one that kil
 from then on, with half as many chunks after each failure, until a single input has struck out. The strikes are the
 input's and not the job's, so text that replaces it starts with none. A build keeps them while its parents only gain
 chunks.
+
+A verdict is in doubt unless a strike came from a named worker that had itself succeeded. See retrials.py.
 """
 
 import math
@@ -33,6 +35,7 @@ from efface.shard.jobs.queue import JobId
 SUSPECT_AFTER = 2
 STRIKES = 3
 LONGEST_PAUSE_S = 60.0
+FIRST_RETRIAL_S, RETRIAL_GROWTH = 600.0, 2
 DOUBT_A_MISTAKE, MOST_DOUBT = 8, 64  # in successes
 BROKEN_AFTER = 3  # failures in a row
 STANDINGS_KEPT = 4096  # a worker that is forgotten has only to show itself sound again
@@ -123,6 +126,14 @@ class Standing:
             standing.failed_probes *= not was_probe
 
 
+class Doubted(NamedTuple):
+    """A verdict that holds only for a while."""
+
+    attempt: Attempt
+    aside_s: float
+    until_s: float
+
+
 @dataclass
 class _Trouble:
     streak: int = 0  # failures since the last one that counted
@@ -132,6 +143,8 @@ class _Trouble:
     width: int = CHUNKS
     struck: Attempt | None = None  # the one that has the strikes
     strikes: int = 0
+    is_sure: bool = False  # a worker that is known to be sound gave one of them
+    aside_s: float = 0.0  # for how long that attempt was last set aside, if this is a retrial
     accusers: deque[Standing] = field(default_factory=lambda: deque(maxlen=STRIKES))  # each had just succeeded
 
 
@@ -140,6 +153,7 @@ class Failures:
 
     def __init__(self) -> None:
         self._troubles: dict[JobId, _Trouble] = {}
+        self.doubted: dict[tuple[JobId, int], Doubted] = {}  # by the job and its chunk's place
         self._standings: OrderedDict[tuple[bytes | str, ...], Standing] = OrderedDict()
 
     def __bool__(self) -> bool:
@@ -184,8 +198,8 @@ class Failures:
         is_first = not (trouble.streak or trouble.counted)
         pause_s = min(LONGEST_PAUSE_S, 2.0 ** min(trouble.streak + trouble.strikes, 16))
         trouble.streak += 1
-        if counts:
-            _count(trouble, attempt, was_alone)
+        if counts or (trouble.aside_s and trouble.strikes and trouble.struck == attempt):
+            _count(trouble, attempt, was_alone, is_sure=counts and worker.is_named and worker.has_succeeded)
         trouble.probes = 0 if is_first else trouble.strikes + 1
         return pause_s
 
@@ -241,10 +255,22 @@ class Failures:
     def convict(self, job: JobId, attempt: Attempt) -> bool:
         """Whether this is what has struck out. Either way the job starts afresh, but stays a suspect."""
         trouble, self._troubles[job] = self._troubles.get(job), _Trouble(counted=SUSPECT_AFTER)
-        return trouble is not None and trouble.strikes >= STRIKES and trouble.struck == attempt
+        if trouble is None or trouble.strikes < STRIKES or trouble.struck != attempt:
+            return False
+        self.doubted.pop((job, attempt.places[0]), None)
+        if not trouble.is_sure:
+            aside_s = RETRIAL_GROWTH * trouble.aside_s or FIRST_RETRIAL_S
+            self.doubted[job, attempt.places[0]] = Doubted(attempt, aside_s, now_s() + aside_s)
+        return True
+
+    def reopen(self, job: JobId, verdict: Doubted) -> None:
+        """Any one failure of the same input sets it aside again, so a bad one costs little."""
+        self._troubles[job] = _Trouble(
+            counted=SUSPECT_AFTER, width=1, struck=verdict.attempt, strikes=STRIKES - 1, aside_s=verdict.aside_s
+        )
 
 
-def _count(trouble: _Trouble, attempt: Attempt, was_alone: bool) -> None:
+def _count(trouble: _Trouble, attempt: Attempt, was_alone: bool, is_sure: bool) -> None:
     trouble.streak = 0
     trouble.counted += 1
     if trouble.counted < SUSPECT_AFTER:
@@ -253,5 +279,7 @@ def _count(trouble: _Trouble, attempt: Attempt, was_alone: bool) -> None:
         trouble.width = len(attempt.places) // 2
         trouble.accusers.clear()  # that a half is done does not show them wrong
     elif was_alone:
-        trouble.strikes = trouble.strikes + 1 if trouble.struck == attempt else 1
-        trouble.struck = attempt
+        if trouble.struck != attempt or not trouble.strikes:
+            trouble.struck, trouble.strikes, trouble.is_sure, trouble.aside_s = attempt, 0, False, 0.0
+        trouble.strikes += 1
+        trouble.is_sure |= is_sure

@@ -12,7 +12,7 @@ from efface.base.parts import encoded_size
 from efface.base.rota import Rota
 from efface.base.tasks import attempt, every, now_s, together
 from efface.cluster.control import commands as c
-from efface.shard.jobs import backlog, blocked, builtin, calls, census, inputs, nightly, reembedding, refresh
+from efface.shard.jobs import backlog, blocked, builtin, calls, census, inputs, nightly, reembedding, refresh, retrials
 from efface.shard.jobs.leases import Jobs
 from efface.shard.jobs.leasing import Ask, Leasing
 from efface.shard.jobs.results import Results
@@ -68,6 +68,7 @@ class JobService:
             lasting = keep_up(
                 self._env,
                 expiring=lambda: every(10.0, forget),
+                retrying=lambda: every(10.0, lambda: retrials.offer_due(jobs)),
                 waking=jobs.blocked.run,
                 noting=jobs.workers.log_embedders,
                 refreshing=lambda: refresh.run_refresh(primary),

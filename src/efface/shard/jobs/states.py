@@ -66,16 +66,17 @@ def set_aside(item: Item, place: int) -> Item:
     return revised(item, body.chunks, replace(detail, set_aside=tuple(sorted(places))))
 
 
-def taken_back(item: Item) -> Item:
-    """With all that was set aside in it queued again. A record is marked, so that what descends from it follows."""
+def taken_back(item: Item, place: int | None = None) -> Item:
+    """With what was set aside in it queued again, or one chunk. A record is marked, so that its descendants follow."""
     if item.head.kind is Kind.ARTIFACT:
         job = job_of(item)
         return with_job(
             item, job.after(Event.RETRIED)._replace(owes_vector=job.owes_vector or job.state is State.EMBED_ASIDE)
         )
     body = body_of(item)
-    detail = replace(record_detail(body.detail), set_aside=(), unreported=True, retried=item.head.seqno)
-    return revised(item, body.chunks, detail)
+    detail = record_detail(body.detail)
+    left = tuple(at for at in detail.set_aside if place not in (None, at))
+    return revised(item, body.chunks, replace(detail, set_aside=left, unreported=True, retried=item.head.seqno))
 
 
 def has_text(artifact: Item) -> bool:
