@@ -248,8 +248,8 @@ This section is by the developer, and no reviewer has checked it.
 
 - **Argument** ([the bug](bugs/broken_worker_sets_input_aside.md)). To the cluster, that looks just like a bad input.
 - **Merely costly.** It looks so because a suspect is leased alone, and a nameless worker borrows its token's standing (`shard/jobs/failures.py`).
-- **Fix.** [Lease the suspect with another job](bugs/open/nameless_workers_without_probes.md), and count a strike only if that one was done. Or count strikes only from a named
-  worker that has itself succeeded, at the price of retrying the others' bad inputs for ever.
+- **Narrowed.** Such a verdict [holds only for a while](bugs/broken_worker_sets_input_aside.md#retrials). A suspect is also
+  [leased with another job](bugs/nameless_workers_without_probes.md) where probes show nothing.
 
 ### Nothing bounds a tenant's tombstones
 
@@ -283,7 +283,7 @@ A tester (a model) that wrote neither the arguments on outside stores nor those 
 | A late row | Can be narrowed. Let `publish` open a publication and close it in its call to the gate, and wait for open ones. That is untried. A fenced write for OpenSearch was [tried, and is unfinished](bugs/open/late_outside_row.md). |
 | A row that has gained a person | Can be narrowed. `allowed` could send the rows' subjects. PostgreSQL's generated columns and triggers have since been [fixed](bugs/open/gained_person_passes_gate.md). |
 | A roll-up before the first embedder | Impossible by default. A setting would help those who set it. |
-| A broken nameless worker | Impossible to judge. What only such workers have failed could be offered again, at growing intervals. |
+| A broken nameless worker | Impossible to judge. What only such workers have failed is [now offered again](bugs/broken_worker_sets_input_aside.md#retrials), at growing intervals. |
 | A preview of an uncommitted write | Can be narrowed, by saying so in the reply. |
 
 Another tester (a model) checked the arguments on places and proofs. Those for two abandoned places, a block clone, stopped clocks with the

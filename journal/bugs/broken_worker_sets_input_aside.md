@@ -12,3 +12,16 @@
   `test_a_bad_input_is_set_aside_though_a_broken_worker_runs_and_the_sound_one_dies_of_it`
 - **Cost.** A few more probes before a verdict. This rule alone brought two bugs: `outage_sets_job_aside.md` and
   `short_lived_workers.md`.
+
+## Retrials
+
+A nameless broken worker that wins one job every time, and fails no other, still gets it set aside, since a bad input leaves the same
+evidence. A tester (a model) proposed that such a verdict need not last.
+
+- **Fix.** Unless a strike came from a named worker that had itself succeeded, the primary queues that input again after ten minutes, and
+  then after pauses that double (`shard/jobs/retrials.py`). One failure sets it aside again. To demand three fair ones might never end
+  in a quiet tenant, and builds wait for a queued input. For the same reason a retrial waits until a worker asks for the recipe.
+- **Test.** `tests/simulation/test_retrials.py`.
+- **Cost.** A bad input fails seven more times in its first day. Each retrial rebuilds what descends from it, as `efface jobs retry` does.
+- **What is left.** The doubt is in the primary's memory, so a new term or a move of the record forgets it. The input then waits for
+  `efface jobs retry`, as before. To store it would add a field to records and artifacts, which was not tried.

@@ -28,3 +28,19 @@ async def test_a_nameless_broken_worker_that_always_wins_one_job_does_not_get_it
             await shop.complete(*jobs)
         await asyncio.sleep(0.25)
     assert not await shop.is_set_aside("good")
+
+
+@known_bug("nameless_workers_without_probes")
+@simulated(nodes=1)
+async def test_a_bad_input_is_set_aside_by_a_nameless_worker_that_takes_one_job_at_a_time(shop):
+    await shop.store(record("bad", "poison", embedded=False))
+    for turn in range(400):
+        if turn % 10 == 0:
+            await shop.store(record(f"r{turn}", "good", embedded=False))
+        for job in (await shop.ask("lease_jobs", s.Lease(["embed"], 1, 1))).jobs:
+            if job.inputs[0].text == "good":
+                await shop.complete(job)
+            else:
+                await shop.ask("fail_jobs", s.FailJobs([job.token]))
+        await asyncio.sleep(0.2)
+    assert await shop.is_set_aside("bad")

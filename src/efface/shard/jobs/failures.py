@@ -22,7 +22,7 @@ A verdict is in doubt unless a strike came from a named worker that had itself s
 import math
 import struct
 from collections import OrderedDict, deque
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from enum import Enum, auto
 from typing import NamedTuple
@@ -92,6 +92,7 @@ class Standing:
     failures: int = 0  # its own, since its last success
     results_before: int = 0  # everyone's, at the first of those
     succeeded_s: float = -math.inf
+    unjudged: JobId | None = None  # a suspect that it is to get beside other jobs
 
     def with_groups(self) -> list["Standing"]:
         return [self, *self.group.with_groups()] if self.group else [self]
@@ -143,6 +144,7 @@ class _Trouble:
     width: int = CHUNKS
     struck: Attempt | None = None  # the one that has the strikes
     strikes: int = 0
+    may_pair: bool = True  # until it has failed beside a job that was not done
     is_sure: bool = False  # a worker that is known to be sound gave one of them
     aside_s: float = 0.0  # for how long that attempt was last set aside, if this is a retrial
     accusers: deque[Standing] = field(default_factory=lambda: deque(maxlen=STRIKES))  # each had just succeeded
@@ -200,8 +202,24 @@ class Failures:
         trouble.streak += 1
         if counts or (trouble.aside_s and trouble.strikes and trouble.struck == attempt):
             _count(trouble, attempt, was_alone, is_sure=counts and worker.is_named and worker.has_succeeded)
+        if is_said and trouble.strikes and worker.cannot_do_probes and not worker.is_named:
+            worker.unjudged = job
         trouble.probes = 0 if is_first else trouble.strikes + 1
         return pause_s
+
+    def to_pair(self, worker: Standing, others: Iterable[JobId]) -> JobId | None:
+        """The suspect to add to a lease of the others. Doing one of those shows what no probe can: that it is sound."""
+        if not (job := worker.unjudged) or worker.doubt or any(map(self._troubles.__contains__, others)):
+            return None
+        worker.unjudged, trouble = None, self._troubles.get(job)
+        if not (trouble and trouble.may_pair and 0 < trouble.strikes < STRIKES):
+            return None
+        trouble.probes = 0
+        return job
+
+    def keep_apart(self, job: JobId) -> None:
+        if trouble := self._troubles.get(job):
+            trouble.may_pair = False
 
     def failed_probe(self, job: JobId, worker: Standing) -> None:
         """The job has the next turn. If this worker could do probes, it was not as sound as it looked."""

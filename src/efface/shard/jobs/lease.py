@@ -46,6 +46,7 @@ class Lease:
     lineages: dict[bytes, bytes | None] = field(
         default_factory=dict
     )  # if it is overdue, its parent artifacts', as read
+    beside: "Lease | None" = None  # of the same reply, and so of the same worker
     left_out: set[bytes] = field(default_factory=set)  # parent artifacts that were set aside unbuilt
     awaited: set[int] = field(default_factory=set)  # the numbers of parent records that are absent, and stay declared
     is_behind: bool = False  # the artifact was posted again over newer records than were read

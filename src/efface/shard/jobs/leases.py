@@ -168,6 +168,8 @@ class Jobs:
             self.setbacks.forget(lease.job)
             return RETRY_S
         was_alone, counts = lease.course is Course.ALONE, lease.is_fair_trial
+        if lease.beside and not (counts := is_said and lease.beside.outcome == "stored"):
+            self.failures.keep_apart(lease.job)
         return self.failures.failed(
             lease.job, lease.worker, lease.attempt, was_alone=was_alone, counts=counts, is_said=is_said
         )

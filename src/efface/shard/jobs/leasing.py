@@ -49,6 +49,8 @@ class Ask:
     alone: bool = False  # for a job that must be the only one of its lease
     model: str = ""  # it gets only the jobs of tenants whose embedding model has this name
     confirms: bool = False  # it extends the lease of a lone job before it begins
+    only: JobId | None = None  # a suspect, which goes with the lease `beside`
+    beside: Lease | None = None
 
 
 @dataclass
@@ -133,7 +135,7 @@ class Leasing:
                 continue
             self._end_earlier(job)
             worker = self._jobs.failures.standing(job[0], recipe, ask.holder, ask.worker) if ask.holder else None
-            if worker and self._jobs.failures.is_kept_from(job, worker):
+            if ask.only not in (None, job) or (worker and self._jobs.failures.is_kept_from(job, worker)):
                 self._jobs.queue.put_off(job, PREPARE_S)
                 passed.append(job)
                 continue
@@ -181,6 +183,7 @@ class Leasing:
             is_fair_trial,
             self._jobs.setbacks.is_overdue(job),
             is_unconfirmed=ask.alone and ask.confirms,
+            beside=ask.beside,
         )
         self._jobs.queue.put_off(job, PREPARE_S)
         return self._jobs.holders[job]

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import aclosing
+from dataclasses import replace
 
 from efface.api.schemas import JobStatus, LeaseStatus, RecipeBacklog
 from efface.base.duties import keep_up, see_through
@@ -141,25 +142,41 @@ async def _lease_some(everyone: list[Jobs], call: calls.LeaseJobs) -> list[calls
         return not leased or (len(leased) < call.count and size < LEASE_BYTES and now_s() < end_s)
 
     for jobs in everyone:
-        while has_room() and (one := await attempt(_lease_one(jobs, call, False))):
+        earlier = len(leased)
+        while has_room() and (one := await attempt(_lease_one(jobs, _ask(call)))):
             leased.append(one)
             size += encoded_size(one)
             await asyncio.sleep(0)
+        if len(leased) > earlier and has_room() and (one := await attempt(_lease_beside(jobs, call, leased))):
+            leased.append(one)
+            break
     return leased
+
+
+async def _lease_beside(jobs: Jobs, call: calls.LeaseJobs, leased: list[calls.Leased]) -> calls.Leased | None:
+    beside, others = jobs.find(leased[-1].ticket), ((one.ticket.tenant, one.ticket.key) for one in leased)
+    if not (beside and beside.worker and (suspect := jobs.failures.to_pair(beside.worker, others))):
+        return None
+    jobs.hasten(suspect)
+    ask = replace(_ask(call), recipes=[beside.recipe], tenant=suspect[0], alone=True, only=suspect, beside=beside)
+    return await _lease_one(jobs, ask)
 
 
 async def _lease_alone(everyone: list[Jobs], call: calls.LeaseJobs) -> list[calls.Leased]:
     for jobs in everyone if call.is_first else ():
-        if jobs.failures and (one := await attempt(_lease_one(jobs, call, True))):
+        if jobs.failures and (one := await attempt(_lease_one(jobs, _ask(call, alone=True)))):
             return [one]
     return []
 
 
-async def _lease_one(jobs: Jobs, call: calls.LeaseJobs, alone: bool) -> calls.Leased | None:
-    ask = Ask(call.recipes, call.tenant, call.lease_s, call.holder, call.worker, alone, call.model, call.confirms)
+def _ask(call: calls.LeaseJobs, alone: bool = False) -> Ask:
+    return Ask(call.recipes, call.tenant, call.lease_s, call.holder, call.worker, alone, call.model, call.confirms)
+
+
+async def _lease_one(jobs: Jobs, ask: Ask) -> calls.Leased | None:
     async with aclosing(Leasing(jobs).lease(ask, 1)) as leased:
         work = await anext(leased, None)
     if work is None:
         return None
     sealed_name = jobs.primary.state.tenants[work.ticket.tenant].sealed_name
-    return calls.Leased(work.ticket, sealed_name, work.recipe, work.inputs, work.truncated, alone)
+    return calls.Leased(work.ticket, sealed_name, work.recipe, work.inputs, work.truncated, ask.alone and not ask.only)
