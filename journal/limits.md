@@ -137,7 +137,8 @@ The author of the fixes wrote these arguments, after that review.
 
 - **Argument.** Its sweep registers a row without the row's key, and stores the key that it gets. A publisher makes the very same
   call for a new row, and must get a key.
-- **Merely costly.** The tokens differ. It is [fixed](bugs/old_purger_relabels_revived_rows.md) for the token of a custodian with no fingerprint, and open for the rest.
+- **Merely costly.** The tokens differ. It is [fixed](bugs/old_purger_relabels_revived_rows.md) for the token of a custodian with no fingerprint.
+  With any other token its call for work is refused, which leaves only a round that is already under way.
 
 ### A late row lands after the certificate
 
@@ -278,7 +279,7 @@ A tester (a model) that wrote neither the arguments on outside stores nor those 
 | --- | --- |
 | A lost deletion is repeated with no revision; a redaction is sent again | Impossible. |
 | A registration by 0.2.0 | Impossible to decide, though the restore could list such records. Its expected failure made a true empty write, which no correct product could pass, and is deleted. |
-| A purger of 0.2.0 relabels rows | Merely costly, since its token gives it away. [Fixed](bugs/old_purger_relabels_revived_rows.md) while its custodian has no fingerprint. |
+| A purger of 0.2.0 relabels rows | Merely costly, since its token gives it away. [Fixed](bugs/old_purger_relabels_revived_rows.md) but for a round that is already under way. |
 | `meta` before a first build | Merely costly. List the doubtful artifacts, and offer to strip them. |
 | A late row | Can be narrowed. Let `publish` open a publication and close it in its call to the gate, and wait for open ones. That is untried. A fenced write for OpenSearch was [tried, and is unfinished](bugs/open/late_outside_row.md). |
 | A row that has gained a person | Can be narrowed. `allowed` could send the rows' subjects. PostgreSQL's generated columns and triggers have since been [fixed](bugs/open/gained_person_passes_gate.md). |

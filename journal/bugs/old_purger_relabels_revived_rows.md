@@ -16,6 +16,13 @@ The row stayed hidden with its own token, and was shown with an admin's. A later
 **Cost.** That purger reports the record's later rows as faults too. If it owes a sweep, or such a row has no keys, erasures wait until it is upgraded or the
 row is deleted. A publisher that shares its token gets no key for such a record until the custodian has a fingerprint.
 
-**What is left.** An old purger is not recognised if it uses an admin's token, or once its custodian has a fingerprint, as when it is left running beside an upgraded one.
-Judging every custodian's token so would end the second case, but would refuse for good the publishers that share one, which the manual allows. That was not tried.
-`test_a_purger_of_0_2_0_relabels_no_row_of_a_custodian_that_has_a_fingerprint` is expected to fail.
+**Fix for other tokens.** With an admin's token, or once its custodian has a fingerprint, its registrations pass for a publisher's. But it
+begins each round by asking for work, and gives no `skip`. That call now gets 400 if one of its tenants has had a fingerprint or a revived record,
+unless the first fix covers its token. The test is `test_a_purger_of_0_2_0_begins_no_round_in_which_it_would_relabel_rows`.
+
+**Its cost.** With an admin's token, such a purger stops at its tenants' first revival, and erasures wait until it is upgraded or has its own token.
+Where a tenant has had a fingerprint, its receipts were refused already.
+
+**What is left.** A round that is under way at the first revival or the first fingerprint goes on until it next asks for work, and may relabel rows.
+Judging every admin's or custodian's registration as an old sweep's would refuse for good the publishers that use those tokens, as the manual's does.
+`test_a_purger_of_0_2_0_relabels_no_row_of_a_custodian_that_has_a_fingerprint` registers as such a round does, and is expected to fail.

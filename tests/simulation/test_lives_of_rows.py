@@ -1,5 +1,6 @@
 """What tells an outside row of a deleted record from a row of the record that is then written under its id."""
 
+from contextlib import nullcontext
 from unittest import mock
 
 import pytest
@@ -359,3 +360,27 @@ async def test_another_records_key_does_not_date_a_row_after_a_redaction(shop):
     [redacted] = (await shop.put(record("r", "less", who="ann", revision=2, redact=True))).results
     await tasks_of(app)
     assert "no revision or key" in (await app.purger.run_once()).fault and await is_held(shop, redacted.erasure)
+
+
+@pytest.mark.parametrize(
+    ("has_fingerprint", "is_admin", "is_revived", "is_refused"),
+    [(True, False, False, True), (True, True, True, True), (False, True, True, True), (False, True, False, False),
+     (False, False, True, False)],
+)  # fmt: skip
+@simulated()
+async def test_a_purger_of_0_2_0_begins_no_round_in_which_it_would_relabel_rows(
+    shop, has_fingerprint, is_admin, is_revived, is_refused
+):
+    await (app := await adopted(shop, swept=False)).publish("row", source(revision=None))
+    if has_fingerprint:
+        await sweep(app)
+    if is_revived:
+        await revive(shop)
+    issued = await app.client.put_custodian(app.name, [app.tenant])
+    with (
+        mock.patch.object(world, "TOKEN", world.TOKEN if is_admin else issued.token.encode()),
+        pytest.raises(Refused, match="upgrade the purger") if is_refused else nullcontext(),
+    ):
+        await app.client.call(b"POST", f"/v1/custodians/{app.name}/work", dict, b'{"max": 1000}')
+    await app.purger.run_once(check=True)
+    assert await app.shown() == (set() if is_revived else {"row"})

@@ -96,12 +96,12 @@ class Custodians(Reply):
 
 
 class AskForWork(Request):
-    """`max` is the most tasks that the reply may have, after the first `skip`.
+    """`max` is the most tasks that the reply may have, after the first `skip`. A purger of 0.2.0 gives no `skip`.
 
     `done` asks for the tasks that it has confirmed, for a store that has forgotten which keys it bars."""
 
     max: Annotated[int, Meta(ge=1, le=limits.TASKS)] = 1000
-    skip: Count = 0
+    skip: Count | None = None
     done: bool = False
 
 
