@@ -8,11 +8,12 @@ import pytest
 from msgspec.structs import replace
 from opensearchpy import OpenSearch, TransportError
 
+from efface.base.errors import Unavailable
 from efface.outside import Fields, Purger, RowError, StoreError
 from efface.outside.conformance import FIELDS, Conformance, entry, key
 from efface.outside.opensearch import OpenSearchIndex
 from tests.outside import rigs, servers
-from tests.outside.journeys import LINEAGE, Journeys
+from tests.outside.journeys import LINEAGE, Journeys, tickets_in
 
 
 @pytest.fixture(scope="module")
@@ -35,6 +36,47 @@ class TestJourneys(Journeys):
     @pytest.fixture
     def where(self, server):
         return "--opensearch", server.url, "--index", rigs.INDEX
+
+    @pytest.mark.parametrize(
+        ("erased", "stalls_after_gate", "left"), [("ann", False, []), ("ann", True, []), ("bob", True, ["a"])]
+    )
+    def test_no_put_of_an_erased_row_lands_after_the_certificate(
+        self, operator, rig, where, erased, stalls_after_gate, left
+    ):
+        operator.add(*where, *LINEAGE, "--yes")
+        client, store, stalls = operator.client, rig.open(FIELDS), [erased]
+        [registered] = client.register(operator.name, [{"id": "a", "subjects": ["ann"]}])
+
+        def gate(*arguments, **options):
+            verdicts = client.gate(*arguments, **options)
+            if stalls:
+                operator.erase(stalls.pop())
+            return verdicts
+
+        if not stalls_after_gate:
+            operator.erase(stalls.pop())
+        is_stored = store.put(mock.Mock(gate=gate), "a", entry("a", tenant=operator.name), [registered.key])
+        assert (is_stored, tickets_in(rig)) == (bool(left), left)
+
+    def test_put_writes_the_very_document_to_an_aliases_write_index(self, operator, server, db):
+        client, name = operator.client, operator.name
+        client.put_custodian(name, [name])
+        db.indices.create(index="own1", body={"aliases": {"both": {}}})
+        db.indices.create(
+            index="own2", body={"aliases": {"both": {"is_write_index": True}, "routed": {"routing": "1"}}}
+        )
+        keys = [client.register(name, [{"id": "a", "subjects": ["ann"]}])[0].key]
+        document = entry("a", tenant=name) | {"number": 12345678901234567}
+        with closing(OpenSearchIndex(server.url, "both", FIELDS)) as store:
+            assert store.put(client, "a/1", document, keys, routing="r", refresh=True)
+            with pytest.raises(Unavailable):
+                store.put(client, "lost", document, [key(1)], refresh=True)
+        for unfit in "own*", "routed":
+            with closing(OpenSearchIndex(server.url, unfit, FIELDS)) as store, pytest.raises(StoreError, match="`put`"):
+                store.put(client, "b", document, keys, refresh=True)
+        [hit] = db.search(index="both")["hits"]["hits"]
+        assert (hit["_index"], hit["_routing"], hit["_source"]) == ("own2", "r", document | {FIELDS.keys: keys})
+        client.retire_custodian(name, abandon=True)
 
     def test_an_id_or_tenant_that_differs_only_in_letter_case_is_no_fault(self, operator, server, db):
         for tenant in operator.name, operator.name.upper():

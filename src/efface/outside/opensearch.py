@@ -15,6 +15,9 @@ import msgspec
 from opensearchpy import AuthorizationException, OpenSearch, OpenSearchException, RequestError, TransportError
 from opensearchpy.helpers import streaming_bulk
 
+from efface.base.errors import Unavailable
+from efface.client import Client
+from efface.outside.opensearch_fences import remove_fences, write_fenced
 from efface.outside.store import Claim, Fields, Page, Row, RowError, Store, StoreError, failing_as
 
 PAGE_ROWS = 2000
@@ -95,6 +98,32 @@ class OpenSearchIndex(Store):
 
     def _address_of(self, index: str) -> str:
         return repr([*map(self._db.transport.hosts[0].get, ("host", "port", "url_prefix")), index])
+
+    @_failing
+    def put(self, client: Client, id_: str, document: Mapping[str, Any], keys: Sequence[str], **options: Any) -> bool:
+        """Replaces a document, unless a key's record is erased or deleted. `options` are such as `routing`.
+
+        It raises Unavailable, and writes nothing, if the gate cannot judge the keys.
+        """
+        tenant = self.fields.row(id_, None, {name: _value_at(dict(document), name) for name in self._names}).tenant
+        if not (tenant and keys):
+            raise ValueError("a document needs its tenant, and at least one key")
+
+        def is_allowed() -> bool:
+            verdicts = client.gate(tenant, keys, with_known=True)
+            if not (all(verdicts.allow) or verdicts.erased or verdicts.known) or verdicts.partial:
+                raise Unavailable("the gate cannot judge the document's keys; publish it again")
+            return all(verdicts.allow)
+
+        body = _with_value(dict(document), self.fields.keys, list(keys))
+        return write_fenced(self._db, self._index, is_allowed, id=id_, body=body, **options)
+
+    @_failing
+    def bar(self, keys: frozenset[str]) -> bool:
+        """It stops each `put` that has passed the gate. The store keeps no keys, so a plain write is not refused."""
+        if keys:
+            remove_fences(self._db, {index: its for index, its in self._indexes().items() if _is_writable(its)})
+        return False
 
     @_failing
     def overlapping(self) -> list[str]:
