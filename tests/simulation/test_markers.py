@@ -213,3 +213,25 @@ async def test_a_preview_finds_a_deleted_person_for_as_long_as_a_snapshot_names_
     await shop.ask("delete_snapshot", id=with_marker)
     assert await forgotten(shop, "a")
     assert not (await shop.certificate(await shop.erase("ada")))["removed"]["snapshot_items"]
+
+
+@simulated(shards=1, deleted_keep_s=KEEP_S)
+async def test_a_rebuild_leaves_a_marker_whole_that_its_snapshot_has_blank(shop):
+    await shop.store(record("other", "ann's", who="ann"))
+    await shop.snapshot()  # it keeps the marker from being forgotten
+    await shop.store(s.Record("r", deleted=True, revision=2))
+    await asyncio.sleep(LONG_S)
+    [tenant] = shop.world.etcd.state.tenants
+
+    def markers():
+        held = (inspection.items_on(machine, 0, tenant) for machine in shop.world.machines.values())
+        return [(item.body.id, item.body.revision) for items in held for item in items.values() if item.head.deleted]
+
+    assert markers() == [("r", 2)] * 3
+    started = await shop.ask("rebuild", id=await shop.snapshot())
+
+    async def is_done():
+        return (await shop.ask("get_operation", id=started.operation)).state == "done"
+
+    await reach("the rebuild", is_done)
+    assert markers() == [("r", 2)] * 3

@@ -33,3 +33,6 @@ and a publisher that dies would hold its records' erasures until an operator gav
 [The limits](../../limits.md#a-late-row-lands-after-the-certificate) argue that nothing can help the programs of today.
 
 **Test.** `test_no_late_row_lands_in_an_outside_store_after_the_certificate`, which is expected to fail.
+
+Schedule 1288 of `./dev soak` at d31fac02 met this with a store in memory. A row was written three seconds after its keys were given, and the
+cluster then answered nothing for 80 s. `publish` raised `Unavailable` and left the row, which the gate hid, and the erasure was complete.

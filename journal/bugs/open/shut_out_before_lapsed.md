@@ -7,7 +7,8 @@ Found by seed 2 of `test_nodes_come_and_go_with_every_promise_kept`, once other 
 **Cause.** It was withdrawn five seconds after its revocation, before it had logged `Lapsed`. Only `evict_after_s` of silence then
 shows that its key is gone, which is an hour by default.
 
-**Fix.** None was tried. To withdraw it later would let a removed node call the others for that long.
+**Fix.** One attempt failed. `experiments/longer_grace.patch` gives the node 60 s while its log process answers a probe, but in this seed that
+is the process which stalls. Untried: take an answer from any of its processes, or let a withdrawn node say only that its key is gone.
 
 **Test.** That seed, expected to fail. To wait out the hour takes more steps than the simulation allows.
 

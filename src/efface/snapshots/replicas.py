@@ -68,9 +68,12 @@ def _is_lacking(slice_: Slice, item: Item) -> bool:
 
 
 def _is_current(slice_: Slice, item: Item) -> bool:
-    """A rebuild stores only what the replica holds alive in this very version, so it can neither lose nor revive."""
+    """A rebuild stores only what the replica holds alive in this very version, so it can neither lose nor revive.
+
+    A snapshot may have a deletion's marker blank, under the same seqno.
+    """
     head = slice_.catalog.heads.get(item.head.key)
-    if head is None or item.head.purged or slice_.catalog.is_dead(head):
+    if head is None or item.head.purged or item.head.deleted or slice_.catalog.is_dead(head):
         return False
     return _identity(head) == _identity(item.head)
 
