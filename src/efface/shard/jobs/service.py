@@ -63,13 +63,13 @@ class JobService:
         async def forget() -> None:
             await jobs.forget_expired()
             self._post_notice()
+            await retrials.offer_due(jobs)
 
         try:
             # Each is begun again by itself, since a term must have no second `Jobs`: its leases would repeat numbers.
             lasting = keep_up(
                 self._env,
                 expiring=lambda: every(10.0, forget),
-                retrying=lambda: every(10.0, lambda: retrials.offer_due(jobs)),
                 waking=jobs.blocked.run,
                 noting=jobs.workers.log_embedders,
                 refreshing=lambda: refresh.run_refresh(primary),
