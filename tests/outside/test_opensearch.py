@@ -12,6 +12,7 @@ from efface.base.errors import Unavailable
 from efface.outside import Fields, Purger, RowError, StoreError
 from efface.outside.conformance import FIELDS, Conformance, entry, key
 from efface.outside.opensearch import OpenSearchIndex
+from efface.outside.overlap import rival_among
 from tests.outside import rigs, servers
 from tests.outside.journeys import LINEAGE, Journeys, tickets_in
 
@@ -312,7 +313,7 @@ def test_names_that_share_an_index_are_rivals_in_either_order(server, db, wide):
     with of_tenant(server, wide, "a") as a, of_tenant(server, "own10", "b") as b, of_tenant(server, "own2", "c") as c:
         for first, second in (a, b), (b, a):
             first.prepare()
-            assert [each.rival_among({"first": first.fingerprint}) for each in (second, c)] == ["first", None]
+            assert [rival_among(each, {"first": first.fingerprint}) for each in (second, c)] == ["first", None]
 
 
 def test_an_alias_that_gains_another_tenants_index_is_refused(server, db):
@@ -333,7 +334,7 @@ def test_an_index_is_read_though_its_mapping_was_copied_from_another_tenants(ser
     with of_tenant(server, "own1*", "a") as first, of_tenant(server, "own2*", "b") as second:
         first.prepare()
         db.indices.create(index="own2-2", body=db.indices.get_mapping(index="own1")["own1"])
-        assert not second.rival_among({"first": first.fingerprint}) and len(rows_of(second)) == 1
+        assert not rival_among(second, {"first": first.fingerprint}) and len(rows_of(second)) == 1
 
 
 def test_an_earlier_releases_note_is_anothers_unless_it_is_in_the_first_index(db, own):

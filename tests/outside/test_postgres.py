@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from efface.client import Target
 from efface.outside import Fields, Purger, RowError, StoreError, postgres, tenant_key
 from efface.outside.conformance import FIELDS, Conformance, entry, key
+from efface.outside.overlap import rival_among
 from tests.http.live import PATIENCE_S
 from tests.outside import rigs, servers
 from tests.outside.journeys import LINEAGE, Journeys, tickets_in
@@ -380,7 +381,7 @@ def test_a_partition_shares_rows_with_its_parent_and_not_with_its_sibling(databa
         return closing(postgres.PostgresTable(database[0], name, Fields(tenant=name, sources="s")))
 
     with opened("whole") as whole, opened("a") as a, opened("b") as b:
-        rivals = [own.rival_among({"other": other.fingerprint}) for own, other in ((whole, a), (a, whole), (a, b))]
+        rivals = [rival_among(own, {"other": other.fingerprint}) for own, other in ((whole, a), (a, whole), (a, b))]
     assert rivals == ["other", "other", None]
 
 
@@ -444,7 +445,7 @@ def test_a_copy_of_a_database_does_not_inherit_its_claims(server, database, rig)
     db.execute(f"CREATE DATABASE {db.info.dbname}_copy TEMPLATE {db.info.dbname}")
     for address, rival in (f"{url}_copy", None), (url.replace("127.0.0.1", "localhost"), "first"):
         with closing(postgres.PostgresTable(address, "chunks", replace(FIELDS, tenant="b", tenant_field=None))) as own:
-            assert own.rival_among({"first": first.fingerprint}) == rival
+            assert rival_among(own, {"first": first.fingerprint}) == rival
 
 
 def test_a_partitions_note_is_an_inner_one_of_its_parent_alone(database):

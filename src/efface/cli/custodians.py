@@ -22,6 +22,7 @@ from efface.cli.output import counted, print_json, remark, say, table
 from efface.client import Client
 from efface.client.access import config_file, read_config
 from efface.outside import Fields, Purger, Report, Store, StoreError, WrongStore
+from efface.outside.overlap import rival_among, unseen_among
 from efface.outside.purger import POLL_S
 from efface.outside.store import Fingerprint
 
@@ -150,8 +151,8 @@ def _require_own_store(
             f"the custodian {name} exists, and is not known to have this store with this --tenant or --tenant-field",
             "Each store needs a custodian of its own. If all of this one's rows are now here, add --replace.",
         )
-    unseen = store.unseen_among(stores) if is_new and not apart else []  # first, since a purger may show up meanwhile
-    if other := store.rival_among(stores):
+    unseen = unseen_among(store, stores) if is_new and not apart else []  # first, since a purger may show up meanwhile
+    if other := rival_among(store, stores):
         raise Stop(
             Exit.BAD_INPUT,
             f"the custodian {other} has rows of this store under other tenants, so each would delete the other's rows",

@@ -3,7 +3,8 @@
 from efface.base.row_keys import stem_of
 from efface.outside.purger import AsyncPurger, Purger, WrongStore
 from efface.outside.reading import Report
-from efface.outside.store import Fields, Page, Row, RowError, Store, StoreError, Wanted, tenant_key
+from efface.outside.rows import Fields, Row
+from efface.outside.store import Page, RowError, Store, StoreError, Wanted, tenant_key
 
 __all__ = [
     "AsyncPurger", "Fields", "Page", "Purger", "Report", "Row", "RowError", "Store", "StoreError", "Wanted",

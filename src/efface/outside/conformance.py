@@ -9,7 +9,8 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from efface.outside.store import Fields, Row, Store, StoreError, Wanted, tenant_key
+from efface.outside.rows import Fields, Row
+from efface.outside.store import Store, StoreError, Wanted, tenant_key
 
 FIELDS = Fields(tenant_field="tenant", record="ticket", subjects=("people",), revision="revision")
 

@@ -23,7 +23,7 @@ from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Refused, Unavailable
 from efface.base.row_keys import is_key, record_of, stem_of
 from efface.client import AsyncClient
-from efface.outside.store import Row
+from efface.outside.rows import Row
 
 NO_TENANT = ""
 _DELETED, _REDACTED, _DOUBTED = "unknown", "stale", "conflict"

@@ -3,7 +3,8 @@
 from collections.abc import Sequence
 from typing import Any
 
-from efface.outside.store import Fields, Page, Row, Store
+from efface.outside.rows import Fields, Row
+from efface.outside.store import Page, Store
 
 
 class MemoryStore(Store):

@@ -18,7 +18,8 @@ from opensearchpy.helpers import streaming_bulk
 from efface.base.errors import Unavailable
 from efface.client import Client
 from efface.outside.opensearch_fences import remove_fences, write_fenced
-from efface.outside.store import Claim, Fields, Page, Row, RowError, Store, StoreError, failing_as
+from efface.outside.rows import Fields, Row
+from efface.outside.store import Claim, Page, RowError, Store, StoreError, failing_as
 
 PAGE_ROWS = 2000
 LABELS_A_CALL = 100  # since each carries its whole document

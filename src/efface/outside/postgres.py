@@ -21,7 +21,8 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from psycopg.sql import SQL, Composable, Identifier, Literal
 
 from efface.base.row_keys import STEM_LETTERS
-from efface.outside.store import Fields, Page, Row, RowError, Store, StoreError, failing_as
+from efface.outside.rows import Fields, Row
+from efface.outside.store import Page, RowError, Store, StoreError, failing_as
 
 log = logging.getLogger(__name__)
 

@@ -14,7 +14,8 @@ from efface.base.row_keys import stem_of
 from efface.client import AsyncClient
 from efface.client.blocking import finish
 from efface.outside.judging import NO_TENANT
-from efface.outside.store import Row, Store, Wanted
+from efface.outside.rows import Row
+from efface.outside.store import Store, Wanted
 from efface.outside.sweeping import Sweeper
 
 PAGES_AT_ONCE = 4

@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from efface.client import AsyncClient
 from efface.outside.judging import Judge, Judged
-from efface.outside.store import UNREAD, Row, RowError, Store
+from efface.outside.rows import Row
+from efface.outside.store import UNREAD, RowError, Store
 
 ROUNDS = 8  # for a row that keeps changing
 HALVINGS = 200  # of one page, after which the store evidently objects to most of it

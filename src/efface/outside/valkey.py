@@ -19,7 +19,8 @@ from typing import Any
 import valkey
 
 from efface.base.row_keys import stem_of
-from efface.outside.store import UNREAD, Claim, Fields, Page, Row, RowError, Store, StoreError, failing_as, tenant_key
+from efface.outside.rows import Fields, Row
+from efface.outside.store import UNREAD, Claim, Page, RowError, Store, StoreError, failing_as, tenant_key
 
 PAGE_ROWS = 1000
 TIMEOUT_S = 30
