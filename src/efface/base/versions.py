@@ -19,4 +19,4 @@ class Versions(NamedTuple):
         return f"version {self.newest}" if self.oldest == self.newest else f"versions {self.oldest} to {self.newest}"
 
 
-SPOKEN = Versions(5, 5)
+SPOKEN = Versions(6, 6)

@@ -52,8 +52,8 @@ class Membership(Struct):
     def count_members(self) -> None:
         self.size = len(self.members)
         spoken = [node.speaks for node in self.nodes.values() if node.started and node.state != "removed"] or [1]
-        # Every node stops for each upgrade up to version 5, so the first to start again speaks for all.
-        self.version = max(self.version, min(spoken), min(max(spoken), 5))
+        # Every node stops for each upgrade up to version 6, so the first to start again speaks for all.
+        self.version = max(self.version, min(spoken), min(max(spoken), 6))
 
     def rotate_key(self, command: c.RotateKey) -> None:
         """One node at a time, since each does without its replicas for a while."""
