@@ -28,6 +28,11 @@ class IsoTime(NamedTuple):
     offset: timedelta | None
     is_date: bool  # with no time of day. It stands for its first moment
 
+    def since_1970(self, zone: timedelta = timedelta()) -> timedelta:
+        """`zone` is for a time that names none."""
+        fraction = timedelta(microseconds=int(self.fraction[:6].ljust(6, "0")))
+        return self.clock - datetime(1970, 1, 1) + fraction - (zone if self.offset is None else self.offset)
+
     def sortable(self, offset: timedelta | None = None) -> str:
         """Text that sorts as times do, also beside a year or a month. Given the time's `offset`, it is in UTC."""
         try:

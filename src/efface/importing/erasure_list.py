@@ -10,9 +10,8 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from efface.api import limits
+from efface.api import ids, limits
 from efface.base import spellings
-from efface.importing import ids
 from efface.importing.sheet import SECOND_HEADER, BadFile, MissingHeading, Quotes, Row, Sheet
 
 PROBLEMS_SHOWN = 20

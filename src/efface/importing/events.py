@@ -3,8 +3,8 @@
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
-from efface.api import limits
-from efface.base.iso_times import IsoTime, read_time
+from efface.api.revisions import read_revision
+from efface.base.iso_times import read_time
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _EMPTY = ("", "null", "\\n")
@@ -18,9 +18,7 @@ def revision_in(value: Any, column: str) -> int | None:
     text = "" if value is None else str(value).strip()
     if text.lower() in _EMPTY:
         return None
-    if text.isascii() and text.isdecimal() and len(text) < 20 and int(text) <= limits.VERSION:
-        return int(text)
-    if (time := read_time(text)) and (revision := _since_1970(time) // timedelta(microseconds=1)) >= 0:
+    if (revision := read_revision(text)) is not None:
         return revision
     cure = "if that column is no revision, pass --revision-column ''"
     raise ValueError(f"{column!r} holds {text[:40]!r}, not a whole number from 0 or an ISO time; {cure}")
@@ -32,8 +30,8 @@ def is_deletion(value: Any, column: str) -> bool:
     if text.lower() in _YES + _NO:
         return text.lower() in _YES
     cure = "if that column marks no deletions, pass --deleted-column ''"
-    if (time := read_time(text)) and _since_1970(time) > timedelta(days=1):
-        if _since_1970(time, _AHEAD_OF_UTC) > datetime.now(UTC) - _EPOCH + _CLOCKS_DIFFER:
+    if (time := read_time(text)) and time.since_1970() > timedelta(days=1):
+        if time.since_1970(_AHEAD_OF_UTC) > datetime.now(UTC) - _EPOCH + _CLOCKS_DIFFER:
             raise ValueError(
                 f"{column!r} holds {text[:40]!r}, which is yet to come; leave it empty if the ticket lives"
             )
@@ -47,9 +45,3 @@ def is_redaction(value: Any, column: str) -> bool:
         return text.lower() in _YES
     cure = "if that column marks no redactions, pass --redact-column ''"
     raise ValueError(f"{column!r} holds {text[:40]!r}, not true or false; {cure}")
-
-
-def _since_1970(time: IsoTime, zone: timedelta = timedelta()) -> timedelta:
-    """`zone` is for a time that names none."""
-    fraction = timedelta(microseconds=int(time.fraction[:6].ljust(6, "0")))
-    return time.clock.replace(tzinfo=UTC) - _EPOCH + fraction - (zone if time.offset is None else time.offset)

@@ -13,12 +13,10 @@ from typing import Any, TextIO, TypeVar
 
 import msgspec
 
-from efface.api import limits
+from efface.api import ids, limits
 from efface.api.schemas import Record
-from efface.base import spellings
 from efface.base.mentions import count_at_signs
 from efface.base.strict_json import repeated_key
-from efface.importing import ids
 from efface.importing.ahead import Parsed
 from efface.importing.events import is_deletion, is_redaction, revision_in
 from efface.importing.histories import BadRedaction
@@ -234,7 +232,7 @@ def read_records(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
         record, layout.notes.language = Record(*fields), layout.notes.language or language
         _refuse_repeats(line)
         if version is None:  # an export's ids are those that a cluster has held, whatever they look like
-            _check_ids([record.id], layout)
+            ids.check([record.id], layout.literal_ids)
             record.subjects = _people(record.subjects, layout)
         return record
 
@@ -322,7 +320,7 @@ def _record(values: dict[str, Any], layout: Layout) -> Record | str:
     names = _texts(values, (layout.id,))
     if len(names) != 1:
         raise ValueError(f"{layout.id!r} must hold the record's one id (--id-column)")
-    _check_ids(names, layout)
+    ids.check(names, layout.literal_ids)
     revision = revision_in(values.get(layout.revision), layout.revision) if layout.revision else None
     redact = bool(layout.redact and is_redaction(values.get(layout.redact), layout.redact)) or layout.redacts_all
     record = _attempt(partial(_event, layout, names[0], revision, redact), values)
@@ -414,30 +412,8 @@ def _texts(values: dict[str, Any], columns: tuple[str, ...]) -> list[str]:
 
 
 def _people(values: list[str], layout: Layout) -> list[str]:
-    return list(dict.fromkeys(name for value in values for name in _people_in(value, layout)))
-
-
-def _people_in(value: str, layout: Layout) -> list[str]:
-    separator = layout.subject_separator
-    listed = ids.elements(value) if separator and separator.strip() == "," else None
-    if listed is not None:
-        names = [name for name, _ in listed]
-    else:
-        names = ids.split(value, separator) if separator else [value]
-    names = [name for name in names if name.strip()]
-    for name in names:
-        if ids.may_be_a_list(name) if separator != "" else spellings.names_several(name):
-            raise ValueError(f"{name!r} may name several people; pass --subject-separator with what parts them, or ''")
-    _check_ids(names, layout)
-    if len(value.encode()) <= limits.ID_BYTES and listed is None and names != [value]:
-        _check_ids([value], layout)  # such as `8,052`
-    return names
-
-
-def _check_ids(names: list[str], layout: Layout) -> None:
-    for name in () if layout.literal_ids else names:
-        if problem := ids.damage(name):
-            raise ValueError(problem)
+    named = (ids.people_in(value, layout.subject_separator, layout.literal_ids) for value in values)
+    return list(dict.fromkeys(name for names in named for name in names))
 
 
 def _either(names: Iterable[str]) -> str:

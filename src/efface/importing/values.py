@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from typing import Any
 
-from efface.importing import ids
+from efface.api import ids
 from efface.importing.ahead import Parsed, read_ahead
 
 MOST_DIGITS = 15  # that a float keeps, and that a spreadsheet has not rounded

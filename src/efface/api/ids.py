@@ -1,4 +1,4 @@
-"""Tells ids that an export or a spreadsheet has damaged. Imports and erasure lists are judged by these same rules.
+"""Tells ids that an export or a spreadsheet has damaged. Imports, erasure lists and sweeps share these rules.
 
 Stored, such an id puts a ticket beyond its person's erasure. Erased, it takes nobody, or everybody who shares it.
 """
@@ -148,3 +148,24 @@ def split(value: str, separator: str) -> list[str]:
         if _MAY_BE_A_NAME.fullmatch(before) and _UNQUOTED_MAILBOX.fullmatch(part):
             raise ValueError(f"{before!r} may be a person, or part of the name in {part!r}; put quotes around the name")
     return parts
+
+
+def people_in(value: str, separator: str | None, is_literal: bool) -> list[str]:
+    """Raises ValueError unless each is surely one person's id. The separator `""` says that nothing parts people."""
+    listed = elements(value) if separator and separator.strip() == "," else None
+    names = [name for name, _ in listed] if listed is not None else split(value, separator) if separator else [value]
+    names = [name for name in names if name.strip()]
+    for name in names:
+        if may_be_a_list(name) if separator != "" else spellings.names_several(name):
+            raise ValueError(f"{name!r} may name several people; pass --subject-separator with what parts them, or ''")
+    check(names, is_literal)
+    if len(value.encode()) <= limits.ID_BYTES and listed is None and names != [value]:
+        check([value], is_literal)  # such as `8,052`
+    return names
+
+
+def check(names: list[str], is_literal: bool) -> None:
+    """Raises ValueError for a damaged id, unless ids are to be taken as they stand."""
+    for name in () if is_literal else names:
+        if problem := damage(name):
+            raise ValueError(problem)
