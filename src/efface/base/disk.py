@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Protocol, TypeVar
 
 from efface.base.pace import in_thread
+from efface.base.page_cache import read_without_waiting
 from efface.base.reserve import space_in
 from efface.base.threads import Threads
 
@@ -219,16 +220,15 @@ class RealDisk:
             return sys.maxsize
 
     def read_cached(self, path: str, offset: int, length: int) -> bytes | bytearray:
-        file, data = self._files.get(path) or self._open(path), bytearray(length)
+        file = self._files.get(path) or self._open(path)
         try:
-            del data[os.preadv(file.fd, (data,), offset, os.RWF_NOWAIT) :]
+            return read_without_waiting(file.fd, offset, length)
         except BlockingIOError:
             return b""
         except OSError as error:
             if error.errno != errno.EOPNOTSUPP:
                 raise
             return self.read(path, offset, length)  # Such a file system, as tmpfs is, cannot tell.
-        return data
 
     def prefetch(self, path: str, ranges: Iterable[tuple[int, int]]) -> None:
         file = self._files.get(path) or self._open(path)
