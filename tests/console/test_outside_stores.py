@@ -6,7 +6,7 @@ import pytest
 from playwright.sync_api import expect
 
 from efface.client import Client
-from efface.outside import Fields, Purger
+from efface.outside import Fields, OtherCopy, Purger
 from efface.outside.memory import MemoryStore
 from tests.console.test_console import sign_in
 from tests.snapshots.living import until
@@ -27,7 +27,10 @@ def test_a_store_is_waited_for_and_then_shown_with_its_level(page, cluster, tena
         expect(page.get_by_role("row", name=name)).to_contain_text("has yet to sweep its store")
         client.custodian_receipts(name, [{"token": client.custodian_work(name).sweep, "remaining": 0}])
         [task] = until(lambda: client.custodian_work(name).tasks)
-        client.custodian_receipts(name, [{"token": task.token, "remaining": 0}])
+        client.custodian_receipts(name, [{"token": task.token, "remaining": 0}], copies=[OtherCopy("view", "old")])
+        expect(page.get_by_role("alert").filter(has_text=f"could not check {name}: view old.")).to_be_visible()
+        expect(page.get_by_role("row", name=f"{name}: view old")).to_contain_text("may still hold the rows")
+        expect(page.get_by_text("covered as of its receipt, and later only for fenced writes")).to_be_visible()
         expect(page.get_by_role("row", name=f"{name} attested logical")).to_contain_text("write-ahead logs")
         expect_partly_verified(page)
         client.retire_custodian(name)

@@ -4,6 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from efface.api.outside import OtherCopy
 from efface.cli.verify import _summary
 from efface.proof.check import Invalid, check
 from efface.proof.completion import Custodian
@@ -46,3 +47,30 @@ def test_only_an_outside_store_can_be_attested_and_it_needs_its_level(changes):
 def test_a_store_cannot_stand_in_for_the_nodes():
     with pytest.raises(Invalid, match="no verified node"):
         checked(STORE, with_node=False)
+
+
+def test_a_store_is_covered_as_of_its_receipt():
+    for text in checked(STORE):
+        assert "covered as of its receipt, and later only for fenced writes" in text
+
+
+def test_a_named_copy_may_still_hold_the_data_and_rests_on_no_operators_word():
+    page, said = checked(STORE, Custodian("tickets-db: view old", "copy", "abandoned", [0, 3], [], 1, []))
+    assert "It could not check tickets-db: view old" in page and "could not purge it" in page
+    assert "may still hold the data: tickets-db: view old" in said
+    assert "operator" not in page + said
+
+
+@pytest.mark.parametrize(
+    ("name", "label"),
+    [
+        ("tickets-v2", "index tickets-v2"),
+        ("", "index"),
+        ("export-4417", "index export-#"),
+        ("export-ada@example.org", "index (name withheld)"),
+        ("ada%40example.org", "index (name withheld)"),
+        ("Ada Lovelace", "index (name withheld)"),
+    ],
+)
+def test_the_label_of_a_copy_has_no_address_or_number(name, label):
+    assert OtherCopy("index", name).label == label

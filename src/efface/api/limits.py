@@ -64,5 +64,6 @@ ROW_KEY_LETTERS = 64
 GATE_KEYS = 10_000
 CUSTODIANS = 100
 CUSTODIAN_TENANTS = 2000  # that are listed by name
+OTHER_COPIES = 100  # that the receipts of one call name
 UNSWEPT_TENANTS = 200  # that one receipt for a sweep names
 TASKS = 10_000

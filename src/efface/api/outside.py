@@ -16,6 +16,8 @@ Count = Annotated[int, Meta(ge=0, le=limits.VERSION)]
 
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 NAME_RULE = "a custodian's name is 1 to 64 letters, digits, dots, hyphens and underscores, from a letter or digit on"
+_PLAIN_NAME = re.compile(r"[A-Za-z0-9_.:/*-]{0,128}")
+_NUMBER = re.compile(r"[0-9]{3,}")
 
 
 def condemns(status: str, revision: int | None) -> bool:
@@ -141,12 +143,30 @@ class Attestation(Request):
     unswept: Annotated[list[str], Meta(max_length=limits.UNSWEPT_TENANTS)] = field(default_factory=list)
 
 
+class OtherCopy(Request):
+    """A place that may hold or return a store's rows, and that its purger does not purge.
+
+    `kind` says in lower case what it is, such as `snapshot repository`, and `name` is what the server calls it."""
+
+    kind: Annotated[str, Meta(max_length=40, pattern=r"^[a-z][a-z -]*$")]
+    name: Annotated[str, Meta(max_length=limits.ID_BYTES)] = ""
+
+    @property
+    def label(self) -> str:
+        """It stays in certificates for ever, so it leaves out whatever may be a person's address or number."""
+        name = _NUMBER.sub("#", self.name) if _PLAIN_NAME.fullmatch(self.name) else "(name withheld)"
+        return f"{self.kind} {name}".strip()
+
+
 class Receipts(Request):
-    """`store` is a fingerprint of the store and the fields that were read. `serial` is a number kept in it."""
+    """`store` is a fingerprint of the store and the fields that were read. `serial` is a number kept in it.
+
+    The certificates that rest on these receipts list the `copies` as not checked."""
 
     results: Annotated[list[Attestation], Meta(max_length=limits.TASKS + 1)]
     store: StoreName = ""
     serial: Count = 0
+    copies: Annotated[list[OtherCopy], Meta(max_length=limits.OTHER_COPIES)] = field(default_factory=list)
 
 
 class ReceiptOutcome(Reply):

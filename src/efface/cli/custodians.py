@@ -274,6 +274,9 @@ def _tell(report: Report) -> None:
         say(f"The purger {', '.join(parts)}.")
     for warning in report.warnings:
         remark(f"Warning: {warning}")
+    if report.copies:
+        places = ", ".join(f"{copy.kind} {copy.name}".strip() for copy in report.copies)
+        remark(f"Warning: these may still hold erased rows, so certificates list them as not checked: {places}.")
 
 
 @custodian.command()

@@ -223,7 +223,7 @@ def _wait(erasing: Erasing, items: Sequence[Item], timeout_s: float | None) -> l
     for item, erasure in zip(items, erasures, strict=True):
         item.state, item.found = erasure.state, (item.found or None) if erasure.found is None else erasure.found
     if abandoned := sorted({name for erasure in erasures for name in erasure.abandoned or ()}):
-        remark(f"Complete, but not checked: {', '.join(abandoned)}. What was abandoned may still hold the data.")
+        remark(f"Complete, but not checked: {', '.join(abandoned)}. The data may still be there.")
     elif any(item.found for item in items):
         remark("Complete: every copy of those records is gone. `efface erasure certificate ID` gives the proof.")
     return erasures

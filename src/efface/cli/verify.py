@@ -12,7 +12,7 @@ from efface.base.config import trust
 from efface.base.digests import Digests, Named, redaction_name
 from efface.cli.output import counted, printable
 from efface.proof import check
-from efface.proof.documents import RESTORE, Case, Certificate, Consistency, SignedHead, rfc3339
+from efface.proof.documents import COPY, RESTORE, Case, Certificate, Consistency, SignedHead, rfc3339
 
 _KEY_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
@@ -94,7 +94,9 @@ def verify(
 
 def _summary(certificate: Certificate) -> list[str]:
     custodians = ", ".join(
-        f"{one.name} {one.outcome}" + f" ({one.level})" * bool(one.level) for one in certificate.custodians
+        f"{one.name} {one.outcome}" + f" ({one.level})" * bool(one.level)
+        for one in certificate.custodians
+        if one.kind != COPY
     )
     reason = "never had data" if certificate.found is False else "had no shards"
     lines = [
@@ -157,7 +159,10 @@ def _unchecked(certificates: list[Certificate]) -> Iterator[str]:
         yield f"not inspected, and unreadable unless frozen with its key and index in memory: {', '.join(revoked)}"
     if attested := {custodian.name: None for custodian in custodians if custodian.outcome == "attested"}:
         yield f"gone on the word of its purger, and perhaps not from its logs or backups: {', '.join(attested)}"
-    if abandoned := {custodian.name: None for custodian in custodians if custodian.outcome == "abandoned"}:
+        yield "an attested store is covered as of its receipt, and later only for fenced writes, which it can refuse"
+    if copies := {custodian.name: None for custodian in custodians if custodian.kind == COPY}:
+        yield f"not checked, and named by a purger as a copy that may still hold the data: {', '.join(copies)}"
+    if abandoned := {one.name: None for one in custodians if one.outcome == "abandoned" and one.kind != COPY}:
         yield f"not checked, and gone only on the operator's word: {', '.join(abandoned)}"
     if any(custodian.kind == RESTORE for custodian in custodians):
         yield "restored on the operator's word that the backup lacked no erasure, and that the old nodes were stopped"

@@ -225,9 +225,15 @@ class OutsideCalls:
         return await self._session.call(b"POST", _path(name, "/work"), o.Work, body, is_read=True)
 
     async def custodian_receipts(
-        self, name: str, receipts: Iterable[o.Attestation | Mapping[str, Any]], *, store: str = "", serial: int = 0
+        self,
+        name: str,
+        receipts: Iterable[o.Attestation | Mapping[str, Any]],
+        *,
+        store: str = "",
+        serial: int = 0,
+        copies: Iterable[o.OtherCopy] = (),
     ) -> list[o.ReceiptStatus]:
-        """Says how many rows a fresh look has found for each task or sweep."""
-        path, body = _path(name, "/receipts"), encode({"results": list(receipts), "store": store, "serial": serial})
-        reply = await self._session.call(b"POST", path, o.ReceiptOutcomes, body, may_overlap=True)
+        """Says how many rows a fresh look has found for each task or sweep, and where else rows may be."""
+        body = encode({"results": list(receipts), "store": store, "serial": serial, "copies": list(copies)})
+        reply = await self._session.call(b"POST", _path(name, "/receipts"), o.ReceiptOutcomes, body, may_overlap=True)
         return [outcome.status for outcome in reply.results]

@@ -22,7 +22,7 @@ from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.state import ClusterState
 from efface.erasure.ledger_store import Batch, Proven
 from efface.proof.completion import Custodian
-from efface.proof.documents import OUTSIDE
+from efface.proof.documents import COPY, OUTSIDE
 
 KEYS_A_TASK = 1000
 PATIENCE_MS = 60_000
@@ -49,6 +49,9 @@ CREATE TABLE IF NOT EXISTS attested (  -- the receipts that came while an erasur
 );
 CREATE INDEX IF NOT EXISTS attested_by_tenant ON attested (tenant, custodian, level, asked_at, position);
 CREATE INDEX IF NOT EXISTS attested_by_age ON attested (tenant, position);
+CREATE TABLE IF NOT EXISTS copies (  -- the other places that those receipts have named, each with the last that did
+    tenant BLOB NOT NULL, name TEXT NOT NULL, position INTEGER NOT NULL, at_ms INTEGER NOT NULL, UNIQUE (tenant, name)
+);
 CREATE TABLE IF NOT EXISTS held (
     tenant BLOB NOT NULL, position INTEGER NOT NULL, first INTEGER NOT NULL, last INTEGER NOT NULL,
     erasures INTEGER NOT NULL, blocked_ms INTEGER NOT NULL, proven BLOB NOT NULL
@@ -148,7 +151,12 @@ class OutsideLedger:
             receipts += [(tenant, 0, command.sweep_level) for (tenant,) in tenants if custodian.covers(tenant)]
         rows = [(tenant, name, asked_at, entry.position, level) for tenant, asked_at, level in dict.fromkeys(receipts)]
         self._db.executemany("INSERT INTO attested VALUES (?, ?, ?, ?, ?)", rows)
-        return self._release(entry, dict.fromkeys(tenant for tenant, _, _ in receipts))
+        attested = dict.fromkeys(tenant for tenant, _, _ in receipts)
+        self._db.executemany(
+            "REPLACE INTO copies VALUES (?, ?, ?, ?)",
+            [(one, f"{name}: {label}", entry.position, entry.at_ms) for one in attested for label in command.copies],
+        )
+        return self._release(entry, attested)
 
     def _note_done(self, name: str, tenant: bytes, keys: bytes) -> None:
         self._db.execute("DELETE FROM stuck WHERE custodian = ? AND tenant = ?", (name, tenant))
@@ -199,6 +207,9 @@ class OutsideLedger:
             yield Custodian(name, OUTSIDE, "attested", held.shards, [], None, [], self._level(tenant, name, held))
         for name, at_ms in outside.abandoned_of(tenant).items():
             yield Custodian(name, OUTSIDE, "abandoned", held.shards, [], at_ms, [])
+        query = "SELECT name, at_ms FROM copies WHERE tenant = ? AND position > ? ORDER BY name"
+        for name, at_ms in self._rows(query, tenant, held.batches[0].position):
+            yield Custodian(name, COPY, "abandoned", held.shards, [], at_ms, [])
 
     def _level(self, tenant: bytes, name: str, held: Proven) -> Level:
         """The lowest of the receipts that the erasures have waited for. With none, no file is known to be reclaimed."""
@@ -213,7 +224,8 @@ class OutsideLedger:
         """Those from before every erasure of the tenant that is open or held."""
         query = "SELECT first FROM held WHERE tenant = ? ORDER BY last LIMIT 1"
         oldest = self._db.execute(query, (tenant,)).get or first_open
-        self._db.execute("DELETE FROM attested WHERE tenant = ? AND position <= ?", (tenant, oldest))
+        for table in "attested", "copies":
+            self._db.execute(f"DELETE FROM {table} WHERE tenant = ? AND position <= ?", (tenant, oldest))
 
     # Questions
 

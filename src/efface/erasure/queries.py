@@ -26,7 +26,7 @@ from efface.erasure.periods import within
 from efface.gate.witness import Announcer
 from efface.proof import certificate
 from efface.proof.completion import Completion, Custodian
-from efface.proof.documents import OUTSIDE, rfc3339, was_found
+from efface.proof.documents import COPY, OUTSIDE, rfc3339, was_found
 from efface.proof.receipt import Signer
 
 Asked = TypeVar("Asked", bound=calls.ToLedger[Any])
@@ -231,9 +231,10 @@ class StatusQueries:
 
     def _holders(self, row: Row) -> Holders:
         listed = self._proof(row)[1] if row.proof else ()
+        outside = (one for one in listed if one.kind in (OUTSIDE, COPY))
         return Holders(
             self._waiting_on(row),
-            [s.OutsideStore(one.name, one.outcome, one.level or None) for one in listed if one.kind == OUTSIDE],
+            [s.OutsideStore(one.name, one.outcome, one.level or None) for one in outside],
             sorted({one.name for one in listed if one.outcome == "abandoned"}),
             sorted({one.name for one in listed if one.outcome == "revoked"}),
         )

@@ -1,7 +1,7 @@
 """A custodian's purger: when it reads its store, and what it then tells the cluster.
 
     tasks arrive -> their keys are barred -> every row is swept -> the serial rises -> the store settles
-    -> a second look -> the store is still the one that was read -> receipts
+    -> a second look -> the server names other copies -> the store is still the one that was read -> receipts
 
 It keeps only that serial in the store, and checks all rows at its start. So it may be killed at any moment, and several
 may run at once.
@@ -18,7 +18,7 @@ import msgspec
 from msgspec import Struct
 
 from efface.api import limits
-from efface.api.outside import Attestation, Custodian, Task, Work
+from efface.api.outside import Attestation, Custodian, OtherCopy, Task, Work
 from efface.base.errors import Unavailable
 from efface.client import AsyncClient, Client
 from efface.client.blocking import finish
@@ -187,6 +187,8 @@ class AsyncPurger:
         if work.tasks or work.sweep or reading.report.deleted:
             self._store.settle()
             reading.look_again()
+        if work.tasks or work.sweep:
+            reading.report.copies = list(self._store.other_copies())
         self._store.reconnect()
         self._note_unless_gone_back(epoch, serial)
         return serial
@@ -227,7 +229,9 @@ class AsyncPurger:
         statuses = list[str]()
         for first in range(0, len(receipts), RECEIPTS_A_CALL):
             some = receipts[first : first + RECEIPTS_A_CALL]
-            statuses += await self._client.custodian_receipts(self._name, some, store=store.fingerprint, serial=serial)
+            statuses += await self._client.custodian_receipts(
+                self._name, some, store=store.fingerprint, serial=serial, copies=_within_limits(report.copies)
+            )
         report.tasks = statuses[: len(work.tasks)].count("confirmed")
         if "void" in statuses:
             raise Unavailable(_VOID)
@@ -239,6 +243,13 @@ class AsyncPurger:
 
 def _covered_by(custodian: Custodian) -> frozenset[str] | None:
     return None if custodian.tenants is None else frozenset(custodian.tenants)
+
+
+def _within_limits(copies: list[OtherCopy]) -> list[OtherCopy]:
+    """If there are too many, each kind stands for all of its places."""
+    distinct = list({copy.label: OtherCopy(copy.kind, copy.name[: limits.ID_BYTES]) for copy in copies}.values())
+    kinds = sorted({copy.kind for copy in copies})
+    return distinct if len(distinct) <= limits.OTHER_COPIES else [OtherCopy(kind, "*") for kind in kinds]
 
 
 def _keys_of(tasks: Iterable[Task]) -> frozenset[str]:

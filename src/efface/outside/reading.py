@@ -8,7 +8,7 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
-from efface.api.outside import Level, Task
+from efface.api.outside import Level, OtherCopy, Task
 from efface.base.errors import Refused, Unavailable
 from efface.base.row_keys import stem_of
 from efface.client import AsyncClient
@@ -28,7 +28,8 @@ class Report(Struct):
     """What one round has done.
 
     `faults` counts the rows that hold up their tenant's erasures, and `hidden` those that only lack valid keys. `fault`
-    and `why_hidden` explain the first of each. `failure` says why a tenant was left out.
+    and `why_hidden` explain the first of each. `failure` says why a tenant was left out. `copies` are the other
+    places that the receipts have named.
     """
 
     tasks: int = 0
@@ -43,6 +44,7 @@ class Report(Struct):
     hidden: int = 0
     why_hidden: str = ""
     failure: str = ""
+    copies: list[OtherCopy] = []
 
     @property
     def is_stuck(self) -> bool:

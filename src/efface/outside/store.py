@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from efface.api.outside import OtherCopy
 from efface.outside.rows import Fields, Row
 
 UNREAD = ""  # as a version: it is costly, so only `reread` gives it
@@ -183,6 +184,14 @@ class Store(ABC):
         It also waits for any write that came before the last `bar` and has yet to show.
         """
         return
+
+    def other_copies(self) -> Iterable[OtherCopy]:
+        """What else, by the server's word, may still hold or return rows that were deleted here.
+
+        It is asked after `settle` and before each batch of receipts, and the certificates list these as not checked.
+        So it names only what the purger can neither purge nor wait for, and never by anything that is read from a row.
+        """
+        return ()
 
     def reconnect(self) -> None:
         """Ends its connections, which may lead to a server that no longer is the one at its address."""

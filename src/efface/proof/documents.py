@@ -25,6 +25,7 @@ Time = Annotated[str, Meta(pattern=r"^[0-9]{4}-[0-9]{2}-[0-9]{2}T[0-9]{2}:[0-9]{
 # `attested` rests on the word of an outside store's purger.
 Outcome = Literal["verified", "revoked", "abandoned", "attested"]
 OUTSIDE = "outside"  # the kind of such a store's custodian
+COPY = "copy"  # the kind of another place with its rows, which its purger has named. It is always `abandoned`
 RESTORE = "restore"  # the kind of what is listed after a restore on the operator's word
 LOST_CLUSTER = "the cluster before its restore"  # its name
 

@@ -157,6 +157,7 @@ class Custodians(Front):
             problem = "this custodian's receipts need the `store` and `serial` that a purger of 0.2.0 does not give"
             raise Refused(400, "invalid_request", f"{problem}; upgrade the purger")
         attested = c.Attested(name, self.state.losses.latest_at, [], store=request.store, serial=request.serial)
+        attested.copies = sorted({copy.label for copy in request.copies})
         sweep_at, is_accepted = custodian.sweep_at, outside.accepts(custodian, attested)
         async for some in paced(request.results, TOKENS_A_STEP):
             for receipt in some:

@@ -113,6 +113,7 @@ class Attested(Base):
     serial: int = 0
     stuck: dict[bytes, int] = {}  # the tenants of the tasks that it could not confirm, with the rows that are left
     unswept: list[bytes] = []  # the tenants that the sweep has left out
+    copies: list[str] = []  # the labels of the places that may still hold the store's rows. From version 6
 
 
 class LogLowered(Base):

@@ -34,7 +34,7 @@ function caveats({ abandoned = [], revoked = [], outside = [] }) {
   const attested = outside.filter((store) => store.outcome === "attested").map((store) => store.name);
   return [
     abandoned.length > 0 &&
-      notice("warn", `The cluster could not check ${abandoned.join(", ")}. What an operator has abandoned may still hold the data.`),
+      notice("warn", `The cluster could not check ${abandoned.join(", ")}. The data may still be there.`),
     revoked.length > 0 && notice("plain", `The cluster did not inspect ${revoked.join(", ")}, but has destroyed the keys to that data.`),
     attested.length > 0 && notice("plain", `The deletion from ${attested.join(", ")} was reported, and not inspected by the cluster.`),
   ].filter(Boolean);
@@ -86,6 +86,8 @@ function outsideStores({ outside }) {
   return [
     table(["Store", "Outcome", "Level", "Meaning"], rows),
     el("p", {}, "What is attested rests on the word of the store's purger. The cluster has not inspected the store."),
+    outside.some((store) => store.level) &&
+      el("p", {}, "An attested store is covered as of its receipt, and later only for fenced writes, which it can refuse."),
   ];
 }
 
