@@ -24,6 +24,7 @@ KINDS = [
         for kind in ("head", "manifests/*.*-*", "keys/*.*-*", "tail", "entries/*-*", "markers/*-*", "pulses/*")
     ),
     ("bundle", "facts/*/binder"),
+    ("bundle", "counts/*/binder"),
     ("bundle", "facts/gate-*"),
     ("bundle", "tail-position"),
     *((place, "anchor") for place in ("archive", "bundle")),
@@ -93,7 +94,7 @@ async def test_after_a_loss_a_restore_is_right_or_says_what_it_lacks(shop, place
     taken = await filled(shop)
     destroy(shop.world)
     damage_one(getattr(shop, place), kind, damage)
-    if kind.endswith("binder") and damage is not flipped:
+    if kind == "facts/*/binder" and damage is not flipped:
         with pytest.raises(ConfigError, match="has lost facts"):
             await shop.restore(taken)
     elif not await shop.try_to_restore(taken):

@@ -3,6 +3,7 @@
 Each shard's primary keeps the latest of these *facts* in one object, its *binder*, which it replaces by
 compare-and-swap. Earlier ones are in *sheets*, which are written once. Facts are keyed digests and numbers, with no id
 or content. The binder has each sheet's key. So it shows which are missing, and nobody can read one that it has dropped.
+A second object has the binder's count of writes. It is written after the binder, and shows one that was put back alone.
 
 Whatever is done to them counts only if the object `gate` is found open afterwards. An empty mount point has no gate,
 and a move closes it before it lists what to copy (models/facts.py).
@@ -23,10 +24,11 @@ from efface.bundle.stores.objects import Conflict, ObjectStore, Stored
 from efface.bundle.tail import Bundle
 
 FOLDER = "facts"
+COUNTS = "counts"  # not under FOLDER, which may be put back as a whole
 OPEN = b"efface-facts-1\n"  # a gate that is closed goes on with a position of the log
 PARALLEL = 16
 
-_NAME = re.compile(rf"{FOLDER}/[0-9]+/(binder|[0-9a-f]{{32}})")
+_NAME = re.compile(rf"({FOLDER}|{COUNTS})/[0-9]+/(binder|[0-9a-f]{{32}})")
 _AGE = struct.Struct(">QQ")  # in the open before a binder: a position of the log, and a count of its writer's writes
 
 
@@ -65,6 +67,12 @@ class Binder(Struct, array_like=True, frozen=True):
     carbons: dict[bytes, int | None] = {}  # as `sheets` (carbons.py)
     archive: str = ""  # the marker of the snapshots that they add to. Empty while the shard makes none
     builds_on: int = 0  # the carbons and a snapshot with a lower number may both lack a write
+    count: int = 0  # of the writes that have changed its `substance`
+
+    @property
+    def substance(self) -> tuple[object, ...]:
+        """An old copy that differs in this must not pass for the latest."""
+        return self.recent, self.sheets, self.carbons, self.has_gap, self.lacks_forgotten, self.builds_on
 
     @property
     def keys(self) -> set[bytes]:
@@ -79,6 +87,21 @@ def items_key(carbon: bytes) -> bytes:
 
 def binder_of(shard: int) -> str:
     return f"{FOLDER}/{shard}/binder"
+
+
+def count_of(shard: int) -> str:
+    return f"{COUNTS}/{shard}/binder"
+
+
+def seal_count(bundle: Bundle, shard: int, count: int) -> bytes:
+    return _AGE.pack(count, 0) + bundle.seal(count_of(shard), count)
+
+
+def open_count(bundle: Bundle, shard: int, stored: Stored | None) -> int:
+    """0 if it is missing or damaged. It is written after the binder, and so must be read before it."""
+    with contextlib.suppress(Damaged):
+        return bundle.unseal(count_of(shard), stored.data[_AGE.size :], int) if stored else 0
+    return 0
 
 
 def sheet_of(shard: int, key: bytes) -> str:
@@ -112,7 +135,8 @@ def open_sheet(key: bytes, stored: Stored | None) -> Facts | None:
 
 
 async def names_in(store: ObjectStore, shard: int | None = None) -> list[str]:
-    return sorted(filter(_NAME.fullmatch, await store.names(FOLDER if shard is None else f"{FOLDER}/{shard}")))
+    folders = (FOLDER, COUNTS) if shard is None else (f"{FOLDER}/{shard}",)
+    return sorted([name for folder in folders for name in await store.names(folder) if _NAME.fullmatch(name)])
 
 
 async def close(store: ObjectStore, generation: int, position: int) -> None:

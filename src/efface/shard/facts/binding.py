@@ -12,7 +12,17 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterat
 from msgspec.structs import replace
 
 from efface.base.tasks import TaskGroup, paced
-from efface.bundle.facts import PARALLEL, Binder, binder_of, open_binder, seal_binder, sheet_of
+from efface.bundle.facts import (
+    PARALLEL,
+    Binder,
+    binder_of,
+    count_of,
+    open_binder,
+    open_count,
+    seal_binder,
+    seal_count,
+    sheet_of,
+)
 from efface.bundle.stores.objects import Stored
 from efface.cluster.control import commands as c
 from efface.shard.facts.access import Access
@@ -45,6 +55,7 @@ class Binding:
         self.held = Binder()  # as it has last written it
         self.is_sure = False  # that the bundle has no other, unless somebody has put an old one there
         self._tag: str | None = None
+        self._counted: tuple[int, str | None] = 0, None  # with its tag
         self._writes, self._is_claimed = 0, False
         self._writings: set[Writing] = set()
         self._turn = asyncio.Lock()
@@ -62,10 +73,29 @@ class Binding:
                 yield key, read.result()
 
     async def _read(self, shard: int) -> tuple[Binder | None, str | None]:
+        """With its tag. An old copy has a gap."""
+        count = (await self._read_count(shard))[0]
         stored = await self.access.read(self._shard, binder_of(shard))
         if not (binder := open_binder(self.access.bundle, shard, stored)) and stored:
             self.note_damage(binder_of(shard))
+        if binder and binder.count < count:
+            binder = replace(binder, has_gap=True, count=count)
         return binder, stored.tag if stored else None
+
+    async def _read_count(self, shard: int) -> tuple[int, str | None]:
+        stored = await self.access.read(self._shard, count_of(shard))
+        found = open_count(self.access.bundle, shard, stored), stored.tag if stored else None
+        if shard == self._shard:
+            self._counted = found
+        return found
+
+    async def _note_count(self) -> None:
+        """From then on, no earlier copy of the binder passes for the latest."""
+        count, (noted, tag) = self.held.count, self._counted
+        while noted < count:
+            data = seal_count(self.access.bundle, self._shard, count)
+            tag = await self.access.write(self._shard, count_of(self._shard), data, tag)
+            noted, tag = self._counted = (count, tag) if tag else await self._read_count(self._shard)
 
     def note_damage(self, name: str) -> None:
         self._replica.env.notices.warning("facts_damaged", f"found {name} damaged in the recovery bundle")
@@ -88,7 +118,8 @@ class Binding:
     async def look(self) -> set[bytes]:
         """Mends the binder, and deletes the sheets that it does not list. Returns the keys of those that are gone."""
         await self.claim()
-        if (await self._read(self._shard))[1] != self._tag or not self.is_sure:
+        stored = await self.access.read(self._shard, binder_of(self._shard))
+        if not (stored and stored.tag == self._tag and self.is_sure):
             async with self._turn:
                 await self._store(unchanged)
         before, names = self.held.keys, set(await self.access.names(self._shard))
@@ -114,13 +145,16 @@ class Binding:
             before = self.held
             await self._store(edit)
             dropped = before.keys - self.held.keys
+            await self._note_count()
         await self.access.delete(self._shard, [sheet_of(self._shard, key) for key in sorted(dropped)])
 
     async def _store(self, edit: Edit) -> None:
         tag, is_stale = None, not (self._is_claimed and self.is_sure)
         while tag is None:
             found = await self._take_over() if is_stale else self.held
-            binder = replace(edit(self.held if self._is_claimed else found), term=self._term, writer=self._mark)
+            binder = edit(before := self.held if self._is_claimed else found)
+            count = max(before.count, found.count) + (binder.substance != before.substance)
+            binder = replace(binder, term=self._term, writer=self._mark, count=count)
             self._writes += 1
             data = seal_binder(self.access.bundle, self._shard, binder, (self._state.position, self._writes))
             try:
@@ -137,4 +171,4 @@ class Binding:
         if is_lost or (found and found.writer != self._mark and (found.term >= self._term or self._is_claimed)):
             await self.propose()
         self._tag = tag
-        return found or Binder(has_gap=is_lost)
+        return found or Binder(has_gap=is_lost, count=self._counted[0])

@@ -1,7 +1,7 @@
 """Whether the bundle still has every deletion and first subject that it was given (bundle/facts.py)."""
 
 from efface.base.tasks import paced, together
-from efface.bundle.facts import PARALLEL, Binder, binder_of, open_binder, open_sheet, sheet_of
+from efface.bundle.facts import PARALLEL, Binder, binder_of, count_of, open_binder, open_count, open_sheet, sheet_of
 from efface.bundle.tail import Bundle
 from efface.snapshots.restore.remains import Remains
 
@@ -27,11 +27,14 @@ async def _lack(bundle: Bundle, shard: int, needs_forgotten: bool) -> str:
         if open_sheet(key, await bundle.store.get(sheet_of(shard, key))) is None:
             lost.add(key)
 
+    count = open_count(bundle, shard, await bundle.store.get(count_of(shard)))
     binder = await read_binder()
     async for some in paced(binder.sheets if binder else (), PARALLEL):
         await together(*map(check, some))
     if not (binder := await read_binder() if lost else binder):  # a cluster that runs on may have replaced them
         return f"{binder_of(shard)} is missing or damaged"
+    if binder.count < count:
+        return f"{binder_of(shard)} is an old copy"
     if lost := lost.intersection(binder.sheets):
         return f"{sheet_of(shard, min(lost))} is missing or damaged"
     return "its nodes had not saved all again" if binder.has_gap or (needs_forgotten and binder.lacks_forgotten) else ""
