@@ -77,6 +77,13 @@ class Journeys:
         )
         assert "under other tenants" in other.add(*respelled, *options, code=2)
 
+    def test_joined_people_stop_the_sweep_until_their_separator_is_given(self, operator, rig, where):
+        for ticket, people in ("hers", "4417"), ("shared", "4417,4423"), ("his", "4423"):
+            rig.put({ticket: entry(ticket, tenant=operator.name) | {"people": [people]}})
+        assert "'4417,4423' may name several people" in operator.add(*where, *LINEAGE, "--yes", code=1)
+        operator.add(*where, *LINEAGE, "--subject-separator", ",", "--yes")
+        assert operator.erase("4417") == ("attested", "logical") and tickets_in(rig) == ["his"]
+
     def test_from_existing_rows_to_certificates(self, operator, rig, where):
         def row(ticket, person, tenant=operator.name):
             return {ticket: entry(ticket, tenant=tenant) | {"people": [person]}}

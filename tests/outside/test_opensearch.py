@@ -426,3 +426,23 @@ def test_a_document_that_was_read_with_an_empty_list_of_keys_is_not_deleted_once
     [row] = [row for rows in store.pages() for row in rows]
     rig.put({"a": entry("a", key(1))})
     assert not store.delete([replace(row, version=None)])
+
+
+@pytest.mark.parametrize(
+    ("mapping", "value", "is_read"),
+    [
+        ({"type": "date"}, 1772532000000, True),
+        ({"type": "date"}, "1772532000000", True),
+        ({"type": "date"}, "2026-03-03T11:00:00+01:00", True),
+        ({"type": "date_nanos"}, "2026-03-03T10:00:00.000000001Z", True),
+        ({"type": "date", "format": "epoch_second"}, 1772532000, True),
+        ({"type": "date", "format": "yyyyMMddHHmm||epoch_millis"}, "202603031000", False),
+        ({"type": "date"}, "2026", False),
+    ],
+)
+def test_a_date_is_read_as_its_microseconds_or_is_in_doubt(server, rig, mapping, value, is_read):
+    with OpenSearch(server.url) as db:
+        db.indices.put_mapping(index=rigs.INDEX, body={"properties": {"updated": mapping}})
+    rig.put({"a": entry("a") | {"updated": value}})
+    [[row], *_] = filter(None, rig.open(replace(FIELDS, revision="updated")).pages())
+    assert (row.sources[0]["revision"] == 1772532000 * 10**6) == (not row.doubt) == is_read

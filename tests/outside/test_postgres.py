@@ -371,6 +371,19 @@ def test_a_revision_may_be_a_whole_number_in_double_precision(database, rig):
     assert store.page(None).rows[0].sources[0]["revision"] == 2**53 - 1
 
 
+@pytest.mark.parametrize("kind", ["timestamptz", "timestamp", "text"])
+def test_a_revision_that_is_a_time_counts_as_its_microseconds_in_any_zone_of_the_server(database, rig, kind):
+    (db := database[1]).execute(f"""
+        ALTER TABLE chunks ALTER revision TYPE {kind} USING NULL;
+        ALTER DATABASE {db.info.dbname} SET timezone = 'Asia/Tokyo'
+    """)
+    (store := rig.open(FIELDS)).prepare()
+    rig.put({"a": entry("a") | {"revision": "2026-03-03 10:00:00.000001Z"}, "b": entry("b") | {"revision": "infinity"}})
+    timed, endless = store.page(None).rows
+    assert timed.sources[0]["revision"] == 1772532000 * 10**6 + 1 and "no ISO time" in endless.doubt
+    assert store.delete([timed]) == 1
+
+
 def test_a_partition_shares_rows_with_its_parent_and_not_with_its_sibling(database):
     database[1].execute("""
         CREATE TABLE whole (id text PRIMARY KEY, s jsonb) PARTITION BY LIST (id);

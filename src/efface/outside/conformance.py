@@ -107,6 +107,12 @@ class Conformance:
         assert store.label([replace(old, keys=[key(1)])]) == 0
         assert not any(store.pages())
 
+    def test_joined_people_are_parted_by_the_separator_and_are_in_doubt_without_it(self, rig: Rig) -> None:
+        store = _filled(rig, entry("a") | {"people": ["4417,4423", "cy"]})
+        [doubtful], [parted] = _rows(store).values(), _rows(rig.open(replace(FIELDS, subject_separator=","))).values()
+        assert "--subject-separator" in doubtful.doubt and doubtful.sources[0]["subjects"] == ["cy"]
+        assert not parted.doubt and parted.sources[0]["subjects"] == ["4417", "4423", "cy"]
+
     def test_users_text_stays_text(self, rig: Rig) -> None:
         names = ["'; DROP TABLE t; --", '"{a}" %s $1 \\', "*?[x]", "../é 日本", "[1]"]
         store = _filled(rig, *(entry(name, tenant=name) for name in names))

@@ -33,6 +33,10 @@ _TIED = "it has a redaction's own revision and a key from before that, so it may
 _RESPELLED = "the store ignores the letter case of its ids, and one of them is erased in another; mend it or delete it"
 _UNNAMED = "it has the key of an erased record that it does not name; publish it again or delete it"
 _OUTLIVED = "it has the key of a deleted or lost record that it does not name; publish it again or delete it"
+_OTHER_UNIT = (
+    "its revision looks like a time in a coarser unit than that of its record's deletion or redaction, which it would"
+    " follow; store it as an ISO time, or in the unit that the cluster is sent, or delete the row"
+)
 _UNPLACED = "nothing shows whether it is older than its record's deletion; publish both again, or delete it"
 
 Verdict = Literal["allowed", "erased", "known", "refused"]
@@ -60,17 +64,18 @@ class _Source(Struct, frozen=True, gc=False):
 
 class _Keyed(_Source, frozen=True, gc=False):
     key: str = ""  # that the row has for it
+    is_doubtful: bool = False  # the row may mean other ids, so the cluster is only asked about these
 
 
 class _Respelled(_Source, frozen=True, gc=False):
     caseless: tuple[str, ...] = ()
 
 
-def _keyed(sources: Iterable[_Source], keys: list[str]) -> list[_Keyed]:
+def _keyed(sources: Iterable[_Source], keys: list[str], is_doubtful: bool) -> list[_Keyed]:
     plausible = (key if len(key) <= limits.ROW_KEY_LETTERS and key.isascii() else "" for key in chain(keys, repeat("")))
     mixed = _mixed(keys) if len(keys) > 1 else ()
     return [
-        _Keyed(its.id, its.subjects, its.revision, "" if its.revision is None and key in mixed else key)
+        _Keyed(its.id, its.subjects, its.revision, "" if its.revision is None and key in mixed else key, is_doubtful)
         for its, key in zip(sources, plausible, strict=False)
     ]
 
@@ -83,7 +88,8 @@ def _mixed(keys: list[str]) -> set[str]:
 
 def _registration(source: _Keyed) -> Record:
     who = list(source.subjects)
-    return Record(source.id, who, revision=source.revision, register=True, patch=not who, row_key=source.key)
+    only_asks = source.is_doubtful or not who
+    return Record(source.id, who, revision=source.revision, register=True, patch=only_asks, row_key=source.key)
 
 
 def _key_of(result: WriteResult | str) -> str:
@@ -108,6 +114,11 @@ def _respelled(source: _Source, caseless: tuple[str, ...]) -> Iterator[_Respelle
             yield _Respelled(id_, tuple(subjects), caseless=tuple(own))
 
 
+def _as_microseconds(revision: int) -> int | None:
+    """The last microsecond of it, if it can be a time of this century in seconds or in milliseconds."""
+    return next(((revision + 1) * unit - 1 for unit in (10**6, 10**3) if 10**15 <= revision * unit < 4 * 10**15), None)
+
+
 def _group_of(record: Record) -> Hashable:
     return record.id, record.revision, record.patch, record.row_key
 
@@ -126,17 +137,23 @@ class Judge:
         await self._try_other_keys(sourced, results)
         undated, rekeyed = list[Row](), list[tuple[Row, list[str], list[Record]]]()
         doubted = await self._erased_in_another_case(sourced)
+        incomparable = await self._in_another_unit(results)
         for row, sources in sourced:
             keys = [_key_of(results[source]) for source in sources]
             if all(keys) and keys == row.keys and row.id not in doubted:
                 judged.unchanged.append(row)
                 continue
             statuses = [_status_of(results[source]) for source in sources]
+            sure = [(why, its) for why, its in zip(statuses, sources, strict=True) if its not in incomparable]
             if all(keys) and row.id not in doubted:
                 fresh = [_registration(its) for its, key in zip(sources, keys, strict=True) if key not in row.keys]
                 rekeyed.append((row, keys, fresh))
-            elif grounds := {why for why, its in zip(statuses, sources, strict=True) if condemns(why, its.revision)}:
+            elif grounds := {why for why, its in sure if condemns(why, its.revision)}:
                 (judged.withdrawn if grounds == {_DELETED} else judged.doomed).append(row)
+            elif row.doubt:
+                judged.faults[row.id] = row.doubt
+            elif len(sure) < len(sources):
+                judged.faults[row.id] = _OTHER_UNIT
             elif row.id in doubted:
                 judged.faults[row.id] = _RESPELLED
             elif not all(source.subjects for source in sources):
@@ -170,7 +187,7 @@ class Judge:
             if len(row.keys) * len(sources) > 1:
                 carried = {record_of(key): key for key in reversed(row.keys)}
                 keys = [carried.get(record_of(_key_of(results[source])), source.key) for source in sources]
-                sources[:] = _keyed(sources, keys)
+                sources[:] = _keyed(sources, keys, bool(row.doubt))
                 again |= {source: _registration(source) for source in sources if source not in results}
         results.update(zip(again, await self._united_results(list(again.values())), strict=True))
 
@@ -191,6 +208,25 @@ class Judge:
         for sources, at, refusal, source in tries:
             if _status_of(results[source]) != refusal:
                 sources[at] = source
+
+    async def _in_another_unit(self, results: dict[_Keyed, WriteResult | str]) -> set[_Keyed]:
+        """The sources that may lose to a deletion or a redaction only since that counts time in a finer unit.
+
+        Such an event also outranks a hundred times the row's revision, and does not outrank it in microseconds.
+        """
+        outranked = [
+            (source, source.revision, microseconds)
+            for source, result in results.items()
+            if source.revision and _status_of(result) in (_DELETED, _REDACTED)
+            if (microseconds := _as_microseconds(source.revision))
+        ]
+        questions = [
+            replace(_registration(source), patch=True, revision=revision)
+            for source, own, microseconds in outranked
+            for revision in (100 * own, microseconds)
+        ]
+        loses = [_status_of(result) in (_DELETED, _REDACTED) for result in await self._results(questions)]
+        return {source for at, (source, *_) in enumerate(outranked) if loses[2 * at] and not loses[2 * at + 1]}
 
     async def _erased_in_another_case(self, sourced: list[tuple[Row, list[_Keyed]]]) -> set[str]:
         """The rows' ids. The cluster has only digests of what is erased, so it is asked in upper and lower case."""
@@ -260,7 +296,8 @@ class Judge:
     def _sources(self, row: Row, records: dict[_Keyed, Record], judged: Judged) -> list[_Keyed]:
         """Adds their registrations to `records`. A row that does not say where it came from has none, and a fault."""
         try:
-            if not (sources := _keyed(msgspec.convert(row.sources, list[_Source], strict=False), row.keys)):
+            given = msgspec.convert(row.sources, list[_Source], strict=False)
+            if not (sources := _keyed(given, row.keys, bool(row.doubt))):
                 raise ValueError("it names no record")
             if self.tenant == NO_TENANT:
                 raise ValueError("it names no tenant")
@@ -269,7 +306,7 @@ class Judge:
                 if source not in records:
                     records[source] = _registration(source)
         except (ValueError, msgspec.ValidationError) as error:
-            judged.faults[row.id] = str(error)
+            judged.faults[row.id] = row.doubt or str(error)
             return []
         return sources
 

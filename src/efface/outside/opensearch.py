@@ -17,6 +17,7 @@ from opensearchpy.helpers import streaming_bulk
 
 from efface.base.errors import Unavailable
 from efface.client import Client
+from efface.outside.opensearch_dates import DATE_TYPES, as_revision
 from efface.outside.opensearch_fences import remove_fences, write_fenced
 from efface.outside.rows import Fields, Row
 from efface.outside.store import Claim, Page, RowError, Store, StoreError, failing_as
@@ -96,6 +97,7 @@ class OpenSearchIndex(Store):
         self._constants: dict[str, dict[str, Any]] = {}  # by index, the values that its documents may leave out
         self._caseless: dict[str, list[str]] = {}  # by index, the fields of records and subjects that ignore case
         self._worded: dict[str, list[str]] = {}  # by index, the fields in which a number is found as it is spelled
+        self._revisions: dict[str, dict[str, Any]] = {}  # by index, the mapping of the revision's field
 
     def _address_of(self, index: str) -> str:
         return repr([*map(self._db.transport.hosts[0].get, ("host", "port", "url_prefix")), index])
@@ -203,6 +205,7 @@ class OpenSearchIndex(Store):
             mapped, ids = list(_mapped(about["mappings"])), (self.fields.record, *self.fields.subjects)
             self._caseless[index] = [name for name, field in mapped if name in ids and _is_case_blind(field)]
             self._worded[index] = [name for name, field in mapped if field["type"] in _WORD_TYPES]
+            self._revisions[index] = dict(mapped).get(self.fields.revision or "", {})
             self._constants[index] = {name: field["value"] for name, field in mapped if "value" in field}
         return indexes
 
@@ -270,6 +273,8 @@ class OpenSearchIndex(Store):
             self._indexes()
         values = {name: _value_at(hit["_source"], name) for name in self._names}
         values |= self._constants.get(hit["_index"], {})
+        if revision := self.fields.revision:
+            values[revision] = as_revision(values[revision], self._revisions.get(hit["_index"], {}))
         caseless = self._caseless.get(hit["_index"], [])
         stamp = _Stamp(place, version, hit["_source"])
         return self.fields.row("/".join(place.values()), stamp, values, caseless, str(hit["_seq_no"]))
@@ -434,7 +439,7 @@ def _objections(fields: Fields, mappings: dict[str, Any], settings: dict[str, An
     }
     for name in filter(mapped.__contains__, [*fields.lineage, fields.keys]):
         known = (
-            _LIST_TYPES if name == fields.sources else (*_ID_TYPES, "date") if name == fields.revision else _ID_TYPES
+            _LIST_TYPES if name == fields.sources else _ID_TYPES + DATE_TYPES if name == fields.revision else _ID_TYPES
         )
         if (kind := mapped[name]["type"]) not in known:
             yield f"{name!r} is of the kind `{kind}`; name a field of `_source` whose type is one of {', '.join(known)}"

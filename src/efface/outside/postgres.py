@@ -51,6 +51,9 @@ _AS_IDS = dict.fromkeys(
 )
 _AS_IDS |= {f"{kind}[]": "{}" for kind in (*_AS_IDS, "numeric")}
 _AS_IDS |= {"bpchar": "{}::text", "bpchar[]": "{}::text[]", "numeric": "trim_scale({}::text::numeric)"}
+# The further types of a revision. A time counts as its microseconds since 1970, and as UTC if it has no zone.
+_AS_REVISIONS = dict.fromkeys(("timestamptz", "timestamp"), "trim_scale(extract(epoch FROM {}) * 1000000)")
+_AS_REVISIONS |= {"float8": _AS_IDS["numeric"]}
 _TREE = """(
 WITH RECURSIVE tree(part) AS (SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits, tree WHERE inhparent = part)
 TABLE tree
@@ -322,9 +325,10 @@ class PostgresTable(Store):
             )
         columns = db.execute(_TO_PRIMARY + _COLUMNS, [oid]).fetchall()
         types = {column: kind for column, kind, *_ in columns}
-        bases = {column: base for column, *_, base in columns}
-        if bases.get(fields.revision) == "float8":
-            bases[fields.revision] = "numeric"
+        readers = {
+            column: _AS_IDS.get(base) or (_AS_REVISIONS.get(base) if column == fields.revision else None)
+            for column, *_, base in columns
+        }
         if missing := [column for column in fields.lineage if column not in types]:
             raise StoreError(
                 f"PostgreSQL: {self._name} has no column {missing[0]!r}; it has {', '.join(sorted(types))}"
@@ -333,10 +337,11 @@ class PostgresTable(Store):
             raise StoreError(f"PostgreSQL: the column {fields.keys!r} is {types[fields.keys]}, and keys need text[]")
         if not (primary := [column for column, _, place, *_ in columns if place]):
             raise StoreError(f"PostgreSQL: {self._name} has no primary key, by which to name a row")
-        if unread := [column for column in fields.lineage if bases[column] not in _AS_IDS]:
+        if unread := [column for column in fields.lineage if not readers[column]]:
             raise StoreError(
                 f"PostgreSQL: the column {unread[0]!r} is {types[unread[0]]}, which has no one spelling as an id or a"
-                " revision; name a column of text, uuid or whole numbers, which may be a generated one"
+                " revision; name a column of text, uuid or whole numbers, which may be a generated one, or a revision's"
+                " timestamp"
             )
         for home, is_usable, _ in db.execute(_TO_PRIMARY + _FIND_OPERATORS, [oid]):
             if not is_usable:
@@ -349,7 +354,7 @@ class PostgresTable(Store):
         expressions = _expressions_of(db, oid, [each for each, _, _, how, *_ in columns if how and each in naming])
 
         def as_id(column: str, expression: str | None = None) -> Composable:
-            return SQL(_AS_IDS[bases[column]]).format(SQL(expression) if expression else Identifier("t", column))
+            return SQL(readers[column] or "").format(SQL(expression) if expression else Identifier("t", column))
 
         def primary_key_in(json: str) -> Composable:
             return SQL(", ".join(f"({json}->>{at})::{types[column]}" for at, column in enumerate(primary)))

@@ -5,6 +5,11 @@ from typing import Any
 
 from msgspec import Struct
 
+from efface.api import ids
+from efface.api.revisions import read_revision
+
+_OR_LITERAL = ". If it is meant, run `efface custodian add` again with --literal-ids"
+
 
 class Row(Struct, gc=False):
     """A row as it was read, without its content. Its `sources` have not been checked."""
@@ -16,6 +21,7 @@ class Row(Struct, gc=False):
     keys: list[str]
     caseless: tuple[str, ...] = ()  # those of its ids that the store would also find in another letter case
     version: str | None = None  # changes with every write, in a store whose stamps do not
+    doubt: str = ""  # why an id or a revision may not be what was meant. Doubtful subjects are left out of `sources`
 
 
 class Fields(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -24,6 +30,9 @@ class Fields(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
     All rows belong to one `tenant`, or each names its own in `tenant_field`. A row that is made from one record has
     `record`, `subjects` and perhaps `revision`. One that is made from several has `sources`, a JSON list of objects
     with `id`, `subjects` and `revision`.
+
+    Ids and revisions are read as an import reads them. `subject_separator` parts several people in one value, or is
+    `""` if nothing does. With `literal_ids`, an id such as `NULL` or `8052.0` is taken as meant.
     """
 
     tenant: str | None = None
@@ -33,6 +42,8 @@ class Fields(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
     revision: str | None = None
     sources: str | None = None
     keys: str = "efface_keys"
+    subject_separator: str | None = None
+    literal_ids: bool = False
 
     def __post_init__(self) -> None:
         if bool(self.tenant) == bool(self.tenant_field):
@@ -59,26 +70,47 @@ class Fields(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
         """
         if self.sources:
             sources = values.get(self.sources)
-            sources = list(map(_with_text_ids, sources)) if type(sources) is list else sources
         else:
-            subjects = [_text(each) for name in self.subjects for each in _listed(values.get(name))]
+            subjects = [each for name in self.subjects for each in _listed(values.get(name))]
             revision = values.get(self.revision or "")
-            sources = [{"id": _text(values.get(self.record or "")), "subjects": subjects, "revision": revision}]
+            sources = [{"id": values.get(self.record or ""), "subjects": subjects, "revision": revision}]
+        doubts = list[str]()
+        if type(sources) is list:
+            sources = [self._source(each, doubts) for each in sources]
         tenant = self.tenant or _text(values.get(self.tenant_field or ""))
         keys = list(map(str, _listed(values.get(self.keys))))
-        ids = tuple(each for name in caseless for each in _listed(values.get(name)) if type(each) is str)
-        return Row(id_, stamp, tenant if isinstance(tenant, str) else None, sources, keys, ids, version)
+        blind = [each for name in caseless for each in _listed(values.get(name)) if type(each) is str]
+        if self.subject_separator:
+            blind += [person for each in blind for person in self._people(each, [])]
+        doubt = doubts[0] if doubts else ""
+        return Row(id_, stamp, tenant if isinstance(tenant, str) else None, sources, keys, tuple(blind), version, doubt)
+
+    def _source(self, source: Any, doubts: list[str]) -> Any:
+        """A source of another shape is left as it is, for the sweep to report."""
+        if not (type(source) is dict and "id" in source and type(source.get("subjects")) is list):
+            return source
+        people = [person for each in source["subjects"] for person in self._people(_text(each), doubts)]
+        source = source | {"id": (record := _text(source["id"])), "subjects": people}
+        if type(record) is str and not self.literal_ids and (problem := ids.damage(record)):
+            doubts.append(problem + _OR_LITERAL)
+        if type(text := source.get("revision")) is str:
+            revision = read_revision(text.strip().removesuffix(".0"))
+            if revision is None and text.lower() not in ("", "null"):
+                doubts.insert(0, f"its revision is {text[:40]!r}, which is no whole number from 0 and no ISO time")
+            else:
+                source["revision"] = revision
+        return source
+
+    def _people(self, value: Any, doubts: list[str]) -> list[Any]:
+        try:
+            return ids.people_in(value, self.subject_separator, self.literal_ids) if type(value) is str else [value]
+        except ValueError as error:
+            doubts.append(str(error) + _OR_LITERAL * ("--subject-separator" not in str(error)))
+            return []
 
 
 def _text(value: Any) -> Any:
     return str(value) if type(value) is int else value
-
-
-def _with_text_ids(source: Any) -> Any:
-    match source:
-        case {"id": id_, "subjects": list(subjects)}:
-            return source | {"id": _text(id_), "subjects": list(map(_text, subjects))}
-    return source
 
 
 def _listed(value: Any) -> list[Any]:

@@ -90,7 +90,9 @@ class Store(ABC):
     def fingerprint(self) -> str:
         """The cluster takes a custodian's receipts for only one."""
         fields = self.fields
-        named = digest(fields.record, sorted(set(fields.subjects)), fields.revision, fields.sources, fields.keys)
+        rules = fields.subject_separator, fields.literal_ids
+        columns = fields.record, sorted(set(fields.subjects)), fields.revision, fields.sources, fields.keys
+        named = digest(*columns) if rules == (None, False) else digest(*columns, *rules)
         cache = self.cache_kind and digest(self.cache_kind)[:8]
         return ".".join(filter(None, Fingerprint(digest(self.address), self.tenancy, named, cache)))
 
