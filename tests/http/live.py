@@ -28,7 +28,7 @@ class Caller:
 
     def ok(self, method, path, body=None):
         status, reply = self.ask(method, path, body)
-        assert status == 200, reply
+        assert status == 200 and b'"status":"unordered"' not in reply, reply
         return json.loads(reply)
 
     def wait_complete(self, erasure):

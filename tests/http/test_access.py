@@ -153,4 +153,4 @@ def test_a_tenants_token_learns_nothing_of_another(cluster):
     (job,) = lease(admin)
     results = {"results": [{"token": job["token"], "outputs": [{"text": "done"}]}]}
     assert scoped.ask("POST", "/v1/jobs/complete", results)[0] == 403
-    assert admin.ok("POST", "/v1/jobs/complete", results) == {"results": [{"status": "stored"}]}
+    assert admin.ok("POST", "/v1/jobs/complete", results) == {"results": [{"status": "stored"}], "errors": False}

@@ -3,6 +3,7 @@
 import pytest
 
 from efface.api import schemas as s
+from efface.base.errors import Refused
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import simulated
 
@@ -17,6 +18,13 @@ async def send(shop, *items, **fields):
 
 async def statuses(shop, *items, **fields):
     return [result.status for result in await send(shop, *items, **fields)]
+
+
+async def refusal(shop, *items):
+    with pytest.raises(Refused) as refused:
+        await send(shop, *items)
+    assert (refused.value.status, refused.value.code) == (409, "unordered")
+    return refused.value.message
 
 
 async def stored(shop):
@@ -40,11 +48,24 @@ async def stored(shop):
 async def test_a_late_write_without_seen_replaces_no_later_one(shop, late):
     assert await statuses(shop, TICKET, record("other", "text")) + await statuses(shop, NOTE) == ["stored"] * 3
     before = await stored(shop)
-    [result] = await send(shop, late)
-    assert result.status == "unordered" and all(name in result.message for name in ("seen", "revision", "if_version"))
+    message = await refusal(shop, late)
+    assert all(name in message for name in ("seen", "revision", "if_version"))
     assert await stored(shop) == before
     assert await statuses(shop, late, seen="*") == ["stored"]
     assert await stored(shop) != before
+
+
+@simulated(nodes=1)
+async def test_a_reply_flags_any_item_that_was_not_stored_and_is_an_error_if_none_was(shop):
+    deletion, conflicting = s.Record("ticket", deleted=True), record("other", "text", if_version=7)
+    assert not (await shop.ask("write_records", {"records": [TICKET]})).errors
+    assert (await shop.ask("write_records", {"records": [conflicting]})).errors
+    assert (await shop.ask("write_artifacts", {"artifacts": [summary("note", ["absent"])]})).errors
+    assert (await refusal(shop, conflicting, deletion)).startswith("item 1: nothing was stored")
+    assert await statuses(shop, deletion, dry_run=True) == ["unordered"]
+    reply = await shop.ask("write_records", {"records": [deletion, record("other", "text")]})
+    assert reply.errors and [result.status for result in reply.results] == ["unordered", "stored"]
+    assert "seen" in reply.results[0].message
 
 
 @simulated(nodes=1)
@@ -53,7 +74,8 @@ async def test_it_undoes_no_deletion(shop):
     await shop.store(note := summary("note", ["other"], "text"))
     for item, deletion in (note, s.Artifact("note", deleted=True)), (TICKET, s.Record("ticket", deleted=True)):
         await shop.store(deletion)
-        assert await statuses(shop, deletion) + await statuses(shop, item) == ["stored", "unordered"]
+        assert await statuses(shop, deletion) == ["stored"]
+        await refusal(shop, item)
     assert await stored(shop) == (None, None)
     assert await statuses(shop, record("ticket", "anew", if_version=0)) == ["stored"]
 
@@ -86,6 +108,6 @@ async def test_a_first_content_or_a_first_vector_replaces_nothing(shop):
     for item in s.Record("ticket", TICKET.subjects, register=True), bare, TICKET, summary("note", ["ticket"]), NOTE:
         assert await statuses(shop, item) == ["stored"]
     other_vector = s.Record("ticket", TICKET.subjects, [s.Chunk("new text", NOTE.vector)], meta=TICKET.meta)
-    assert await statuses(shop, other_vector) == ["unordered"]
+    await refusal(shop, other_vector)
     await shop.reembed()
     assert await statuses(shop, other_vector) == ["stored"]

@@ -44,7 +44,8 @@ Seen = Annotated[
         max_length=limits.SEEN_BYTES,
         description='The `seen` of the last reply to a write to this tenant, or "". An item that has changed since '
         'gets `unavailable`; send it again with the new one. With "*", the last write to arrive wins. If it is left '
-        "out, an item with no `revision` or `if_version` that would replace another gets `unordered`.",
+        "out, an item with no `revision` or `if_version` that would replace another gets `unordered`, and the call "
+        "gets 409 `unordered` if it stores nothing else.",
     ),
 ]
 Check = Annotated[
@@ -274,6 +275,7 @@ WriteStatus = Literal[
     "stale",
     "unknown",
     "too_large",
+    "too_late",
     "unknown_parent",
     "stale_parent",
     "cycle",
@@ -295,7 +297,10 @@ class WriteResult(Reply):
     erasure: str | None = None
     doubt: Literal["unanswered", "replaced"] | UnsetType = UNSET
     key: Annotated[str, Meta(description="Of a stored record, in a tenant that has a custodian.")] | UnsetType = UNSET
-    message: Annotated[str, Meta(description="With `unordered`, what the write lacks.")] | UnsetType = UNSET
+    message: Annotated[str, Meta(description="Why nothing was stored, if the sender must act.")] | UnsetType = UNSET
+
+
+Errors = Annotated[bool, Meta(description="Whether any result has another status than `stored`.")]
 
 
 class WriteResults(Reply):
@@ -304,6 +309,10 @@ class WriteResults(Reply):
     results: list[WriteResult]
     seen: str = ""
     dim: int | UnsetType = UNSET
+    errors: Errors = False
+
+    def __post_init__(self) -> None:
+        self.errors = any(result.status != "stored" for result in self.results)
 
 
 class Lookup(Request):
@@ -494,6 +503,10 @@ class JobOutcome(Reply):
 
 class JobOutcomes(Reply):
     results: list[JobOutcome]
+    errors: Errors = False
+
+    def __post_init__(self) -> None:
+        self.errors = any(result.status != "stored" for result in self.results)
 
 
 class ExtendLeases(Request):

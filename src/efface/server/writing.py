@@ -139,7 +139,8 @@ class Writing(Erasing):
     async def write_records(self, grant: s.Grant, tenant: str, request: s.WriteRecords) -> s.WriteResults:
         writing = self._write_records(grant, tenant, request)
         results = await (writing if len(request.records) <= SMALL_RECORDS else self.env.bulk_pace.run(writing))
-        return await self.note_erased(grant, "write_records", tenant, results)
+        await self.note_erased(grant, "write_records", tenant, results)
+        return results if request.dry_run else _unless_unordered(results)
 
     async def _write_records(self, grant: s.Grant, tenant: str, request: s.WriteRecords) -> s.WriteResults:
         records = request.records
@@ -318,7 +319,8 @@ class Writing(Erasing):
         return outcomes
 
     async def write_artifacts(self, grant: s.Grant, tenant: str, request: s.WriteArtifacts) -> s.WriteResults:
-        return await self.note_erased(grant, "write_artifacts", tenant, await self._write_artifacts(tenant, request))
+        results = await self._write_artifacts(tenant, request)
+        return _unless_unordered(await self.note_erased(grant, "write_artifacts", tenant, results))
 
     async def _write_artifacts(self, tenant: str, request: s.WriteArtifacts) -> s.WriteResults:
         artifacts = request.artifacts
@@ -384,6 +386,14 @@ class Writing(Erasing):
             msgspec.json.encode(artifact.meta, order="sorted") if artifact.meta else b"",
             _revisions(keys, parents),
         )
+
+
+def _unless_unordered(reply: s.WriteResults) -> s.WriteResults:
+    """A caller that checks only the HTTP status must not take a dropped update or deletion for a stored one."""
+    unordered = [at for at, each in enumerate(reply.results) if each.status == "unordered"] if reply.errors else []
+    if unordered and not any(each.status in ("stored", "unavailable") or each.erasure for each in reply.results):
+        raise Refused(409, "unordered", f"item {unordered[0]}: {_UNORDERED}")
+    return reply
 
 
 def _token(request: s.WriteRecords | s.WriteArtifacts) -> str | None:
