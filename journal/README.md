@@ -46,6 +46,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Making the control store anew](recovery.md)
 - [Where settings live](settings.md)
 - [What a restore cannot check](restore-on-trust.md)
+- [A start on a backup that includes the bundle](start-on-a-backup.md)
 - [One pass at the upgrade](upgrade-pass.md)
 
 ## Writes and replicas

@@ -5,11 +5,13 @@ import signal
 import time
 
 import pytest
+from click.testing import CliRunner
 
 from efface import Client
 from efface.base.errors import Unavailable
+from efface.cli.main import main
 from efface.cluster.etcd.notes import memory_path
-from efface.node.local import LocalCluster
+from efface.node.local import LocalCluster, NodeGroup
 from tests.snapshots.living import QUICK, erase, mount_again, ticket, until
 from tests.snapshots.test_restore import restored
 
@@ -22,16 +24,44 @@ def cut_power(cluster) -> None:
         memory_path(config.cluster_id, config.me.name).unlink(missing_ok=True)
 
 
-def is_refused(cluster) -> None:
+def is_refused(cluster, reason: bytes = b"data folders are old") -> None:
     """Every node says why, none becomes ready, and the bundle stays as it is."""
     tail = cluster.folder / "recovery/bundle/tail"
     before, said = tail.read_bytes(), [cluster.log_path(node).stat().st_size for node in NODES]
     for node in NODES:
         cluster.start(node)
-    until(lambda: all(b"data folders are old" in cluster.log_path(n).read_bytes()[said[n] :] for n in NODES))
+    until(lambda: all(reason in cluster.log_path(n).read_bytes()[said[n] :] for n in NODES))
     with pytest.raises(Unavailable, match="is not ready"):
         cluster.wait_ready(0.5)
     assert tail.read_bytes() == before
+
+
+def test_a_backup_of_the_whole_folder_needs_the_word_wherever_it_is_known_to_be_old(tmp_path):
+    folder, backup = tmp_path / "cluster", tmp_path / "backup"
+    with LocalCluster(folder, **QUICK) as cluster, Client(cluster.client_toml) as client:
+        client.put_records("acme", [ticket(name, name) for name in ("gone", "kept")])
+        cluster.stop()
+        shutil.copytree(folder, backup)
+        for node in NODES:
+            cluster.start(node)
+        cluster.wait_healthy()
+        erase(client, folder, "acme", "gone")
+        cut_power(cluster)
+
+        elsewhere = NodeGroup(shutil.copytree(backup, tmp_path / "elsewhere"))
+        try:
+            is_refused(elsewhere, b"lacks erasures of the original")
+        finally:
+            cut_power(elsewhere)
+
+        shutil.rmtree(folder)
+        shutil.copytree(backup, folder)
+        is_refused(cluster, b"efface cluster trust-backup")
+        said = CliRunner().invoke(main, ["cluster", "trust-backup", str(folder / "n1")]).output
+        assert "may now start" in said and "Its log ends at 20" in said
+        cluster.wait_healthy()
+        listed = client.certificate(client.erase("acme", "gone").wait(60)[0].id)["custodians"]
+        assert ("restore", "abandoned") in {(each["kind"], each["outcome"]) for each in listed}
 
 
 def test_empty_and_old_folders_are_refused_and_a_bare_majority_starts(tmp_path):

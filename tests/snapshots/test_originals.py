@@ -4,6 +4,7 @@ import asyncio
 import os
 import secrets
 import shutil
+import subprocess
 import time
 from unittest.mock import AsyncMock, patch
 
@@ -12,12 +13,12 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from efface.base.birth_times import birth_ns
 from efface.base.config.layout import Credentials
-from efface.bundle import originals
+from efface.bundle import backups, originals
 from efface.bundle.stores import folder
 from efface.bundle.stores.folder import FolderStore
 from efface.bundle.stores.objects import ANCHOR
 from efface.bundle.stores.s3 import BucketStore
-from efface.bundle.tail import TAIL, Bundle, Tail
+from efface.bundle.tail import LATEST, TAIL, Bundle, Tail
 from tests.set_up import need
 from tests.skips import may_not
 from tests.snapshots.servers import SERVERS
@@ -101,6 +102,57 @@ async def test_a_backup_that_is_put_back_is_no_original_until_nodes_write_to_it(
     assert await place.is_at(place.path)
 
 
+@pytest.mark.parametrize(
+    ("back_up", "put_back"),
+    [
+        ("cp -a bundle old", "rm -r bundle && cp -a old bundle"),
+        ("cp -a bundle old", "cp -a old/. bundle"),
+        ("cp -a bundle old", "cp -r old/. bundle"),
+        ("cp -a bundle old", "rm -r bundle && mv old bundle"),
+        ("cp -r bundle old", "rm -r bundle && mv old bundle"),
+        ("cp -al bundle old", "rm -r bundle && mv old bundle"),
+        ("tar cf old bundle", "tar xf old"),
+        ("tar cf old bundle", "rm -r bundle && tar xmf old"),
+    ],
+)
+async def test_no_node_starts_on_a_backup_in_the_originals_place_without_the_word(place, back_up, put_back):
+    bundle = bundle_in(FolderStore(place.path))
+    await asyncio.to_thread(subprocess.check_call, back_up, shell=True, cwd=place.path.parent)
+    await place.write()
+    assert await backups.copy_from_elsewhere(bundle, 0) is None
+    await asyncio.to_thread(subprocess.check_call, put_back, shell=True, cwd=place.path.parent)
+    with pytest.raises(backups.PutBack, match="trust-backup"):
+        await backups.copy_from_elsewhere(bundle, 0)
+    assert await backups.trust(bundle) and await backups.copy_from_elsewhere(bundle, 0) is None
+
+
+@pytest.mark.parametrize("has_home", [True, False])
+async def test_nodes_start_on_an_original_that_is_renamed_given_away_or_has_new_inode_numbers(place, tmp_path):
+    for path in (place.path, *place.path.rglob("*")):
+        os.chown(path, os.geteuid(), os.getegid())
+    found = await (store := FolderStore(place.path)).identity()
+    with patch.object(store, "identity", AsyncMock(return_value=found._replace(inodes=(7, 8), device=9))):
+        assert await backups.copy_from_elsewhere(bundle_in(store), 0) is None
+    renamed = FolderStore(place.path.rename(tmp_path / "renamed"))
+    assert await backups.copy_from_elsewhere(bundle_in(renamed), 0) is None
+
+
+@pytest.mark.parametrize("copy", [shutil.copy2, shutil.copy, os.link])
+async def test_a_copy_in_another_place_is_noticed_at_a_start_and_not_refused(place, tmp_path, copy):
+    store = FolderStore(shutil.copytree(place.path, tmp_path / "elsewhere", copy_function=copy))
+    assert await backups.copy_from_elsewhere(bundle_in(store), 0)
+
+
+async def test_a_start_heeds_a_note_that_is_ahead_only_if_the_tail_and_its_own_log_are_older(place):
+    bundle = bundle_in(FolderStore(place.path))
+    await bundle.swap(Tail("origin", 0, 5), LATEST)
+    with pytest.raises(backups.PutBack):
+        await backups.copy_from_elsewhere(bundle, 4)
+    assert await backups.copy_from_elsewhere(bundle, 5) is None
+    await place.write()
+    assert await backups.copy_from_elsewhere(bundle, 4) is None
+
+
 async def test_an_old_tail_that_is_put_back_alone_is_no_original(place):
     old = (place.path / TAIL).read_bytes()
     await place.write()
@@ -137,6 +189,8 @@ async def test_a_bucket_whose_objects_were_copied_is_no_original(environment):
         await store.delete([name])
         await store.put(name, stored.data)
     assert not await originals.is_original(bundle_in(BucketStore(url, environment)), url, 0)
+    with pytest.raises(backups.PutBack):
+        await backups.copy_from_elsewhere(bundle_in(BucketStore(url, environment)), 0)
 
 
 async def is_original(path):

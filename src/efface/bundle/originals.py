@@ -18,19 +18,52 @@ LANDS_WITHIN_NS = 16 * 60 * 10**9  # S3 takes a request for 15 minutes by its ow
 async def is_original(bundle: Bundle, setting: str, last_entry_ms: int) -> bool:
     """Earlier releases recorded only `bundle_path`, which may be relative to a lost folder, and their log's times."""
     store = bundle.store
-    times = await store.times(TAIL) if await store.get(TAIL) else Times()
-    latest = await _latest(bundle)
-    tail = await bundle.read()  # last, since a living cluster may replace it
-    if times.made_ns > times.modified_ns or (tail and latest and _is_behind(tail, latest)):
+    times, latest, tail = await _read(bundle)
+    if _is_later_write(tail, times) or (tail and latest and _is_behind(tail, latest)):
         return False
     if not (tail and (home := tail.home)):
         if tail and tail.is_incoming:  # the log has yet to learn of this place, which the old one names
             return True
         is_younger_than_log = bool(tail and tail.writer) and times.place_made_ns > last_entry_ms * 10**6
         return not is_younger_than_log and _may_name(setting, store.place)
-    if home.at_ns and times.modified_ns > home.at_ns + LANDS_WITHIN_NS:
-        return False
     return _is_same(home, await store.identity())
+
+
+async def tail_if_copied(bundle: Bundle, position: int) -> Tail | None:
+    """For a node's start, which must get by on a file system whose inode numbers change with each mount.
+
+    A tail that is behind the note hides nothing from a node whose log, at `position`, is not. Nor does one that was
+    written after the note, as when the log has forked.
+    """
+    times, latest, tail = await _read(bundle)
+    if not tail or _is_later_write(tail, times):
+        return tail
+    if not (then := tail.home):
+        return None
+    lacks_noted = latest and _is_behind(tail, latest) and position < latest.position
+    if lacks_noted and then.at_ns < (await bundle.store.times(LATEST)).modified_ns:
+        return tail
+    now = await bundle.store.identity()
+    is_new_folder = not _has_same_inodes(then, now) and times.place_made_ns > times.modified_ns  # of hard links
+    is_clone = tail.writer and not _has_same_name(then, now) and not _is_same(then, now)
+    has_new_anchor = then.anchored_ns and now.anchored_ns not in (0, then.anchored_ns)  # a lost one may have expired
+    return tail if is_new_folder or is_clone or has_new_anchor else None
+
+
+async def is_in_place(bundle: Bundle, tail: Tail) -> bool:
+    """Whether the tail says that it was written where it lies now."""
+    return bool(tail.home and _has_same_name(tail.home, await bundle.store.identity()))
+
+
+async def _read(bundle: Bundle) -> tuple[Times, Tail | None, Tail | None]:
+    """The tail comes last, since a living cluster may replace it."""
+    times = await bundle.store.times(TAIL) if await bundle.store.get(TAIL) else Times()
+    return times, await _latest(bundle), await bundle.read()
+
+
+def _is_later_write(tail: Tail | None, times: Times) -> bool:
+    at_ns = tail.home.at_ns if tail and tail.home else 0
+    return times.made_ns > times.modified_ns or bool(at_ns and times.modified_ns > at_ns + LANDS_WITHIN_NS)
 
 
 async def _latest(bundle: Bundle) -> Tail | None:
@@ -47,8 +80,16 @@ def _is_behind(tail: Tail, note: Tail) -> bool:
 def _is_same(then: Identity, now: Identity) -> bool:
     """A first tail knows less of its place. A clone of a volume has all but the mount point of the original."""
     is_renamed = bool(then.inodes) and (then.device, then.mount) == (now.device, now.mount)
-    is_alike = then.inodes == now.inodes[: len(then.inodes)] and then.anchored_ns in (0, now.anchored_ns)
-    return is_alike and (then.place == now.place or then.path == now.path != "" or is_renamed)
+    is_alike = _has_same_inodes(then, now) and then.anchored_ns in (0, now.anchored_ns)
+    return is_alike and (_has_same_name(then, now) or is_renamed)
+
+
+def _has_same_inodes(then: Identity, now: Identity) -> bool:
+    return then.inodes == now.inodes[: len(then.inodes)]
+
+
+def _has_same_name(then: Identity, now: Identity) -> bool:
+    return then.place == now.place or then.path == now.path != ""
 
 
 def _may_name(setting: str, place: str) -> bool:

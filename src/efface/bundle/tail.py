@@ -63,6 +63,8 @@ class Tail(Struct, frozen=True):
     home: Identity | None = None  # where and when it was written (originals.py). Earlier releases did not say
     is_on_trust: bool = False  # a restore took it on the operator's word, which its log does not show yet
     had_no_home: bool = False  # when a restore took it, which its log does not show yet
+    adoption: str = ""  # random for each time that the nodes went on with a copy of the bundle (backups.py)
+    is_trusted_copy: bool = False  # one of those times, they did so on the operator's word
     tag: str | None = None  # of the object that it was read from
 
 

@@ -1,5 +1,6 @@
 """Commands that make a cluster's folder and run its nodes."""
 
+import asyncio
 import os
 from pathlib import Path
 
@@ -10,8 +11,12 @@ from efface.base.config.exposure import unencrypted
 from efface.base.config.places import unshared_places
 from efface.base.config.settings import NODE_FILE, ConfigError, NodeConfig, load, parse_settings
 from efface.base.errors import Unavailable
-from efface.bundle import founding
+from efface.bundle import backups, founding
+from efface.bundle.stores.places import open_store
+from efface.bundle.succession import follow_moves
+from efface.bundle.tail import Bundle
 from efface.cli.exits import reading_input
+from efface.proof.documents import rfc3339
 
 DEFAULT_NODES = 3
 DEFAULT_PORT = 7700
@@ -78,7 +83,7 @@ def found(folder: Path) -> None:
     from efface.cluster.etcd import history
 
     with reading_input():
-        config = load(folder) if (folder / NODE_FILE).exists() else layout.load_nodes(folder)[0]
+        config = _node_in(folder)
         if history.had_data(config) or history.known_peers(config):
             raise ConfigError(f"{config.me.name} has run before. To begin anew, run `efface init` in a new folder")
         if not founding.is_lone_founder(config):
@@ -150,6 +155,40 @@ def rotate_certs(folder: Path) -> None:
         expiry = pki.issue(config.folder.parent, config.me)
         click.echo(f"{config.me.name}: node.key and node.pem renewed until {expiry:%Y-%m-%d}")
     click.echo("Copy both files to each node's machine. The nodes take them up as they run.")
+
+
+@cluster.command("trust-backup")
+@folder_argument
+@click.option("--bundle", "place", metavar="PLACE", help="Where the copy is.  [default: the node's bundle_path]")
+def trust_backup(folder: Path, place: str | None) -> None:
+    """Let the nodes start on a copy of the recovery bundle, on your word. DIR is a node's folder, such as cluster/n1.
+
+    Only the original is sure to hold every erasure, so repeat those since the copy was made. All later certificates
+    say that they rest on your word.
+    """
+    with reading_input():
+        config = _node_in(folder)
+    asyncio.run(_trust_backup(config, place or config.settings.bundle_path))
+
+
+async def _trust_backup(config: NodeConfig, place: str) -> None:
+    from efface.cluster.control import commands as c
+
+    first = Bundle.of(config, open_store(place if "://" in place else os.path.abspath(place)))
+    bundle = (await follow_moves(first, open_store))[0]
+    tail, place = await bundle.require(), bundle.store.place
+    times_ms = [c.decode(page[-1]).at_ms async for page in bundle.pages(tail, max(tail.position - 1, 0))]
+    if not await backups.trust(bundle):
+        click.echo(f"The recovery bundle in {place} is the original, so it needs no word. Nothing was changed.")
+        return
+    click.echo(f"The nodes may now start on the copy in {place}. Later certificates say that they rest on your word.")
+    for at_ms in times_ms:
+        click.echo(f"Its log ends at {rfc3339(at_ms)}. Repeat every erasure, deletion and revocation since then.")
+
+
+def _node_in(folder: Path) -> NodeConfig:
+    """The folder is a node's, or a cluster's."""
+    return load(folder) if (folder / NODE_FILE).exists() else layout.load_nodes(folder)[0]
 
 
 def split_settings(pairs: tuple[str, ...]) -> dict[str, str]:

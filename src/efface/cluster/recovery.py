@@ -27,6 +27,7 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Call
 from efface.base.tasks import attempt, attempt_all, every, now_s, together
 from efface.bundle import succession
+from efface.bundle.backups import copy_from_elsewhere
 from efface.bundle.stores.objects import ObjectStore
 from efface.bundle.tail import Bundle, Tail
 from efface.cluster.control import commands as c
@@ -248,6 +249,7 @@ class Recovery:
             raise Unavailable(f"the recovery bundle at {place} does not answer") from None
         if tail is None or tail.origin != self._state.bundle.origin:
             raise Unavailable(f"the recovery bundle is missing from {bundle.store.place}")
+        await copy_from_elsewhere(bundle, self._log.tip.position)  # the claim would make a backup look original
         state, entries = self._state, list[bytes]()
         if tail.generation > state.bundle.generation and tail.recovers is not None:
             state, entries = await self._read_on(bundle, tail)

@@ -259,6 +259,8 @@ class Ledger:
                 pass
             case c.LeasesLapsed():
                 pass  # a replaced cluster may have stopped serving
+            case c.BundleAdopted(is_on_trust=True) if not any(one.kind == RESTORE for one in tally.abandoned):
+                tally.abandoned.append(Custodian(LOST_CLUSTER, RESTORE, "abandoned", [], [], entry.at_ms, []))
             case c.Restored():
                 if entry.format > 1:
                     lost = [name for name, node in self.state.nodes.items() if node.revoked_at == entry.position]

@@ -14,6 +14,7 @@ from efface.base.tasks import Signal, attempt, now_s, together
 from efface.bundle.stores.objects import ArchiveError, Conflict, own_names
 from efface.bundle.tail import PARTS, Bundle, Part, Tail
 from efface.cluster.bundling.noting import Noting, NotingBesideTail
+from efface.cluster.bundling.provenance import Provenance
 from efface.cluster.bundling.site import Contradicted, Site
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
@@ -39,8 +40,8 @@ class Draft(NamedTuple):
 
 
 class Appender:
-    def __init__(self, env: Environment, own: Log, site: Site) -> None:
-        self._env, self._log, self._state, self._site = env, own, own.state, site
+    def __init__(self, env: Environment, own: Log, site: Site, provenance: Provenance) -> None:
+        self._env, self._log, self._state, self._site, self._provenance = env, own, own.state, site, provenance
         self._notings = Noting(env, own.state, site), NotingBesideTail(env, own.state, site)
         self.held = 0  # the bundle is known to have held our log through this position
         self.stamps: dict[str, int] = {}
@@ -105,6 +106,7 @@ class Appender:
             _, bundle, tail = last
             sound = tail.position
         else:
+            await self._provenance.require_known()
             async with self._site.within(CALL_S):
                 bundle, found = await self._site.find()
             tail = self._site.require_ours(bundle, found)

@@ -21,6 +21,7 @@ from efface.bundle.tail import Bundle, Tail
 from efface.cluster.bundling import calls
 from efface.cluster.bundling.appender import UNWRITABLE, Appender
 from efface.cluster.bundling.leasing import Lease
+from efface.cluster.bundling.provenance import Provenance
 from efface.cluster.bundling.site import Behind, Contradicted, Site
 from efface.cluster.control.log import Log
 from efface.cluster.control.model import majority
@@ -34,8 +35,9 @@ UNSEEN, CONTRADICTED = "bundle_unseen", "bundle_contradicts"
 
 
 class Lookout:
-    def __init__(self, env: Environment, own: Log, site: Site, appender: Appender) -> None:
+    def __init__(self, env: Environment, own: Log, site: Site, appender: Appender, provenance: Provenance) -> None:
         self._env, self._log, self._state, self._site, self._appender = env, own, own.state, site, appender
+        self._provenance = provenance
         self.seen: tuple[Bundle, Tail] | None = None  # by the last look, if it succeeded
         self.last_seen: tuple[Bundle, Tail] | None = None  # by the last look that let the node serve
         self.trouble = ""
@@ -155,6 +157,7 @@ class Lookout:
                 )
 
     async def _look(self) -> None:
+        await self._provenance.require_known()
         began_s, site, state = self._now_s(), self._site, self._state
         async with site.within(LOOK_S):
             bundle, tail = await site.find()
@@ -166,6 +169,7 @@ class Lookout:
             return
         tail = site.require_ours(bundle, tail)
         self.seen = bundle, tail
+        self._provenance.see(tail)
         self._admitted.set()
         await self._show_stamps(bundle, tail)
         site.require_owner()  # a glance may have seen a claim since
@@ -281,11 +285,13 @@ class Lookout:
         left_s = max((word.look_left_s for word in words), default=0)
         self._heard_until_s = max(self._heard_until_s, began_s + left_s)
         if left_s > LOOK_LASTS_S / 2:
+            self._provenance.take_word_of_peers()
             self._serve_until(began_s + left_s)
             return
         nodes = [name for name, node in state.nodes.items() if node.started and not node.leaving]
         words += await self._words([node for node in nodes if node != self._env.node and node not in state.control])
         if sum(word.stayed_up for word in (*words, self._word())) >= majority(len(nodes)) and not self._must_stop:
+            self._provenance.take_word_of_peers()
             self._serve_until(began_s + LOOK_LASTS_S)
 
     async def _words(self, nodes: list[str]) -> list[calls.Word]:

@@ -13,6 +13,7 @@ from efface.cluster.bundling.appender import Appender
 from efface.cluster.bundling.bundle_scrub import BundleScrub
 from efface.cluster.bundling.leasing import Outwaiting
 from efface.cluster.bundling.lookout import Lookout
+from efface.cluster.bundling.provenance import Provenance
 from efface.cluster.bundling.sharing import Sharing
 from efface.cluster.bundling.site import Site
 from efface.cluster.control import calls as control_calls
@@ -29,10 +30,11 @@ class OutsideWitness:
     def __init__(self, env: Environment, log: Log, open_store: Callable[[str], ObjectStore]) -> None:
         self._env, self._log, self._state = env, log, log.state
         self._site = site = Site(env, log, open_store)
-        self._appender, self._sharing = Appender(env, log, site), Sharing(env, log, site)
-        self._lookout = Lookout(env, log, site, self._appender)
+        self._provenance = Provenance(env, log, site)
+        self._appender, self._sharing = Appender(env, log, site, self._provenance), Sharing(env, log, site)
+        self._lookout = Lookout(env, log, site, self._appender, self._provenance)
         self._mending = BundleScrub(env, log, site, self._lookout, self._appender)
-        self.admit, self.join = self._lookout.admit, self._sharing.join
+        self.admit = self._lookout.admit
         self._passed_by: dict[str, float] = {}  # appenders that have failed, and until when they are asked last
         self._failing: set[bool] = set()  # the kinds of wait, with a note or without, that have just failed
         self._published = self._noted = 0
@@ -47,7 +49,12 @@ class OutsideWitness:
 
     async def run(self) -> None:
         parts = self._appender, self._lookout, self._sharing, self._mending, self._outwaiting
-        await together(*(part.run() for part in parts))
+        await together(*(part.run() for part in parts), self._provenance.run())
+
+    async def join(self) -> None:
+        """Comes before the node logs its start, and so before any of its certificates."""
+        await self._sharing.join()
+        await self._provenance.log_adoption()
 
     def gauges(self) -> dict[str, float]:
         return {"efface_bundle_position": self._appender.held}

@@ -14,10 +14,20 @@ class BundleState(Struct):
     holds: int = 0  # the log through this position, at least
     irrevocable_at: int = 0  # no erasure and no revocation of a token comes after this position, once it is decided
     binders: dict[int, int] = {}  # by shard: the position at which the log learnt that it has one
+    adoption: str = ""  # the last time that the nodes went on with a copy of it
+    adopted_terms: list[int] = []  # each shard's term then. A binder of that term or an earlier one may be old
 
     @property
     def shared(self) -> bool:
         return bool(self.origin)
+
+    def adopt(self, command: c.BundleAdopted, terms: list[int]) -> None:
+        if command.adoption != self.adoption:
+            self.adoption, self.adopted_terms = command.adoption, terms
+
+    def may_be_copied(self, shard: int, term: int) -> bool:
+        """Whether a binder that was last written in this term may have come with a copy."""
+        return shard < len(self.adopted_terms) and term <= self.adopted_terms[shard]
 
     def apply(self, command: c.ShareBundle | c.ClaimBundle | c.Bundled | c.BinderMade, position: int) -> None:
         match command:

@@ -192,6 +192,8 @@ class ClusterState(StateFields):
                 self.leases.runs_on(command, self.nodes, self.position)
             case c.LeasesLapsed():
                 self.leases.lapse(command)
+            case c.BundleAdopted():
+                self.bundle.adopt(command, [shard.term for shard in self.shards])
             case c.ShareBundle() | c.ClaimBundle() | c.Bundled() | c.BinderMade():
                 if isinstance(command, c.ClaimBundle):
                     is_drill = self.snapshots.is_drill and self.snapshots.restored_at == self.position

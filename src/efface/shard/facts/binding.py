@@ -80,6 +80,8 @@ class Binding:
             self.note_damage(binder_of(shard))
         if binder and binder.count < count:
             binder = replace(binder, has_gap=True, count=count)
+        if binder and self._state.bundle.may_be_copied(shard, binder.term):
+            binder = replace(binder, has_gap=True)
         return binder, stored.tag if stored else None
 
     async def _read_count(self, shard: int) -> tuple[int, str | None]:

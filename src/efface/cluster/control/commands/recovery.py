@@ -35,6 +35,15 @@ class BinderMade(Base):
     shard: int
 
 
+class BundleAdopted(Base):
+    """The nodes go on with a copy of the bundle (bundle/backups.py). It does nothing if it has been logged."""
+
+    since = 6
+
+    adoption: str
+    is_on_trust: bool  # only the operator's word says that no erasure is forgotten
+
+
 class RunsOn(Base):
     """The host on which the node runs now, as base/presence.py names it."""
 
@@ -113,6 +122,7 @@ RecoveryCommand = (
     | ClaimBundle
     | Bundled
     | BinderMade
+    | BundleAdopted
     | RunsOn
     | LeasesLapsed
     | LogSubjects

@@ -1,0 +1,88 @@
+"""Once in each start, a node makes sure that its bundle is no backup that was put back (bundle/backups.py).
+
+Until then it neither serves nor writes the tail, which would make a copy look like the original. A node that has run
+on does rewrite it, and so lets the others start.
+"""
+
+import contextlib
+from typing import NoReturn
+
+from efface.base.environment import Environment
+from efface.base.errors import Unavailable
+from efface.base.tasks import Signal, insist
+from efface.bundle import backups
+from efface.bundle.stores.objects import Conflict
+from efface.bundle.tail import Bundle, Tail
+from efface.cluster.bundling.site import Contradicted, Site
+from efface.cluster.control import commands as c
+from efface.cluster.control.log import Log
+
+FIND_S, EXAMINE_S, ORIGINAL_S = 3.0, 60.0, 10.0
+COPIED = "bundle_copied"
+
+
+class Provenance:
+    def __init__(self, env: Environment, log: Log, site: Site) -> None:
+        self._env, self._log, self._state, self._site = env, log, log.state, site
+        self._is_known = False
+        self._adopted: c.BundleAdopted | None = None
+        self._seen = Signal()
+
+    def take_word_of_peers(self) -> None:
+        """Nodes that have run on have let this one serve, so its log is as current as theirs."""
+        self._is_known = True
+
+    async def require_known(self) -> None:
+        if self._is_known:
+            return
+        async with self._site.within(FIND_S):
+            bundle, tail = await self._site.find()
+        if tail is None:
+            return
+        try:
+            async with self._site.within(EXAMINE_S):
+                while copy := await backups.copy_from_elsewhere(bundle, self._log.tip.position):
+                    await self._require_no_later_original(bundle, copy)
+                    with contextlib.suppress(Conflict):
+                        await backups.adopt(bundle, copy, is_trusted=False)
+                        break
+        except backups.PutBack as refusal:
+            raise Contradicted(str(refusal)) from None
+        self._is_known = True
+
+    async def _require_no_later_original(self, bundle: Bundle, copy: Tail) -> None:
+        """If the original can still be read, it may show what the copy and this node's log both lack."""
+        if not copy.home:
+            return
+        known, lacks_erasure = max(copy.position, self._log.tip.position), False
+        with contextlib.suppress(Unavailable):
+            async with self._site.within(ORIGINAL_S):
+                original = bundle.at(self._site.open_store(copy.home.place))
+                if (tail := await original.read()) and tail.origin == copy.origin:
+                    async for page in original.pages(tail, known):
+                        lacks_erasure |= any(isinstance(one, c.Erase) for raw in page for one in c.decode(raw).commands)
+        if lacks_erasure:
+            raise backups.PutBack(bundle, f"is a copy that lacks erasures of the original in {copy.home.place}")
+
+    def see(self, tail: Tail) -> None:
+        if tail.adoption not in ("", self._state.bundle.adoption):
+            self._adopted = c.BundleAdopted(tail.adoption, tail.is_trusted_copy)
+            self._seen.notify()
+            self._env.notices.warning(
+                COPIED,
+                "started on a copy of the recovery bundle. If the cluster ran on after that copy was made, repeat every"
+                " erasure and deletion since, and keep the nodes of the original stopped",
+            )
+
+    async def run(self) -> NoReturn:
+        """A cluster that is being upgraded can log an adoption only once its version has risen."""
+        while True:
+            await (self._log.grown if self._adopted else self._seen).wait(60)
+            if self._site.booted:
+                await self.log_adoption()
+
+    async def log_adoption(self) -> None:
+        if (command := self._adopted) and self._state.version >= command.since:
+            if command.adoption != self._state.bundle.adoption:
+                await self._log.reach(await insist(lambda: self._log.propose([command])))
+            self._adopted = None

@@ -1,0 +1,108 @@
+"""Nodes start on a copy of the bundle, with old folders or with their own (bundle/backups.py)."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from efface.base.tasks import attempt
+from efface.bundle import backups
+from efface.bundle.facts import binder_of, open_binder
+from efface.bundle.stores.objects import Times
+from efface.bundle.tail import TAIL, Bundle
+from efface.proof.documents import RESTORE
+from efface.shard.facts import upkeep
+from tests.set_up import need
+from tests.simulation.bundling import Backup, bundle_away, copy_of_bundle, running_on
+from tests.simulation.plain import record
+from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.test_bundle import restart_all
+
+
+def put_back(store, objects) -> None:
+    """As `cp -a` does: the tail is born after it was modified, until somebody writes it."""
+
+    async def times(name: str) -> Times:
+        return Times(made_ns=store.objects.get(name) == objects[TAIL])
+
+    store.objects, store.times = dict(objects), times
+
+
+async def serves(shop) -> bool:
+    return bool(await within(40, lambda: shop.once("get_record", id="a")))
+
+
+async def is_doubted(shop) -> bool:
+    return any(each["kind"] == RESTORE for each in (await shop.certificate(await shop.erase("of b")))["custodians"])
+
+
+def stop_all(shop) -> None:
+    for machine in shop.world.machines.values():
+        machine.kill(power=True)
+
+
+@simulated()
+async def test_nodes_do_not_serve_from_a_backup_that_includes_the_bundle(shop):
+    await shop.store(record("a", "secret"))
+    backup, objects = Backup(shop.world), dict(shop.bundle.objects)
+    await shop.certificate(await shop.erase("of a"))
+    stop_all(shop)
+    latest = shop.bundle.objects
+    put_back(shop.bundle, objects)
+    with running_on(shop.world, backup):
+        assert not await serves(shop)
+        assert shop.bundle.objects[TAIL] == objects[TAIL]
+        stop_all(shop)
+        shop.bundle.objects = latest
+
+
+@pytest.mark.parametrize("comes_late", [False, True])
+@simulated()
+async def test_a_copy_needs_the_word_which_certificates_list_and_which_covers_no_later_copy(shop, comes_late):
+    await shop.store(record("a", "text"), record("b", "text"))
+    stop_all(shop)
+    put_back(shop.bundle, shop.bundle.objects)
+    with bundle_away(shop.world, unmounted=True):
+        await restart_all(shop.clients)
+        await asyncio.sleep(20 * comes_late)
+    assert not await serves(shop)
+    assert await backups.trust(Bundle.of(shop.world.config, shop.bundle))
+    trusted = dict(shop.bundle.objects)
+    assert await serves(shop) and await is_doubted(shop)
+    assert "copy of the recovery bundle" in " ".join((await shop.ask("cluster")).warnings)
+    assert not await backups.trust(Bundle.of(shop.world.config, shop.bundle))
+    stop_all(shop)
+    put_back(shop.bundle, trusted)
+    await restart_all(shop.clients)
+    assert not await serves(shop)
+    assert await backups.trust(Bundle.of(shop.world.config, shop.bundle)) and await serves(shop)
+
+
+@simulated()
+async def test_a_node_that_has_run_on_lets_the_others_start_with_no_word(shop):
+    await shop.store(record("a", "text"), record("b", "text"))
+    restarted = [shop.world.machines[name] for name in ("n1", "n2")]
+    for machine in restarted:
+        machine.kill(power=True)
+    put_back(shop.bundle, shop.bundle.objects)
+    for machine in restarted:
+        machine.start()
+    assert await serves(shop.through("n1")) and not await is_doubted(shop)
+
+
+@simulated()
+async def test_after_a_copy_the_facts_that_it_lacks_are_saved_again(shop):
+    async def has_gap() -> bool:
+        bundle = copy_of_bundle(shop.world)
+        return open_binder(bundle, 0, await bundle.store.get(binder_of(0))).has_gap
+
+    await shop.store(record("a", "text"))
+    stop_all(shop)
+    put_back(shop.bundle, shop.bundle.objects)
+    need(await backups.trust(Bundle.of(shop.world.config, shop.bundle)), "a copy")
+    with patch.object(upkeep, "_fill_gap", wraps=upkeep._fill_gap) as fill:
+        await restart_all(shop.clients)
+        assert await within(30, lambda: fill.called)
+    await reach("a read", lambda: attempt(shop.once("get_record", id="a")))
+    await asyncio.sleep(5)
+    assert not await has_gap()
