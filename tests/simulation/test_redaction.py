@@ -319,7 +319,9 @@ def test_after_going_back_the_record_is_absent_until_it_is_sent_again(is_remote,
             await shop.restore(snapshot)
         is_kept = way == "give-up" and is_remote
         assert (await shop.text(name), await shop.found(CARD)) == ("clean" if is_kept else None, [])
-        assert (await result_of(shop, first_version(name))).status == "stale"
+        for revision, status in (1, "stale"), (2, "awaits_redaction"), (None, "awaits_redaction"):
+            result = await result_of(shop, replace(first_version(name), revision=revision))
+            assert (result.status, bool(result.message)) == (("stale", False) if is_kept else (status, True))
         assert await redact(shop, name) == erasure
         await shop.certificate(await shop.erase("wrong"))
         await shop.serve()
@@ -329,6 +331,19 @@ def test_after_going_back_the_record_is_absent_until_it_is_sent_again(is_remote,
         assert CARD not in await words_in_snapshots(shop.world, unshown=True)
 
     run()
+
+
+@pytest.mark.parametrize("deletion", [{"revision": 3}, {"revision": 3, "redact": True}])
+@simulated()
+async def test_a_record_that_was_deleted_since_awaits_no_redaction(shop, deletion):
+    await shop.store(first_version("t"))
+    snapshot = await shop.snapshot()
+    await redact(shop, "t")
+    await shop.store(s.Record("t", deleted=True, **deletion))
+    await shop.restore(snapshot)
+    for revision in 1, 2, 3:
+        result = await result_of(shop, replace(first_version("t"), revision=revision))
+        assert result.status == "stale" and not result.message
 
 
 @pytest.mark.parametrize("way", ["snapshot", "folders"])

@@ -273,6 +273,7 @@ WriteStatus = Literal[
     "too_many_subjects",
     "unrelated",
     "stale",
+    "awaits_redaction",
     "unknown",
     "too_large",
     "too_late",

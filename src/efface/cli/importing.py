@@ -85,6 +85,11 @@ SAMPLE_ROWS = 5
 @click.option(
     "--redact", is_flag=True, help="Erase the earlier versions of each row's record, for ever. Needs revisions."
 )
+@click.option(
+    "--resend-redactions",
+    is_flag=True,
+    help="After a restore or a give-up: a row at the revision of a lost redaction holds the redacted text.",
+)
 @click.option("--reassign", is_flag=True, help="Replace a stored record even if it has none of its row's people.")
 @click.option(
     "--replace", is_flag=True, help="Each row is a whole record: remove the stored fields that it leaves out."
@@ -120,6 +125,7 @@ def import_file(
     literal_text: bool,
     merge: bool,
     redact: bool,
+    resend_redactions: bool,
     reassign: bool,
     replace: bool,
     dry_run: bool,
@@ -179,7 +185,7 @@ def import_file(
             batches = in_batches(histories(read(file, layout), survey), tally)
             with progress_bar("Checking" if dry_run else "Importing", file.buffer.tell()) as advance:
                 upload(
-                    Sender(client, tenant, model, dry_run).write,
+                    Sender(client, tenant, model, dry_run, resend_redactions).write,
                     map(overview.add, batches) if dry_run else batches,
                     parallel,
                     tally,

@@ -18,6 +18,11 @@ PROBLEMS = {
     " give this source's rows other ids, or pass --reassign if it is the same ticket",
     "not_redacted": "nothing was redacted, since the record has had another text at this revision or a later one;"
     " redact its current text, with a revision above the stored one",
+    "awaits_redaction": "its record is absent, since a restore or a give-up has lost the redacted version, and the row"
+    " may still hold what was removed; if the source has made that redaction, import with revisions and"
+    " --resend-redactions",
+    "before_lost_redaction": "its record is absent, since a restore or a give-up has lost the redacted version, and the"
+    " row is older than that; send the redaction again, or a later revision",
     "loses_text": "its text is empty or lacks a field, so it could wipe stored text that has only not changed;"
     " give the whole text, with null for an empty field, or pass --replace",
     "too_large": "together with the stored `meta`, its own is over the limit; pass --replace to drop the stored keys",

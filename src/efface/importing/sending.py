@@ -36,6 +36,7 @@ class _Progress:
     lives: dict[str, Record] = field(default_factory=dict)  # the last row that could make or delete the record
     _bad_redactions: dict[str, int] = field(default_factory=dict)
     _late_redactions: dict[str, Batch] = field(default_factory=dict)
+    _awaiting: dict[str, list[int]] = field(default_factory=dict)  # the lines that a lost redaction has kept out
 
     def holds_back(self, line: int, record: Record) -> bool:
         if is_held := record.id in self._bad_redactions and not record.redact:
@@ -47,6 +48,10 @@ class _Progress:
         needs_record = record.patch and (not record.upsert or record.chunks == LEFT_OUT)
         if outcome.status in ("stored", "deleted") and not needs_record:
             self.lives[record.id] = record
+            overtaken = (line for line in self._awaiting.pop(record.id, ()) if line != outcome.line)
+            self.outcomes |= {line: Outcome(line, "stale") for line in overtaken}
+        elif outcome.status in ("awaits_redaction", "before_lost_redaction"):
+            self._awaiting.setdefault(record.id, []).append(outcome.line)
         if outcome.redaction:  # it has erased all that the file's earlier ones would have
             for line, earlier in self._late_redactions.pop(record.id, ()):
                 if earlier.revision != record.revision:
@@ -63,6 +68,7 @@ class Sender:
     tenant: str
     model: str | None
     dry_run: bool
+    resends_redactions: bool = False  # a row at the revision of a lost redaction is known to hold its text
 
     def write(self, batch: Batch) -> list[Outcome]:
         """`if_related` is judged once for an id with several rows, since a ticket's people may change between them."""
@@ -139,6 +145,10 @@ class Sender:
         """A patch that found no record is sent again if a later row has made one, as the next import would do."""
         progress = _Progress()
         self._send_in_parts(rows, dry_run, progress)
+        if self.resends_redactions:
+            awaited = (row for row in rows if progress.outcomes[row[0]].status == "awaits_redaction")
+            again = [(line, _as_redaction(record)) for line, record in awaited if record.revision is not None]
+            self._send_in_parts(again, dry_run, progress)
         unknown = (row for row in rows if progress.outcomes[row[0]].status == "unknown")
         self._send_in_parts([row for row in unknown if row[1].id in progress.lives], dry_run, progress)
         return list(progress.outcomes.values())
@@ -178,6 +188,14 @@ class Sender:
                     progress.add(record, _outcome(line, record, result))
 
 
+def _as_redaction(record: Record) -> Record:
+    """The stored record has no content, so a patch of it is all that it is to hold."""
+    meta = {key: value for key, value in (record.meta or {}).items() if value is not None}
+    return Record(
+        record.id, record.subjects, record.chunks, [*record.suggest], meta, revision=record.revision, redact=True
+    )
+
+
 def _cut(rows: Batch, most: int) -> tuple[Batch, Batch]:
     """The later rows, and the first. An id's stay together if they can, since no dry run sees an earlier one."""
     at = next((at for at in range(most, 0, -1) if rows[at][1].id != rows[at - 1][1].id), most)
@@ -187,5 +205,7 @@ def _cut(rows: Batch, most: int) -> tuple[Batch, Batch]:
 def _outcome(line: int, record: Record, result: WriteResult) -> Outcome:
     if record.redact and is_too_late(result):
         return Outcome(line, "not_redacted")
+    if result.status == "stale" and result.message:
+        return Outcome(line, "before_lost_redaction")
     status = "deleted" if record.deleted and result.status == "stored" else result.status
     return Outcome(line, status, result.erasure if record.redact else None)

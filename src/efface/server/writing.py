@@ -49,6 +49,11 @@ _UNORDERED = (
     "nothing was stored: this would replace or undo another write, and might be the older of the two. Send `seen` "
     'beside the items, or give a record a `revision` or `if_version`. With "seen": "*", the last to arrive wins'
 )
+_LOST_REDACTION = (
+    "nothing was stored, and the record is absent: a restore or a give-up has lost its redacted version, and this "
+    "write may hold what was removed. Send the redaction again with its `revision`, or write a later revision"
+)
+_MESSAGES = {"unordered": _UNORDERED, "awaits_redaction": _LOST_REDACTION}
 _MAY_BE_OWN_DOING = ("replaced", "conflict", "erased")  # a try in an earlier term may have been stored all the same
 
 
@@ -444,12 +449,14 @@ def _results(
 
 def _result(name: str, outcome: Outcome) -> s.WriteResult:
     status, version = outcome
-    if status == "unordered":
-        return s.WriteResult(name, status, version, message=_UNORDERED)
+    if status == "before_lost_redaction":
+        return s.WriteResult(name, "stale", message=_LOST_REDACTION)
     if status == "fenced":
         return s.WriteResult(name, "unavailable")
     if status == "replaced":
         return s.WriteResult(name, "unavailable", doubt="replaced")
     if status == "unavailable" or status == "merged":
         return s.WriteResult(name, "unavailable", version, doubt="unanswered")
-    return s.WriteResult(name, "stale" if status == "not_redacted" else status, version)
+    return s.WriteResult(
+        name, "stale" if status == "not_redacted" else status, version, message=_MESSAGES.get(status, UNSET)
+    )

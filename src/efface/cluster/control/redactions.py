@@ -31,7 +31,7 @@ _LATEST_BY_OLD_KEY = f"""
 SELECT value, last.record, last.revision, last.new, last.position, EXISTS (
     SELECT 1 FROM redactions INDEXED BY deletions_by_record
     WHERE is_deletion AND record = own.record AND revision >= own.revision AND position <= ?2
-), coalesce((SELECT shown FROM late_redactions WHERE new = last.new), last.revision)
+), coalesce((SELECT shown FROM late_redactions WHERE new = last.new), last.revision), last.is_deletion
 FROM carray(?1) CROSS JOIN redactions AS own ON own.old = value AND own.position <= ?2
 CROSS JOIN redactions AS last ON last.rowid = {_LATEST.format("own.record")}
 """
@@ -57,6 +57,7 @@ class Redaction(NamedTuple):
     position: int
     is_deletion: bool  # any, from the one that retired the key which was asked for to this one
     shown: int  # the lowest revision that no read has shown with the redacted text
+    leaves_marker: bool  # this one is a deletion
 
 
 def index(db: apsw.Connection, command: c.Redact, position: int) -> None:

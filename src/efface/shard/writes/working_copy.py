@@ -9,7 +9,7 @@ from efface.base.items import Item, Writes, record_detail
 from efface.cluster.control.redactions import Redaction
 from efface.shard import calls
 from efface.shard.writes.drafts import Draft, meta_in, record_in, whole_draft
-from efface.shard.writes.events import CHUNKS, LIFE, Event, Floor, Part, Record, Verdict, replaces
+from efface.shard.writes.events import CHUNKS, LIFE, NEVER, Event, Floor, Part, Record, Verdict, replaces
 from efface.shard.writes.fence import are_of_one_request
 from efface.shard.writes.updates import body_of
 
@@ -18,6 +18,7 @@ class WorkingCopy:
     def __init__(self, stored: Item | None, name: str, sent: list[Item], last: Redaction | None, model: int) -> None:
         self.stored, self._name = stored, name
         self.floor = Floor(last.revision, last.shown) if last else None
+        self._text_redacted_at = last.revision if last and not last.leaves_marker else None
         self.record = record_in(stored, sent, self.floor, model) if stored else None
         self.subjects = dict.fromkeys(unpack(stored.head.subjects)) if stored else {}  # all of their digests
         self.version = stored.head.version if stored else 0
@@ -55,7 +56,7 @@ class WorkingCopy:
         if verdict == "overtaken":
             return "not_redacted", self.version or None
         if verdict == "barred" and not (terms.register and is_covered):
-            return "stale", self.version or None
+            return self._barred(event)
         if is_covered:
             return "merged" if terms.merge else "has_erased_subject" if self.is_living else "erased", None
         if verdict == "unknown":
@@ -76,6 +77,17 @@ class WorkingCopy:
             return "too_large", None
         added = {digest for digest in event.subjects.values() if digest not in self.subjects}
         return ("too_many_subjects", None) if len(self.subjects) + len(added) > SUBJECTS_IN_ALL else None
+
+    def _barred(self, event: Event) -> calls.Outcome:
+        """A loss may have taken the redacted version. Then no later text is stored, and the sender must hear of that.
+
+        Nothing tells whether a write at the redaction's revision has its text or the old one: a digest in the log
+        would outlast a later redaction or erasure, and confirm guesses at what that has removed.
+        """
+        is_lost = self._text_redacted_at is not None and (not self.record or self.record.stamp_of(CHUNKS) == NEVER)
+        if not (is_lost and event.values.get(LIFE)) or event.is_registration:
+            return "stale", self.version or None
+        return "awaits_redaction" if event.revision in (None, self._text_redacted_at) else "before_lost_redaction", None
 
     def outcome(self, verdict: Verdict) -> calls.Outcome:
         """Of an event that is not refused."""
