@@ -1,4 +1,4 @@
-"""An old disk that only the seqnos in the bundle show to be old."""
+"""An old disk that only the last change in the bundle shows to be old."""
 
 import asyncio
 
@@ -7,7 +7,6 @@ import pytest
 from efface.api import schemas as s
 from efface.base.tasks import attempt
 from efface.cluster.etcd.calls import Standing
-from efface.shard.facts.sheets import TENANTS_WITH_SEQNOS
 from tests.set_up import need
 from tests.simulation.bundling import Backup, bundle_away
 from tests.simulation.engine_faults import put_back, shards_of
@@ -47,7 +46,7 @@ async def found_alone(shop, machine):
     return None if reply is None or reply.partial else sorted(hit.record for hit in reply.hits)
 
 
-@pytest.mark.parametrize("late_events", [0, TENANTS_WITH_SEQNOS])
+@pytest.mark.parametrize("late_events", [0, 8])
 @simulated(nodes=5)
 async def test_a_disk_from_just_before_the_last_write_does_not_answer_alone(shop, late_events):
     for other in (others := [shop.other(f"t{number}") for number in range(late_events)]):
@@ -67,6 +66,67 @@ async def test_a_disk_from_just_before_the_last_write_does_not_answer_alone(shop
     for each in peers:
         each.start()
     assert await within(120, lambda: shop.has_text("last", "text"))
+
+
+async def write_and_erase_tenants(shop, count: int) -> None:
+    others = [shop.other(f"t{number}") for number in range(count)]
+    for other in others:
+        await other.store(record("r", "text"))
+    for other in others:
+        await other.ask("erase", s.Erase([s.Target(everything=True)]))
+
+
+@pytest.mark.parametrize("tenants", [1, 8])
+@pytest.mark.parametrize("member", [0, 1])
+@simulated(nodes=5)
+async def test_an_old_disk_does_not_answer_alone_though_the_last_tenants_written_are_erased(shop, member, tenants):
+    await shop.store(record("first", "text"))
+    await asyncio.sleep(5)
+    members = [shop.world.machines[name] for name in shop.shards[0].members]
+    machine = members[member]
+    image = machine.disk.image(), machine.databases.after_kill()
+    await shop.store(record("last", "text"))
+    await write_and_erase_tenants(shop, tenants)
+    for each in members:
+        each.kill(power=True)
+    machine.swap_disk(image)
+    machine.disk_is_current = True  # no stamp was written between the two
+    assert await found_alone(shop, machine) in (None, ["first", "last"])
+
+
+@pytest.mark.parametrize("member", [0, 1, "copied since"])
+@simulated(nodes=5)
+async def test_a_current_disk_answers_alone_though_the_last_tenant_written_is_erased(shop, member):
+    await shop.store(record("first", "text"))
+    machine = shop.world.machines[shop.shards[0].members[0 if member == 0 else 1]]
+    if member == "copied since":
+        machine.kill(power=True)
+    await write_and_erase_tenants(shop, 1)
+    if member == "copied since":
+        machine.start()
+        await shop.settle()
+    for name in shop.shards[0].members:
+        shop.world.machines[name].kill(power=True)
+    assert await found_alone(shop, machine) == ["first"]
+
+
+@simulated(nodes=5)
+async def test_an_old_disk_that_has_merged_a_peer_answers_though_the_last_tenant_written_is_erased(shop):
+    await shop.store(record("first", "text"))
+    await asyncio.sleep(5)
+    machine = shop.world.machines[shop.shards[0].primary]
+    peers = [shop.world.machines[name] for name in shop.shards[0].members if name != machine.name]
+    image = machine.disk.image(), machine.databases.after_kill()
+    await shop.store(record("last", "text"))
+    await write_and_erase_tenants(shop, 1)
+    for each in machine, *peers:
+        each.kill(power=True)
+    machine.swap_disk(image)
+    machine.disk_is_current = True
+    for each in peers:
+        each.start()
+    assert await found_alone(shop, machine) == ["first", "last"]
+    assert not any(holder.doubts for holder in shop.shards[0].replicas.values())
 
 
 @simulated(nodes=5, deleted_keep_s=KEEP_S)

@@ -59,7 +59,7 @@ class Binder(Struct, array_like=True, frozen=True):
     recent: Facts = {}
     # By key. Every snapshot with a higher number was begun after the sheet's facts. None until that is known.
     sheets: dict[bytes, int | None] = {}
-    seqnos: dict[bytes, int] = {}  # committed ones, of the tenants that were written last
+    seqnos: dict[bytes, int] = {}  # of the tenant that was written last, a committed one. 0.3.0 had eight tenants
     reloaded_at: int = 0  # the position at which the shard had last begun again. The next time voids the seqnos
     has_gap: bool = False  # facts were lost, and have yet to be saved again
     lacks_forgotten: bool = False  # those may have been of forgotten records, which no slice can tell again
@@ -68,6 +68,7 @@ class Binder(Struct, array_like=True, frozen=True):
     archive: str = ""  # the marker of the snapshots that they add to. Empty while the shard makes none
     builds_on: int = 0  # the carbons and a snapshot with a lower number may both lack a write
     count: int = 0  # of the writes that have changed its `substance`
+    last_change: tuple[int, int] = (0, 0)  # the term and the ticket of the change that `seqnos` stands for
 
     @property
     def substance(self) -> tuple[object, ...]:

@@ -44,6 +44,7 @@ class Replicate(FromPrimary[Room]):
 
     batch: int
     changes: list[Change]
+    whole_through: int | None = None  # the member then has every change through this ticket. None before its copy
 
 
 class Confirm(FromPrimary[None]):
@@ -52,8 +53,8 @@ class Confirm(FromPrimary[None]):
     ticket: int
 
 
-class Fingerprints(FromPrimary[dict[bytes, int]]):
-    """One for each tenant."""
+class Fingerprints(FromPrimary[tuple[dict[bytes, int], tuple[int, int]]]):
+    """One for each tenant, and the term and the ticket through which the member has every change."""
 
 
 class Buckets(FromPrimary[tuple[list[int], int]]):
@@ -79,6 +80,8 @@ class Fetch(FromPrimary[list[Item]]):
 
 class CaughtUp(FromPrimary[None]):
     """The member has been compared, and holds all that the primary does."""
+
+    ticket: int  # the last that it has synced
 
 
 class Probe(ToShard[None]):

@@ -65,6 +65,7 @@ class Replica:
         self.uncompared = without(self.shard.trusted + self._unfilled, self.env.node)  # they may show its disk is old
         self.unregained: dict[Slice, int] = {}  # those that may lack subjects logged before a position (regaining.py)
         self._compared = 0
+        self.merged_through: Put = 0, 0  # the last change of any peer that it has merged since its start
         self.is_caught_up = True  # false once it has loaded items, since files do not say which were committed
         self.changed = Signal()  # its members, or whether it is open or vouched for
         self.heard, self.heard_s = 0, now_s()  # the calls from its primary, and the time of the last
@@ -146,8 +147,9 @@ class Replica:
         self.is_caught_up = True
         self.publish()
 
-    def note_merged(self, node: str) -> None:
+    def note_merged(self, node: str, through: Put) -> None:
         """As many disks as a write has are enough, since one of them is current. An unfilled one is not counted."""
+        self.merged_through = max(self.merged_through, through)
         if node in self.uncompared:
             self.uncompared = without(self.uncompared, node)
             self._compared += node not in self._unfilled
@@ -400,7 +402,7 @@ class Replica:
                         copied[slice_], self.copied[slice_] = False, None
                     else:
                         touched[slice_] = touched.get(slice_, False) or (bool(change.drops) and not change.is_lazy)
-        await self.sync(touched)
+        await self.sync(touched, None if call.whole_through is None else (call.term, call.whole_through))
         if copied:  # they are synced while the next ones come
             if self._syncing_copies:
                 await asyncio.wait([self._syncing_copies])
@@ -414,8 +416,8 @@ class Replica:
         fresh = [item for item in latest.values() if not slice_.catalog.heads.holds(item.head)]
         self.apply(slice_.tenant, fresh, drops, new, frames, put)
 
-    async def sync(self, touched: dict[Slice, bool]) -> None:
-        """Syncs the slices side by side, and purges those marked."""
+    async def sync(self, touched: dict[Slice, bool], through: Put | None = None) -> None:
+        """Syncs the slices side by side, and purges those marked. The replica then has every change `through` that."""
 
         async def sync_one(slice_: Slice, purging: bool) -> None:
             try:
@@ -425,16 +427,21 @@ class Replica:
                 if not slice_.closed:  # the erasure of one tenant must not end the wait for the others
                     raise
 
+        if through:
+            self.manifest.expect(through)
         if len(touched) == 1:
             await sync_one(*next(iter(touched.items())))
         else:
             await asyncio.gather(*(sync_one(*each) for each in touched.items()))
+        if through:
+            await self.manifest.note_expected()
 
-    async def fingerprints(self, call: calls.Fingerprints) -> dict[bytes, int]:
+    async def fingerprints(self, call: calls.Fingerprints) -> tuple[dict[bytes, int], Put]:
         await self.follow(call)
         await self.sync(dict.fromkeys(self._slices.values(), False))  # what the primary finds here, it counts as held
         self._check_link(call)
-        return {tenant: slice_.catalog.fingerprint() for tenant, slice_ in self._slices.items()}
+        fingerprints = {tenant: slice_.catalog.fingerprint() for tenant, slice_ in self._slices.items()}
+        return fingerprints, self.manifest.last_change
 
     async def buckets(self, call: calls.Buckets) -> tuple[list[int], int]:
         await self.follow(call)
@@ -455,6 +462,7 @@ class Replica:
 
     async def caught_up(self, call: calls.CaughtUp) -> None:
         await self.follow(call)
+        await self.sync({}, (call.term, call.ticket))
         await self.show((call.term, 0))
         self._check_link(call)
         self.note_compared()

@@ -38,10 +38,12 @@ def missing_replicas(disk: Disk, shards: int) -> tuple[int, ...]:
 
 
 def has_lost_replicas(disk: Disk) -> bool:
-    """Whether a manifest lists a segment, and no replica is here. An entry that has been struck out is all zeros."""
+    """Whether a manifest lists a segment, and no replica is here. Only a segment's entry begins with a tenant."""
     folders = filter(disk.is_folder, (f"{manifest_of(FOLDER)}/{name}" for name in disk.listdir(manifest_of(FOLDER))))
-    manifests = (f"{folder}/{name}" for folder in folders for name in disk.listdir(folder))
-    return not disk.listdir(FOLDER) and any(any(disk.read_file(path) or b"") for path in manifests)
+    manifests = (disk.read_file(f"{folder}/{name}") or b"" for folder in folders for name in disk.listdir(folder))
+    return not disk.listdir(FOLDER) and any(
+        any(raw[at : at + 16]) for raw in manifests for at in range(0, len(raw), 32)
+    )
 
 
 def derive(node_key: bytes, shard: int) -> bytes:

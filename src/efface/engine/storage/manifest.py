@@ -3,6 +3,8 @@
 A segment is noted after it is synced and before that is acknowledged, and struck out before it is deleted. So no crash
 leaves the files behind their manifest, and files that are behind it are an old copy, cut short or missing.
 An entry that is itself damaged only says nothing, until the next load writes it again.
+
+One more entry has the last change that the replica has synced, which outlasts the erasure of that change's tenant.
 """
 
 import threading
@@ -13,8 +15,9 @@ from struct import Struct
 from efface.base.disk import Disk, parent
 from efface.engine.storage.layout import with_checksum
 
-_FIELDS = Struct("<16sII4x")  # tenant, segment, synced slots; followed by a checksum
+_FIELDS = Struct("<16sIII")  # tenant, segment, synced slots, kind; followed by a checksum
 _ENTRY_BYTES = 32  # it never crosses a sector, so it is never torn
+_SEGMENT, _LAST_CHANGE = 0, 1  # the second kind has no tenant, and a term and a ticket for the next two fields
 
 
 class Manifest:
@@ -24,6 +27,8 @@ class Manifest:
         self._disk, self._path = disk, path
         self._entries: dict[bytes, dict[int, tuple[int, int]]] = {}  # by tenant and segment: its place and its slots
         self._free: list[int] = []
+        self.last_change = 0, 0  # its term and its ticket. Zeros say nothing
+        self._last_change_place: int | None = None
         self._unsynced: dict[int, bytes] = {}  # by place
         self._changing = threading.Lock()  # over the entries; never held for a call to the disk
         self._flushing = threading.Lock()  # only threads take it
@@ -34,11 +39,13 @@ class Manifest:
         self._places = len(raw := raw or b"") // _ENTRY_BYTES
         for place in range(self._places):
             entry = raw[place * _ENTRY_BYTES : (place + 1) * _ENTRY_BYTES]
-            if entry == with_checksum(entry[: _FIELDS.size]):
-                tenant, segment, slots = _FIELDS.unpack_from(entry)
-                self._entries.setdefault(tenant, {})[segment] = place, slots
-            else:
+            tenant, segment, slots, kind = _FIELDS.unpack_from(entry)
+            if entry != with_checksum(entry[: _FIELDS.size]):
                 self._free.append(place)
+            elif kind == _LAST_CHANGE:
+                self.last_change, self._last_change_place = (segment, slots), place
+            else:
+                self._entries.setdefault(tenant, {})[segment] = place, slots
 
     def tenants(self) -> list[bytes]:
         return list(self._entries)
@@ -72,9 +79,26 @@ class Manifest:
             if slots > noted:
                 place = self._take_place() if place is None else place
                 self._entries.setdefault(tenant, {})[segment] = place, slots
-                self._unsynced[place] = with_checksum(_FIELDS.pack(tenant, segment, slots))
+                self._unsynced[place] = with_checksum(_FIELDS.pack(tenant, segment, slots, _SEGMENT))
             is_due |= place in self._unsynced
         return is_due
+
+    def expect(self, change: tuple[int, int]) -> None:
+        """Just before the slices are synced through this change, so that its entry shares the sync of theirs."""
+        if change > self.last_change:
+            self._set_last_change(change, with_checksum(_FIELDS.pack(b"", *change, _LAST_CHANGE)))
+
+    async def note_expected(self) -> None:
+        """Once they are synced. If this fails, the next sync writes the entry."""
+        if self._last_change_place in self._unsynced:
+            with suppress(OSError):
+                await self._disk.run(self._flush)
+
+    def _set_last_change(self, change: tuple[int, int], entry: bytes) -> None:
+        with self._changing:
+            if self._last_change_place is None:
+                self._last_change_place = self._take_place()
+            self.last_change, self._unsynced[self._last_change_place] = change, entry
 
     async def strike(self, tenant: bytes, segments: Iterable[int]) -> None:
         with self._changing:
@@ -89,6 +113,9 @@ class Manifest:
             await self._disk.run(self._flush)
 
     async def clear(self) -> None:
+        if any(self.last_change):
+            self._set_last_change((0, 0), bytes(_ENTRY_BYTES))
+            await self._disk.run(self._flush)
         for tenant in self.tenants():
             await self.strike(tenant, self.slots(tenant))
 

@@ -24,7 +24,6 @@ SHEET_BYTES = 256 << 10
 RECENT_BYTES = 32 << 10  # then the binder's own facts go into a sheet
 LOOK_S = 1.0
 SHEETS_A_STEP = 64
-TENANTS_WITH_SEQNOS = 8
 _A_FACT_BYTES = 32
 
 
@@ -69,7 +68,7 @@ class Sheets:
         self._replica, self._state, self._binding = replica, replica.state, binding
         self._shard, self._term = replica.number, replica.shard.term
         self._seqnos: dict[bytes, int] | None = None  # until this term has its own
-        self._latest: dict[bytes, tuple[int, int]] = {}  # those, each after its ticket
+        self._last_change = 0, 0
         self._known: dict[bytes, _Summary] = {}
         self._tainted: set[bytes] = set()  # of those, the ones that may name somebody who is erased
         self._knows_all = False
@@ -99,9 +98,10 @@ class Sheets:
             harm = f"so deleted records may be back on shard {self._shard}. Send the latest deletions and writes again"
             self._replica.env.notices.warning("facts_lost", f"found that the recovery bundle has lost facts, {harm}")
 
-    async def last_seqnos(self) -> dict[bytes, int]:
+    async def last_commit(self) -> tuple[dict[bytes, int], tuple[int, int]]:
+        """Its seqno by its tenant, and its term and ticket."""
         binder = await self._binding.peek(self._shard)
-        return binder.seqnos if binder.reloaded_at >= self._reloaded_at else {}
+        return (binder.seqnos, binder.last_change) if binder.reloaded_at >= self._reloaded_at else ({}, (0, 0))
 
     # Adding
 
@@ -110,10 +110,8 @@ class Sheets:
 
         Only a later change can stand for it, so tenants go by the tickets of their last, and not by their calls.
         """
-        if seqno >> TERM_SHIFT == self._term:
-            self._latest[tenant] = max((ticket, seqno), self._latest.get(tenant, (0, 0)))
-            self._latest = dict(sorted(self._latest.items(), key=lambda each: each[1])[-TENANTS_WITH_SEQNOS:])
-            self._seqnos = {tenant: seqno for tenant, (_, seqno) in self._latest.items()}
+        if seqno >> TERM_SHIFT == self._term and (self._term, ticket) >= self._last_change:
+            self._seqnos, self._last_change = {tenant: seqno}, (self._term, ticket)
 
     def forget_seqnos(self) -> None:
         """From the next write on, since the writes that they stand for are given up."""
@@ -129,9 +127,10 @@ class Sheets:
         recent, spilled = (Facts(), facts) if spills or _weight(facts) >= RECENT_BYTES else (facts, Facts())
 
         def edit(binder: Binder) -> Binder:
+            binder = replace(also(binder), recent=recent)
             if self._seqnos is None:
-                return replace(also(binder), recent=recent)
-            return replace(also(binder), recent=recent, seqnos=self._seqnos, reloaded_at=self._reloaded_at)
+                return binder
+            return replace(binder, seqnos=self._seqnos, last_change=self._last_change, reloaded_at=self._reloaded_at)
 
         await self._replace((), spilled, None, edit)
 

@@ -71,6 +71,7 @@ class Follower:
         self.synced = 0  # the last ticket that the member has synced
         self.confirmed = 0  # the last ticket whose changes it shows
         self.merged = False  # the primary has taken whatever this member had that was newer
+        self.merged_through = 0, 0  # the term and the ticket of the last change that the member had then
         self.is_copied = False  # it has been given all that the primary held
         self.reconciled = False  # and it has been told so
         self.room: Room | None = None  # on its disk, as of its last answer
@@ -124,11 +125,11 @@ class Follower:
                 size, ticket = size + more, max(ticket, its_ticket)
             batch, self._asked_s, self._queued_bytes = batch + 1, now_s(), self._queued_bytes - size
             self._ticks_unanswered -= int(_parsing_s(changes) / TICK_S)
-            patience_s = SILENT_S / 2
+            patience_s, through = SILENT_S / 2, ticket if self.is_copied else None
             while True:
                 began_s = now_s()
                 try:
-                    self.room = await self._call(calls.Replicate, batch, changes, timeout_s=patience_s)
+                    self.room = await self._call(calls.Replicate, batch, changes, through, timeout_s=patience_s)
                     break
                 except Unavailable:
                     patience_s = min(patience_s + now_s() - began_s, REPLICATE_S)
@@ -155,7 +156,7 @@ class Follower:
     ) -> AsyncIterator[tuple[bytes, dict[bytes, int], dict[bytes, int]]]:
         """For parts of these tenants, or of all, that differ: the tenant, our states and the member's."""
         replica = self._replica
-        theirs = await self._call(calls.Fingerprints) if theirs is None else theirs
+        theirs = (await self._call(calls.Fingerprints))[0] if theirs is None else theirs
         for tenant in sorted(tenants or {*theirs, *replica.tenants()}):
             slice_ = replica.find(tenant)
             if (slice_.catalog.fingerprint() if slice_ else 0) == theirs.get(tenant, 0):
@@ -178,7 +179,8 @@ class Follower:
         Also each of which it has the same seqno, and has kept more.
         """
         offers = SecondOffers(self._replica, adopt)
-        async for tenant, ours, theirs in self._differences():
+        fingerprints, last_change = await self._call(calls.Fingerprints)
+        async for tenant, ours, theirs in self._differences(theirs=fingerprints):
             newer = sorted(
                 (key for key, state in theirs.items() if _rank(state) > _rank(ours.get(key, 0))), key=theirs.__getitem__
             )
@@ -189,7 +191,7 @@ class Follower:
                 offers.offer(tenant, items)
                 del newer[: newer.index(items[-1].head.key) + 1]
         await offers.finish()
-        self.merged = True
+        self.merged, self.merged_through = True, last_change
 
     async def reconcile(self) -> int:
         """Makes the member hold just what the primary holds. Returns how many items differed.
@@ -207,12 +209,13 @@ class Follower:
 
     async def tell_caught_up(self) -> None:
         """Lets the member show all that it holds."""
-        await self._call(calls.CaughtUp)
+        await self.drain()  # a batch from before the end of the copy does not tell the member how far it is whole
+        await self._call(calls.CaughtUp, self.synced)
         self.reconciled = True
 
     async def _send_records(self) -> tuple[int, set[bytes]]:
         """All but artifacts. Returns how many items differed, and the tenants among them that have artifacts."""
-        replica, fingerprints = self._replica, await self._call(calls.Fingerprints)
+        replica, fingerprints = self._replica, (await self._call(calls.Fingerprints))[0]
         sent = {slice_.tenant: await self._send_parcels(slice_, fingerprints) for slice_ in replica.slices()}
         differed, tenants = sum(sent.values()), set(filter(sent.__getitem__, sent))
         async for tenant, ours, theirs in self._differences(theirs=None if differed else fingerprints):

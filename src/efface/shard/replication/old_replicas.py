@@ -1,8 +1,8 @@
 """The control log and the bundle can show a replica to be old when no other disk can.
 
 A subject is logged only once every trusted replica has committed it, and a record never loses a logged subject. So a
-living record that lacks one is from an old disk, and an erasure of that person would miss it. So is a slice that
-ends before a seqno which the bundle has as committed.
+living record that lacks one is from an old disk, and an erasure of that person would miss it. So is a replica that
+lacks the last change which the bundle has as committed. Its slice tells that, or its manifest once that tenant is erased.
 """
 
 import asyncio
@@ -45,15 +45,16 @@ async def _lacks_a_commit(replica: Replica, sheets: Sheets) -> bool:
     is_vouched_for = len(shard.trusted) > 1 and not shard.unmerged
     try:
         async with asyncio.timeout(LOOK_S if is_vouched_for else None):
-            seqnos = await sheets.last_seqnos()
+            seqnos, last_change = await sheets.last_commit()
     except (Unavailable, TimeoutError):
         if is_vouched_for:
             return False
         raise
     replica.require_open()
     held = {slice_.tenant: slice_.catalog.last_seqno for slice_ in replica.slices()}
-    living = (key for key in seqnos if key in state.tenants and not state.tenants[key].gone)
-    return any(held.get(key, 0) < seqnos[key] for key in living)
+    if living := [key for key in seqnos if key in state.tenants and not state.tenants[key].gone]:
+        return any(held.get(key, 0) < seqnos[key] for key in living)
+    return any(own := replica.manifest.last_change) and max(own, replica.merged_through) < last_change
 
 
 async def _lacks_a_subject(slice_: Slice) -> bool:

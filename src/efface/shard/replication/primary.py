@@ -197,6 +197,7 @@ class Primary:
         self._progress.notify()
         # Of two nodes no spare can copy this one. But it is never dropped either, so the other merges it if it leads.
         await self._until_trusted_have_all(but_silent=self.state.size == 2)
+        await self.replica.sync({}, (self.term, self._synced))
         await insist(partial(self._show, 0))
         self.replica.note_caught_up()
         while not self._is_caught_up:
@@ -279,7 +280,7 @@ class Primary:
             for artifacts in False, True:  # an artifact is judged by its sources
                 await insist(partial(link.merge, partial(self._adopt_late, link.node, artifacts)))
         if link.merged:
-            self.replica.note_merged(link.node)
+            self.replica.note_merged(link.node, link.merged_through)
         while not self._is_checked:  # or an old copy might overwrite the member
             await self._progress.wait(1.0)
         if self._confirmable:  # it may have held a record back since before it was dropped
@@ -569,7 +570,7 @@ class Primary:
             if not self._unsynced:
                 await self._written.wait()
             ticket, touched, self._unsynced = self._ticket, self._unsynced, {}
-            await insist(partial(self.replica.sync, touched))
+            await insist(partial(self.replica.sync, touched, (self.term, ticket) if self._is_checked else None))
             if self.current:  # a failed sync has closed the replica
                 self._synced, self._ticks_behind = ticket, 0
                 self._advance()
