@@ -21,3 +21,7 @@ Two errors remain. The stored data does not tell their cases apart, so less of o
 - An artifact that was rebuilt only for an edit loses its `meta`. So does a first build whose version has jumped, after a failover or in a spread tenant.
 - An artifact that an erasure reached between its post and its first build keeps it. It looks exactly like any other first build. The manual says to post
   such an artifact again.
+
+**Tried, and failed: doubting first builds too** ([the patch](../experiments/doubt_first_builds.patch)). The expected failure passed, and
+`test_the_upgrade_spares_the_meta_of_a_bystanders_first_build` failed. Hiding that `meta` in place of taking it was not built. It would hide the same
+bystanders' `meta`, leave her words on disk, and need a new call by which an operator releases the rest.

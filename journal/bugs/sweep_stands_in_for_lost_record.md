@@ -12,6 +12,10 @@ stayed so. Its repeated redaction was refused, which left it with no text. An ex
 that matches a record which holds nothing. Builds still get the registered record, with no text, until it is sent again: a tenant whose text lies
 only outside never sends any, and its workers need the record's id.
 
+A lost redaction is the exception, since the log shows that a write is owed. Builds other than nightly ones await it until one has set its text
+(`shard/writes/stand_ins.py`), which a remote record tells by `is_only_registered`. After a loss, that costs each build in a tenant with redactions
+a look-up in the log. Nothing stored says whether any other lost record had text, so that case stays open.
+
 **Test.** tests/simulation/test_swept_records.py, and `test_a_record_that_holds_nothing_is_not_expired_for_lacking_a_key`.
 
 **Cost.** One more build when an empty record gains text, and one more refusal of `expire`.

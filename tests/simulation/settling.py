@@ -1,11 +1,14 @@
 """What must come true once the faults have ended: the cluster is whole, and owes nothing."""
 
 import asyncio
+from collections.abc import Callable
+from functools import partial
 
 from efface.base.errors import Unavailable
 from efface.base.items import SET_ASIDE, Item, Kind, artifact_detail
 from efface.cluster.control.placement import REPLICAS
-from efface.engine.lineage.sources import declared_records
+from efface.engine.lineage.sources import declared_records, parent_numbers
+from efface.shard.writes.parents import awaited_by
 from efface.snapshots.take.schedule import needs_repair
 from tests.simulation import inspection
 from tests.simulation.clients import Clients
@@ -123,18 +126,34 @@ def _disagreement(world: World) -> str | None:
                 first, *others = copies.values()
                 if tenant.gone or any(essence(other) != essence(first) for other in others):
                     return f"the replicas of shard {shard} differ, or outlive their tenant: {copies}"
-                if first.head.job and first.head.kind is not Kind.REMOTE_RECORD and not _is_orphan(first, held):
+                has_job = first.head.job and first.head.kind is not Kind.REMOTE_RECORD
+                if has_job and not _is_orphan(first, held, partial(_is_absent, world, digest)):
                     return f"a job is left in shard {shard}: {first}"
     return None
 
 
-def _is_orphan(item: Item, held: dict[str, dict[bytes, Item]]) -> bool:
-    """An artifact that keeps its content, and whose rebuild is set aside since all its parents are gone for good."""
-    if item.head.kind is not Kind.ARTIFACT or not item.head.job.startswith(SET_ASIDE) or not item.body.chunks:
+def _is_orphan(item: Item, held: dict[str, dict[bytes, Item]], is_absent: Callable[[bytes], bool]) -> bool:
+    """An artifact whose build is set aside since it has no parent.
+
+    Either it keeps its content and all its parents are gone for good, or all are records that it awaits and are absent.
+    """
+    if item.head.kind is not Kind.ARTIFACT or not item.head.job.startswith(SET_ASIDE):
         return False
     detail = artifact_detail(item.body.detail)
-    parents = [items[key] for items in held.values() for key, _ in detail.artifacts]
-    return not declared_records(item) and not any(one.body for one in parents)
+    if not declared_records(item):
+        parents = [items[key] for items in held.values() for key, _ in detail.artifacts]
+        return bool(item.body.chunks) and not any(one.body for one in parents)
+    heads = (one.head for items in held.values() for one in items.values() if one.head.kind is not Kind.ARTIFACT)
+    keys, numbers = {head.number: head.key for head in heads}, parent_numbers(item).tolist()
+    are_awaited = not detail.artifacts and awaited_by(item) == numbers
+    return are_awaited and all(number in keys and is_absent(keys[number]) for number in numbers)
+
+
+def _is_absent(world: World, tenant: bytes, record: bytes) -> bool:
+    """Whether its own shard has nothing of it, or only the subjects that a loss has left."""
+    shard = world.etcd.state.tenants[tenant].shard_of(record)
+    held = (inspection.items_on(world.machines[name], shard, tenant) for name in world.etcd.state.shards[shard].holders)
+    return all(record not in items or items[record].head.is_lost for items in held)
 
 
 async def _missing(clients: Clients) -> str | None:

@@ -217,3 +217,17 @@ async def test_two_patches_hide_no_lost_edit(shop, state, between):
     await shop.store(patch)
     await restore_folders(shop, *backups, Backup(shop.world))
     assert (await shop.text("r"), (await shop.ask("get_record", id="r")).meta) == ("edited", {"state": state})
+
+
+@simulated(nodes=7)
+async def test_a_record_lists_a_subject_whom_only_a_lost_stale_write_had_added(shop):
+    async def after_a_stale_write():
+        need(await told(shop, record("r", "old", who="bob", revision=1)) == ["stale"], "a stale write")
+        need("bob" in (await shop.ask("get_record", id="r")).subjects, "it to add its subject")
+        return record("later", "text")
+
+    await shop.store(record("r", "text", who="ada", revision=2))
+    restore = await lose(shop, after_a_stale_write)
+    await shop.store(record("r", "newer", who="ada", revision=3))
+    await restore()
+    assert sorted((await shop.ask("get_record", id="r")).subjects) == ["ada", "bob"]

@@ -1,8 +1,11 @@
 """A roll-up's parents were replaced, and a loss has taken the posts but not the deletions that went with them."""
 
+from unittest.mock import patch
+
 import pytest
 
 from efface.api import schemas as s
+from efface.snapshots.erase.purge import _Search
 from tests.set_up import need
 from tests.simulation.bundling import Backup
 from tests.simulation.folders import but, remains_on_disks, restore_folders
@@ -159,3 +162,60 @@ async def test_a_repeat_of_the_older_post_after_a_give_up_outranks_the_lost_one(
     await shop.store(posted("monday", "a", "canary"))
     await restore()
     assert await shop.text("monday") == "canary"
+
+
+@pytest.mark.parametrize("has_recipe", [True, False])
+@pytest.mark.parametrize("restores", [1, 2])
+@simulated()
+async def test_a_roll_up_awaits_a_replaced_parent_whose_former_record_was_erased(shop, has_recipe, restores):
+    await post_month(shop, has_recipe)
+    taken = await shop.snapshot()
+    posts = await replace_days(shop, "nothing", has_recipe=has_recipe)
+    for parent in DAYS.values():
+        await shop.certificate(await shop.erase(f"of {parent}"))
+    await shop.work(10 * REFRESH_S)
+    need(await shop.text("month"), "a roll-up that lives until the loss")
+    await restored(shop, taken)
+    if restores == 2:
+        await restored(shop, await shop.snapshot())
+    assert not await shop.found("canary") and not remains_on_disks(shop, "canary")
+    assert await month_after(shop, *posts) == "new monday + new tuesday"
+    await shop.certificate(await shop.erase("of c"))
+    assert not await shop.text("month") and not remains_on_disks(shop, "new monday")
+
+
+@simulated()
+async def test_a_restore_leaves_no_outline_of_a_roll_up_whose_parents_were_erased_and_not_replaced(shop):
+    await post_month(shop)
+    taken = await shop.snapshot()
+    with patch.object(_Search, "condemned", return_value=[]):  # the loss comes before the snapshots' purge
+        for parent in DAYS.values():
+            await shop.erase(f"of {parent}")
+        await restored(shop, taken)
+    await shop.store(posted("monday", "c", "another"))
+    await shop.work(2 * REFRESH_S)
+    assert await shop.text("week") is await shop.text("month") is None
+
+
+@pytest.mark.parametrize("has_recipe", [True, False])
+@pytest.mark.parametrize("then", ["nothing", "a failover", "another restore"])
+@simulated()
+async def test_a_roll_up_awaits_a_lost_post_though_its_former_record_is_erased_after_the_restore(
+    shop, has_recipe, then
+):
+    await post_month(shop, has_recipe)
+    taken = await shop.snapshot()
+    posts = await replace_days(shop, "nothing", has_recipe=has_recipe)
+    await restored(shop, taken)
+    for parent in DAYS.values():
+        await shop.certificate(await shop.erase(f"of {parent}"))
+    assert not await shop.found("canary") and not remains_on_disks(shop, "canary")
+    assert not remains_on_disks(shop, "monday")
+    if then == "a failover":
+        await shop.fail_over(0)
+        await shop.settle()
+    elif then == "another restore":
+        await restored(shop, await shop.snapshot())
+    assert await month_after(shop, *posts) == "new monday + new tuesday"
+    await shop.certificate(await shop.erase("of c"))
+    assert not await shop.text("month") and not remains_on_disks(shop, "new monday")

@@ -68,3 +68,10 @@ async def test_the_upgrade_spares_an_artifact_of_somebody_whose_id_is_like_hers(
     await erase_and_build_as_then(shop, summary(name := f"profile/{owner}", ["hers", "third"], "text"))
     await upgrade(shop, monkeypatch)
     assert await shop.has_text(name, "also")
+
+
+@simulated(nodes=1)
+async def test_the_upgrade_spares_the_meta_of_a_bystanders_first_build(shop, monkeypatch):
+    await erase_and_build_as_then(shop, replace(summary("digest", ["his"]), meta={"team": "a"}), meta=b'{"team":"a"}')
+    await upgrade(shop, monkeypatch)
+    assert (await shop.ask("get_artifact", id="digest")).meta == {"team": "a"}

@@ -101,6 +101,7 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     # If `rewritten` only allows for a lost edit: a range of the versions before that loss whose text still stands.
     same_text: tuple[int, int] = (0, 0)
     forks: Forks = ()
+    awaits_text: bool = False  # a loss has taken its text, and no write has set that since. Builds leave it out
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
@@ -111,6 +112,7 @@ class RemoteDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     rewritten_revision: int = 0
     undone: int = 0
     same_text: tuple[int, int] = (0, 0)
+    awaits_text: bool = False
 
 
 class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
@@ -145,6 +147,11 @@ def outline_of(artifact: Body) -> Body:
     """All that outlives an erasure of an ancestor. Nobody can tell whether its `meta` quotes that one, so it goes."""
     detail = replace(artifact_detail(artifact.detail), meta=b"")
     return Body(artifact.id, artifact.label, [], encode_detail(detail))
+
+
+def vacant_outline(superseded_at: int) -> Body:
+    """All that an artifact whose later post was lost needs to stay its children's parent. It has not even a name."""
+    return Body("", "", [], encode_detail(ArtifactDetail("", None, [], superseded_at=superseded_at, is_vacant=True)))
 
 
 def names_of(artifact: Body) -> tuple[str, str, str]:

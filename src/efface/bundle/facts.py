@@ -48,6 +48,7 @@ class Fact(Struct, array_like=True, frozen=True, gc=False):
     version: int
     subjects: bytes | None = b""  # None once one of them is erased
     order: tuple[int, ...] = ()  # of a deletion: where it stands among the item's events (shard/facts/items.py)
+    had_text: bool = False  # of a write. If that is lost, a registration alone does not make up for it
 
 
 Facts = dict[bytes, list[Fact]]  # by tenant

@@ -116,6 +116,7 @@ class Catalog:
         self.with_meta: dict[bytes, None] = {}  # of the artifacts with a recipe
         self.awaiting: dict[bytes, None] = {}  # artifacts whose last build lacked a parent that may come back
         self.vacant: dict[bytes, None] = {}  # as in `ArtifactDetail`
+        self.superseded: dict[bytes, None] = {}  # artifacts whose later post is lost, and may be sent again
         self.lineage = LineageGraph(self.heads)
         self.declared = Edges[bytes]()  # the parents that artifacts name among artifacts, whichever version was read
         self.parents, self.children = self.declared.parents, self.declared.children
@@ -123,6 +124,7 @@ class Catalog:
         self.set_aside: dict[bytes, str] = {}  # the recipes of jobs that are no longer offered
         self.unreported: dict[bytes, int] = {}  # records whose descendants have yet to follow a change, with `retried`
         self.revived: dict[bytes, None] = {}  # as in `RecordDetail`
+        self.awaiting_text: dict[bytes, None] = {}  # records and remote records, as in `RecordDetail`
         self.pending: dict[bytes, None] = {}  # living records that hold the first half of a write
         self.staged: dict[bytes, Held] = {}  # redacted versions that nothing sees until the log names their keys
         self.markers: dict[bytes, Marker] = {}  # deleted records and remote records that no erasure has reached
@@ -178,7 +180,7 @@ class Catalog:
         return self.heads.living(list(keys))
 
     def has_future(self, artifact: bytes) -> bool:
-        if artifact in self.recipes:
+        if artifact in self.recipes or artifact in self.superseded:
             return True
         head = self.heads.get(artifact)
         return head is None or not self.is_dead(head)  # None: not copied here yet
@@ -252,6 +254,7 @@ class Catalog:
             or self.set_aside
             or self.unreported
             or self.revived
+            or self.awaiting_text
             or self.pending
             or self.staged
             or self.markers
@@ -266,6 +269,9 @@ class Catalog:
             self.heads.enter(head)
             if head.deleted and item.body:
                 self.markers[key] = Marker.decode(head.kind, item.body.detail)
+            elif head.kind is Kind.REMOTE_RECORD and item.body and item.body.detail:
+                if source_detail(item.body.detail).awaits_text:
+                    self.awaiting_text[key] = None
             if head.purged and head.subjects:
                 self.naming_stubs[key] = None
             elif self.naming_stubs:
@@ -304,6 +310,7 @@ class Catalog:
         self.set_aside.pop(key, None)
         self.unreported.pop(key, None)
         self.revived.pop(key, None)
+        self.awaiting_text.pop(key, None)
         self.pending.pop(key, None)
         self.staged.pop(key, None)
         self.markers.pop(key, None)
@@ -334,6 +341,8 @@ class Catalog:
                 self.awaiting[key] = None
             if detail.is_vacant:
                 self.vacant[key] = None
+            if detail.superseded_at:
+                self.superseded[key] = None
             if detail.artifacts:
                 self.declared.link(key, (self.artifact_keys.get(parent, parent) for parent, _ in detail.artifacts))
         if not (old and head.purged and (old.seqno, old.number) == (head.seqno, size)):  # a purge keeps the lineage
@@ -351,6 +360,7 @@ class Catalog:
         self.with_meta.pop(key, None)
         self.awaiting.pop(key, None)
         self.vacant.pop(key, None)
+        self.superseded.pop(key, None)
         self.declared.unlink(key)
         return old
 

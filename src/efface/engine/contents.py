@@ -176,6 +176,8 @@ class Contents:
             self._catalog.pending[key] = None
         if detail.revived:
             self._catalog.revived[key] = None
+        if detail.awaits_text:
+            self._catalog.awaiting_text[key] = None
         if detail.unreported:
             self._catalog.unreported[key] = detail.retried
 

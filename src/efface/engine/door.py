@@ -11,7 +11,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from efface.base.digests import united, unpack
-from efface.base.items import Body, Head, Item, Kind, artifact_detail, namesakes_of, outline_of
+from efface.base.items import Body, Head, Item, Kind, artifact_detail, namesakes_of, outline_of, vacant_outline
 from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.redactions import Redaction
 from efface.cluster.control.state import ClusterState
@@ -187,7 +187,9 @@ class Door:
         head = item.head
         if head.kind is Kind.ARTIFACT:
             tainted = head.sources and inside.lineage.judge(head).is_dead
-            return artifact_stub(inside, item) if tainted else item
+            # Only the bundle's facts tell whether a parent was posted anew, so their replay judges its children.
+            is_open = inside.shard in self._state.losses.reloading and self._state.bundle.shared
+            return artifact_stub(inside, item, awaits_parents=is_open) if tainted else item
         return record_stub(head, erased) if erased and not head.purged and covers(erased, head) else item
 
 
@@ -210,14 +212,24 @@ def record_stub(head: Head, erased: set[bytes]) -> Item:
     return Item(replace(head, subjects=subjects, job="", purged=True), None)
 
 
-def artifact_stub(inside: Surroundings, item: Item) -> Item:
-    """A job that holds no content if it can be rebuilt, and else a head with no body."""
+def artifact_stub(inside: Surroundings, item: Item, awaits_parents: bool = False) -> Item:
+    """A job that holds no content if it can be rebuilt, and else its `last_stub`."""
     head, body = item.head, item.body
-    if body and can_rebuild(inside, item, inside.has_future):
+    if body and can_rebuild(inside, item, lambda parent: awaits_parents or inside.has_future(parent)):
         outline = outline_of(inside.namesakes.noted(head, body))
         return Item(replace(head, job=artifact_detail(body.detail).recipe, purged=True), outline)
+    return last_stub(inside, item)
+
+
+def last_stub(inside: Surroundings, item: Item) -> Item:
+    """A head with no body, unless a lost post may come again for its children. Its name may bar that post."""
+    head, body = item.head, item.body
+    superseded_at = artifact_detail(body.detail).superseded_at if body else 0
+    outline = (
+        vacant_outline(superseded_at) if body and superseded_at and not inside.names_erased_person(head, body) else None
+    )
     sources = for_stub(head.sources, is_erased=inside.lineage.judge(head).is_dead)
-    return Item(replace(head, sources=sources, job="", purged=True), None)
+    return Item(replace(head, sources=sources, job="", purged=True), outline)
 
 
 def can_rebuild(inside: Surroundings, artifact: Item, has_future: Callable[[bytes], bool]) -> bool:

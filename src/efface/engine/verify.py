@@ -137,7 +137,7 @@ async def _index_orphans(slice_: Slice, doubtful: Doubtful, audit: bool, baselin
     def has_id(key: bytes) -> bool:
         """An artifact keeps its id while it waits for a worker."""
         head = catalog.heads.get(key)
-        is_kept = head and (not head.purged or key in catalog.recipes or key in slice_.unconfirmed)
+        is_kept = head and (catalog.has_future(key) or key in slice_.unconfirmed)
         return bool(is_kept) and key not in catalog.hidden
 
     found = await slice_.index.inspect(

@@ -28,7 +28,7 @@ def parser_of(language: str) -> int:
 
 
 def is_needed_at_start(detail: RecordDetail) -> bool:
-    has_work = detail.unreported or detail.pending or detail.redactor or detail.revived
+    has_work = detail.unreported or detail.pending or detail.redactor or detail.revived or detail.awaits_text
     return bool(has_work or detail.suggest or detail.birth or detail.life)
 
 

@@ -4,23 +4,24 @@ from msgspec.structs import replace
 
 from efface.base.items import Body, Head, Item, Kind, RecordDetail, encode_detail
 from efface.bundle.facts import Did, Fact
-from efface.engine.catalog import LOST_SEQNO
+from efface.engine.catalog import LOST_SEQNO, Catalog
 from efface.shard.writes.drafts import record_in
 from efface.shard.writes.events import LIFE, NEVER, UNORDERED, Event, Rank, Record, Stamp, apply
 
 
-def facts_of(item: Item) -> list[Fact]:
+def facts_of(item: Item, catalog: Catalog) -> list[Fact]:
     """Of a record, a marker or a deleted artifact. Only a marker needs its body."""
     head = item.head
     if head.kind is Kind.ARTIFACT:
         return [Fact(head.key, Did.DELETE_ARTIFACT, head.version, order=(head.seqno,))]
+    had_text = head.chunks > 0 or head.key in catalog.awaiting_text
     if not head.deleted or head.is_lost:
-        return [Fact(head.key, Did.WRITE, head.version, head.subjects)]
+        return [Fact(head.key, Did.WRITE, head.version, head.subjects, had_text=had_text)]
     marker = record_in(item, (), None, 0)
     deletion = deletion_in(marker, head.key, head.version, head.subjects)
     if not marker.undone:
         return [deletion]
-    return [deletion, Fact(head.key, Did.WRITE, max(head.version, marker.undone + 1), head.subjects)]
+    return [deletion, Fact(head.key, Did.WRITE, max(head.version, marker.undone + 1), head.subjects, had_text=had_text)]
 
 
 def replacement_by(post: Head) -> Fact:
@@ -46,6 +47,6 @@ def after(deletion: Fact, record: Record | None) -> Record:
     return Record(revision=None if revision < 0 else revision, rest=at, written=at, deleted=at, life=life)
 
 
-def lost_record(key: bytes, subjects: bytes) -> Item:
-    body = Body("", "chunk", [], encode_detail(RecordDetail([], [], b"{}")))
+def lost_record(key: bytes, subjects: bytes, had_text: bool) -> Item:
+    body = Body("", "chunk", [], encode_detail(RecordDetail([], [], b"{}", awaits_text=had_text)))
     return Item(Head(key, Kind.RECORD, LOST_SEQNO, subjects=subjects, deleted=True), body)

@@ -10,15 +10,17 @@ from functools import partial
 from msgspec.structs import replace
 
 from efface.base.digests import united
-from efface.base.items import ArtifactDetail, Body, Head, Item, Kind, encode_detail, record_detail
+from efface.base.items import Head, Item, Kind, record_detail, vacant_outline
 from efface.base.tasks import paced
 from efface.bundle.facts import Did, Fact
+from efface.engine.door import artifact_stub
 from efface.engine.slice import Slice
 from efface.shard.facts.items import after, lost_record
 from efface.shard.facts.reclaiming import reclaim
 from efface.shard.jobs.deleting import deletion_of, vacated
 from efface.shard.replica import Replica
 from efface.shard.replication.primary import Primary
+from efface.shard.writes.citing import next_sources
 from efface.shard.writes.drafts import record_in, whole_draft
 from efface.shard.writes.updates import Reviser, body_of, over, with_detail
 
@@ -45,6 +47,20 @@ async def replay(primary: Primary) -> None:
                 slice_ = primary.slice(tenant)
                 numbered = enumerate(_items(primary, slice_, facts), primary.last_seqno(slice_) + 1)
                 primary.adopt(tenant, [_numbered(slice_, item, seqno, facts[-1]) for seqno, item in numbered])
+    for tenant in [slice_.tenant for slice_ in primary.replica.slices() if slice_.catalog.recipes]:
+        await _remove_orphans(primary, tenant)
+
+
+async def _remove_orphans(primary: Primary, tenant: bytes) -> None:
+    """The door has kept their outlines, in case a parent was posted anew. Any later post outranks the stubs."""
+    if primary.state.tenants[tenant].gone or not primary.state.tenants[tenant].erased_at:
+        return
+    catalog = primary.slice(tenant).catalog
+    async for keys in paced(catalog.parents_first(filter(catalog.parents.__contains__, catalog.recipes)), KEYS_A_STEP):
+        for key in keys if not primary.state.tenants[tenant].gone else ():
+            slice_ = primary.slice(tenant)
+            if not slice_.catalog.alive(key) and not (stub := artifact_stub(slice_, slice_.stored(key))).body:
+                primary.adopt(tenant, [Item(replace(stub.head, seqno=stub.head.seqno + 1), None)])
 
 
 def _numbered(slice_: Slice, item: Item, seqno: int, fact: Fact) -> Item:
@@ -109,7 +125,7 @@ def _place(fact: Fact) -> tuple[int, ...]:
 
 def _items(primary: Primary, slice_: Slice, facts: list[Fact]) -> list[Item]:
     first, last = facts[0], facts[-1]
-    if last.did is Did.REPLACE_ARTIFACT and (superseded := _superseded(slice_, last.key, last.order[0])):
+    if last.did is Did.REPLACE_ARTIFACT and (superseded := _superseded(primary, slice_, last.key, last.order[0])):
         return [superseded] if first is last and slice_.catalog.alive(last.key) else vacated(slice_, superseded)
     if first.did is Did.REPLACE_ARTIFACT:
         return []
@@ -128,15 +144,16 @@ def _items(primary: Primary, slice_: Slice, facts: list[Fact]) -> list[Item]:
         return [_marked_if_undone(first, last, _new_marker(primary, slice_, first, last.subjects))]
     # The log has the subjects of a redacted version, and its artifacts await it.
     is_known = head or slice_.context.door.is_named(last.key)
-    return [lost_record(last.key, last.subjects)] if last.subjects and not is_known else []
+    return [lost_record(last.key, last.subjects, last.had_text)] if last.subjects and not is_known else []
 
 
-def _superseded(slice_: Slice, key: bytes, seqno: int) -> Item | None:
-    """None if an erasure has reached the artifact."""
+def _superseded(primary: Primary, slice_: Slice, key: bytes, seqno: int) -> Item | None:
+    """Of one that is deleted or erased only a place among its children's parents stays. None if it needs none."""
     artifact = slice_.stored(key)
-    if artifact.head.deleted and key in slice_.catalog.children:
-        nameless = Body("", "", [], encode_detail(ArtifactDetail("", None, [])))
-        artifact = Item(replace(artifact.head, purged=False, deleted=False), nameless)
+    if not (slice_.catalog.alive(key) or key in slice_.catalog.recipes) and key in slice_.catalog.children:
+        is_erased = slice_.lineage.judge(artifact.head).is_dead or not artifact.head.deleted
+        sources = next_sources(primary, slice_, key) if is_erased else artifact.head.sources
+        return Item(replace(artifact.head, sources=sources, purged=False, deleted=False), vacant_outline(seqno))
     return None if slice_.catalog.is_dead(artifact.head) else with_detail(artifact, superseded_at=seqno)
 
 
@@ -144,8 +161,8 @@ def _marked_if_undone(first: Fact, last: Fact, item: Item) -> Item:
     """If the record lived in the end, its artifacts must await it, and not go with its marker."""
     is_undone = item.head.deleted and last.did is Did.WRITE
     if is_undone and not record_detail(body_of(item).detail).undone:
-        return with_detail(item, undone=max(item.head.version, 0 if first is last else first.version))
-    return item
+        item = with_detail(item, undone=max(item.head.version, 0 if first is last else first.version))
+    return with_detail(item, awaits_text=last.had_text) if is_undone else item
 
 
 def _over_stored(slice_: Slice, old: Item, first: Fact, subjects: bytes) -> Item:

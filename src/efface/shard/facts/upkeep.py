@@ -121,7 +121,7 @@ async def _save_again(primary: Primary, tenant: bytes, deleted_after: int | None
             keys = table.keys_at(rows[is_deleted & (table.column("seqno", rows) > deleted_after)])
         heads = filter(has_fact, map(slice_.catalog.heads.__getitem__, keys))
         items = (slice_.stored(head.key) if head.deleted else Item(head, None) for head in heads)
-        primary.facts.note(tenant, [fact for item in items for fact in facts_of(item)])
+        primary.facts.note(tenant, [fact for item in items for fact in facts_of(item, slice_.catalog)])
         await _save_all(primary)
 
 

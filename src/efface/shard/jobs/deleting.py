@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from efface.base.items import Head, Item, Kind, outline_of
 from efface.base.job_states import Job, State, with_job
 from efface.base.tasks import paced
-from efface.engine.door import artifact_stub
+from efface.engine.door import last_stub
 from efface.engine.slice import Slice
 from efface.shard.facts.items import facts_of
 from efface.shard.jobs import changes, states
@@ -27,7 +27,7 @@ ARTIFACTS_A_STEP = 8
 def delete(primary: Primary, slice_: Slice, artifact: bytes) -> Item:
     """Returns its stub, which keeps its version and fences late posts."""
     stub = changes.store(primary, slice_, deletion_of(primary, slice_, artifact))[-1]
-    primary.facts.note(slice_.tenant, facts_of(stub))
+    primary.facts.note(slice_.tenant, facts_of(stub, slice_.catalog))
     return stub
 
 
@@ -52,7 +52,7 @@ def remove_if_lost(primary: Primary, slice_: Slice, fates: Fates) -> bool:
     elif fate is Fate.AWAITED and (items := vacated(slice_, fates.item))[-1] != fates.item:
         changes.store(primary, slice_, items)
     elif fate is Fate.ERASED:
-        changes.store(primary, slice_, [artifact_stub(slice_, Item(fates.item.head, None))])
+        changes.store(primary, slice_, [last_stub(slice_, fates.item)])
     return fate is not Fate.LIVING
 
 

@@ -4,11 +4,12 @@ Only a parent that is deleted or erased is lost to its artifacts. The door appli
 replica can tell alone (`can_rebuild`), and leaves the rest to the primary.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from enum import Enum, auto
 
 from efface.api.schemas import WriteStatus
 from efface.base.items import Head, Kind, artifact_detail
+from efface.engine.catalog import Catalog
 from efface.engine.lineage.sources import parent_numbers
 from efface.engine.slice import Slice
 from efface.shard.spread.homes import is_nightly
@@ -22,16 +23,27 @@ class Fate(Enum):
     ERASED = auto()
 
 
+def awaiting_text(catalog: Catalog, artifact: str, records: Iterable[bytes]) -> dict[bytes, WriteStatus]:
+    """Those of its parents that were lost and are only registered again, as refusals.
+
+    A nightly summary keeps them, since no later nightly job would take them again.
+    """
+    if not catalog.awaiting_text or is_nightly(artifact):
+        return {}
+    return dict.fromkeys(filter(catalog.awaiting_text.__contains__, records), "unknown_parent")
+
+
 class Fates:
     """Of a stored artifact with a recipe. `absent` is what other shards have just said of their records."""
 
     def __init__(self, slice_: Slice, artifact: bytes, absent: Mapping[bytes, WriteStatus] = {}) -> None:
-        self._slice, self._absent, self.item = slice_, absent, slice_.stored(artifact)
+        self._slice, self.item = slice_, slice_.stored(artifact)
         heads, markers, numbers = slice_.catalog.heads, slice_.catalog.markers, parent_numbers(self.item)
         rows = heads.rows_numbered(numbers)
         numbers, rows = numbers[rows != 0], rows[rows != 0]
         keys, dead = dict(zip(numbers.tolist(), heads.keys_at(rows), strict=True)), numbers[heads.dead_at(rows)]
         keys |= {number: last.key for number, last in slice_.redacted(dead).items() if not last.is_deletion}
+        self._absent = absent = {**awaiting_text(slice_.catalog, body_of(self.item).id, keys.values()), **absent}
         # The current keys of its parent records, by the numbers that it has declared.
         self.records: dict[Fate, dict[int, bytes]] = {fate: {} for fate in Fate} | {Fate.LIVING: keys}
         away = [number for number, key in keys.items() if key in absent or key in markers] if absent or markers else []
@@ -72,6 +84,6 @@ class Fates:
             return Fate.AWAITED
         if has_inputs or staying:
             return Fate.ERASED if is_erased and slice_.names_erased_person(head, body) else Fate.LIVING
-        if self.records[Fate.DELETED] or any(parent.deleted for parent in parents):
+        if not detail.superseded_at and (self.records[Fate.DELETED] or any(parent.deleted for parent in parents)):
             return Fate.DELETED
         return Fate.ERASED if is_erased or not head.chunks else Fate.LIVING

@@ -14,7 +14,7 @@ from efface.shard.calls import ArtifactDraft
 from efface.shard.jobs import changes, deleting, recipes, reparenting, states
 from efface.shard.jobs.calls import Ticket
 from efface.shard.jobs.failures import Course, Standing
-from efface.shard.jobs.fates import Fates
+from efface.shard.jobs.fates import Fates, awaiting_text
 from efface.shard.jobs.inputs import Inputs
 from efface.shard.jobs.lease import (
     Lease,
@@ -295,8 +295,9 @@ class Leasing:
         return Work(self._jobs.ticket(lease, len(inputs)), EMBED, inputs)
 
     def _build(self, slice_: Slice, lease: Lease, draft: ArtifactDraft, inputs: Inputs) -> Work | None:
-        is_whole = are_usable(slice_.catalog, draft.records, lease.numbers, inputs.remote)
-        refusals = {} if is_whole else inputs.remote.refusals(slice_, draft.records)
+        swept = awaiting_text(slice_.catalog, draft.id, draft.records)
+        is_whole = not swept and are_usable(slice_.catalog, draft.records, lease.numbers, inputs.remote)
+        refusals = {} if is_whole else swept | inputs.remote.refusals(slice_, draft.records)
         awaited = [record for record, refusal in refusals.items() if refusal == "unavailable"]
         if refusals:
             draft.records = [record for record in draft.records if record not in refusals]

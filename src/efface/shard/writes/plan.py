@@ -17,7 +17,7 @@ from efface.shard.facts.items import deletion_in, facts_of
 from efface.shard.replication.primary import Primary
 from efface.shard.writes import lives
 from efface.shard.writes.drafts import Draft, encoded_stamps, event_of, under
-from efface.shard.writes.events import LIFE, Event, Record, Verdict, apply
+from efface.shard.writes.events import CHUNKS, LIFE, Event, Record, Verdict, apply
 from efface.shard.writes.fence import Fence, without_content
 from efface.shard.writes.given_parts import with_parts
 from efface.shard.writes.pending import first_half
@@ -139,20 +139,22 @@ class Plan:
         """Of the deletions and the writes that undo one, and of the records that this primary has not changed before.
 
         An earlier one may have committed such a record, and never saved its fact. A redaction's are in the log.
+        A record's first text is a fact too, so that builds await it after a loss.
         """
-        records = dict(self.changed)
+        records, catalog = dict(self.changed), self.slice.catalog
         for key, copy in self._copies.items():
             if key in self.rekeyed:
                 del records[self.rekeyed[key]]
             elif stored := copy.stored:
-                lives = not records.setdefault(key, stored).head.deleted
-                if lives and key not in self._undone and self._is_known_to_live(stored):
+                head = records.setdefault(key, stored).head
+                has_first_text = head.chunks and not stored.head.chunks
+                if not (head.deleted or has_first_text) and key not in self._undone and self._is_known_to_live(stored):
                     del records[key]
         for head in (head for head in self._registered if head.key not in self._copies):
             is_of_this_term = head.seqno >> TERM_SHIFT == self._primary.term  # if not, it need not be read
             if not (is_of_this_term and self._is_known_to_live(self.slice.stored(head.key))):
                 records[head.key] = Item(head, None)
-        return [*self._undone.values(), *(fact for record in records.values() for fact in facts_of(record))]
+        return [*self._undone.values(), *(fact for record in records.values() for fact in facts_of(record, catalog))]
 
     def _is_known_to_live(self, stored: Item) -> bool:
         """Whether this primary has noted that fact."""
@@ -331,6 +333,8 @@ class Plan:
             number = self._number_in_place_of(old.head if old else None)
         else:
             draft = copy.draft(key, old)
+            if copy.given is not None and CHUNKS not in copy.given and self._awaits_text(key):
+                draft = with_detail(draft, awaits_text=True)
             if not old:
                 record = self._reviser.created(draft, version, key in self._outlived)
             elif copy.is_written:
@@ -347,6 +351,12 @@ class Plan:
             self.gained[key] = gained
             if old:
                 self._halves[key] = first_half(old, record, draft)
+
+    def _awaits_text(self, key: bytes) -> bool:
+        """A lost redaction has no marker, since the log shows that a write is owed."""
+        catalog, last = self.slice.catalog, self.redacted.get(key)
+        is_lost = self._reviser.has_had_loss and key not in catalog.heads
+        return key in catalog.awaiting_text or bool(is_lost and last and not last.is_deletion)
 
     def _number_in_place_of(self, old: Head | None) -> int:
         """The record's nightly summary is rebuilt from the new version, so the next night must not take that again."""

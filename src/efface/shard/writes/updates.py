@@ -129,6 +129,7 @@ def over(old: Item, draft: Item, version: int, may_have_descendants: bool, now_m
         rewritten_revision=after.revision if is_rewritten else edited_at,
         life=now.life,
         undone=now.undone,
+        awaits_text=now.awaits_text,
         same_text=now.same_text if is_rewritten else was.same_text,
     )
     if may_have_descendants and len(detail.set_aside) < len(set_aside):
@@ -199,7 +200,7 @@ def edit_in(item: Item) -> RemoteDetail:
     if item.head.kind is Kind.RECORD:
         own = record_detail(detail)
         revision = _rewritten_revision(body_of(item), own) or 0
-        return RemoteDetail(own.rewritten, own.unreported, revision, own.undone, own.same_text)
+        return RemoteDetail(own.rewritten, own.unreported, revision, own.undone, own.same_text, own.awaits_text)
     return source_detail(detail) if detail else NO_EDIT
 
 

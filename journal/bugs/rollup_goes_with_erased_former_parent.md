@@ -1,0 +1,20 @@
+# A restore removed a living roll-up whose parent's former record was erased
+
+Found by a tester (a model), with the script `rollup_goes_with_erased_former_parent`.
+
+**How it showed.** After a snapshot, a roll-up's only parent was posted from another record, and its former record was erased.
+A restore removed the roll-up, and posting the parent again did not bring it back.
+
+**Cause.** The door judged the snapshot's artifacts before the facts were replayed. It found a parent with no future, and dropped the child's outline.
+
+**Fix.** While a shard is reloading, the door keeps the outline of an artifact that has parent artifacts. The replay turns an erased parent whose post
+was lost into a [vacant one](restore_deletes_roll_up_of_replaced_artifacts.md), with no name, content or ancestors. It then removes the outlines that still have no parent.
+An artifact that is named after an erased person goes at the door, as before.
+
+**Test.** `test_a_roll_up_awaits_a_replaced_parent_whose_former_record_was_erased`, and
+`test_a_restore_leaves_no_outline_of_a_roll_up_whose_parents_were_erased_and_not_replaced`.
+
+**Cost.** A replay reads each erased roll-up once. The facts do not say what the lost post was made from. So if that was erased too, and the loss came
+before the snapshots' purge, the roll-up stays set aside, with no content, until it is deleted.
+
+**Not covered.** An erasure that comes after the restore, and before the parent is posted again, still takes both.
