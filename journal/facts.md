@@ -70,10 +70,7 @@ each sheet. A batch that fills a sheet waits for two writes in a row. A binder t
 
 ## Limits
 
-- An old copy of a binder brings its facts back. A running primary replaces it at its next write, or within a minute. A new primary
-  and a restore take it for the latest. [A patch](../experiments/binder_count.patch) notes a count of the binder's deletions in a second object, for one more
-  write before each deletion's reply. With it the expected failure passes, as do the simulated tests of facts. It is not in, because the schedules and real
-  stores were not run with it, and `test_damaged_archive.py` lacks its kind of object. It does not cover first subjects.
+- An old copy of a binder [is noticed](bugs/old_binder_passes_for_latest.md), unless its count is put back with it.
 - The facts of a forgotten record cannot be saved again if all of them are lost. Every snapshot that is kept has its deletion, so
   only a restore from folders then needs the operator's word.
 - Writes under earlier releases have no facts.

@@ -17,7 +17,7 @@ the post has skipped. A new one would have hidden the post itself from a restore
 **Test.** tests/simulation/test_replaced_parents.py.
 
 **Cost.** Such a post waits for the bundle, and gets 503 while that is away. If an erasure reaches the superseded version and
-leaves it no parent, it still goes for good, since the door cannot know the lost post's parents. Its children [now outlast](rollup_goes_with_erased_former_parent.md) an erasure from before the loss.
+leaves it no parent, only [a nameless outline stays](rollup_goes_with_erased_former_parent.md) for its children.
 
 **Beside it.** The reply to an artifact's deletion did not wait for the facts of the roll-ups that went with it. A restore then served
 those until a worker asked for their builds. It now waits for them too.

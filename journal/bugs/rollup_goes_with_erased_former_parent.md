@@ -17,4 +17,6 @@ An artifact that is named after an erased person goes at the door, as before.
 **Cost.** A replay reads each erased roll-up once. The facts do not say what the lost post was made from. So if that was erased too, and the loss came
 before the snapshots' purge, the roll-up stays set aside, with no content, until it is deleted.
 
-**Not covered.** An erasure that comes after the restore, and before the parent is posted again, still takes both.
+**An erasure after the restore** took both in the same way, if it came before the parent was posted again. The door now leaves such a parent
+a vacant outline with no name in place of its stub (`last_stub`), unless its name was the erased person's, which bars the post too.
+The test is `test_a_roll_up_awaits_a_lost_post_though_its_former_record_is_erased_after_the_restore`.

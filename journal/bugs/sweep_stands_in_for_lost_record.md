@@ -12,9 +12,10 @@ stayed so. Its repeated redaction was refused, which left it with no text. An ex
 that matches a record which holds nothing. Builds still get the registered record, with no text, until it is sent again: a tenant whose text lies
 only outside never sends any, and its workers need the record's id.
 
-A lost redaction is the exception, since the log shows that a write is owed. Builds other than nightly ones await it until one has set its text
-(`shard/writes/stand_ins.py`), which a remote record tells by `is_only_registered`. After a loss, that costs each build in a tenant with redactions
-a look-up in the log. Nothing stored says whether any other lost record had text, so that case stays open.
+That was wrong for a record that had text. Its fact now says so, and its marker then has `awaits_text`, which a registration keeps and any
+write of its text clears. A lost redaction gets that flag when it is registered, since the log shows that a write is owed. Builds other than nightly
+ones await such a record. A first try looked up each build's parents in the log, which covered only redactions. The catalog now lists the flagged
+records, so other builds pay nothing. A record's first text waits for the bundle, as its first subjects do. Facts of 0.3.0 say nothing of text.
 
 **Test.** tests/simulation/test_swept_records.py, and `test_a_record_that_holds_nothing_is_not_expired_for_lacking_a_key`.
 
