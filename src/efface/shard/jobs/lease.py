@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from efface.api.schemas import JobStatus
-from efface.base.items import Item
+from efface.base.items import Head, Item
 from efface.engine.catalog import Catalog
 from efface.engine.lineage.encoding import Numbers
 from efface.engine.slice import Slice
@@ -67,6 +67,7 @@ def judge_parents(slice_: Slice, lease: Lease, remote: RemoteParents, setbacks: 
         return "stored"
     catalog, records, artifacts = slice_.catalog, lease.draft.records, lease.draft.artifacts
     dead = [head for key, _ in artifacts if catalog.is_dead(head := catalog.heads[key])]
+    dead = [head for head in dead if not _is_only_a_place(catalog, head)]
     is_whole = are_usable(catalog, records, lease.numbers, remote)
     refusals = {} if is_whole else remote.refusals(slice_, records)
     if "erased" in refusals.values() or not all(head.deleted for head in dead):
@@ -95,6 +96,11 @@ def judge_parents(slice_: Slice, lease: Lease, remote: RemoteParents, setbacks: 
                     return "expired"
                 lease.is_hasty = True
     return "stored"
+
+
+def _is_only_a_place(catalog: Catalog, parent: Head) -> bool:
+    """An erasure has left it only to await its lost post. It has no lineage, and builds go on without it."""
+    return parent.purged and parent.key in catalog.superseded and parent.key not in catalog.recipes
 
 
 def are_usable(catalog: Catalog, records: list[bytes], numbers: Numbers, remote: RemoteParents) -> bool:
