@@ -269,9 +269,9 @@ class Catalog:
             self.heads.enter(head)
             if head.deleted and item.body:
                 self.markers[key] = Marker.decode(head.kind, item.body.detail)
-            elif head.kind is Kind.REMOTE_RECORD and item.body and item.body.detail:
-                if source_detail(item.body.detail).awaits_text:
-                    self.awaiting_text[key] = None
+            remote = item.body.detail if head.kind is Kind.REMOTE_RECORD and item.body else b""
+            if remote and source_detail(remote).awaits_text:
+                self.awaiting_text[key] = None
             if head.purged and head.subjects:
                 self.naming_stubs[key] = None
             elif self.naming_stubs:

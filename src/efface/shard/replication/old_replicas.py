@@ -2,7 +2,8 @@
 
 A subject is logged only once every trusted replica has committed it, and a record never loses a logged subject. So a
 living record that lacks one is from an old disk, and an erasure of that person would miss it. So is a replica that
-lacks the last change which the bundle has as committed. Its slice tells that, or its manifest once that tenant is erased.
+lacks the last change which the bundle has as committed. Its slice tells that, or, once the tenant is erased, its
+manifest.
 """
 
 import asyncio
