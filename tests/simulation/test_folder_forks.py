@@ -124,6 +124,7 @@ async def test_folders_bring_back_an_artifact_that_was_posted_again_after_its_de
     assert await shop.text("note") == "again"
 
 
+@losing_writes()
 @pytest.mark.parametrize("added", [[], ["bob"]])
 @simulated(nodes=7)
 async def test_a_patch_after_a_give_up_hides_no_lost_edit_that_had_no_revision(shop, added):
@@ -133,6 +134,22 @@ async def test_a_patch_after_a_give_up_hides_no_lost_edit_that_had_no_revision(s
     await restore()
     assert await shop.text("r") == "edited"
     assert (await shop.ask("get_record", id="r")).meta == {"state": "closed"}
+
+
+@losing_writes()
+@pytest.mark.parametrize("overflows", [False, True])
+@simulated(nodes=7)
+async def test_nor_does_a_patch_of_very_many_keys(shop, overflows):
+    await shop.store(record("r", "first", meta={"state": "open"}))
+    restore = await lose(shop, record("r", "edited", meta={"state": "closed"}))
+    need(await shop.text("r") == "first", "the give-up to lose the edit")
+    for turn in range(10 if overflows else 0):
+        await shop.store(s.Record("r", patch=True, meta={f"{turn} {number:0100}": None for number in range(200)}))
+    await shop.store(s.Record("r", patch=True, meta=(wide := {f"key {number}": 1 for number in range(300)})))
+    await restore()
+    assert await shop.text("r") == "edited"
+    meta = (await shop.ask("get_record", id="r")).meta
+    assert meta.items() >= wide.items() and (overflows or meta["state"] == "closed")
 
 
 @simulated(nodes=7)

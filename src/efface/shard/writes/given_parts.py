@@ -6,14 +6,18 @@ from efface.base.items import Forks, Head, RecordDetail
 from efface.engine.catalog import VERSIONS_A_TERM
 from efface.shard.writes.events import Part
 
-PARTS_LISTED, LOSSES_LISTED = 256, 16
+LISTED_BYTES, LOSSES_LISTED = 128 << 10, 16
+EVERY_KEY = -1  # stands for too many keys of `meta` to list
 
 
 def with_parts(some: Sequence[Part] | None, more: Collection[Part] | None) -> tuple[Part, ...] | None:
-    """None stands for all, and for too many to list."""
+    """None stands for all."""
     if some is None or more is None:
         return None
-    return parts if len(parts := tuple(dict.fromkeys([*some, *more]))) <= PARTS_LISTED else None
+    parts = tuple(dict.fromkeys([*some, *more]))
+    if EVERY_KEY not in parts and sum(len(part) + 1 for part in parts if isinstance(part, str)) <= LISTED_BYTES:
+        return parts
+    return tuple(dict.fromkeys([*(part for part in parts if isinstance(part, int)), EVERY_KEY]))
 
 
 def forks_after(head: Head, detail: RecordDetail, given: Sequence[Part] | None, term: int | None) -> Forks:
@@ -38,7 +42,7 @@ def given_in(head: Head, detail: RecordDetail, part: Part | None) -> int:
     """As `written_in`, at the latest. None stands for the parts that no event has named."""
     version = written_in(head, detail)
     for before, parts, _ in reversed(detail.forks):
-        if parts is None or part in parts:
+        if parts is None or part in parts or (isinstance(part, str) and EVERY_KEY in parts):
             break
         version = before
     return version
