@@ -16,6 +16,7 @@ from efface.shard import calls
 from efface.shard.writes import events
 from efface.shard.writes.drafts import Draft, event_of, record_in, redacted_at, whole_draft
 from efface.shard.writes.events import Floor, apply
+from efface.shard.writes.updates import with_detail
 
 # In the order in which those of one revision count.
 KINDS = (
@@ -254,8 +255,18 @@ def test_a_record_remembers_only_the_newest_of_very_many_removed_keys():
     assert 100 * len(record.stamps) < events.REMOVED_KEYS_BYTES
     assert apply(record, patch(1999, **{f"{2000:0100}": b"1"}))[0] == "stale"
     assert apply(record, patch(1999, fresh=b"1"))[0] == "stored"
+    assert apply(record, patch(20, fresh=b"1")) == apply(record, event(Sent("upsert", 20))) == ("too_late", record)
+    assert apply(record, patch(20, fresh=None))[0] == apply(record, patch(0, fresh=b"1"))[0] == "stale"
+    assert apply(apply(record, event(Sent("write", 3000)))[1], patch(20, fresh=b"1"))[0] == "stale"
     assert apply(record, event(Sent("patch text", 2)))[0] == "stored"
     assert apply(record, event(Sent("redact", 2)))[0] == "not_redacted"
+
+
+def test_a_record_that_an_earlier_release_made_forget_its_removed_keys_says_so_too():
+    first, forgotten = events.Stamp(1, events.Rank.WRITE), events.Stamp(1000, events.Rank.PATCH)
+    stamps = msgspec.msgpack.encode([forgotten, first, [(first, [events.LIFE, events.CHUNKS, events.PHRASES])]])
+    record = record_in(with_detail(after(("write", 1))[1].item, stamps=stamps), (), None, 0)
+    assert apply(record, event(Sent("patch meta", 20)))[0] == "too_late"
 
 
 @pytest.mark.parametrize("kind", ["patch meta", "unset"])

@@ -101,3 +101,23 @@ async def test_a_write_whose_second_half_another_task_has_stored_is_answered(sho
     finish_own = records._Write._finish_own
     monkeypatch.setattr(records._Write, "_finish_own", finish_late)
     assert [each.status for each in (await shop.put(ticket("t", "second", 2, "newcomer"))).results] == ["stored"]
+
+
+@simulated(nodes=1)
+async def test_an_event_from_before_the_removals_that_a_record_has_forgotten_is_refused(shop):
+    def patch(revision, **fields):
+        return s.Record("t", patch=True, revision=revision, **fields)
+
+    await shop.store(s.Record("t", ["ann"], [s.Chunk("first")], revision=1))
+    for revision in range(10, 20):
+        keys = [f"{revision} {number:0100}" for number in range(100)]
+        await shop.store(
+            patch(
+                revision, meta=dict.fromkeys(keys), chunks=[s.Chunk("later")], suggest=[], upsert=True, subjects=["ann"]
+            )
+        )
+    before = await shop.ask("get_record", id="t")
+    [late] = (await shop.put(patch(5, meta={"state": "closed"}))).results
+    assert late.status == "too_late" and "revision" in late.message
+    assert await shop.ask("get_record", id="t") == before
+    await shop.store(patch(19, meta={"state": "closed"}))

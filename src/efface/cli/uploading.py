@@ -26,6 +26,8 @@ PROBLEMS = {
     "loses_text": "its text is empty or lacks a field, so it could wipe stored text that has only not changed;"
     " give the whole text, with null for an empty field, or pass --replace",
     "too_large": "together with the stored `meta`, its own is over the limit; pass --replace to drop the stored keys",
+    "too_late": "so many keys of `meta` have been removed since its revision that its own may be among them;"
+    " import the record as it is now",
     "unknown": "it is a patch of a record that is not stored; a new record needs a whole row, with its text",
 }
 

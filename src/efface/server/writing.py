@@ -53,7 +53,11 @@ _LOST_REDACTION = (
     "nothing was stored, and the record is absent: a restore or a give-up has lost its redacted version, and this "
     "write may hold what was removed. Send the redaction again with its `revision`, or write a later revision"
 )
-_MESSAGES = {"unordered": _UNORDERED, "awaits_redaction": _LOST_REDACTION}
+_TOO_LATE = (
+    "nothing was stored: so many keys of `meta` have been removed since this `revision` that the record cannot tell "
+    "whether one of this event's was among them. Send the record as it is now, with its latest revision"
+)
+_MESSAGES = {"unordered": _UNORDERED, "awaits_redaction": _LOST_REDACTION, "too_late": _TOO_LATE}
 _MAY_BE_OWN_DOING = ("replaced", "conflict", "erased")  # a try in an earlier term may have been stored all the same
 
 

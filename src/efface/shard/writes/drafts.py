@@ -54,6 +54,7 @@ class Stamps(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True)
     is_undeleted: bool = False
     revived_after: Stamp = UNORDERED
     lost_life: int = 0
+    whole: Stamp | None = None
 
 
 _decode_stamps = msgspec.msgpack.Decoder(Stamps).decode
@@ -106,7 +107,9 @@ def record_in(stored: Item, sent: Iterable[Item], floor: Floor | None, model: in
     by_part = {part: stamp for stamp, parts in stamps.parts for part in parts}
     order = by_part, stamps.rest, stamps.written, stamps.named, redaction, stamps.deleted, stamps.is_undeleted
     lives, has_more = (detail.life, stamps.revived_after), len(subjects) < len(names)
-    return Record(values, subjects, body.revision, *order, *lives, has_more, detail.undone, stamps.lost_life)
+    # Earlier releases did not note that they had forgotten removed keys, but only that leaves a part below `rest`.
+    whole = stamps.whole or (UNORDERED if stamps.parts and min(at for at, _ in stamps.parts) < stamps.rest else None)
+    return Record(values, subjects, body.revision, *order, *lives, has_more, detail.undone, stamps.lost_life, whole)
 
 
 def whole_draft(record: Record, key: bytes, name: str, subjects: bytes, stored: Item | None) -> Item:
@@ -130,7 +133,7 @@ def encoded_stamps(record: Record) -> bytes:
     hidden = _content(record.values) if is_deleted and record.values else None
     order = record.rest, record.written, list(by_stamp.items()), record.redaction, record.named, hidden
     deletion = record.deleted, record.is_undeleted, record.revived_after, record.lost_life
-    stamps = Stamps(*order, *deletion)
+    stamps = Stamps(*order, *deletion, record.whole)
     return b"" if stamps == _implied_stamps(record.revision, is_deleted) else encode_detail(stamps)
 
 

@@ -4,7 +4,8 @@ Each event has a stamp, and each part of a record keeps the highest stamp that h
 lives, its chunks, its phrases and each key of its `meta`. An event with no revision comes right after all that the
 record has had. Events with equal stamps have no order, so the last to arrive wins.
 
-Two events are refused rather than placed. A patch of a record that does not live must be sent again. A redaction whose
+Three events are refused rather than placed. One that sets a key may be older than a removal which the record has
+forgotten. A patch of a record that does not live must be sent again. A redaction whose
 text has since been replaced could not promise anything, since the newer text may hold the same words. Nor may it take
 the key of a later deletion: a restore would lose that marker, and the record could come back.
 """
@@ -82,6 +83,7 @@ class Record(Struct, frozen=True, gc=False):
     has_more_subjects: bool = False  # than `subjects` lists
     undone: int = 0  # as in `RecordDetail`, until it lives or is deleted anew
     lost_life: int = 0  # one that a deletion with no revision has ended after a loss, unless that was only a repeat
+    whole: Stamp | None = None  # of its last whole event, if it has since raised `rest` to forget removed keys
 
     def stamp_of(self, part: Part) -> Stamp:
         return self.stamps.get(part, self.rest)
@@ -100,7 +102,7 @@ class Floor(NamedTuple):
 
 # `barred`: it is from before the last redaction, and so adds no subject either. `redacted`: the record needs a new key.
 # `overtaken`: a barred redaction that cannot count as made.
-Verdict = Literal["stored", "stale", "barred", "overtaken", "unknown", "redacted", "not_redacted"]
+Verdict = Literal["stored", "stale", "barred", "overtaken", "unknown", "redacted", "not_redacted", "too_late"]
 
 _ABSENT = Record(rest=NEVER)
 
@@ -132,6 +134,8 @@ def apply(
         if not event.subjects.keys() <= record.subjects.keys():
             record = _with_subjects(record, event, at)
         return "stored", _merged(record, event, UNORDERED if event.revision is None else at)
+    if record.whole and record.whole <= at < record.rest and not event.redacts and _sets_unknown_key(record, event):
+        return "too_late", record
     after = _with_vectors(_merged(record, event, at), event, at, replacing=False)
     if (revision := _highest(record.revision, event.revision, floor.shown if floor else None)) != record.revision:
         after = replace(after, revision=revision)
@@ -195,6 +199,11 @@ def _needs_life(marker: Record | None, event: Event, at: Stamp) -> bool:
     return LIFE not in event.values and at >= deleted_at
 
 
+def _sets_unknown_key(record: Record, event: Event) -> bool:
+    keys = (part for part, value in event.values.items() if isinstance(part, str) and value is not None)
+    return any(key not in record.values and key not in record.stamps for key in keys)
+
+
 def _redact(
     record: Record, event: Event, at: Stamp, floor: Floor | None, has_outside_rows: bool
 ) -> tuple[Verdict, Record]:
@@ -236,6 +245,8 @@ def _merged(record: Record, event: Event, at: Stamp) -> Record:
         else:
             stamps[part] = at
     after = replace(record, values=values, stamps=stamps, rest=rest)
+    if record.whole and event.is_whole:
+        after = replace(after, whole=None if at >= rest else max(record.whole, at))
     if event.rank >= Rank.DELETION and at > record.deleted:
         after = replace(after, deleted=at, is_undeleted=False)
     elif at.tick and LIFE in values and LIFE not in record.values:
@@ -269,7 +280,7 @@ def _with_few_removed_keys(record: Record) -> Record:
     rest = max(record.rest, sorted(removed.values())[len(removed) // 2])
     kept = LIFE, CHUNKS, PHRASES, *record.values, *(key for key, at in removed.items() if at > rest)
     stamps = {part: at for part in kept if (at := record.stamp_of(part)) != rest}
-    return _with_few_removed_keys(replace(record, stamps=stamps, rest=rest))
+    return _with_few_removed_keys(replace(record, stamps=stamps, rest=rest, whole=record.whole or record.rest))
 
 
 def _size_of(keys: Collection[str]) -> int:

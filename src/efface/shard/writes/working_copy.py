@@ -59,8 +59,8 @@ class WorkingCopy:
             return self._barred(event)
         if is_covered:
             return "merged" if terms.merge else "has_erased_subject" if self.is_living else "erased", None
-        if verdict == "unknown":
-            return "unknown", None
+        if verdict == "unknown" or verdict == "too_late":
+            return verdict, None
         if terms.if_related and self._is_unrelated_to(event):
             return "unrelated", None
         shown = self.version if self.is_living else 0  # a marker passes as absent, and by its own version

@@ -75,7 +75,9 @@ def joined(later: Record, lost: Record, follows: Callable[[Part | None], bool] =
     lives = *deletion, *max((each.life, each.revived_after) for each in (later, lost))
     redaction, undone = later.redaction or lost.redaction, 0 if LIFE in values else later.undone
     order, lost_life = (stamps, rest, written, named, redaction), max(later.lost_life, lost.lost_life)
-    return Record(values, {}, revision, *order, *lives, undone=undone, lost_life=lost_life)
+    whole = max(each.whole or each.rest for each in (later, lost))
+    forgetful = whole if whole < rest and (later.whole or lost.whole) else None
+    return Record(values, {}, revision, *order, *lives, undone=undone, lost_life=lost_life, whole=forgetful)
 
 
 def _placed(later: Stamp, lost: Stamp) -> Stamp:
