@@ -17,7 +17,7 @@ import pytest
 from msgspec.structs import replace
 
 from efface.client import Target
-from efface.outside import Fields, Purger, RowError, StoreError, postgres, tenant_key
+from efface.outside import Fields, Purger, RowError, StoreError, postgres, postgres_files, tenant_key
 from efface.outside.conformance import FIELDS, Conformance, entry, key
 from efface.outside.overlap import rival_among
 from tests.http.live import PATIENCE_S
@@ -186,7 +186,7 @@ def test_files_are_not_called_reclaimed_while_an_old_snapshot_can_see_the_rows(d
     with psycopg.connect(database[0]) as reader, monkeypatch.context() as patched:
         reader.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         store.delete(store.page(None).rows[:1])
-        patched.setattr(postgres, "_OLD_READERS", "SELECT 0 * length($1)")  # as for a standby, which is not listed
+        patched.setattr(postgres_files, "_OLD_READERS", "SELECT 0 * length($1)")  # as for a standby, which is unlisted
         assert not store.reclaim()
     assert store.reclaim()
 
