@@ -16,6 +16,12 @@ from tests.outside.servers import closed_port
 PAGE_ROWS = 20
 PREFIX, INDEX = "answer[1]*:", "tickets"
 OLD_NOTE = '{"sweep":null,"cursor":null,"checked_s":1.0,"serial":2}'  # as a purger of 0.2.0 left it
+HISTORY = """
+CREATE TABLE history (old jsonb);
+CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql
+AS 'BEGIN INSERT INTO history VALUES (to_jsonb(OLD)); RETURN NULL; END';
+CREATE TRIGGER keep_history AFTER UPDATE OR DELETE ON chunks FOR EACH ROW EXECUTE FUNCTION keep()
+"""
 
 
 @contextlib.contextmanager

@@ -92,6 +92,25 @@ class TestJourneys(Journeys):
         [(keys,)] = database[1].execute("SELECT efface_keys FROM chunks WHERE ticket = 'cy'")
         assert operator.client.gate(operator.name, keys).allow == [True]
 
+    def test_an_idle_purger_renews_a_marking_trigger(self, operator, database, rig, where):
+        operator.add(*where, *LINEAGE, "--yes")
+        (purger := Purger(operator.client, operator.name, rig.open(FIELDS))).run_once()
+        database[1].execute('DROP TRIGGER "~efface_mark" ON chunks')
+        assert not purger.run_once().passed
+        assert database[1].execute("SELECT FROM pg_trigger WHERE tgname = '~efface_mark'").rowcount
+
+    def test_a_purge_adds_nothing_to_a_history_and_the_certificate_names_that(self, operator, database, rig, where):
+        (db := database[1]).execute(rigs.HISTORY)
+        rig.put({"a": entry("a", tenant=operator.name)})
+        assert "keep_history" in operator.add(*where, *LINEAGE, "--yes")
+        [erasure] = (erasing := operator.client.erase(operator.name, "ann")).ids
+        until(lambda: operator.client.custodian(operator.name).tasks)
+        operator("run", operator.name, "--once")
+        erasing.wait(PATIENCE_S)
+        listed = {each["name"]: each["outcome"] for each in operator.client.certificate(erasure)["custodians"]}
+        assert [outcome for name, outcome in listed.items() if "trigger keep_history" in name] == ["abandoned"]
+        assert not tickets_in(rig) and not db.execute("TABLE history").rowcount
+
     def test_physical_means_that_no_file_of_the_database_holds_the_rows(self, operator, server, database, rig, where):
         db = database[1]
         for name in "ann", "bob", "cy":
@@ -665,6 +684,20 @@ def test_a_row_is_marked_if_a_trigger_or_a_generated_column_adds_the_person(data
     assert keys_after("""found = '{"cc": "ed"}'""") == [key(1), "changed"]
     assert store.label([replace(row, keys=[key(1)]) for row in store.marked_page(None).rows]) == 1
     assert keys_after("found = NULL") == [key(1)]
+
+
+def test_a_marking_trigger_that_a_rename_has_outdated_marks_every_update_until_it_is_renewed(database, rig):
+    def keys_after(change):
+        return db.execute(f"UPDATE chunks SET {change} RETURNING efface_keys").fetchone()[0]
+
+    (db := database[1]).execute(_GENERATING.format("(lower(body)) STORED"))
+    (store := rig.open(replace(FIELDS, subjects=("people", "cc")))).prepare()
+    rig.put({"a": entry("a", key(1))})
+    db.execute("ALTER TABLE chunks RENAME body TO address")
+    assert keys_after("address = 'Cy', efface_keys = efface_keys") == [key(1)]
+    assert keys_after("address = 'Di'") == [key(1), "changed"]
+    assert store.bar(frozenset()) and store.label([replace(store.marked_page(None).rows[0], keys=[key(1)])])
+    assert keys_after("revision = 4") == [key(1)]
 
 
 def test_the_marking_trigger_is_renewed_when_a_generated_column_has_another_expression(database, rig):

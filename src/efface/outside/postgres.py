@@ -19,8 +19,11 @@ import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from psycopg.sql import SQL, Composable, Identifier
 
-from efface.outside.postgres_files import LOOK_S, rewrite
-from efface.outside.postgres_table import TO_PRIMARY, TREE, Table, describe
+from efface.api.outside import OtherCopy
+from efface.outside.postgres_copies import Followers, lasting_copies, require_safe_set_up
+from efface.outside.postgres_files import LOOK_S, resample, rewrite
+from efface.outside.postgres_history import copiers, delete_without_copies
+from efface.outside.postgres_table import KIN, SAVE, TO_PRIMARY, TREE, Table, describe
 from efface.outside.postgres_triggers import is_guarded, set_up
 from efface.outside.rows import Fields, Row
 from efface.outside.store import Page, RowError, Store, StoreError, failing_as
@@ -29,6 +32,7 @@ log = logging.getLogger(__name__)
 
 PAGE_ROWS = 5000
 WAIT_S = 10.0  # for a lock, and for old readers to end
+FOLLOWERS_S = 30.0  # for older transactions to end and standbys to catch up, after which the receipts name them
 WRITERS_S = 3600.0  # for the transactions that were writing to the table to end
 READ_S, CHANGE_S = 60.0, 3600.0  # after which a server counts as frozen
 
@@ -47,10 +51,11 @@ _NOT_OF_A_ROW = "08", "0A", "25", "28", "3D", "40", "42", "53", "55", "57", "58"
 _HAS_UPDATE_TRIGGERS = f"""
 SELECT EXISTS (
     SELECT FROM pg_trigger WHERE tgrelid IN {TREE} AND NOT tgisinternal AND tgtype & 16 > 0 AND tgname NOT IN ('efface_refuse_erased', '~efface_mark', '~efface_mark_undo')
+    UNION ALL SELECT FROM pg_rewrite WHERE ev_class = $1 AND ev_type = '2'
 )
 """  # noqa: E501
 _NAMES = "SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
-_KIN = f"{_NAMES} WHERE c.oid IN {TREE} OR c.oid IN (SELECT pg_partition_ancestors($1::oid))"
+_KIN = f"{_NAMES} WHERE c.oid IN {KIN}"
 _PARTITIONS = f"{_NAMES} WHERE c.oid IN {TREE} AND c.oid <> $1"
 _DELETED = f"SELECT sum(pg_stat_get_xact_tuples_deleted(part)) FROM {TREE} tree"
 # A row that another transaction has locked is left for a later try, so that it keeps no other row waiting.
@@ -66,8 +71,7 @@ SELECT array_remove(ARRAY[
     oid || ' ' || extract(epoch FROM pg_postmaster_start_time()), oid || ' ' || inet_server_addr() || inet_server_port()
 ], NULL) FROM pg_database WHERE datname = current_database()
 )"""
-_SAVE = "INSERT INTO {{notes}} VALUES ({}) ON CONFLICT (name) DO UPDATE SET note = excluded.note"
-_CLAIM = _SAVE.format(f"'efface claim: ' || $1, array_prepend($2::text, {_MARKS})::text")
+_CLAIM = SAVE.format(f"'efface claim: ' || $1, array_prepend($2::text, {_MARKS})::text")
 _CLAIMED = f"""
 SELECT (note::text[])[1], note::text[] && {_MARKS} FROM {{its_notes}} WHERE name = 'efface claim: ' || $1
 """
@@ -123,7 +127,8 @@ class PostgresTable(Store):
     def fingerprint(self) -> str:
         """Only the server knows which table a name means for this role."""
         if not self.address:
-            self.check()
+            with self._session():
+                pass
         return super().fingerprint
 
     @contextmanager
@@ -179,10 +184,13 @@ class PostgresTable(Store):
 
     @_in_session
     def check(self) -> None:
-        pass
+        require_safe_set_up(self._table)
+        for kind, name in {(each.kind, each.name) for each in copiers(self._table) if each.may_copy_deletions}:
+            log.warning("The purger's deletions will leave out the %s %s if it copies rows into a table.", kind, name)
 
     @_in_session
     def prepare(self) -> None:
+        require_safe_set_up(self._table)
         set_up(self._table)
         self._table.run(_CLAIM, self._table.name, self.address)
 
@@ -215,6 +223,9 @@ class PostgresTable(Store):
 
     @_in_session
     def reread(self, rows: Sequence[Row]) -> list[Row]:
+        return self._reread(rows)
+
+    def _reread(self, rows: Sequence[Row]) -> list[Row]:
         return self._rows(self._with_each("SELECT {row} FROM {each}, {table} t WHERE ({primary}) = ({given})", rows))
 
     @contextmanager
@@ -259,23 +270,28 @@ class PostgresTable(Store):
 
     def delete(self, rows: Sequence[Row]) -> int:
         with self._changing():
-            before = self._table.ask(_DELETED, oid := self._table.oid)
-            query = "DELETE FROM {table} t USING {unchanged} WHERE ({primary}) = ({given})"
-            count = self._with_each(query, rows, unchanged=self._unchanged("UPDATE", also=_SAME_VERSION)).rowcount
-            if self._table.ask(_DELETED, oid) > before + count:
-                raise RowError("PostgreSQL: a foreign key or a trigger would delete other rows of the table with it")
-            return count
+            return delete_without_copies(self._table, rows, self._delete, self._reread)
+
+    def _delete(self, rows: Sequence[Row]) -> int:
+        before = self._table.ask(_DELETED, oid := self._table.oid)
+        query = "DELETE FROM {table} t USING {unchanged} WHERE ({primary}) = ({given})"
+        count = self._with_each(query, rows, unchanged=self._unchanged("UPDATE", also=_SAME_VERSION)).rowcount
+        if self._table.ask(_DELETED, oid) > before + count:
+            raise RowError("PostgreSQL: a foreign key or a trigger would delete other rows of the table with it")
+        return count
 
     @_in_session
     def bar(self, keys: frozenset[str]) -> bool:
         """The trigger may be an earlier release's, or have gone in a restore. One that is disabled stays so."""
         table = self._table
         if (is_barred := is_guarded(table)) is None:
+            require_safe_set_up(table)
             try:
                 with table.db.transaction():
                     set_up(table)
             except psycopg.errors.InsufficientPrivilege:
-                log.warning("%s may take erased keys until its owner runs `efface custodian add` again", self._name)
+                if keys:
+                    log.warning("%s may take erased keys until its owner runs `efface custodian add` again", self._name)
                 is_barred = False
         table.run("INSERT INTO {erased} SELECT unnest($1::text[]) ON CONFLICT DO NOTHING", sorted(keys))
         return is_barred is not False
@@ -286,7 +302,8 @@ class PostgresTable(Store):
         first = writers = self._writers()
         while processes := [pid for writer, pid in writers.items() if writer in first]:
             waited_s = time.monotonic() - began_s
-            problem = f"PostgreSQL: a write of the process {processes[0]} to {self._name} has stayed open"
+            writer = f"the process {processes[0]}" if processes[0] else "a prepared transaction (pg_prepared_xacts)"
+            problem = f"PostgreSQL: a write of {writer} to {self._name} has stayed open"
             if waited_s > WRITERS_S:
                 raise StoreError(problem)
             if waited_s > warned_after_s:
@@ -300,15 +317,35 @@ class PostgresTable(Store):
         """The process of each transaction that has written to the table."""
         return dict(self._table.ask(_WRITERS, self._table.oid))
 
+    def other_copies(self) -> list[OtherCopy]:
+        """It first waits a while for older transactions and for standbys, and renews the planner's statistics."""
+        with self._session():
+            followers, deadline_s = Followers(self._table), time.monotonic() + FOLLOWERS_S
+        while True:
+            with self._session():
+                copies = followers.left(self._table)
+            if not followers.may_catch_up or time.monotonic() > deadline_s:
+                break
+            time.sleep(LOOK_S)
+        copies += [OtherCopy("planner statistics")] * (not self._resample())
+        with self._session():
+            return [*copies, *lasting_copies(self._table)]
+
+    def _resample(self) -> bool:
+        """Each try gives up before PostgreSQL would cancel an autovacuum for it, or erasures could starve that."""
+        deadline_s = time.monotonic() + WAIT_S
+        while True:
+            with self._session(CHANGE_S), suppress(psycopg.errors.LockNotAvailable):
+                self._table.run("SET LOCAL lock_timeout = '500ms'")
+                return resample(self._table)
+            if time.monotonic() > deadline_s:
+                return False
+
     @_in_session
     def epoch(self) -> str:
         return str(self._table.ask(_EPOCH, self._table.oid))
 
     def reclaim(self) -> bool:
-        """A rewrite copies the deleted rows that an old snapshot can see, and skips a table that the role does not own.
-
-        So every file must be a new one, and the horizon of each rewrite must lie after the deletions.
-        """
         with self._session(threading.TIMEOUT_MAX, is_one_transaction=False):
             if self._table.ask("SELECT pg_backend_pid()") != self._table.db.info.backend_pid:
                 log.warning("a rewrite needs a session of its own, which a pooler does not give; the level is logical")
@@ -331,7 +368,7 @@ class PostgresTable(Store):
 
     @_in_session
     def save_note(self, note: str) -> None:
-        self._table.run(_SAVE.format("$1, $2"), name := self._table.name, note)
+        self._table.run(SAVE.format("$1, $2"), name := self._table.name, note)
         self._table.run(_CLAIM, name, self.address)
 
     def reconnect(self) -> None:

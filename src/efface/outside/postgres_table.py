@@ -15,6 +15,7 @@ TREE = """(
 WITH RECURSIVE tree(part) AS (SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits, tree WHERE inhparent = part)
 TABLE tree
 )"""
+KIN = f"({TREE} UNION SELECT pg_partition_ancestors($1::oid))"  # which share its rows and its columns
 # The tables that a deletion reaches: the partitions, and those to which foreign keys cascade.
 REACH = """(
 WITH RECURSIVE reach(part) AS (
@@ -28,6 +29,7 @@ WITH RECURSIVE reach(part) AS (
 SOURCES = f"""(
 WITH RECURSIVE above(part) AS ({REACH} UNION SELECT inhparent FROM pg_inherits, above WHERE inhrelid = part) TABLE above
 )"""
+SAVE = "INSERT INTO {{notes}} VALUES ({}) ON CONFLICT (name) DO UPDATE SET note = excluded.note"
 
 # The types whose JSON is the id that an application would send, and how to get that for the others.
 _AS_IDS = dict.fromkeys(
@@ -81,7 +83,6 @@ class Table(NamedTuple):
     schema: str
     name: str
     fields: Fields
-    primary: list[str]  # the columns of its primary key
     caseless: list[str]  # the columns of ids in which it ignores letter case
     parts: dict[str, Composable]  # by their names in the queries
     expressions: list[str]  # of the generated columns that name records or people
@@ -190,4 +191,4 @@ def describe(db: psycopg.Connection[Any], given: str, fields: Fields) -> Table:
         "row": SQL("jsonb_build_array({})::text, {}, t.xmin::text").format(listed(primary, "::text"), stamp),
     }
     caseless = [column for column in fields.lineage if column in caseless]
-    return Table(db, oid, schema, name, fields, primary, caseless, parts, list(expressions.values()), generated == "v")
+    return Table(db, oid, schema, name, fields, caseless, parts, list(expressions.values()), generated == "v")

@@ -122,6 +122,7 @@ class AsyncPurger:
             return Report()
         reading = Reading(self._client, self._store, Wanted(_covered_by(custodian), only_marked=True), [], self.threads)
         began_s = self._clock()
+        self._store.bar(frozenset())  # which renews a marking trigger that a migration has outdated
         await self._sweep(reading, work)
         self._marks_at_s = self._clock() + max(MARKS_S, MARKS_REST * (self._clock() - began_s))
         return reading.report
