@@ -142,7 +142,7 @@ def valkey_server(*settings: str) -> Iterator[Server]:
 
 
 @contextlib.contextmanager
-def opensearch() -> Iterator[Server]:
+def opensearch(*, is_alone: bool = True, joins: Server | None = None) -> Iterator[Server]:
     """It writes logs under its home, so it gets a home of its own that links to the installed one."""
     prefix = prefix_of("opensearch")
     with _place() as (folder, port):
@@ -159,11 +159,18 @@ def opensearch() -> Iterator[Server]:
             "network.host": "127.0.0.1",
             "http.port": port,
             "transport.port": port + 1,
-            "node.name": "test",
-            "discovery.type": "single-node",
+            "node.name": f"test{port}",
+            "path.repo": folder / "tmp",
             "cluster.routing.allocation.disk.threshold_enabled": "false",  # or a nearly full disk would refuse writes
             "indices.breaker.total.use_real_memory": "false",
         }
+        if joins:
+            settings["discovery.seed_hosts"] = f"127.0.0.1:{int(joins.url.rpartition(':')[2]) + 1}"
+        elif is_alone:
+            settings["discovery.type"] = "single-node"
+        else:
+            settings["discovery.seed_hosts"] = f"127.0.0.1:{port + 1}"
+            settings["cluster.initial_cluster_manager_nodes"] = settings["node.name"]
         command, url = (
             [folder / "bin/opensearch", *(f"-E{k}={v}" for k, v in settings.items())],
             f"http://127.0.0.1:{port}",

@@ -34,6 +34,11 @@ class TestConformance(Conformance):
 
 
 class TestJourneys(Journeys):
+    @pytest.fixture(autouse=True)
+    def without_merges(self, monkeypatch):
+        """Each would wait for up to 30 s. test_opensearch_copies.py has them."""
+        monkeypatch.setattr(OpenSearchIndex, "expunge", lambda _: [])
+
     @pytest.fixture
     def where(self, server):
         return "--opensearch", server.url, "--index", rigs.INDEX

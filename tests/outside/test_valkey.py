@@ -1,6 +1,7 @@
 """The adapter for Valkey, on a real server."""
 
 from contextlib import closing
+from unittest import mock
 
 import pytest
 import valkey
@@ -9,8 +10,10 @@ from msgspec.structs import replace
 from efface.outside import Fields, Purger, RowError, StoreError
 from efface.outside.conformance import FIELDS, Conformance, entry, key
 from efface.outside.valkey import ValkeyCache
+from efface.outside.valkey_copies import search_indexes
 from tests.outside import rigs, servers
 from tests.outside.journeys import LINEAGE, Journeys, tickets_in
+from tests.snapshots.living import until
 
 
 @pytest.fixture(scope="module")
@@ -279,3 +282,55 @@ def test_a_full_server_deletes_a_watched_entry():
         unkeyed(server, 1)
         db.config_set("maxmemory", 1)
         assert (store := rig.open(FIELDS)).delete(reread(store)) == 1
+
+
+def test_an_entry_whose_own_fields_have_expired_is_deleted_and_one_with_content_is_not(server, rig):
+    (store := rig.open(FIELDS)).renew_bars()()
+    with valkey.Valkey.from_url(server.url) as db:
+        for name, more in ("expired", {}), ("written", {"text": "hers"}):
+            store.put(name, entry(name) | more, [key(1)])
+            db.execute_command("HEXPIREAT", rigs.PREFIX + name, 1, "FIELDS", len(entry(name)), *entry(name))
+        store.check()
+        assert [row.id for rows in store.pages() for row in rows] == [f"{rigs.PREFIX}written"]
+        assert not db.exists(f"{rigs.PREFIX}expired")
+
+
+def test_a_replica_that_has_lost_its_link_is_named_also_by_a_later_purger():
+    with (
+        servers.valkey_server("--repl-diskless-sync-delay", "0") as server,
+        rigs.cache_rig(server) as rig,
+        valkey.Valkey.from_url(server.url) as db,
+    ):
+        with servers.valkey_server("--replicaof", "127.0.0.1", server.url.rpartition(":")[2]):
+            until(lambda: db.info()["connected_slaves"])
+            assert rig.open(FIELDS).epoch() and rig.open(FIELDS).other_copies() == []
+        until(lambda: not db.info()["connected_slaves"])
+        store = rig.open(FIELDS)
+        assert [copy.label for copy in store.other_copies()] == ["disconnected replica"]
+        db.delete("efface:replicas")
+        assert store.other_copies() == []
+
+
+@pytest.mark.parametrize("withheld", [(), ("-bgrewriteaof", "-bgsave")])
+def test_the_files_of_a_server_are_rewritten_or_named(withheld):
+    settings = "--appendonly", "yes", "--user", "default", "on", "nopass", "~*", "+@all", *withheld
+    with servers.valkey_server(*settings) as server, rigs.cache_rig(server) as rig:
+        rig.put({"a": entry("secret")})
+        with valkey.Valkey.from_url(server.url) as db:
+            db.save()
+        (store := rig.open(FIELDS)).delete([row for rows in store.pages() for row in rows])
+        store.settle()
+        assert [copy.label for copy in store.expunge()] == ["append-only file", "snapshot file"] * bool(withheld)
+        files = [server.folder / "dump.rdb", *(server.folder / "appendonlydir").iterdir()]
+        assert sum(b"secret" in path.read_bytes() for path in files) == len(withheld)
+
+
+def test_a_search_index_over_the_prefix_is_named():
+    """The test's server has no search module, so these are replies in the form of the module's manual."""
+    prefixes = {b"all": [], b"wider": [b"x:", b"a"], b"narrower": [b"a:1"], b"apart": [b"b:"]}
+
+    def execute(command, name=None):
+        return list(prefixes) if command == "FT._LIST" else [b"index_definition", [b"prefixes", prefixes[name]]]
+
+    db = mock.Mock(info=lambda _: {"modules": [{"name": "search"}]}, execute_command=execute)
+    assert [copy.name for copy in search_indexes(db, "a:")] == ["all", "narrower", "wider"]

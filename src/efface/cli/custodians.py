@@ -129,6 +129,8 @@ def add(
         if not (is_as_known and _is_valid(file, name, content.token)):
             content.token = client.put_custodian(name, covered, store=store.fingerprint, if_version=known.version).token
             _write(file, content)
+        if replace and earlier and earlier.store.part != described.part:
+            store.disown(earlier.store.part)
         report = Purger(client, name, store, progress=_progress()).run_once()
     _tell(report)
     if report.is_stuck:

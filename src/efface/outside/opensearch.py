@@ -15,12 +15,16 @@ import msgspec
 from opensearchpy import AuthorizationException, OpenSearch, OpenSearchException, RequestError, TransportError
 from opensearchpy.helpers import streaming_bulk
 
+from efface.api.outside import OtherCopy
 from efface.base.errors import Unavailable
 from efface.client import Client
+from efface.outside.opensearch_claims import claims_on, meta_of, meta_with
+from efface.outside.opensearch_copies import Copies, all_indexes
 from efface.outside.opensearch_dates import DATE_TYPES, as_revision
 from efface.outside.opensearch_fences import remove_fences, write_fenced
+from efface.outside.opensearch_segments import expunge
 from efface.outside.rows import Fields, Row
-from efface.outside.store import Claim, Page, RowError, Store, StoreError, failing_as
+from efface.outside.store import Page, RowError, Store, StoreError, failing_as
 
 PAGE_ROWS = 2000
 LABELS_A_CALL = 100  # since each carries its whole document
@@ -38,7 +42,6 @@ _WORD_TYPES = "keyword", "constant_keyword", "wildcard", *_TEXT_TYPES
 _ID_TYPES = *_WORD_TYPES, "ip", *_WHOLE_TYPES
 _LIST_TYPES = "object", "nested", "flat_object"
 _PIPELINES_OWN = "_version_type", "_if_seq_no", "_if_primary_term"  # which a document may also have as fields
-_CLAIMS = "efface_claims"  # in `_meta`, under the index's uuid, since a new index may get a copy of its mapping
 
 # A request may name a `_seq_no` to compare or a version to keep, but not both. So the version is set by a pipeline.
 # That would round long numbers, so they travel as text behind a mark. Under that mark, objects list their order.
@@ -108,7 +111,7 @@ class OpenSearchIndex(Store):
 
         It raises Unavailable, and writes nothing, if the gate cannot judge the keys.
         """
-        tenant = self.fields.row(id_, None, {name: _value_at(dict(document), name) for name in self._names}).tenant
+        tenant = self._row_of(dict(document)).tenant
         if not (tenant and keys):
             raise ValueError("a document needs its tenant, and at least one key")
 
@@ -120,6 +123,9 @@ class OpenSearchIndex(Store):
 
         body = _with_value(dict(document), self.fields.keys, list(keys))
         return write_fenced(self._db, self._index, is_allowed, id=id_, body=body, **options)
+
+    def _row_of(self, source: dict[str, Any]) -> Row:
+        return self.fields.row("", None, {name: _value_at(source, name) for name in self._names})
 
     @_failing
     def bar(self, keys: frozenset[str]) -> bool:
@@ -135,7 +141,7 @@ class OpenSearchIndex(Store):
         for index, about in self._indexes().items():
             for name in filter(None, [index, about.get("data_stream"), *about["aliases"]]):
                 names.update([name], (f"{name[:end]}*" for end in range(len(name) + 1)))
-            claimed += [claim.address for claim in _claims_on(about).values()]
+            claimed += [claim.address for claim in claims_on(about).values()]
         return [*claimed, *map(self._address_of, names)]
 
     @_failing
@@ -171,6 +177,12 @@ class OpenSearchIndex(Store):
         self._put_pipeline()
         self._take_over(self._indexes(), is_added=True)
 
+    @_failing
+    def disown(self, part: str) -> None:
+        for index, about in all_indexes(self._db).items():
+            if (claims := claims_on(about)).pop(part, None):
+                self._db.indices.put_mapping(index=index, body={"_meta": meta_with(about, claims)})
+
     def _put_pipeline(self) -> None:
         try:
             self._db.ingest.put_pipeline(id=PIPELINE, body={"processors": [{"script": {"source": _KEEP_VERSION}}]})
@@ -183,13 +195,13 @@ class OpenSearchIndex(Store):
     def _take_over(self, indexes: dict[str, Any], *, is_added: bool = False) -> None:
         """Maps the keys, and leaves only claims that agree with its own."""
         for index, about in indexes.items():
-            mappings, meta, body = about["mappings"], _meta_of(about), dict[str, Any]()
+            mappings, body = about["mappings"], dict[str, Any]()
             if self.fields.keys not in dict(_mapped(mappings)) and not _is_flat(self.fields.keys, mappings):
                 body["properties"] = {self.fields.keys: {"type": "keyword"}}
-            agreeing = {name: its for name, its in _claims_on(about).items() if its.tenancy == self.tenancy}
+            agreeing = {name: its for name, its in claims_on(about).items() if its.tenancy == self.tenancy}
             own = {self._index: self.claim}
-            if (claims := agreeing | own if is_added else own | agreeing) != _claims_on(about):
-                body["_meta"] = meta | {_CLAIMS: {about["settings"]["index.uuid"]: claims}}
+            if (claims := agreeing | own if is_added else own | agreeing) != claims_on(about):
+                body["_meta"] = meta_with(about, claims)
             if body and _is_writable(about):
                 self._db.indices.put_mapping(index=index, body=body)
 
@@ -255,7 +267,7 @@ class OpenSearchIndex(Store):
         """Makes every write so far visible to searches, and lists the shards."""
         shards = self._shards(indexes := self._indexes())
         for index, about in indexes.items():
-            if rivals := [name for name, its in _claims_on(about).items() if its.tenancy != self.tenancy]:
+            if rivals := [name for name, its in claims_on(about).items() if its.tenancy != self.tenancy]:
                 raise StoreError(
                     f"OpenSearch: the custodian of {rivals[0]} has the index {index} under other tenants; take it out"
                     f" of {self._index}, or run `efface custodian add` again if that custodian no longer has it"
@@ -345,6 +357,14 @@ class OpenSearchIndex(Store):
         _whole(self._db.indices.refresh(index=self._index))
 
     @_failing
+    def expunge(self) -> list[OtherCopy]:
+        return list(expunge(self._db, self._indexes()))
+
+    @_failing
+    def other_copies(self) -> list[OtherCopy]:
+        return list(Copies(self._db, self._index, set(self._indexes()), self.fields, self._row_of).find())
+
+    @_failing
     def epoch(self) -> str:
         """A restore over an index gives it another history."""
         settings = (about["settings"] for about in self._indexes().values())
@@ -362,7 +382,7 @@ class OpenSearchIndex(Store):
     def _meta(self) -> tuple[str, dict[str, Any]]:
         """Of the last index that is not read-only."""
         index, about = max(self._indexes().items(), key=lambda each: (_is_writable(each[1]), each[0]))
-        return index, _meta_of(about)
+        return index, meta_of(about)
 
     @_failing
     def load_note(self) -> str | None:
@@ -377,18 +397,8 @@ class OpenSearchIndex(Store):
         self._db.close()
 
 
-def _meta_of(about: dict[str, Any]) -> dict[str, Any]:
-    return dict(about["mappings"].get("_meta", {}))
-
-
-def _claims_on(about: dict[str, Any]) -> dict[str, Claim]:
-    """By each name under which a purger reads the index."""
-    claims = _meta_of(about).get(_CLAIMS, {}).get(about["settings"]["index.uuid"], {})
-    return {name: Claim(*claim) for name, claim in claims.items()}
-
-
 def _old_note_in(indexes: list[tuple[str, Any]]) -> str | None:
-    unclaimed = ((index, _meta_of(about).get("efface", "")) for index, about in indexes if not _claims_on(about))
+    unclaimed = ((index, meta_of(about).get("efface", "")) for index, about in indexes if not claims_on(about))
     return next((f"`_meta.efface` of the index {index}" for index, note in unclaimed if '"cursor":' in note), None)
 
 

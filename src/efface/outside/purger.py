@@ -1,6 +1,6 @@
 """A custodian's purger: when it reads its store, and what it then tells the cluster.
 
-    tasks arrive -> their keys are barred -> every row is swept -> the serial rises -> the store settles
+    tasks arrive -> their keys are barred -> every row is swept -> the serial rises -> the store settles and expunges
     -> a second look -> the server names other copies -> the store is still the one that was read -> receipts
 
 It keeps only that serial in the store, and checks all rows at its start. So it may be killed at any moment, and several
@@ -109,7 +109,7 @@ class AsyncPurger:
         reading = self._reading(custodian, work, is_whole=is_due or bool(work.sweep))
         is_barred = await self._bar(work.tasks) and not store.can_be_bypassed
         await self._sweep(reading, work)
-        serial = self._settle(reading, work, epoch, serial)
+        serial = self._settle(reading, work, epoch, serial, is_awaited=bool(work.sweep and custodian.erasures))
         self._epoch = epoch
         self._plan_check(reading, may_gain_rows=bool(work.tasks) and not is_barred)
         await self._confirm(reading, work, serial)
@@ -180,16 +180,21 @@ class AsyncPurger:
 
         await reading.sweep(after_page, require_standing)
 
-    def _settle(self, reading: Reading, work: Work, epoch: str, serial: int) -> int:
-        """Returns the new serial. It rises after the deletions, so every backup that lacks them has a lower one."""
+    def _settle(self, reading: Reading, work: Work, epoch: str, serial: int, *, is_awaited: bool) -> int:
+        """Returns the new serial. It rises after the deletions, so every backup that lacks them has a lower one.
+
+        A sweep `is_awaited` if an erasure is open, since one from before the custodian has no task.
+        """
         note = self._note_unless_gone_back(epoch, serial)
         serial = note.serials[self._name] = max(note.serials.get(self._name, 0), work.serial) + 1
         self._store.save_note(msgspec.json.encode(note).decode())
         if work.tasks or work.sweep or reading.report.deleted:
             self._store.settle()
+            if is_awaited or not all(reading.remaining(task.tenant) for task in work.tasks):
+                reading.report.copies += self._store.expunge()
             reading.look_again()
         if work.tasks or work.sweep:
-            reading.report.copies = list(self._store.other_copies())
+            reading.report.copies += self._store.other_copies()
         self._store.reconnect()
         self._note_unless_gone_back(epoch, serial)
         return serial

@@ -165,6 +165,10 @@ class Store(ABC):
         """Adds what the store needs to hold keys. It is safe to repeat."""
         self.check()
 
+    def disown(self, part: str) -> None:
+        """Its custodian had this other table, prefix or index until now, which `other_copies` may have to name."""
+        return
+
     def bar(self, keys: frozenset[str]) -> bool:
         """Makes the store refuse every later row with one of these keys. Returns False if it cannot do that.
 
@@ -186,6 +190,13 @@ class Store(ABC):
         It also waits for any write that came before the last `bar` and has yet to show.
         """
         return
+
+    def expunge(self) -> Iterable[OtherCopy]:
+        """Ends whatever can still return a deleted row, or waits for its end. Returns what it has had to leave.
+
+        It may be slow, so it is called after `settle` only for receipts that can complete an erasure.
+        """
+        return ()
 
     def other_copies(self) -> Iterable[OtherCopy]:
         """What else, by the server's word, may still hold or return rows that were deleted here.

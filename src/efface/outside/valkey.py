@@ -18,9 +18,11 @@ from typing import Any
 
 import valkey
 
+from efface.api.outside import OtherCopy
 from efface.base.row_keys import stem_of
 from efface.outside.rows import Fields, Row
 from efface.outside.store import UNREAD, Claim, Page, RowError, Store, StoreError, failing_as, tenant_key
+from efface.outside.valkey_copies import REPLICAS, Replicas, search_indexes
 
 PAGE_ROWS = 1000
 TIMEOUT_S = 30
@@ -65,6 +67,14 @@ for at, name in ipairs(KEYS) do
 end
 return changed
 """  # fmt: skip
+# ARGV lists the fields that efface adds. They outlive an application's fields that expire one by one.
+_DELETE_IF_EXPIRED = """
+for _, name in ipairs(KEYS) do
+    local own = 0
+    for _, value in ipairs(redis.pcall('HMGET', name, unpack(ARGV))) do own = own + (value and 1 or 0) end
+    if own > 0 and own == redis.pcall('HLEN', name) then redis.call('DEL', name) end
+end
+"""
 # A restart changes the first id, and a failover the second.
 _RUN = """
 local run = redis.call('INFO', 'server'):match('run_id:(%x+)') .. redis.call('INFO', 'replication'):match('master_replid:(%x+)')
@@ -139,6 +149,7 @@ class ValkeyCache(Store):
         named = {"port": 6379, "db": 0} | self._db.connection_pool.connection_kwargs
         self._database = list(map(named.get, ("path", "host", "port", "db")))
         self.address, self.cache_kind = self._address_of(prefix), f"Valkey's database {named['db']}"
+        self._replicas = Replicas(self._db)
         self._own_put = f"{_PUT_WITHOUT_INFO} -- {[named['db'], prefix]!a}"
         self._own_put_id = hashlib.sha1(self._own_put.encode(), usedforsecurity=False).hexdigest()
 
@@ -200,7 +211,7 @@ class ValkeyCache(Store):
         cursor, names = self._scan(0)
         while cursor and not names:
             cursor, names = self._scan(cursor)
-        entries = [found[1] for found in self._read(names) if found]
+        entries = [found[1] for found in self._read(names) if found and not _has_only_keys(found)]
         for at, field in enumerate(self.fields.lineage if entries else ()):
             if all(values[at] is None for values in entries):
                 raise StoreError(f"Valkey: none of the first entries under {self._prefix!r} has the field {field!r}")
@@ -238,7 +249,7 @@ class ValkeyCache(Store):
     def _scan(self, cursor: int) -> tuple[int, list[bytes]]:
         cursor, names = self._db.scan(cursor, _pattern_of(self._prefix), PAGE_ROWS)
         own = _NOTE.encode(), _ERASED.encode()
-        return cursor, [name for name in names if name != _CLAIMS and not name.startswith(own)]
+        return cursor, [name for name in names if name not in (_CLAIMS, REPLICAS) and not name.startswith(own)]
 
     def _read(self, names: Sequence[bytes], with_versions: bool = False) -> list[Any]:
         return list(self._db.eval(_READ_EACH, len(names), *names, json.dumps(self._names), int(with_versions)))
@@ -258,8 +269,11 @@ class ValkeyCache(Store):
 
     def _rows(self, names: Sequence[bytes], with_versions: bool = False) -> list[Row]:
         """What is no hash cannot say whose it is, and comes as a row with no fields."""
-        rows = []
-        for name, found in zip(names, self._read(names, with_versions), strict=True):
+        rows, entries = [], dict(zip(names, self._read(names, with_versions), strict=True))
+        if bare := [name for name, found in entries.items() if found and _has_only_keys(found)]:
+            self._db.eval(_DELETE_IF_EXPIRED, len(bare), *bare, self.fields.keys, _WRITE)
+            entries.update(zip(bare, self._read(bare, with_versions), strict=True))
+        for name, found in entries.items():
             if found or self._db.type(name) not in (b"none", b"hash"):
                 stamp, values, digest = found or (b"", [], b"")
                 parsed = {
@@ -353,6 +367,8 @@ class ValkeyCache(Store):
 
     @_failing
     def epoch(self) -> str:
+        """The purger asks at each poll, so this is also when replicas are seen."""
+        self._replicas.count_absent()
         return str(self._db.eval(_RUN + "return run", 0).decode())
 
     @_failing
@@ -369,11 +385,32 @@ class ValkeyCache(Store):
             raise StoreError("Valkey: a replica has yet to get the deletions")
         if not all(files for files, _ in synced):
             raise StoreError("Valkey: the append-only file is not synced yet; if `appendfsync` is no, make it everysec")
-        if save:
-            self._await_saves()  # one that is under way may have begun before the deletions
-            self._db.execute_command(save)
-            if self._await_saves()[_SAVES[save]] != "ok":
-                raise StoreError(f"Valkey: {save} has failed, so a restart would undo the deletions")
+        if save and not self._save(save):
+            raise StoreError(f"Valkey: {save} has failed, so a restart would undo the deletions")
+
+    def _save(self, command: str) -> bool:
+        self._await_saves()  # one that is under way may have begun before the deletions
+        self._db.execute_command(command)
+        return bool(self._await_saves()[_SAVES[command]] == "ok")
+
+    @_failing
+    def expunge(self) -> list[OtherCopy]:
+        """An append-only file keeps each deleted entry until its next rewrite, and so does a snapshot beside it."""
+        about = self._db.info()
+        files = {"BGREWRITEAOF": "append-only file"} if about["aof_enabled"] else {}
+        if about["aof_enabled"] and about.get("rdb_saves"):
+            files["BGSAVE"] = "snapshot file"
+        files.pop(self._needed_save(about) or "", None)  # `settle` has written that one
+        return [
+            OtherCopy(file)
+            for command, file in files.items()
+            if not (self._db.eval(_MAY_CALL, 0, command) and self._save(command))
+        ]
+
+    @_failing
+    def other_copies(self) -> list[OtherCopy]:
+        absent = [OtherCopy("disconnected replica")] if self._replicas.count_absent() else []
+        return [*absent, *search_indexes(self._db, self._prefix)]
 
     def _needed_save(self, about: Mapping[str, Any]) -> str | None:
         """The command without which a deletion would not last. It raises if that is not to be had."""
@@ -411,6 +448,11 @@ class ValkeyCache(Store):
 
     def close(self) -> None:
         self._db.close()
+
+
+def _has_only_keys(found: list[Any]) -> bool:
+    """Of the fields that were read. The last of them holds the keys."""
+    return found[1][-1] is not None and not any(found[1][:-1])
 
 
 def _pattern_of(prefix: str) -> str:
