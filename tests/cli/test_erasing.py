@@ -1,6 +1,7 @@
 """The command erases the person who was meant, and says only what is true."""
 
 import hashlib
+import re
 import uuid
 from pathlib import Path
 
@@ -8,6 +9,9 @@ import pytest
 
 from efface.cli.exits import Exit
 from efface.client import Artifact, AsyncClient, Chunk, Client, HasNearIds, Parent, Record, Refused, Unavailable
+from efface.outside import Fields, Purger
+from efface.outside.memory import MemoryStore
+from tests.snapshots.living import until
 
 INPUTS = Path(__file__).parent / "inputs"
 RENEE = "ren\u00e9e@example.com"
@@ -186,3 +190,22 @@ def test_near_ids_that_no_shard_could_name_at_first_stop_the_wait(client, tenant
     assert left(client, tenant) == ["U1"]
     with pytest.raises(HasNearIds):
         erasing.wait(60)
+
+
+@pytest.mark.parametrize(("is_swept", "option"), [(False, "--allow-unknown-tenant"), (True, "--allow-unmatched")])
+def test_an_id_that_is_only_in_unread_rows_is_not_called_mistyped(efface, client, tenant, is_swept, option):
+    rows = {"bob": {"ticket": "of bob", "person": "bob"}}
+    purger = Purger(client, tenant, MemoryStore(rows, Fields(tenant=tenant, record="ticket", subjects=("person",))))
+    client.put_custodian(tenant, [tenant])
+    if is_swept:
+        until(lambda: purger.run_once() and not client.custodian(tenant).owes_sweep)
+    rows["ann"] = {"ticket": "of ann", "person": "ann"}
+    refused = efface("erase", tenant, "ann", "--yes", code=Exit.NOT_CONFIRMED)
+    assert f"Rows of {tenant} are unread" in refused and option in refused
+    assert efface("erase", tenant, "ann", "--dry-run", "--json")["unread_stores"] == [tenant]
+    asked = efface("erase", tenant, "ann", answer="y\n")
+    assert "also the ids that may be in an unread store?" in asked
+    assert not re.search("mistyped|match|nothing (was )?found", asked + refused.replace(option, ""), re.IGNORECASE)
+    until(lambda: purger.run_once() and client.find_erasures(tenant, "ann")[0].state == "complete")
+    assert list(rows) == ["bob"]
+    client.retire_custodian(tenant)

@@ -1,5 +1,6 @@
 """The console shows the outside stores that an erasure waits for, and what their receipts leave out."""
 
+import re
 import uuid
 
 import pytest
@@ -9,7 +10,10 @@ from efface.client import Client
 from efface.outside import Fields, OtherCopy, Purger
 from efface.outside.memory import MemoryStore
 from tests.console.test_console import sign_in
+from tests.console.test_truth import preview
 from tests.snapshots.living import until
+
+MISMATCH = re.compile("mistyped|no match|matche[sd] nothing|nothing matches|check its name", re.IGNORECASE)
 
 
 def expect_partly_verified(page):
@@ -94,3 +98,44 @@ def test_the_clusters_page_names_a_custodian_that_holds_up_erasures(page, cluste
     sign_in(page, cluster.token, "Cluster")
     expect(page.get_by_text("the custodian db holds up erasures")).to_be_visible()
     expect(page.get_by_text("Healthy:")).to_have_count(0)
+
+
+@pytest.mark.parametrize(("choice", "is_erased"), [("Erase the ids", True), ("Leave those ids out", False)])
+def test_an_id_that_may_be_in_an_unread_store_is_no_mismatch_and_is_asked_about(
+    page, cluster, tenant, choice, is_erased
+):
+    with Client(cluster.client_toml) as client:
+        client.put_records(tenant, [{"id": "of bob", "subjects": ["bob"]}])
+        client.put_custodian(name := f"db-{uuid.uuid4().hex[:8]}", [tenant])
+        sign_in(page, cluster.token, "New erasure")
+        preview(page, tenant, "ann\nbob")
+        expect(page.get_by_text(f"Rows of {name} are unread")).to_be_visible()
+        expect(page.get_by_role("row", name="ann")).to_contain_text("may be in an unread store")
+        expect(page.get_by_text(MISMATCH)).to_have_count(0)
+        page.get_by_role("button", name="Erase 2 targets").click()
+        expect(page.get_by_role("radio", name="Erase the ids")).to_be_focused()
+        page.get_by_role("radio", name=choice).check()
+        page.get_by_role("button", name=f"Erase {1 + is_erased} target").click()
+        expect(page.get_by_role("heading", name="Blocked", exact=True)).to_be_visible()
+        expect(page.get_by_role("alert").filter(has_text=name)).to_be_visible()
+        expect(page.get_by_text(MISMATCH)).to_have_count(0)
+        assert [bool(each) for each in client.find_erasures(tenant, "ann", "bob")] == [is_erased, True]
+        client.retire_custodian(name, abandon=True)
+
+
+def test_a_tenant_whose_only_store_is_unread_is_not_called_mistyped(page, cluster, tenant):
+    with Client(cluster.client_toml) as client:
+        client.put_custodian(name := f"db-{uuid.uuid4().hex[:8]}", [tenant])
+        sign_in(page, cluster.token, "Lineage")
+        page.get_by_label("Tenant").fill(tenant)
+        page.get_by_label("Id", exact=True).fill("ann")
+        page.get_by_role("button", name="Show lineage").click()
+        expect(page.get_by_text(f"Rows of {name} are unread")).to_be_visible()
+        page.get_by_role("link", name="New erasure").click()
+        expect(page.get_by_label("Ids")).to_be_visible()
+        preview(page, tenant, "ann")
+        expect(page.get_by_text(MISMATCH)).to_have_count(0)
+        page.get_by_role("checkbox", name="Erase the ids").check()
+        page.get_by_role("button", name="Erase 1 target").click()
+        expect(page.get_by_text("The erasure waits for that.")).to_be_visible()
+        client.retire_custodian(name, abandon=True)

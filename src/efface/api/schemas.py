@@ -887,7 +887,9 @@ class ReachTotals(Reply):
 
 
 class Reaches(Reply):
-    """The lists name up to 1,000 of what `total` counts under the same names. They are null for the audit role."""
+    """The lists name up to 1,000 of what `total` counts under the same names. They are null for the audit role.
+
+    `unread_stores` are the tenant's outside stores. Rows that a purger has yet to read count in no result."""
 
     results: list[Reach]
     total: ReachTotals | None = None
@@ -895,6 +897,7 @@ class Reaches(Reply):
     shared_records: list[str] | None = None
     lost_artifacts: list[str] | None = None
     lost_shared_artifacts: list[str] | None = None
+    unread_stores: list[str] = []
 
 
 class NearIds(Reply):

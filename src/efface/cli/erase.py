@@ -188,6 +188,14 @@ def _settle_near(preview: Preview, unasked: bool) -> None:
 
 
 def _check_matches(preview: Preview, allow_unmatched: bool, allow_unknown_tenant: bool) -> None:
+    is_allowed = allow_unknown_tenant if preview.unknown_tenant else allow_unmatched
+    if preview.unread and preview.unmatched and not is_allowed:
+        option = "--allow-unknown-tenant" if preview.unknown_tenant else "--allow-unmatched"
+        raise Stop(
+            Exit.NOT_CONFIRMED,
+            f"nothing was erased, because the cluster cannot tell whether some targets have data. {preview.unread}",
+            f"Pass {option} to erase them all the same, or first run `efface custodian run NAME --once`.",
+        )
     if preview.unknown_tenant and not allow_unknown_tenant:
         raise Stop(
             Exit.NOT_CONFIRMED,
@@ -207,6 +215,7 @@ def _get_consent(preview: Preview, yes: bool, typed_name: str | None) -> None:
     if not preview.items[0].target.everything:
         if not yes:
             also = ", and block the unmatched ids too" if preview.unmatched else ""
+            also = ", also the ids that may be in an unread store" if also and preview.unread else also
             confirm(f"This cannot be undone. Erase{also}?")
     elif typed_name is None and not yes:
         confirm(f"This cannot be undone. Type the tenant's name ({printable(tenant)}) to erase all of it", tenant)
@@ -253,6 +262,7 @@ def _show_result(preview: Preview, repeats: Sequence[Entry], as_json: bool) -> N
             for item in sorted(items, key=lambda item: item.line or math.inf)
         ]
         about = {"tenant": preview.tenant, "unknown_tenant": preview.unknown_tenant, "total": preview.total}
+        about["unread_stores"] = preview.reaches.unread_stores
         losses = "shared_records", "lost_artifacts", "lost_shared_artifacts"
         print_json(about | {name: getattr(preview.reaches, name) for name in losses} | {"targets": targets})
     else:

@@ -68,6 +68,13 @@ class Preview:
         ]
 
     @property
+    def unread(self) -> str:
+        """Why a target may have data that the preview does not show, if it may."""
+        if not (stores := self.reaches.unread_stores):
+            return ""
+        return f"Rows of {', '.join(stores)} are unread if they came after its purger last read it, or if it never has."
+
+    @property
     def remains(self) -> Remains:
         return _remains([item.reach for item in self.items], self.total)
 
@@ -84,7 +91,7 @@ class Preview:
     def show(self, err: bool) -> None:
         tell, of_records = remark if err else say, self.items[0].target.record is not None
         rows = [
-            (item.label, reach.records, reach.chunks, reach.artifacts, reach.other_subjects, _note(reach))
+            (item.label, reach.records, reach.chunks, reach.artifacts, reach.other_subjects, _note(reach, self.unread))
             for item in self.items[:ROWS_SHOWN]
             for reach in [item.reach]
         ]
@@ -139,7 +146,12 @@ class Preview:
             yield f"{about}{counted(mixed, 'lost artifact')} also covered records that stay, and must be posted again."
 
     def _doubts(self) -> Iterator[str]:
-        if self.unknown_tenant:
+        if self.unread:
+            yield f"{self.unread} They are not counted here, and an erasure takes them too."
+        if self.unread and (unmatched := self.unmatched):
+            yield f"The cluster knows no record of {counted(len(unmatched), 'target')}, but unread rows may have some:"
+            yield from (f"  {item.label}" for item in unmatched)
+        elif self.unknown_tenant:
             yield (
                 f"The tenant {self.tenant} is not known to have held data."
                 " Its name may be mistyped, and is never a pattern."
@@ -187,9 +199,11 @@ def _spelled_out(name: str) -> str:
     return "".join(ascii(char)[1:-1] if unicodedata.combining(char) else char for char in repr(name))
 
 
-def _note(reach: Reach) -> str:
+def _note(reach: Reach, unread: str) -> str:
     if reach.found is False:
         return "blocked already, and matched nothing"
     if reach.deleted_records:
         return f"and what is left of {counted(reach.deleted_records, 'deleted record')}"
-    return "erased already" if reach.erased else "" if is_known(reach) else "matches nothing"
+    if not is_known(reach):
+        return "may be in an unread store" if unread else "matches nothing"
+    return "erased already" if reach.erased else ""

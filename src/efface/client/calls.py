@@ -297,14 +297,16 @@ class AsyncClient(OutsideCalls):
             return await self._session.call(b"POST", path, schemas.Reaches, body, tenant=tenant, is_read=True)
 
         replies = await send_in_parts(batches(_as_targets(targets), limits.TARGETS), ask)
-        if len(replies) == 1:
-            return replies[0]
+        if len(replies) < 2:
+            return replies[0] if replies else schemas.Reaches([])
         results = [reach for reply in replies for reach in reply.results]
-        lists = (
+        shared, lost, lost_shared = (
             None if None in parts else sorted({name for part in parts for name in part})
             for parts in zip(*map(_losses_in, replies), strict=True)
         )
-        return schemas.Reaches(results, None, any(reply.unknown_tenant for reply in replies), *lists)
+        is_unknown = any(reply.unknown_tenant for reply in replies)
+        unread = sorted({name for reply in replies for name in reply.unread_stores})
+        return schemas.Reaches(results, None, is_unknown, shared, lost, lost_shared, unread)
 
     async def near(self, tenant: str, *targets: str | Target) -> list[list[str]]:
         """For each target, the stored ids that are spelled almost like it. It is the cheap part of `preview`."""

@@ -101,6 +101,7 @@ class Previewing(Front):
             shared_records=_listed((name for part in by_shard for name in part.shared), lists),
             lost_artifacts=_listed((name for part in by_shard for name in part.lost), lists),
             lost_shared_artifacts=_listed((name for part in by_shard for name in part.lost_shared), lists),
+            unread_stores=sorted(self.state.outside.of(key)),  # even a running purger reads new rows only daily
         )
 
     async def matched(self, key: bytes, targets: list[bytes]) -> list[bool | None]:
@@ -144,6 +145,8 @@ class Previewing(Front):
         self, key: bytes, targets: list[s.Target], digests: list[bytes], found: Sequence[bool | None]
     ) -> Sequence[bool | None]:
         """What erased targets have `matched`, with None where the ledger cannot rule out that they had records."""
+        if self.state.outside.covers(key):  # a purger may yet find rows that have no keys
+            return [each or None for each in found]
         if False not in found or not (self.state.tenants[key].shards or self.state.losses.latest_at):
             return found
         call = MayHaveLost(self.state.position, key)

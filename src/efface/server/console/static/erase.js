@@ -7,7 +7,7 @@ import { idList, idName, markedList } from "./lists.js";
 import { marked, sharedRecords, summariesNotice } from "./losses.js";
 import { remains } from "./remains.js";
 import { byLine, label, targetsIn } from "./targets.js";
-import { ERASABLE, NO_MATCH, count, number } from "./words.js";
+import { ERASABLE, NO_MATCH, count, number, unreadRows } from "./words.js";
 
 const ROWS_SHOWN = 200;
 const GUARD_MS = 1000;
@@ -82,9 +82,10 @@ function focusHeading(region) {
 
 const isMiss = (reach) => !reach.erased && !reach.records && !reach.deleted_records && !reach.artifacts;
 
-function remark(id, reach) {
+function remark(id, reach, unread) {
   if (reach.found === false) return badge("already blocked, no match", "warn");
   if (reach.erased) return badge(reach.found ? "already blocked, had records" : "already blocked", "plain");
+  if (isMiss(reach) && unread) return badge(`may be in an unread store${/^\s|[\s,;]$/.test(id) ? ": note its ends" : ""}`, "warn");
   if (isMiss(reach) && /[,;]$/.test(id)) return badge(`no match: note the ${id.at(-1)} at its end`, "warn");
   if (isMiss(reach)) return badge(id === id.trim() ? "no match" : "no match: note its spaces", "warn");
   return [
@@ -94,7 +95,8 @@ function remark(id, reach) {
   ];
 }
 
-function preview(targets, { results, total, unknown_tenant }) {
+function preview(targets, { results, total, unknown_tenant, unread_stores }) {
+  const unread = unread_stores.length > 0;
   const misses = results.filter(isMiss).length;
   const shown = Math.max(ROWS_SHOWN, misses);
   const rows = results
@@ -104,11 +106,13 @@ function preview(targets, { results, total, unknown_tenant }) {
     .map(([id, reach]) => [
       idName(id),
       ...[reach.records, reach.chunks, reach.artifacts, reach.other_subjects].map(number),
-      remark(id, reach),
+      remark(id, reach, unread),
     ]);
   return [
-    unknown_tenant && notice("bad", "This tenant is not known to have held data. Check its name."),
-    !unknown_tenant && misses > 0 && notice("warn", `Nothing matches ${count(misses, "target")}. ${NO_MATCH}`),
+    unread && notice("plain", `${unreadRows(unread_stores)} They are not counted here, and an erasure takes them too.`),
+    unread && misses > 0 && notice("warn", `The cluster knows no record of ${count(misses, "target")}, but unread rows may have some.`),
+    !unread && unknown_tenant && notice("bad", "This tenant is not known to have held data. Check its name."),
+    !unread && !unknown_tenant && misses > 0 && notice("warn", `Nothing matches ${count(misses, "target")}. ${NO_MATCH}`),
     table(["Target", "Records", "Chunks", "Summaries", targets[0].record ? "People" : "Other people", "Note"], rows),
     results.length > shown && el("p", {}, `And ${count(results.length - shown, "more target")}.`),
     total.targets < results.length && el("p", {}, "Some targets are spellings of one id, and will share an erasure."),
@@ -153,22 +157,27 @@ function leftovers({ results, total }) {
 }
 
 /** Enter ticks it. A browser would instead send the form, and so erase. */
-function checkbox(required) {
+function checkbox(required, attributes = {}) {
   function onkeydown(event) {
     if (event.key !== "Enter") return;
     event.preventDefault();
     if (!event.repeat) event.target.click();
   }
-  return el("input", { type: "checkbox", required, onkeydown });
+  return el("input", { type: "checkbox", required, onkeydown, ...attributes });
 }
 
-function confirmation(request, { results, unknown_tenant }, near, { controls, outcome, draft, kept, reportLate }) {
+const unreadChoice = () => checkbox(true, { type: "radio", name: "unread" });
+
+function confirmation(request, { results, unknown_tenant, unread_stores }, near, { controls, outcome, draft, kept, reportLate }) {
   const { tenant, targets, reference } = request;
   const matches = targets.filter((_, index) => !isMiss(results[index]));
   const typed = targets[0].everything && input("typed", { required: true });
-  const anyway = matches.length < targets.length && checkbox(!matches.length);
+  const unread = unread_stores.length > 0;
+  // An id that may be in an unread store is neither erased nor left out by default.
+  const leave = unread && matches.length > 0 && matches.length < targets.length && unreadChoice();
+  const anyway = matches.length < targets.length && (leave ? unreadChoice() : checkbox(!matches.length));
   const declined = near.length > 0 && checkbox(true);
-  const chosen = () => (anyway.checked || !matches.length ? targets : matches);
+  const chosen = () => ((leave ? !leave.checked : anyway.checked || !matches.length) ? targets : matches);
   const caption = () => (typed ? "Erase the whole tenant" : `Erase ${count(chosen().length, "target")}`);
   // The second click of a double click was aimed at whatever stood here before.
   const button = el("button", { class: "danger", onclick: (event) => event.detail > 1 && event.preventDefault() }, caption());
@@ -186,7 +195,7 @@ function confirmation(request, { results, unknown_tenant }, near, { controls, ou
       const reply = await post(tenantPath(tenant, "erasures"), body).catch(byLine(sent, draft.ids));
       const missed = sent.filter((target, index) => !(reply.erasures[index].found ?? matches.includes(target)));
       const unsent = sent === targets ? [] : targets.filter((_, index) => isMiss(results[index]));
-      fill(outcome, (draft.done = blocked(request, reply.erasures, missed, unsent, kept)));
+      fill(outcome, (draft.done = blocked(request, reply.erasures, missed, unsent, kept, unread_stores)));
       focusHeading(outcome);
     } catch (error) {
       const message = error.refused ? error.message : `The erasure may not have arrived, and is safe to send again. ${error.message}`;
@@ -205,7 +214,8 @@ function confirmation(request, { results, unknown_tenant }, near, { controls, ou
     {},
     el("p", {}, "An erasure cannot be undone, and its id can never be used again in this tenant."),
     declined && el("label", { class: "check" }, declined, "The ids spelled almost the same are other people: leave them"),
-    anyway && el("label", { class: "check" }, anyway, "Also block what matches nothing now"),
+    anyway && el("label", { class: "check" }, anyway, unread ? "Erase the ids that may be in an unread store" : "Also block what matches nothing now"),
+    leave && el("label", { class: "check" }, leave, "Leave those ids out, with any rows that they have there"),
     typed && field(["To erase everything of ", name(tenant), ", type its name"], typed),
     trouble,
     button,
@@ -213,21 +223,24 @@ function confirmation(request, { results, unknown_tenant }, near, { controls, ou
   return el("form", { onsubmit, onchange: () => fill(button, caption()), class: "confirm" }, own);
 }
 
-function blocked({ tenant, reference }, erasures, missed, unsent, kept) {
+function blocked({ tenant, reference }, erasures, missed, unsent, kept, unread) {
   const ids = [...new Set(erasures.map((erasure) => erasure.id))];
   const to = ids.length > 1 ? { href: "#erasures", onclick: () => followErasures(kept, { tenant, reference }) } : { href: `#erasure?id=${ids[0]}` };
   const follow = el("a", to, ids.length > 1 && !reference ? "See all of this tenant's erasures" : "Follow the purge");
   const found = missed.length < erasures.length;
   const effect = found ? "no search or read returns the data any more" : "whatever arrives later is refused";
+  const [doubt, heading] = unread.length
+    ? [`The cluster knows no record of ${count(missed.length, "target")} yet. ${unreadRows(unread)} The erasure waits for that.`, "Blocked, and still to be looked for"]
+    : [`No stored record matched ${count(missed.length, "target")}. ${NO_MATCH}`, "Blocked with no match"];
   const merged = ids.length < erasures.length && `Spellings of one id share an erasure, so there ${ids.length > 1 ? "are" : "is"} ${count(ids.length, "erasure")}. `;
   const left = () => Object.assign(input("left-out", { readonly: true, rows: Math.min(unsent.length, 8) }, "textarea"), { value: unsent.map(label).join("\n") });
   return card(
     "Blocked",
     notice(found ? "good" : "plain", `Blocked ${count(erasures.length, "target")}: ${effect}. `, merged, follow),
     // The preview knows only what is stored now, so only an erasure's own page can say that there never was a record.
-    missed.length > 0 && [notice("warn", `No stored record matched ${count(missed.length, "target")}. ${NO_MATCH}`), idList("Blocked with no match", missed.map(label))],
+    missed.length > 0 && [notice("warn", doubt), idList(heading, missed.map(label))],
     unsent.length > 0 && [
-      notice("warn", `Left out ${count(unsent.length, "target")} that matched nothing.`),
+      notice("warn", `Left out ${count(unsent.length, "target")} that ${unread.length ? `may have rows in ${unread.join(", ")}` : "matched nothing"}.`),
       field("Not erased", left(), "Copy them to follow them up. They are kept here until you edit the form or start a new erasure."),
     ],
   );

@@ -17,7 +17,7 @@ export function erasurePage({ parameters: { id = "" }, watch }) {
       region,
       caveats(erasure),
       erasure.target === "redaction" && el("p", {}, "A redaction erases the earlier versions of a record, and leaves the later ones."),
-      erasure.found === false && notice("warn", `Nothing was found, so nothing was erased. ${NO_MATCH}`),
+      erasure.found === false && notice("warn", `Nothing was found, so nothing was erased. ${erasure.abandoned ? "" : NO_MATCH}`),
       el("div", { class: "columns" }, card("Request", facts(erasure)), card("Timeline", timeline(erasure))),
       complete ? card("Proof", proof(path, erasure)) : card("Waiting for", waiting(erasure)),
       erasure.outside && card("Outside stores", outsideStores(erasure)),

@@ -6,7 +6,7 @@ import { findErasures } from "./find.js";
 import { markedList } from "./lists.js";
 import { marked, sharedRecords, summariesNotice } from "./losses.js";
 import { picture } from "./picture.js";
-import { TARGETS, count, time } from "./words.js";
+import { TARGETS, count, time, unreadRows } from "./words.js";
 
 const LISTS = ["records", "artifacts", "shared_records", "lost_artifacts", "lost_shared_artifacts"];
 const IDS_A_CALL = 10_000;
@@ -35,17 +35,22 @@ async function wholeLineage({ tenant, kind, id }) {
   do pages.push(await post(tenantPath(tenant, "lookup/lineage"), { [kind]: id, cursor: pages.at(-1)?.next, limit: IDS_A_CALL }));
   while (pages.at(-1).next);
   const { records, artifacts } = pages[0].totals;
-  if (!records && !artifacts) return { erasure: (await findErasures(tenant, [{ [kind]: id }])).erasures[0] };
+  if (!records && !artifacts) {
+    const targets = [{ [kind]: id }];
+    const [found, reaches] = await Promise.all([findErasures(tenant, targets), post(tenantPath(tenant, "lineage"), { targets })]);
+    return { erasure: found.erasures[0], unread: reaches.unread_stores };
+  }
   return { ...pages[0], ...Object.fromEntries(LISTS.map((list) => [list, pages.flatMap((page) => page[list])])) };
 }
 
 function reach(target, lineage) {
-  const { totals, other_subjects: others, erasure } = lineage;
+  const { totals, other_subjects: others, erasure, unread } = lineage;
   if (erasure) {
     const what = erasure.target === "everything" ? "The whole tenant" : "This id";
     const link = el("a", { href: `#erasure?id=${erasure.id}` }, "See its erasure");
     return notice("plain", `${what} has been blocked since ${time(erasure.blocked_at)}. `, link);
   }
+  if (!totals && unread.length) return notice("warn", `The cluster knows no record of this id, but unread rows may have some. ${unreadRows(unread)}`);
   if (!totals) return notice("warn", "Nothing matches. The id or the tenant may be mistyped, or the records were deleted or may have gone with someone else's erasure.");
   const whose =
     target.kind === "record"

@@ -14,6 +14,8 @@ export const TARGETS = { ...ERASABLE, redaction: "Redaction" };
 
 export const NO_MATCH = "The id may be mistyped, or its records were deleted or may have gone with someone else's erasure.";
 
+export const unreadRows = (stores) => `Rows of ${stores.join(", ")} are unread if they came after its purger last read it, or if it never has.`;
+
 const UNSEEN = /^\s|\s$|[^\S ]|[\p{C}\p{Default_Ignorable_Code_Point}\u0300-\u036f]/gu;
 // A letter's accent, or a joiner in a word of a script with no letter case, such as Persian or Sinhala.
 const ORDINARY = /^(?:[\p{L}\p{M}][\u0300-\u034e]|[\p{Lo}\p{M}][\u200c\u200d][\p{Lo}\p{M}])/u;
