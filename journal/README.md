@@ -47,6 +47,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Where settings live](settings.md)
 - [What a restore cannot check](restore-on-trust.md)
 - [A start on a backup that includes the bundle](start-on-a-backup.md)
+- [What a bucket's own settings can do, and who looks](bucket-settings.md)
 - [One pass at the upgrade](upgrade-pass.md)
 
 ## Writes and replicas

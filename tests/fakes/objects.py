@@ -81,6 +81,12 @@ class MemoryStore:
     async def require_no_history(self, prefix: str) -> None:
         """It keeps none."""
 
+    async def require_no_expiry(self) -> None:
+        """It has no rules."""
+
+    async def keep_reserve(self) -> None:
+        """It keeps none."""
+
     def _change(self) -> None:
         if self.changes_left <= 0:
             raise ArchiveError("crashed")

@@ -63,7 +63,7 @@ SERVERS = {"seaweedfs": _seaweedfs, "minio": _minio}
 
 
 @contextlib.contextmanager
-def running(kind, folder):
+def running(kind, folder, **settings):
     """Gives the variables that reach the bucket `efface`."""
     port, reservation = reserve_block()
     environment = {
@@ -74,7 +74,8 @@ def running(kind, folder):
     own = {"MINIO_ROOT_USER": KEY, "MINIO_ROOT_PASSWORD": SECRET, "MINIO_UPDATE": "off", "MINIO_BROWSER": "off"}
     with reservation, open(folder / "output", "wb") as output:
         command = SERVERS[kind](folder, port)
-        server = subprocess.Popen(command, cwd=folder, env=plain_environment() | own, stdout=output, stderr=output)
+        variables = plain_environment() | own | settings
+        server = subprocess.Popen(command, cwd=folder, env=variables, stdout=output, stderr=output)
         try:
             asyncio.run(_first_write(environment, server))
             yield environment

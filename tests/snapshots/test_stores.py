@@ -1,10 +1,13 @@
 """One contract, for the folder, real S3 servers and the fake that the other tests use."""
 
 import asyncio
+import errno
+import itertools
 import os
 import secrets
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
+from pathlib import Path
 
 import pytest
 
@@ -215,3 +218,18 @@ async def test_a_claim_of_a_folder_stops_an_earlier_writer_that_is_discarding(tm
     with pytest.raises(TakenOver):
         await earlier.discard(["keys/2"])
     assert await later.names("keys") == ["keys/2"]
+
+
+@pytest.mark.parametrize("code", [errno.ESTALE, errno.ENOENT])
+async def test_a_file_that_another_machine_replaces_during_a_read_is_opened_again(tmp_path, monkeypatch, code):
+    def open_once_in_vain(path, *arguments):
+        if next(turns) % 2 == 0:
+            raise OSError(code, os.strerror(code))
+        return real_open(path, *arguments)
+
+    await (store := FolderStore(tmp_path)).swap("tail", b"latest", None)
+    turns, real_open = itertools.count(), Path.open
+    monkeypatch.setattr(Path, "open", open_once_in_vain)
+    assert (await store.get("tail")).data == b"latest"
+    assert await store.get_range("tail", 1, 3) == b"at"
+    assert (await store.times("tail")).modified_ns

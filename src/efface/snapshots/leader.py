@@ -16,7 +16,7 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, now_s, together
 from efface.bundle.carbons import public_key_of, secret_from
-from efface.bundle.stores.objects import ArchiveError, Full, ObjectStore, TakenOver
+from efface.bundle.stores.objects import ArchiveError, Full, ObjectStore, TakenOver, Unfit
 from efface.bundle.succession import require_unclaimed
 from efface.cluster.control import calls as control_calls
 from efface.cluster.control import commands as c
@@ -29,6 +29,7 @@ from efface.snapshots.archive import Archive
 from efface.snapshots.election import Election, NotShared
 from efface.snapshots.heartbeats import HEARTBEAT_S
 from efface.snapshots.leadership import Leadership
+from efface.snapshots.lost_markers import mend_marker
 from efface.snapshots.move.abandoned_places import Disowning
 from efface.snapshots.move.late_sheets import LateSheets
 from efface.snapshots.move.moving import ArchiveMover
@@ -272,6 +273,9 @@ class SnapshotLeader:
         if await attempt(adopt_earlier_copy(self._sites.at(), self._env.config, self._state)):
             log.error("the recovery bundle is a copy from before the cluster was restored")
             return
+        if await attempt(mend_marker(self._sites.at(), self._env.config, self._state)):
+            log.error("a bucket had lost the snapshots' marker, which has been written again")
+            return
         if self._election.lost and not snapshots.kept and self._failure and now_s() > self._failing_s + FAILING_S:
             log.error("the snapshot archive is abandoned, and certificates will say so")
             await self._follower.propose(c.AbandonArchive(snapshots.marker, snapshots.taken, self._env.wall_ms()))
@@ -295,6 +299,7 @@ class SnapshotLeader:
             await require_unclaimed(site.content, snapshots.own_markers)
             if any(not site.is_own_marker(name) for name in await site.content.names(MARKERS)):
                 raise NotShared(f"{site.content.place} holds another cluster's backups; see `efface snapshot move`")
+            await site.require_no_expiry()
             await self._election.prove_shared(marker := site.new_marker())
             name = snapshots.secret
             if snapshots.taking and await self._is_key_lost():
@@ -309,7 +314,7 @@ class SnapshotLeader:
                 await self._follower.propose(c.OpenArchive(marker, await self._disowning.unmark_copies(found), name))
                 await self._election.hold()
         except ArchiveError as failure:
-            if not isinstance(failure, NotShared) or not snapshots.taking:
+            if not isinstance(failure, NotShared | Unfit) or not snapshots.taking:
                 raise
             await fail_snapshot(self._follower, snapshots.taking, str(failure))
 

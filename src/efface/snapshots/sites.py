@@ -11,10 +11,12 @@ from typing import Protocol, TypeVar
 
 from efface.base.config import shared
 from efface.base.config.layout import Credentials
-from efface.base.config.settings import PLACE_KEYS
+from efface.base.config.settings import PLACE_KEYS, NodeConfig
 from efface.bundle import facts
 from efface.bundle.stores.objects import ANCHOR, ArchiveError, Conflict, Full, ObjectStore, TakenOver
+from efface.bundle.tail import Bundle
 from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.state import ClusterState
 from efface.snapshots.bundle import HEAD, Head, last_part
 from efface.snapshots.format.content import ContentFile
 
@@ -80,6 +82,11 @@ class Site:
         if self.holds_plain:
             await self.content.require_no_history(folder)
 
+    async def require_no_expiry(self) -> None:
+        """Before the places are given anything. Later the nodes only warn, since erasures and snapshots must go on."""
+        for store in self.stores:
+            await store.require_no_expiry()
+
     async def delete_content(self, names: list[str]) -> None:
         """A sealed file that a late write brings back opens with no key."""
         await (self.content.bury if self.holds_plain else self.content.delete)(names)
@@ -99,12 +106,21 @@ class Site:
                         await store.swap(ANCHOR, b"efface-anchor-1\n", None)
                 await store.swap(marker, await _marker_of(store) if is_archives else _MARKER, None)
 
+    async def replace_marker(self, marker: str, store: ObjectStore) -> None:
+        """Of one that was lost. It does not say that this is the storage in which the first was left."""
+        await store.swap(marker, _MARKER, None)
+
     async def has_marker(self, marker: str) -> bool:
         return all(await for_each(self.stores, lambda store: store.get(marker)))
 
     async def require_marker(self, marker: str) -> None:
         if not await self.has_marker(marker):
             raise ArchiveError(f"{self.content.place} or {self.bundle.place} is no longer the same storage")
+
+    async def has_tail_in_force(self, config: NodeConfig, state: ClusterState) -> bool:
+        """False once a restore or a move has taken the bundle."""
+        tail, known = await Bundle.of(config, self.bundle).read(), state.bundle
+        return bool(tail and not tail.moved_to and (tail.origin, tail.generation) == (known.origin, known.generation))
 
     async def try_write(self, marker: str) -> None:
         """Fails or hangs if a place takes no writes. One that is only full, or has another writer, does.

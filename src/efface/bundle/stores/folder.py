@@ -25,7 +25,7 @@ import stat
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import TypeVar
+from typing import BinaryIO, TypeVar
 
 from efface.base.birth_times import birth_ns
 from efface.base.config.files import sync_folder
@@ -41,6 +41,7 @@ PAUSE_S = 0.002  # at most, and doubling, between rivals that have deleted each 
 PUBLISHED_WITHIN_NS = 30 * 10**9  # from the writing of a draft to its renaming
 
 _FULL = (errno.ENOSPC, errno.EDQUOT)
+_READ_TRIES: dict[int | None, int] = {errno.ESTALE: 8, errno.ENOENT: 2}
 _TWINNED, _TWIN = "tail", "tail-time"  # the object whose age a restore asks for
 _WRITER = "efface-writer-"  # and its turn
 _DRAFT = re.compile(r"([0-9a-f]{16}-)?[0-9a-f]{16}|taken-[0-9]+")
@@ -68,12 +69,11 @@ class FolderStore:
         return await self._run(look)
 
     async def times(self, name: str) -> Times:
-        def look() -> Times:
-            with open(self._root / name, "rb") as file:  # the name may pass to a newer file at any time
-                found, born_ns = os.fstat(file.fileno()), birth_ns(Path(f"/proc/self/fd/{file.fileno()}"))
+        def look(file: BinaryIO) -> Times:  # the name may pass to a newer file at any time
+            found, born_ns = os.fstat(file.fileno()), birth_ns(Path(f"/proc/self/fd/{file.fileno()}"))
             return Times(found.st_mtime_ns, born_ns or self._made_since_ns(found), birth_ns(self._root))
 
-        return await self._run(look)
+        return await self._run(lambda: _with_file(self._root / name, look))
 
     def _made_since_ns(self, found: os.stat_result) -> int:
         """With no birth time, the inode's last change stands in. A later `chown` then looks like a copy."""
@@ -100,12 +100,11 @@ class FolderStore:
         return await self._run(lambda: _read(self._root / name))
 
     async def get_range(self, name: str, start: int, end: int) -> bytes:
-        def read() -> bytes:
-            with open(self._root / name, "rb") as file:
-                file.seek(start)
-                return file.read(end - start)
+        def read(file: BinaryIO) -> bytes:
+            file.seek(start)
+            return file.read(end - start)
 
-        return await self._run(read)
+        return await self._run(lambda: _with_file(self._root / name, read))
 
     async def put(self, name: str, data: bytes) -> None:
         await self._write(name, data, lambda: True)
@@ -155,8 +154,14 @@ class FolderStore:
         if not fits_a_backup(size, await self._run(lambda: os.statvfs(self._root))):
             raise Full(f"the disk of {self.place} is full, but for the room that is kept for erasures")
 
+    async def keep_reserve(self) -> None:
+        """A file system tells its room."""
+
     async def require_no_history(self, prefix: str) -> None:
         """A file system does not tell of its own snapshots and backups."""
+
+    async def require_no_expiry(self) -> None:
+        """A file system has no such rules."""
 
     def _own_drafts(self) -> Path:
         if self._drafts is None:
@@ -287,12 +292,24 @@ class FolderStore:
 
 def _read(path: Path) -> Stored | None:
     try:
-        # Opening the folder makes an NFS client forget names that another machine has renamed since.
-        os.close(os.open(path.parent, os.O_RDONLY | os.O_DIRECTORY))
-        data = path.read_bytes()
+        data = _with_file(path, lambda file: file.read())
     except FileNotFoundError:
         return None
     return Stored(data, _tag_of(data))
+
+
+def _with_file(path: Path, use: Callable[[BinaryIO], T]) -> T:
+    """On NFS, a file that another machine replaces meanwhile is stale or absent, and its name has the new one."""
+    tried = 0
+    while True:
+        # Opening the folder makes an NFS client forget names that another machine has renamed since.
+        os.close(os.open(path.parent, os.O_RDONLY | os.O_DIRECTORY))
+        try:
+            with path.open("rb") as file:
+                return use(file)
+        except OSError as error:
+            if (tried := tried + 1) >= _READ_TRIES.get(error.errno, 1):
+                raise
 
 
 def _sync_parents(paths: list[Path]) -> None:

@@ -8,6 +8,8 @@ from efface.base.errors import Unavailable
 OWN_NAME = re.compile(r"(entries|keys|log|manifests|content-[0-9a-f]+/[0-9]+-[0-9a-f]+)/[0-9]+(\.[0-9]+)?-[0-9a-f]{16}")
 RESERVED = b"efface-reserved-1\n"
 ANCHOR = "anchor"  # is written once, so that its time tells a place from a copy
+BALLAST = "reserve/ballast"  # in the bundle's bucket: takes up the room that is kept for erasures
+HAS_HAD_BALLAST = "reserve/laid"  # tells a ballast that was used up from one that has never fitted
 
 
 class ArchiveError(Unavailable):
@@ -16,6 +18,10 @@ class ArchiveError(Unavailable):
 
 class Full(ArchiveError):
     """The place has no room, or its quota is used up. Reading and deleting still work."""
+
+
+class Unfit(ArchiveError):
+    """The place has a setting under which it keeps what must go, or loses what must stay."""
 
 
 class TakenOver(ArchiveError):
@@ -100,8 +106,14 @@ class ObjectStore(Protocol):
     async def require_room(self, size: int) -> None:
         """Before a write that can be done without. Raises Full if it would take the room that erasures need."""
 
+    async def keep_reserve(self) -> None:
+        """Sets that room aside, in a place that does not tell how much it has. It is called again and again."""
+
     async def require_no_history(self, prefix: str) -> None:
-        """Raises if the store shows that it keeps what was overwritten or deleted under names that start so."""
+        """Raises Unfit if the store shows that it keeps what was overwritten or deleted under names that start so."""
+
+    async def require_no_expiry(self) -> None:
+        """Raises Unfit if the store shows that it takes old objects away."""
 
 
 async def own_names(store: ObjectStore, folder: str) -> list[str]:

@@ -5,6 +5,9 @@ The endpoint and credentials are only ever the ones given: no metadata service o
 A condition does not stop a write that arrives after its object was deleted: "absent" holds again, and MinIO takes any
 tag then. So a file that is buried leaves a tombstone, an empty object that is neither listed nor read. A bucket with no
 room for one keeps the file until every write that was sent is too old to be taken.
+
+A bucket does not tell its room, so the bundle's keeps a *ballast*. A write that finds no room deletes it, and writes
+that can be done without are refused until it fits again (journal/bucket-settings.md).
 """
 
 import asyncio
@@ -12,15 +15,32 @@ import contextlib
 import re
 import secrets
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from datetime import timedelta
+from typing import TypeVar
 from xml.etree.ElementTree import ParseError
 
 from obstore.exceptions import BaseError
 
-from efface.bundle.stores.objects import ANCHOR, OWN_NAME, ArchiveError, Conflict, Full, Identity, Stored, Times
-from efface.bundle.stores.s3_calls import PARALLEL_WRITES, Calls
+from efface.bundle.stores.lifecycle import harmful_rule
+from efface.bundle.stores.objects import (
+    ANCHOR,
+    BALLAST,
+    HAS_HAD_BALLAST,
+    OWN_NAME,
+    ArchiveError,
+    Conflict,
+    Full,
+    Identity,
+    Stored,
+    Times,
+    Unfit,
+)
+from efface.bundle.stores.proxies import proxy_for
+from efface.bundle.stores.s3_calls import PARALLEL_WRITES, Caller, Calls
 from efface.bundle.stores.versions import Bucket
+
+T = TypeVar("T")
 
 TRIES = 4
 PAUSE_S = 0.05  # doubles with each try
@@ -29,6 +49,8 @@ TOMBSTONE_LIFE = timedelta(days=1)  # far beyond the 15 minutes for which S3 acc
 SENT = "text-sent"  # is rewritten before plain text is sent, so that its time says when that last was
 SENT_LASTS_S = 60.0
 LATE = timedelta(minutes=35)  # those 15 minutes, as many for a clock that is ahead, and SENT_LASTS_S
+BALLAST_BYTES = 64 << 20
+ROOM_LASTS_S = 2.0
 
 _REQUIRED = ("AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
 _FULL = re.compile("QuotaExceeded|StorageFull|Insufficient ?Storage")  # in a server's refusal
@@ -53,6 +75,7 @@ class BucketStore:
             environment["AWS_ACCESS_KEY_ID"],
             environment["AWS_SECRET_ACCESS_KEY"],
             environment.get("AWS_SESSION_TOKEN", ""),
+            proxy_for(endpoint, environment),
         )
         with self._translated():
             self._calls = Calls(bucket, self._prefix)
@@ -61,6 +84,7 @@ class BucketStore:
         self._probing = asyncio.Lock()
         self._is_probed = False
         self._anchored_ns, self._anchor_seen_s = 0, 0.0
+        self._is_short, self._room_seen_s = False, float("-inf")
         self._strips_quotes = False  # some servers refuse a tag in the quotes that they gave it
         self._matches_absent = False  # MinIO takes any tag for an object that does not exist
 
@@ -107,7 +131,7 @@ class BucketStore:
 
     async def swap(self, name: str, data: bytes, tag: str | None) -> str:
         await self._probe()
-        if tag is not None and self._matches_absent and await self.times(name) == Times():
+        if tag is not None and self._matches_absent and not await self._has(name):
             raise Conflict(self.place)
         return await self._swap(name, data, tag)
 
@@ -145,8 +169,7 @@ class BucketStore:
             await asyncio.gather(*map(self._put_empty, names[at : at + PARALLEL_WRITES]))
 
     async def _put_empty(self, name: str) -> str:
-        with self._translated():
-            return await self._calls.make(lambda s3: s3.put(name, b""))
+        return await self._send(lambda s3: s3.put(name, b""))
 
     async def _announce_text(self) -> None:
         if (began_s := time.clock_gettime(time.CLOCK_BOOTTIME)) > self._sent_s + SENT_LASTS_S:
@@ -162,15 +185,60 @@ class BucketStore:
         await self.delete(names)
 
     async def require_room(self, size: int) -> None:
-        """A bucket does not tell how much room it has."""
+        if time.monotonic() > self._room_seen_s + ROOM_LASTS_S:
+            is_short = not await self._has(BALLAST) and await self._has(HAS_HAD_BALLAST)
+            self._is_short, self._room_seen_s = is_short, time.monotonic()
+        if self._is_short:
+            raise Full(f"{self.place} is full, but for the room that is kept for erasures")
+
+    async def keep_reserve(self) -> None:
+        """The ballast is one object, so a server whose count of used bytes lags takes it only if all of it fits."""
+        if not await self._has(BALLAST):
+            ballast = await asyncio.to_thread(secrets.token_bytes, BALLAST_BYTES)  # which no server can compress
+            with self._translated():
+                await self._calls.make(lambda s3: s3.put_if(BALLAST, ballast, None))
+        if not await self._has(HAS_HAD_BALLAST):
+            await self._put_empty(HAS_HAD_BALLAST)
+
+    async def _has(self, name: str) -> bool:
+        return await self.times(name) != Times()
+
+    async def _send(self, write: Callable[[Caller], Awaitable[T]]) -> T:
+        """A write that finds no room takes the ballast's."""
+        try:
+            with self._translated():
+                return await self._calls.make(write)
+        except Full:
+            if not await self._has(BALLAST):
+                raise
+        await self.delete([BALLAST])
+        self._room_seen_s = float("-inf")
+        with self._translated():
+            return await self._calls.make(write)
 
     async def require_no_history(self, prefix: str) -> None:
         """Suspending versioning keeps the versions that there are, so then they are listed."""
         problem = f"{self.place} keeps old versions of objects, which would outlive an erasure"
         if (versioning := await self._bucket.versioning()) == "Enabled":
-            raise ArchiveError(f"{problem}: suspend its versioning, and delete them")
+            raise Unfit(f"{problem}: {await self._how_to_end_versioning()}")
         if versioning and (old := await self._bucket.old_version(f"{self._prefix}/{prefix}".lstrip("/"))):
-            raise ArchiveError(f"{problem}: delete those of {old}")
+            raise Unfit(f"{problem}: delete those of {old}")
+
+    async def _how_to_end_versioning(self) -> str:
+        """Object lock and replication both need versioning, so a bucket that has none has neither."""
+        if (lock := await self._bucket.setting("object-lock")) is not None and lock.findtext("{*}ObjectLockEnabled"):
+            return "its object lock cannot be lifted, so move to another bucket"
+        if (rules := await self._bucket.setting("replication")) is not None and rules.find("{*}Rule") is not None:
+            return "end its replication, suspend its versioning, and delete them and their replicas"
+        return "suspend its versioning, and delete them"
+
+    async def require_no_expiry(self) -> None:
+        rules = await self._bucket.setting("lifecycle")
+        if rules is not None and (rule := harmful_rule(rules, self._prefix and f"{self._prefix}/")):
+            raise Unfit(
+                f"{self.place} has {rule}. Old objects stay in use, and efface deletes its own once they are not."
+                " Remove the rule, or keep it off this prefix"
+            )
 
     async def _swap(self, name: str, data: bytes, tag: str | None) -> str:
         """A write that failed may have landed, and so may one whose repeat was refused: only the object can tell."""
@@ -195,8 +263,7 @@ class BucketStore:
         """One try. None if the server says that the condition is false."""
         if tag is not None and self._strips_quotes:
             tag = tag.strip('"')
-        with self._translated():
-            return await self._calls.make(lambda s3: s3.put_if(name, data, tag))
+        return await self._send(lambda s3: s3.put_if(name, data, tag))
 
     async def _probe(self) -> None:
         """Tries every kind of condition on an empty object, before the bucket is given any content."""

@@ -7,13 +7,16 @@ import asyncio
 from collections.abc import Awaitable, Callable, Mapping
 from datetime import datetime, timedelta
 from email.utils import parsedate_to_datetime
-from typing import NamedTuple, TypeVar
+from typing import TYPE_CHECKING, NamedTuple, TypeVar
 from xml.etree import ElementTree
 
 from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
 from obstore.store import S3Store
 
 from efface.bundle.stores.versions import Answer, Bucket
+
+if TYPE_CHECKING:
+    from obstore.store import ClientConfig
 
 T = TypeVar("T")
 
@@ -29,6 +32,8 @@ class Listed(NamedTuple):
 
 class _Library:
     def __init__(self, bucket: Bucket, prefix: str) -> None:
+        options: ClientConfig = {"proxy_url": bucket.proxy} if bucket.proxy else {}
+        options |= {"allow_http": bucket.endpoint.startswith("http://"), "timeout": timedelta(seconds=CALL_S)}
         self._s3 = S3Store(
             bucket.name,
             prefix=prefix or None,
@@ -36,7 +41,7 @@ class _Library:
             access_key_id=bucket.access_key,
             secret_access_key=bucket.secret_key,
             region=bucket.region,
-            client_options={"allow_http": bucket.endpoint.startswith("http://"), "timeout": timedelta(seconds=CALL_S)},
+            client_options=options,
             retry_config={"max_retries": 3, "retry_timeout": timedelta(seconds=30)},
         )
 
@@ -122,13 +127,16 @@ def _checked(answer: Answer) -> Answer:
     raise (FileNotFoundError if answer.status == 404 else OSError)(f"it answers {answer.status}: {reason}")
 
 
+Caller = _Library | _Signed
+
+
 class Calls:
     """An absent object raises FileNotFoundError. `put_if` gives None if its condition is false."""
 
     def __init__(self, bucket: Bucket, prefix: str) -> None:
         self._bucket, self._library, self._signed = bucket, _Library(bucket, prefix), _Signed(bucket, prefix)
 
-    async def make(self, call: Callable[[_Library | _Signed], Awaitable[T]]) -> T:
+    async def make(self, call: Callable[[Caller], Awaitable[T]]) -> T:
         if not self._bucket.is_skewed:
             try:
                 return await call(self._library)

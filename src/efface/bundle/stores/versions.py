@@ -1,4 +1,4 @@
-"""Asks a bucket for its time, and whether it keeps old versions. obstore has no such calls, so they are signed here."""
+"""Asks a bucket for its time, its settings and its old versions. obstore has no such calls, so they are signed here."""
 
 import asyncio
 import contextlib
@@ -17,7 +17,7 @@ from xml.etree import ElementTree
 import aiohttp
 from yarl import URL
 
-from efface.bundle.stores.objects import ArchiveError
+from efface.bundle.stores.objects import ArchiveError, Unfit
 
 TIMEOUT_S = 30.0
 SKEWED_S = 600.0  # S3 refuses a request whose time is 15 minutes off
@@ -41,6 +41,7 @@ class Bucket:
     access_key: str = field(repr=False)
     secret_key: str = field(repr=False)
     session_token: str = field(repr=False)
+    proxy: str = field(default="", repr=False)
     ahead_s: float = 0.0  # of this machine's clock, as of its last answer here
 
     @property
@@ -57,6 +58,16 @@ class Bucket:
         """`Enabled`, `Suspended`, or empty if it was never on."""
         answer = await self.request("GET", {"versioning": ""})
         return "" if answer is None else answer.findtext("{*}Status", "")
+
+    async def setting(self, name: str) -> ElementTree.Element | None:
+        """None if the bucket has none, or will not tell: the rights that earlier releases asked for do not cover it."""
+        try:
+            answer = await self.send("GET", "", {name: ""})
+            if answer.status >= 500 and answer.status != 501:
+                raise OSError(f"it answers {answer.status}")
+            return ElementTree.fromstring(answer.body) if answer.status == 200 and answer.body else None
+        except (OSError, ElementTree.ParseError) as error:
+            raise ArchiveError(f"cannot read the setting `{name}` of s3://{self.name}: {error}") from error
 
     async def old_version(self, prefix: str) -> str | None:
         """The key of some object under the prefix of which an overwritten or deleted version is kept."""
@@ -81,8 +92,9 @@ class Bucket:
             raise ArchiveError(f"{problem}: {error}") from error
         if answer.status == 501:
             return None
-        needs = "; allow s3:GetBucketVersioning and s3:ListBucketVersions" if answer.status == 403 else ""
-        raise ArchiveError(f"{problem}: it answers {answer.status}{needs}")
+        if answer.status == 403:
+            raise Unfit(f"{problem}: it answers 403; allow s3:GetBucketVersioning and s3:ListBucketVersions")
+        raise ArchiveError(f"{problem}: it answers {answer.status}")
 
     async def send(
         self,
@@ -106,6 +118,7 @@ class Bucket:
                     data=io.BytesIO(body) if body else None,
                     headers={"accept-encoding": "identity", **(headers or {}), **self._signed(method, url, body_hash)},
                     allow_redirects=False,
+                    proxy=self.proxy or None,
                     timeout=aiohttp.ClientTimeout(timeout_s),
                 ) as response:
                     with contextlib.suppress(ValueError):

@@ -13,7 +13,7 @@ from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, attempt_all, insist, now_s, to_tick_s
-from efface.bundle import founding
+from efface.bundle import facts, founding
 from efface.bundle.stores.objects import ArchiveError, Conflict
 from efface.bundle.tail import Bundle, Tail, new_origin
 from efface.cluster.bundling import calls
@@ -133,6 +133,7 @@ class Sharing:
         if tail and not self._state.bundle.decided_at and not marker and not await self._site.contains(bundle, tail):
             raise ArchiveError(f"{bundle.store.place} shows that this cluster has been founded before")
         if tail is None:
+            await bundle.store.require_no_history(facts.FOLDER)
             await founding.use_up(self._env.config, bundle.store)
         return bundle, tail or await bundle.swap(Tail(new_origin(), self._state.bundle.generation))
 

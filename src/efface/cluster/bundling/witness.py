@@ -16,6 +16,7 @@ from efface.cluster.bundling.lookout import Lookout
 from efface.cluster.bundling.provenance import Provenance
 from efface.cluster.bundling.sharing import Sharing
 from efface.cluster.bundling.site import Site
+from efface.cluster.bundling.upkeep import Upkeep
 from efface.cluster.control import calls as control_calls
 from efface.cluster.control.log import Log
 from efface.cluster.control.model import majority
@@ -34,6 +35,7 @@ class OutsideWitness:
         self._appender, self._sharing = Appender(env, log, site, self._provenance), Sharing(env, log, site)
         self._lookout = Lookout(env, log, site, self._appender, self._provenance)
         self._mending = BundleScrub(env, log, site, self._lookout, self._appender)
+        self._upkeep = Upkeep(env, site, self._lookout)
         self.admit = self._lookout.admit
         self._passed_by: dict[str, float] = {}  # appenders that have failed, and until when they are asked last
         self._failing: set[bool] = set()  # the kinds of wait, with a note or without, that have just failed
@@ -49,7 +51,7 @@ class OutsideWitness:
 
     async def run(self) -> None:
         parts = self._appender, self._lookout, self._sharing, self._mending, self._outwaiting
-        await together(*(part.run() for part in parts), self._provenance.run())
+        await together(*(part.run() for part in parts), self._provenance.run(), self._upkeep.run())
 
     async def join(self) -> None:
         """Comes before the node logs its start, and so before any of its certificates."""

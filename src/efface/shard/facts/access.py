@@ -44,6 +44,10 @@ class DeleteSheets(UseSheets[None]):
     names: list[str]
 
 
+class RequireNoHistory(UseSheets[None]):
+    shard: int
+
+
 class GetCarbonSecret(Call[bytes]):
     """To the coordinator."""
 
@@ -93,6 +97,11 @@ class Access:
     async def delete(self, shard: int, names: list[str]) -> None:
         if names:
             await self._ask(shard, DeleteSheets(self._state.position, names))
+
+    async def require_no_history(self, shard: int) -> None:
+        """An old version of a binder has the keys of the sheets and carbons that a purge has dropped."""
+        if takes_any_writer(self.bundle.store):
+            await self._ask(shard, RequireNoHistory(self._state.position, shard))
 
     async def _ask(self, shard: int, call: UseSheets[T]) -> T:
         env, answers, failures = self._env, dict[str, T](), dict[str, Unavailable]()
@@ -147,6 +156,8 @@ class Access:
                     return await store.swap(call.name, call.data, call.replaces)
             case DeleteSheets():
                 await store.delete(call.names)
+            case RequireNoHistory():
+                await store.require_no_history(f"{facts.FOLDER}/{call.shard}/")
         return None
 
     async def _counts(self, bundle: Bundle, call: UseSheets[Any]) -> bool:

@@ -60,6 +60,7 @@ async def purge_facts(primary: Primary, erasures: dict[bytes, bytes], through: i
         if facts.binding.held.has_gap:
             facts.untidy.notify()
         await pace.run_purge(facts.carbons.purge(erasures, through, facts.save_carbons))
+        await facts.binding.access.require_no_history(primary.replica.number)
         facts.purged_through = through
 
 

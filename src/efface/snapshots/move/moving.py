@@ -21,7 +21,16 @@ from typing import NoReturn
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
 from efface.bundle import facts, succession
-from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, TakenOver, own_names, takes_any_writer
+from efface.bundle.stores.objects import (
+    BALLAST,
+    HAS_HAD_BALLAST,
+    ArchiveError,
+    Conflict,
+    ObjectStore,
+    TakenOver,
+    own_names,
+    takes_any_writer,
+)
 from efface.bundle.tail import PARTS, Bundle, Tail
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
@@ -169,6 +178,7 @@ class ArchiveMover:
         if target.bundle is not source.bundle:
             await self._require_vacant(target, archive)
         for store in (store for store in target.stores if store not in source.stores):
+            await store.require_no_expiry()
             await self._require_unused(store)
             await _require_uncleared(store)
 
@@ -373,6 +383,9 @@ class ArchiveMover:
     async def _clear(self, move: ArchiveMove, marker: str, archive: Archive | None) -> None:
         here, left = self._sites.at(), self._sites.at(move.left)
         await self._follower.bundled(self._state.position)
+        if left.bundle is not here.bundle and takes_any_writer(left.bundle):
+            async with _if_it_answers():
+                await left.bundle.delete([HAS_HAD_BALLAST, BALLAST])
         if not archive and not move.failure:
             for store in (store for store in left.stores if store not in here.stores):
                 async with _if_it_answers():  # or a move back would take it for another cluster's

@@ -2,7 +2,6 @@
 
 from efface.base.config.settings import NodeConfig
 from efface.bundle.stores.objects import ArchiveError
-from efface.bundle.tail import Bundle
 from efface.cluster.control.state import ClusterState
 from efface.snapshots.bundle import HEAD
 from efface.snapshots.sites import MARKERS, Site
@@ -33,8 +32,7 @@ async def drop_earlier_head(site: Site, config: NodeConfig, state: ClusterState,
 
 async def _lose_head(site: Site, config: NodeConfig, state: ClusterState, tag: str) -> bool:
     """The tail is read after the head. If it is ours, no later restore has written that head."""
-    tail, known = await Bundle.of(config, site.bundle).read(), state.bundle
-    if not tail or tail.moved_to or (tail.origin, tail.generation) != (known.origin, known.generation):
+    if not await site.has_tail_in_force(config, state):
         return False
     await site.bundle.swap(HEAD, b"lost\n", tag)
     return True
