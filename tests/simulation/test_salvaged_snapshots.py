@@ -165,3 +165,56 @@ async def test_the_sheets_are_in_the_new_bundle_before_it_is_in_force(shop, has_
         await reach("the switch", lambda: places_of(world)[1] == "/new", 0.001)
         sheets = need(await facts.names_in(old.copy()), "sheets")
         assert set(sheets) <= set(await facts.names_in(world.stores["/new"].copy()))
+
+
+@contextlib.contextmanager
+def unreadable(store, name, failures=float("inf")):
+    async def get(asked):
+        nonlocal failures
+        if asked == name and (failures := failures - 1) >= 0:
+            raise ArchiveError(f"cannot use {name}: Input/output error")
+        return await real_get(asked)
+
+    real_get = store.get
+    with patch.object(store, "get", get):
+        yield
+
+
+@pytest.mark.parametrize(
+    ("folder", "failures", "is_whole"),
+    [("content-", 10, True), ("content-", 1e9, False), ("keys/", 1e9, False), ("facts/0/binder", 1e9, True)],
+)
+@simulated()
+async def test_a_file_that_stays_unreadable_is_passed_over_and_replaced(shop, folder, failures, is_whole):
+    world = shop.world
+    await shop.store(record("a", "text", who="ada"), record("b", "text"))
+    taken = await shop.snapshot()
+    store = shop.archive if folder == "content-" else shop.bundle
+    name = min(name for name in store.objects if name.startswith(folder))
+    with read_only(world, *places_of(world)), unreadable(store, name, failures):
+        world.spawn(move_to(world, s.Places("/content", "/new", abandon=True)))
+        assert await within(150, lambda: places_of(world)[1] == "/new")
+    assert world.etcd.state.snapshots.by_id[taken].is_whole == is_whole
+    assert await within(60, lambda: any(one.is_whole for one in world.etcd.state.snapshots.by_id.values()))
+    assert ("snapshots", "verified") in await shop.outcomes(await shop.erase("ada"))
+
+
+@pytest.mark.parametrize("way_on", ["a deletion", "another place"])
+@simulated(encrypt=False)
+async def test_a_copy_that_is_given_up_is_cleared_from_a_target_that_is_too_small(shop, way_on):
+    world = shop.world
+    for tenant in range(12):
+        await shop.other(f"t{tenant}").store(record("a", "secret " * 500))
+    taken = await shop.snapshot()
+    small = world.stores["/small"] = SlowStore("/small", world.random)
+    small.quota = shop.archive.used // 2
+    with read_only(world, shop.archive.place):
+        world.spawn(move_to(world, s.Places("/small", abandon=True)))
+        await reach("a full target", lambda: "quota" in world.etcd.state.snapshots.trouble and small.holds("secret"))
+        if way_on == "a deletion":
+            await shop.ask("delete_snapshot", id=taken)
+        else:
+            world.spawn(move_to(world, s.Places("/large", abandon=True)))
+            await reach("the next move", lambda: places_of(world)[0] == "/large")
+        assert await within(60, lambda: not world.etcd.state.snapshots.moving)
+        assert not small.holds("secret")

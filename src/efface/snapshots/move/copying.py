@@ -1,12 +1,13 @@
 """Copies an archive's objects to another place, for a move or a drill."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
-from efface.bundle.stores.objects import ArchiveError, ObjectStore, own_names, reserve
+from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, own_names, reserve, takes_any_writer
 from efface.cluster.control.follower import StateFollower
 from efface.snapshots import calls
 from efface.snapshots.bundle import KEY_FOLDERS
@@ -15,6 +16,8 @@ from efface.snapshots.sites import Site, for_each
 
 T = TypeVar("T")
 Confirm = Callable[[], Awaitable[None]]  # raises if the move has gone on
+
+CLEARED = "moves/cleared"  # in a bucket: a move has sent deletions there
 
 
 async def copy(
@@ -39,6 +42,12 @@ async def copy(
         return name
 
     return [name for name in await for_each(names, copy_one) if name]
+
+
+async def mark_cleared(store: ObjectStore) -> None:
+    if takes_any_writer(store) and not await store.get(CLEARED):
+        with contextlib.suppress(Conflict):
+            await store.swap(CLEARED, b"efface-cleared-1\n", None)
 
 
 class Copies:

@@ -25,7 +25,6 @@ from efface.bundle.stores.objects import (
     BALLAST,
     HAS_HAD_BALLAST,
     ArchiveError,
-    Conflict,
     ObjectStore,
     TakenOver,
     own_names,
@@ -41,15 +40,14 @@ from efface.snapshots.bundle import HEAD, KEY_FOLDERS, Head
 from efface.snapshots.dispatch import await_writers
 from efface.snapshots.election import Election
 from efface.snapshots.erase import verify
-from efface.snapshots.move.copying import Copies
+from efface.snapshots.move.copying import CLEARED, Confirm, Copies, mark_cleared
 from efface.snapshots.move.hung_places import HUNG_S, Hung, limited, unless_hung
-from efface.snapshots.move.salvage import salvage
+from efface.snapshots.move.salvage import clear_unfinished, forgiving, salvage
 from efface.snapshots.move.soundness import Soundness
 from efface.snapshots.section import Section, Ticket
 from efface.snapshots.sites import MARKERS, Site, Sites, disown, for_each
 
 ABANDONED_S = 5.0  # for which a place that is being abandoned may hang
-CLEARED = "moves/cleared"  # in a bucket: a move has sent deletions there
 UNSALVAGED = (
     "The snapshots are being copied from the places that are abandoned. If those are now destroyed, repeat"
     " `efface snapshot move --abandon`. To go on without the snapshots, delete them"
@@ -132,11 +130,13 @@ class ArchiveMover:
         """Copies what the abandoned places still give. Returns the archive's new marker, if the snapshots stay."""
         source, target = self._sites.at(), self._sites.at(move.target)
         keeps = move.salvages and bool(self._snapshots.kept)
+        confirm = partial(self._require_stage, move, "switching")
+        if move.salvages and not keeps:  # first, since the facts need room too
+            await clear_unfinished(target, source.stores, self._snapshots.archive, name, confirm)
         try:
             async with unless_hung(source.stores, f"moves/{name}"):
                 if keeps:
-                    confirm = partial(self._require_stage, move, "switching")
-                    await salvage(self._copies, source, target, self._snapshots, name, confirm)
+                    await salvage(self._follower, self._copies, source, target, name, confirm)
                 await self._salvage_facts(move, target)
                 if keeps:
                     await source.require_marker(self._snapshots.marker)
@@ -144,7 +144,16 @@ class ArchiveMover:
             if keeps:
                 self._election.lapse()
                 raise ArchiveError(f"{error}. {UNSALVAGED}") from None
+        await self._clear_earlier_targets(source, target, confirm)
         return target.new_marker(name) if keeps else ""
+
+    async def _clear_earlier_targets(self, source: Site, target: Site, confirm: Confirm) -> None:
+        """Of the salvages that this move has replaced. Certificates list those places, so one may stay as it is."""
+        for name, earlier in list(self._snapshots.moves.items()):
+            if earlier.salvages and earlier.failure:
+                async with _if_it_answers(HUNG_S):
+                    left, in_use = self._sites.at(earlier.target), (*source.stores, *target.stores)
+                    await clear_unfinished(left, in_use, self._snapshots.archive, name, confirm)
 
     async def _salvage_facts(self, move: ArchiveMove, target: Site) -> None:
         """Where the gate cannot be closed, no sheet can be added or purged either."""
@@ -157,7 +166,8 @@ class ArchiveMover:
             await self._require_stage(move, "switching")
             async with _if_it_answers():
                 await facts.close(source, known.generation, self._state.position)
-            await facts.copy(source, target.bundle)
+            readable = forgiving(source, self._snapshots.marker, set()) if move.salvages else source
+            await facts.copy(readable, target.bundle)  # the primaries save again what is missing there
 
     async def _try_places(self, move: ArchiveMove, marker: str) -> None:
         """Of a move that abandons. Erasures wait, and no heartbeat is written, so each step has a limit."""
@@ -301,9 +311,7 @@ class ArchiveMover:
             await target.bundle.swap(HEAD, archive.head, stored.tag if stored else None)
 
     async def _discard(self, move: ArchiveMove, store: ObjectStore, names: list[str], are_plain: bool = False) -> None:
-        if takes_any_writer(store) and not await store.get(CLEARED):
-            with contextlib.suppress(Conflict):
-                await store.swap(CLEARED, b"efface-cleared-1\n", None)
+        await mark_cleared(store)
         await self._require_stage(move, "clearing")
         await self._copies.discard(store, names, buries=are_plain and takes_any_writer(store))
 
@@ -451,9 +459,9 @@ class ArchiveMover:
 
 
 @contextlib.asynccontextmanager
-async def _if_it_answers() -> AsyncIterator[None]:
+async def _if_it_answers(limit_s: float = ABANDONED_S) -> AsyncIterator[None]:
     try:
-        async with asyncio.timeout(ABANDONED_S):
+        async with asyncio.timeout(limit_s):
             yield
     except succession.Claimed:
         raise
