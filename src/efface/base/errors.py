@@ -1,4 +1,4 @@
-"""The two ways in which a request fails. Both keep their meaning across processes and over HTTP."""
+"""The two ways in which a request fails, in any process and over HTTP, and the errors that a log may quote."""
 
 
 class Refused(Exception):
@@ -23,3 +23,12 @@ class Overloaded(Unavailable):
 
 class Internal(Unavailable):
     """A bug of ours. A client gets a 500; the rules go on as they do past any peer that does not answer."""
+
+
+class Explained(Exception):
+    """Its message holds no id or content, so a node's log shows it, unlike that of any other exception."""
+
+
+class LaterFormat(Explained, ValueError):
+    def __init__(self, what: str, found: int) -> None:
+        super().__init__(f"{what} has format version {found}, so a later release wrote it. Run that release again")

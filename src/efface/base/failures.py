@@ -5,7 +5,7 @@ import traceback
 
 import apsw
 
-from efface.base.errors import Internal, Refused, Unavailable
+from efface.base.errors import Explained, Internal, Refused, Unavailable
 
 log = logging.getLogger(__name__)
 
@@ -44,7 +44,8 @@ def failure_of(error: Exception, doing: str) -> Refused | Unavailable:
     frames = " < ".join(
         f"{f.filename}:{f.lineno} {f.name}" for f in reversed(traceback.extract_tb(error.__traceback__))
     )
-    log.error("%s failed with %s at %s", doing, kind, frames, extra={"bug": is_bug})
+    reason = {"reason": str(error)} if isinstance(error, Explained) else {}
+    log.error("%s failed with %s at %s", doing, kind, frames, extra={"bug": is_bug, **reason})
     if is_bug:
         return Internal(f"{doing} failed with {kind}, which is a bug in efface; the node's log says where")
     return Unavailable(f"{doing} met a fault of its machine ({kind})")

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import apsw
 
+from efface.base.errors import LaterFormat
 from efface.node.page_checks import CHECKSUM_BYTES, PAGE_BYTES, checked_vfs, lacks_copied_frames
 
 FORMAT = 1
@@ -49,7 +50,7 @@ class Databases:
             db.pragma("journal_mode", "wal")
             db.pragma("user_version", FORMAT)
         elif found != FORMAT:
-            raise ValueError(f"{name}.db has format {found}, and this version reads only {FORMAT}")
+            raise LaterFormat(f"{name}.db", found)
         db.pragma("synchronous", "normal")
         db.pragma("cache_size", -32_000)
         return db

@@ -1,4 +1,4 @@
-"""One JSON object a line on stderr. An exception is logged as its type and frames, never as its message.
+"""One JSON object a line on stderr. An exception is logged as its type and frames, and its message only if `Explained`.
 
 Messages of exceptions, and asyncio's descriptions of tasks, can quote the ids and text that were being handled.
 """
@@ -12,6 +12,8 @@ import sys
 import threading
 import traceback
 from typing import Any
+
+from efface.base.errors import Explained
 
 _STANDARD_FIELDS = vars(logging.makeLogRecord({})).keys() | {"message", "asctime"}
 
@@ -74,6 +76,8 @@ def _describe(first: BaseException) -> list[dict[str, Any]]:
         }
         if isinstance(error, OSError) and error.errno:
             entry["errno"] = errno.errorcode.get(error.errno, str(error.errno))
+        if isinstance(error, Explained):
+            entry["reason"] = str(error)
         described.append(entry)
         # Each member of a group is its own failure, and the group's context only repeats one of them.
         linked = error.exceptions if isinstance(error, BaseExceptionGroup) else [error.__cause__ or error.__context__]

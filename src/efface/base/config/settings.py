@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from efface.base.config.files import write_file
+from efface.base.errors import Explained
 
 FORMAT = 1
 NODE_FILE = "node.toml"
@@ -52,7 +53,7 @@ _LABEL = r"^[A-Za-z0-9_][A-Za-z0-9_.-]{0,252}\Z"
 T = TypeVar("T")
 
 
-class ConfigError(Exception):
+class ConfigError(Explained):
     """Something that the operator gave is wrong. The message says what."""
 
 

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import apsw
+import msgspec
 import numpy as np
 
 from efface.base.digests import DIGEST_BYTES, unpack
@@ -60,6 +61,10 @@ def _rows(subjects: dict[bytes, bytes], position: int) -> list[tuple[bytes, byte
 
 def entries_in(db: apsw.Connection) -> PackedRows:
     return PackedRows(db, "entries", "raw")
+
+
+class _Checkpoint(msgspec.Struct):
+    version: int = 1
 
 
 class LocalLog:
@@ -156,7 +161,10 @@ class LocalLog:
 
     def last_checkpoint(self) -> ClusterState:
         raw = self._db.execute("SELECT state FROM checkpoint").get
-        return ClusterState.decode(raw) if raw else ClusterState()
+        if not raw:
+            return ClusterState()
+        c.require_known(msgspec.msgpack.decode(raw, type=_Checkpoint).version)  # a later one's fields would be dropped
+        return ClusterState.decode(raw)
 
     @contextlib.contextmanager
     def _synced(self) -> Iterator[None]:

@@ -7,7 +7,7 @@ import msgspec
 from Crypto.Util.strxor import strxor
 from msgspec import Struct
 
-from efface.base.errors import Unavailable
+from efface.base.errors import LaterFormat, Unavailable
 from efface.base.net.rpc import Address, Call, caller
 from efface.base.tasks import every, together
 from efface.cluster.bundling.calls import Keep
@@ -90,7 +90,7 @@ class Keeper:
             return None
         share = msgspec.msgpack.decode(raw, type=Share)
         if share.format != FORMAT:
-            raise ValueError(f"a key share has format {share.format}, and this version reads only {FORMAT}")
+            raise LaterFormat("a key share", share.format)
         return share
 
     def _is_wanted(self, share_hash: bytes, secret: str) -> bool:

@@ -11,6 +11,8 @@ from struct import Struct
 import numpy as np
 from numpy.typing import NDArray
 
+from efface.base.errors import LaterFormat
+
 Numbers = NDArray[np.uint64]
 
 FORMAT_VERSION = 1
@@ -66,7 +68,7 @@ def _decode(encoded: bytes) -> Numbers:
         raise ValueError("encoded numbers are cut short")
     version, bits, count = _HEADER.unpack_from(encoded)
     if version != FORMAT_VERSION:
-        raise ValueError(f"encoded numbers have format version {version}, and this release reads {FORMAT_VERSION}")
+        raise LaterFormat("a lineage", version)
     wide_at = _HEADER.size + (count * bits + 7) // 8
     if bits not in _TYPES or not count or wide_at > len(encoded):
         raise ValueError("encoded numbers have a bad header")

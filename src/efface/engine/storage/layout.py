@@ -22,6 +22,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from efface.base.digests import DIGEST_BYTES
+from efface.base.errors import LaterFormat
 from efface.base.items import Head
 from efface.engine import heads
 from efface.engine.heads import KEY, Heads, Mask
@@ -263,7 +264,7 @@ def unpack_header(header: bytes, cipher: Cipher, path: str) -> int | None:
         return None
     _, version, synced_slots, fingerprint, *_ = _HEADER.unpack_from(header)
     if not 1 <= version <= FORMAT_VERSION:
-        raise Unreadable(f"{path} has format version {version}, and this release reads 1 to {FORMAT_VERSION}")
+        raise Unreadable(str(LaterFormat(path, version)))
     if fingerprint != cipher.fingerprint:
         raise Unreadable(f"{path} was written with another key, or another value of the `encrypt` setting")
     return int(synced_slots)

@@ -11,6 +11,7 @@ import hashlib
 import msgspec
 from msgspec import Struct
 
+from efface.base.errors import LaterFormat
 from efface.base.versions import SPOKEN
 from efface.cluster.control.commands import admin, erasures, keys, nodes, recovery, shards, snapshots, tenants, upgrade
 from efface.cluster.control.commands.admin import *
@@ -65,10 +66,22 @@ _decode = msgspec.msgpack.Decoder(Entry).decode
 
 
 def decode(raw: bytes) -> Entry:
-    entry = _decode(raw)
-    if not 1 <= entry.format <= FORMAT:
-        raise ValueError(f"the control log has format {entry.format}, and this version reads 1 to {FORMAT}")
+    try:
+        entry = _decode(raw)
+    except msgspec.ValidationError:  # as from a command that this release does not know
+        require_known(msgspec.msgpack.decode(raw, type=_Versioned).format)
+        raise
+    require_known(entry.format)
     return entry
+
+
+class _Versioned(Struct, array_like=True):
+    format: int
+
+
+def require_known(version: int) -> None:
+    if not 1 <= version <= FORMAT:
+        raise LaterFormat("the control log", version)
 
 
 def link_of(raw: bytes) -> bytes:
