@@ -1,4 +1,4 @@
-"""Makes a release's sample. Run it once, with that release installed: `python -m tests.upgrade.make RELEASE`.
+"""Makes a release's samples. Run it once, with that release installed: `python -m tests.upgrade.make RELEASE`.
 
 Every key and token in a sample is made here, guards only made-up records, and is public.
 """
@@ -130,7 +130,7 @@ def pack(folder: Path, target: Path) -> None:
                 packed.addfile(member, io.BytesIO(content))
 
 
-def main(folder: Path, release: str) -> None:
+def three_nodes(folder: Path, release: str) -> None:
     addresses = [f"{sample.HOST}:{port}" for port in sample.PORTS]
     layout.init_cluster(folder, addresses, 3, SETTINGS | {"evict_after_s": 15, "builtin_workers": True})
     with sample.running(folder) as group, Client(group.client_toml) as client:
@@ -155,6 +155,26 @@ def main(folder: Path, release: str) -> None:
     pack(folder, sample.HERE / f"{release}.tar.xz")
 
 
+def seven_nodes(folder: Path, release: str) -> None:
+    """The bundle alone, of the places outside the nodes, has the changes since this cluster's snapshot."""
+    addresses = [f"{sample.HOST}:{port}" for port in sample.SEVEN_PORTS]
+    layout.init_cluster(folder, addresses, 1, SETTINGS | {"stores": 1, "evict_after_s": 15})
+    with sample.running(folder) as group, Client(group.client_toml) as client:
+        client.put_records("recent", [record("recent", number) for number in range(6)])
+        client.create_snapshot()
+        client.put_records("recent", [record("recent", number) for number in range(6, 10)])
+        client.put_records("recent", [record("recent", 1, "added", edition="second"), {"id": "r2", "deleted": True}])
+        client.put_artifacts("recent", [derived("note", 3, 7, text="a note")])
+        client.erase("recent", "u0", "u6").wait(120)
+        client.put_records("recent", [record("recent", 10)])
+        holders = [group.urls.index(url) for url in client.get_tenant("recent").urls]
+        answers = {"recent": sample.recent(client), "holders": holders}
+        group.stop()
+    (folder / "answers.json").write_text(json.dumps(answers))
+    pack(folder, sample.HERE / f"{release}-seven.tar.xz")
+
+
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as temporary:
-        main(Path(temporary), sys.argv[1])
+    for make in three_nodes, seven_nodes:
+        with tempfile.TemporaryDirectory() as temporary:
+            make(Path(temporary), sys.argv[1])

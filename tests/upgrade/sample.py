@@ -5,7 +5,7 @@ import fcntl
 import json
 import os
 import tarfile
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from pathlib import Path
 
 import msgspec
@@ -18,6 +18,7 @@ from efface.node.local import NodeGroup
 HERE = Path(__file__).parent
 # The log and etcd both name the nodes' addresses, so a sample runs only on these.
 HOST, PORTS = "127.0.83.1", (9700, 9750, 9800)
+SEVEN_PORTS = range(9300, 9650, 50)
 RECORDS = {"plain": 120, "spread": 40, "waiting": 4, "left": 3}
 # From 7b6c808b on, a sample also has the tenants `followed`, `quoted` and `outside`.
 FOLLOWED, QUOTED = 7, "my divorce in zanzibar"
@@ -54,6 +55,15 @@ def contents(client: Client) -> dict:
 
 def followed(client: Client) -> list:
     return plain([client.get_record("followed", f"r{number}") for number in range(FOLLOWED)])
+
+
+def recent(client: Client) -> dict:
+    """All of the one tenant in a sample of seven nodes."""
+    records = sorted(client.scan("recent"), key=lambda one: one.id)
+    note = client.get_artifact("recent", "note")
+    return plain(
+        {"records": [[one.id, one.subjects, one.chunks[0].text] for one in records], "note": note and note.text}
+    )
 
 
 def accounts(client: Client) -> dict:
@@ -101,16 +111,21 @@ def turn_to_restore(release: str) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def running(folder: Path) -> Iterator[NodeGroup]:
+def running(folder: Path, without: Container[int] = ()) -> Iterator[NodeGroup]:
+    """It is healthy, unless it runs `without` some of its nodes."""
     with turn(), contextlib.ExitStack() as stack:
         group = NodeGroup(folder)
         for node, config in enumerate(group.configs):
             memory = memory_path(config.cluster_id, config.me.name)
             memory.unlink(missing_ok=True)  # of a run that was killed; it would show the sample to be an old copy
             stack.callback(memory.unlink, missing_ok=True)
-            stack.callback(group.kill, node)
-            group.start(node)
-        group.wait_healthy()
+            if node not in without:
+                stack.callback(group.kill, node)
+                group.start(node)
+        if without:
+            group.wait_ready()
+        else:
+            group.wait_healthy()
         yield group
 
 

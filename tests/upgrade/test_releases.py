@@ -23,7 +23,7 @@ from tests.upgrade import sample
 from tests.upgrade.sample import record
 
 EARLY_RELEASES = ["0.1.0", "e2178d0"]  # with one signing key for all nodes, unsealed slots, and only `exact` tenants
-RELEASES = [*EARLY_RELEASES, "1d888f0", "e656f5a", "7b6c808b"]
+RELEASES = [*EARLY_RELEASES, "1d888f0", "e656f5a", "7b6c808b", "a36fbb64"]
 
 
 @pytest.fixture(params=RELEASES)
@@ -77,12 +77,12 @@ def check_pass(folder, release):
     assert list(gained.values()) == ([4, 4] if release in EARLY_RELEASES else [])  # r1 of `plain` and of `spread`
 
 
-def check_outside_store(client, table):
-    """Its custodian owes a sweep, which leaves the rows as they are, and then goes on."""
+def check_outside_store(client, table, release):
+    """A sweep leaves its custodian's rows as they are, and it then goes on."""
     fields = Fields(tenant="outside", record="ticket", subjects=("person",), revision="edit")
     (store := MemoryStore(dict(table["rows"]), fields)).notes.update(table["notes"])
     purger = Purger(client, "table", store)
-    assert client.custodian("table").owes_sweep
+    assert client.custodian("table").owes_sweep or release != "7b6c808b"
     until(lambda: purger.run_once() and not client.custodian("table").owes_sweep)
     [erasure] = client.erase("outside", "u3").ids
     until(lambda: purger.run_once() and client.erasure(erasure).state == "complete")
@@ -174,12 +174,12 @@ def test_the_cluster_opens_whole_and_goes_on(tmp_path, release, answers):
         assert len(job.inputs) == 2
         [stranger] = client.erase(old.tenant, "stranger").wait()
         # Releases before e656f5a did not log whose records their erasures took.
-        assert stranger.found is (False if release in ("e656f5a", "7b6c808b") else None)
+        assert stranger.found is (False if release in RELEASES[3:] else None)
         if "followed" in answers:
             check_followed(client, answers["followed"])
             check_quoted(client)
         if "table" in answers:
-            check_outside_store(client, answers["table"])
+            check_outside_store(client, answers["table"], release)
 
         for tenant in ("plain", "spread"):
             version = client.get_record(tenant, "r4").version
@@ -195,7 +195,7 @@ def test_the_cluster_opens_whole_and_goes_on(tmp_path, release, answers):
         assert client.create_snapshot().state == "ready"
         group.stop()
         assert not unsealed_slots(tmp_path)
-        if release != "7b6c808b":  # which needs none
+        if release not in RELEASES[4:]:  # which need none
             check_pass(tmp_path, release)
         for node in range(3):
             group.start(node)

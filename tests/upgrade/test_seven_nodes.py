@@ -1,0 +1,33 @@
+"""The writes that a release has copied to its bundle outlast the disks of their shard, through the upgrade."""
+
+import contextlib
+
+import pytest
+
+from efface import Client
+from efface.base.errors import Refused, Unavailable
+from tests.snapshots.living import erase, until
+from tests.upgrade import sample
+
+
+def give_up(client):
+    with contextlib.suppress(Refused, Unavailable):  # until the cluster knows that the shard is lost
+        return client.give_up_shard(0)
+
+
+@pytest.mark.parametrize("is_lost_before_the_start", [False, True])
+def test_a_give_up_keeps_the_writes_since_the_snapshot(tmp_path, is_lost_before_the_start):
+    answers = sample.unpack("a36fbb64-seven", tmp_path)
+    holders = answers["holders"]
+    with sample.running(tmp_path, without=holders if is_lost_before_the_start else ()) as group:
+        others = [url for node, url in enumerate(group.urls) if node not in holders]
+        with Client(group.client_toml, urls=others) as client:
+            if not is_lost_before_the_start:
+                assert sample.recent(client) == answers["recent"]
+                for node in holders:
+                    group.kill(node)
+            until(lambda: give_up(client))
+            until(lambda: not client.search("recent", "recent").partial)
+            assert sample.recent(client) == answers["recent"]
+            erase(client, tmp_path, "recent", "u7")
+            assert not client.get_record("recent", "r7") and not client.get_artifact("recent", "note")
