@@ -153,3 +153,42 @@ async def test_a_late_version_of_a_parent_leaves_the_child_that_was_made_meanwhi
     assert {await shop.through(node).text("answer") for node in shop.world.machines} == {"text"}
     await shop.certificate(await shop.erase("ann"))
     assert (await shop.text("answer"), await shop.text("digest")) == (None, "of bob")
+
+
+async def go_on_without(shop, item):
+    """Only the first primary has the item. Returns that machine, which is down."""
+    await shop.ask("put_settings", s.Settings(refresh_after_s=4))
+    await shop.store(record("r", "first", who="ann"))
+    primary, *backups = map(shop.world.machines.get, shop.shards[0].members)
+    shop.world.wires.taps.append(lambda _, __, call: 1e6 if is_a(call, "Replicate") else None)
+    shop.world.spawn(shop.through(primary.name).is_stored(item))
+    await asyncio.sleep(0.4)
+    for machine in primary, *backups:
+        machine.kill(power=True)
+    shop.world.wires.taps.clear()
+    await go_on_with(shop, backups)
+    return primary
+
+
+@pytest.mark.parametrize(
+    ("change", "text"), [(record("r", "second", who="ann"), "second"), (s.Record("r", deleted=True), None)]
+)
+@simulated()
+async def test_a_late_summary_follows_the_change_that_its_record_has_had_meanwhile(shop, change, text):
+    primary = await go_on_without(shop, summary("digest", ["r"], "first"))
+    shop.start_worker()
+    await shop.store(change)
+    await asyncio.sleep(10)  # in which the change is reported
+    await take_back(shop, primary, await shop.erase("nobody"))
+    assert await within(60, lambda: shop.has_text("digest", text))
+
+
+@simulated()
+async def test_a_summary_follows_a_late_edit_of_a_record_that_had_none(shop):
+    with mock.patch.object(Fence, "refuses", return_value=False):
+        primary = await go_on_without(shop, record("r", "second", who="ann"))
+    shop.start_worker()
+    await shop.store(summary("digest", ["r"], "first"))
+    await take_back(shop, primary, await shop.erase("nobody"))
+    need(await shop.has_text("r", "second"), "the late edit to be taken")
+    assert await within(60, lambda: shop.has_text("digest", "second"))

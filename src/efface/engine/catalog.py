@@ -32,6 +32,7 @@ WATERMARK_KEY = bytes(16)
 RECHECKED_KEY = bytes(15) + b"\2"  # its version is the position of the last loss that the nightly job has made up for
 REFRESHED_KEY = bytes(15) + b"\3"  # the same of the last reload after which the artifacts were checked against edits
 FORGOTTEN_KEY = bytes(15) + b"\4"  # its version is the highest that a forgotten marker had
+MERGED_KEY = bytes(15) + b"\6"  # its version is the lowest seqno that a late merge has brought and nobody has checked
 SUMMARISED = 1 << 62  # numbers from here are for records that were summarised before they moved to this shard
 _WORD = (1 << 64) - 1
 _NUMBERS_A_STEP = 4096

@@ -6,6 +6,7 @@ an embedding that they went on without has been taken back.
 Each step is stored before the next and may be repeated, so any primary goes on from what it finds. Marks are reported
 only now and then, by all shards at the same moments, so that many edits cost an artifact one rebuild.
 A shard that begins again from a snapshot has lost the reports since that was begun, so it goes over all records.
+One that has merged a holder late goes over all that has changed since the oldest item that it took.
 """
 
 import asyncio
@@ -18,7 +19,7 @@ from msgspec.structs import replace
 from efface.base.errors import Unavailable
 from efface.base.items import Head, Item, Kind, artifact_detail, encode_detail, record_detail
 from efface.base.tasks import attempt, attempt_all, paced, paced_by
-from efface.engine.catalog import REFRESHED_KEY, Catalog
+from efface.engine.catalog import MERGED_KEY, REFRESHED_KEY, Catalog
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
 from efface.shard.jobs import calls, changes, deleting, states
 from efface.shard.jobs.awaiting import Awaiting
@@ -50,13 +51,17 @@ async def run_refresh(primary: Primary) -> NoReturn:
         ) != last_period and primary.is_writable:
             last_period = period
             slices = primary.replica.slices()
-            due |= {each.tenant: None for each in slices if each.catalog.unreported or _unchecked_reload(each)}
+            due |= {each.tenant: None for each in slices if _has_news(each)}
         async for tenants in paced(list(due), TENANTS_AT_ONCE):
             for tenant, is_done in zip(tenants, await attempt_all(map(partial(report, primary), tenants)), strict=True):
                 if is_done:
                     del due[tenant]
         await attempt(awaiting.look_at_some())
         await asyncio.sleep(CHECK_S)
+
+
+def _has_news(slice_: Slice) -> bool:
+    return bool(slice_.catalog.unreported or watermark_of(slice_, MERGED_KEY) or _unchecked_reload(slice_))
 
 
 async def report(primary: Primary, tenant: bytes, request: str = "") -> Literal[True]:
@@ -76,6 +81,11 @@ async def report(primary: Primary, tenant: bytes, request: str = "") -> Literal[
         await _report_all(primary, tenant, request)
         await changes.change_all(primary, tenant, list(slice_.catalog.vacant), _if_a_parent_is_back)
         raise_watermark(primary, primary.slice(tenant), REFRESHED_KEY, reloaded_at)
+    if slice_ and (merged := slice_.catalog.heads.get(MERGED_KEY)) and merged.version:
+        await _check_since(primary, tenant, merged.version, request)
+        await primary.writable()
+        if (slice_ := primary.slice(tenant)).catalog.heads.get(MERGED_KEY) == merged:
+            changes.store(primary, slice_, [Item(replace(merged, version=0), None)])
     return True
 
 
@@ -101,17 +111,47 @@ def _unchecked_reload(slice_: Slice) -> int:
 async def _report_all(primary: Primary, tenant: bytes, request: str) -> None:
     """Reports the records and remote records whose text was ever changed or dropped."""
     slice_ = primary.slice(tenant)
+    async for keys in paced(slice_.catalog.numbered_after(0, summarised_too=True), RECORDS_A_CALL):
+        await _describe(primary, tenant, keys)
+        if changed := await _rewritten(slice_, keys):
+            await ask_primary(primary.follower, slice_.shard, calls.QueueRefresh, tenant, changed, [], request)
 
+
+async def _rewritten(slice_: Slice, records: list[bytes]) -> list[bytes]:
     def weight_of(key: bytes) -> int:
         return max(STEP_BYTES // STEP_ITEMS, slice_.stored_bytes(key) if slice_.catalog.alive(key) else 0)
 
-    async for keys in paced(slice_.catalog.numbered_after(0, summarised_too=True), RECORDS_A_CALL):
-        await _describe(primary, tenant, keys)
-        changed: list[bytes] = []
-        async for some in paced_by(keys, STEP_BYTES, weight_of):
-            changed += [key for key in some if slice_.catalog.alive(key) and rewritten_in(slice_.stored(key))]
-        if changed:
-            await ask_primary(primary.follower, slice_.shard, calls.QueueRefresh, tenant, changed, [], request)
+    changed: list[bytes] = []
+    async for some in paced_by(records, STEP_BYTES, weight_of):
+        changed += [key for key in some if slice_.catalog.alive(key) and rewritten_in(slice_.stored(key))]
+    return changed
+
+
+async def _check_since(primary: Primary, tenant: bytes, seqno: int, request: str) -> None:
+    """Reports the edits from that seqno on, and holds each artifact from there on against its parents."""
+    await primary.committed()
+    slice_ = primary.slice(tenant)
+    catalog = slice_.catalog
+
+    def recent(keys: Iterable[bytes]) -> list[bytes]:
+        return [key for key in keys if (head := catalog.heads.get(key)) and head.seqno >= seqno]
+
+    async for keys in paced(catalog.numbered_after(0, summarised_too=True), RECORDS_A_CALL):
+        changed = await _rewritten(slice_, recent(keys))
+        await ask_each(citers(primary.state.tenants[tenant], changed), partial(_tell, primary, tenant, {}, request))
+    artifacts = [key async for keys in paced(list(catalog.recipes), RECORDS_A_CALL) for key in recent(keys)]
+    async for keys in paced(artifacts, ARTIFACTS_A_STEP):
+        items = [slice_.stored(key) for key in keys if catalog.readable(key)]
+        records = list(dict.fromkeys(key for item in items for key in parents_of(catalog, item, body_of(item))[0]))
+        reached = list(dict.fromkeys(each for key in keys for each in catalog.descendants(key)))
+        await _describe(primary, tenant, records)
+        await _delete_parentless(primary, tenant, reached)
+        await _queue_outdated(primary, tenant, reached, set(records), {}, request)
+
+
+async def _delete_parentless(primary: Primary, tenant: bytes, artifacts: Iterable[bytes]) -> None:
+    if not await deleting.delete_parentless(primary, tenant, artifacts):
+        raise Unavailable("a shard with a record that has been deleted cannot be reached")
 
 
 async def _describe(primary: Primary, tenant: bytes, records: list[bytes]) -> None:
@@ -134,24 +174,34 @@ async def queue_refresh(jobs: Jobs, call: calls.QueueRefresh) -> None:
     records = list(filter(catalog.heads.__contains__, call.records))
     await _describe(primary, call.tenant, records)
     remote = [head for head in map(catalog.heads.get, records) if head and head.kind is Kind.REMOTE_RECORD]
-    bereft = _descendants(catalog, catalog.deleted_among(records))
-    if not await deleting.delete_parentless(primary, call.tenant, bereft):
-        raise Unavailable("a shard with a record that has been deleted cannot be reached")
+    await _delete_parentless(primary, call.tenant, _descendants(catalog, catalog.deleted_among(records)))
     reached, outdated = _descendants(catalog, records), dict.fromkeys(_descendants(catalog, call.retried))
     jobs.start_over(call.tenant, filter(catalog.recipes.__contains__, outdated))
+    await _queue_outdated(primary, call.tenant, reached, set(records), outdated, call.request)
+    await _clear_marks(primary, call.tenant, remote)
+
+
+async def _queue_outdated(
+    primary: Primary,
+    tenant: bytes,
+    reached: Iterable[bytes],
+    reported: set[bytes],
+    outdated: dict[bytes, None],
+    request: str,
+) -> None:
+    """Of the artifacts that are `reached`. Those in `outdated` are known to be."""
+    catalog = primary.slice(tenant).catalog
     # Mostly parents come first in this order. A child that is rebuilt too soon is queued again by its parent's result.
     in_order = sorted(reached, key=lambda key: (key in catalog.parents, catalog.heads[key].seqno))
-    reported = set(records)
     async for artifacts in paced(in_order, ARTIFACTS_A_STEP):
-        slice_ = primary.slice(call.tenant)
+        slice_ = primary.slice(tenant)
         for key in artifacts:
             is_settled = catalog.readable(key) or key in catalog.set_aside  # any other waits for a build
             if key not in outdated and is_settled and _is_outdated(slice_, key, reported):
                 outdated |= catalog.descendants(key)
     due = [key for key in in_order if key in outdated and states.can_refresh(catalog, key)]
-    await changes.change_all(primary, call.tenant, due, states.to_refresh, request=call.request)
+    await changes.change_all(primary, tenant, due, states.to_refresh, request=request)
     await primary.committed()  # what an earlier call has queued, too
-    await _clear_marks(primary, call.tenant, remote)
 
 
 async def _clear_marks(primary: Primary, tenant: bytes, remote_records: list[Head]) -> None:

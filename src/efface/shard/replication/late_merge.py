@@ -9,8 +9,8 @@ from itertools import count
 
 from msgspec.structs import replace
 
-from efface.base.items import Item, Kind
-from efface.engine.catalog import TERM_SHIFT
+from efface.base.items import Head, Item, Kind
+from efface.engine.catalog import MERGED_KEY, TERM_SHIFT
 from efface.engine.lineage.sources import retaining
 from efface.engine.slice import Slice
 
@@ -36,6 +36,19 @@ def _with_cited_lineages(slice_: Slice, item: Item, seqnos: Iterator[int]) -> It
         return item
     sources = retaining(head.sources, slice_.stored_sources(head.key))
     return item if sources == head.sources else Item(replace(head, seqno=next(seqnos), sources=sources), item.body)
+
+
+def with_watermark(slice_: Slice, items: list[Item], last_seqno: int) -> list[Item]:
+    """So that artifacts are checked against the edits and deletions which they or the shard have missed.
+
+    Each edit is reported only once, to the artifacts that its shard has then (jobs/refresh.py).
+    """
+    seqnos = [item.head.seqno for item in items]
+    known = slice_.catalog.heads.get(MERGED_KEY)
+    first = min(seqnos + ([known.version] if known and known.version else []))
+    return [Item(Head(MERGED_KEY, Kind.WATERMARK, max(last_seqno, *seqnos) + 1, first), None)] + [
+        item for item in items if item.head.key != MERGED_KEY
+    ]
 
 
 def harmless(slice_: Slice, items: list[Item]) -> list[Item]:

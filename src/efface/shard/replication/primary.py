@@ -305,6 +305,8 @@ class Primary:
         slice_ = self.slice(tenant)
         if not (newer := list(filter(slice_.is_better, items))):
             return
+        if self._whole:
+            newer = late_merge.with_watermark(slice_, newer, self.last_seqno(slice_))
         if self._whole and self.replica.is_compared:
             self.put(slice_, newer)
         else:  # not passed on: it would overwrite a still newer item on a member that has yet to be merged
