@@ -7,12 +7,13 @@ import pytest
 
 from efface.api import schemas as s
 from efface.erasure.custodian import NodeCustodian
+from efface.shard.calls import TakeRecords
 from efface.snapshots.erase.custody import ArchiveCustodian
 from efface.snapshots.format import content
 from tests.set_up import need
 from tests.simulation import inspection
 from tests.simulation.archive import words_in_snapshots
-from tests.simulation.plain import record
+from tests.simulation.plain import record, summary
 from tests.simulation.scripted import reach, simulated
 from tests.simulation.test_backups import files_of
 from tests.simulation.words import make_word
@@ -142,3 +143,42 @@ async def test_a_file_from_before_its_stubs_brings_nothing_back_though_the_manif
     machine.start()
     assert (await shop.text("hers"), await shop.found(CANARY), await shop.text("his")) == (None, [], "kept")
     await reach("the sweep", lambda: not inspection.remains(machine, [CANARY]), 5)
+
+
+@pytest.mark.parametrize("is_erased_first", [False, True])
+@simulated(shards=2)
+async def test_no_stub_that_a_move_brings_names_a_person_whose_erasure_is_complete(shop, is_erased_first):
+    """The records are on their way while the shard that they go to signs, and the other shard signs last."""
+    world, is_held, sent = shop.world, True, []
+
+    def owed(custodian, owed=NodeCustodian._owed):
+        positions, debts = owed(custodian)
+        return positions, [debt for debt in debts if not (is_held and debt.shard == source)]
+
+    def delay(_, __, call):
+        if isinstance(call, TakeRecords) and call.items and not sent:
+            sent.append(call)
+            return 2.0
+        return None
+
+    await shop.ask("put_tenant", s.TenantSettings(1))
+    await shop.store(*(record(f"r{number}", "text", who="ada") for number in range(20)))
+    await shop.store(record("b", "text"))
+    await shop.store(summary("digest", ["b"], "text"))
+    tenant = world.digests.tenant(shop.name)
+    [source] = world.etcd.state.tenants[tenant].shards
+    world.wires.taps.append(delay)
+    with patch.object(NodeCustodian, "_owed", owed):
+        erasure = is_erased_first and await shop.erase("ada")
+        await shop.ask("put_tenant", s.TenantSettings(2))
+        await reach("a copy to be on its way", lambda: sent)
+        erasure = erasure or await shop.erase("ada")
+        await reach("the spread to end", lambda: not world.etcd.state.spreading)
+        is_held = False
+        certificate = await shop.certificate(erasure)
+    ada = world.digests.of(tenant, "subject", "ada")
+    for shard in world.etcd.state.tenants[tenant].shards:
+        for node in world.etcd.state.shards[shard].members:
+            heads = [item.head for item in inspection.items_on(world.machines[node], shard, tenant).values()]
+            assert any(head.purged for head in heads) and not any(ada in head.subjects for head in heads)
+    assert certificate["records"] == 20

@@ -31,6 +31,7 @@ from efface.shard.routing import ask_primary, by_shard
 from efface.shard.spread import linking, taking
 from efface.shard.spread.describing import as_remote_record
 from efface.shard.spread.strays import misplaced
+from efface.shard.spread.stubs import anonymised
 from efface.shard.store import Store
 from efface.shard.writes.pending import require_finished
 
@@ -107,7 +108,8 @@ class Mover:
             flipped_at, seen = tenant.flipped_at, self._state.position
             if not tenant.has_flipped:
                 await _copy(primary, slice_, move)
-                await slice_.hide_rest()  # so that the census seldom has to keep the heads of records that leave
+                # Only the stubs here say whose they were. This also hides them, so the census seldom keeps their heads.
+                await log_erased(primary, slice_, slice_.catalog.records_in(move))
                 await primary.propose(c.FlipMove(key, move, flipped_at, seen))
             if tenant.move != move or not tenant.has_flipped:
                 return False
@@ -182,7 +184,8 @@ async def _leave_remote_records(primary: Primary, slice_: Slice, records: list[b
         else:
             remote_records = [(Item(Head(key, Kind.REMOTE_RECORD), None), 0) for key in keys]
         numbered = enumerate(remote_records, primary.last_seqno(slice_) + 1)
-        primary.put(slice_, [Item(replace(i.head, seqno=s, number=n), i.body) for s, (i, n) in numbered])
+        items = [Item(replace(i.head, seqno=s, number=n), i.body) for s, (i, n) in numbered]
+        primary.put(slice_, anonymised(slice_, items))
         primary.env.metrics["efface_records_moved_total"] += len(keys)
     await primary.committed()
 

@@ -20,6 +20,7 @@ from efface.shard.jobs import changes, states
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import MOVED, ask_primary, by_shard, learn_of_move
 from efface.shard.spread.strays import is_dropped
+from efface.shard.spread.stubs import anonymised
 from efface.shard.writes.parents import parents_of
 from efface.shard.writes.posted_versions import unpacked
 from efface.shard.writes.updates import body_of
@@ -137,6 +138,7 @@ def _merge_sources(primary: Primary, slice_: Slice, sources: Iterable[Item], dea
     catalog, tenant = slice_.catalog, primary.state.tenants[slice_.tenant]
     seqno, last_number = primary.last_seqno(slice_), primary.last_number(slice_)
     changed: list[Item] = []
+    new: list[Item] = []
     for source in sources:
         key, version, subjects = source.head.key, source.head.version, source.head.subjects
         old = catalog.heads.get(key)
@@ -147,10 +149,11 @@ def _merge_sources(primary: Primary, slice_: Slice, sources: Iterable[Item], dea
             if source.head.deleted or (old and dead.get(key) != old.seqno):  # nothing here descends from the marker
                 continue
             number = last_number = last_number + 1
+            group = new
         else:
-            number, subjects = old.number, united(old.subjects, subjects)
+            number, subjects, group = old.number, united(old.subjects, subjects), changed
             if (version, subjects, Kind.REMOTE_RECORD) == (old.version, old.subjects, old.kind):
                 continue
         seqno += 1
-        changed.append(Item(replace(source.head, seqno=seqno, number=number, subjects=subjects), source.body))
-    primary.put(slice_, changed)
+        group.append(Item(replace(source.head, seqno=seqno, number=number, subjects=subjects), source.body))
+    primary.put(slice_, sorted([*changed, *anonymised(slice_, new)], key=lambda item: item.head.seqno))

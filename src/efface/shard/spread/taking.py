@@ -12,6 +12,7 @@ from efface.engine.slice import steps
 from efface.shard import calls
 from efface.shard.jobs.watermarks import raise_watermark
 from efface.shard.replication.primary import Primary
+from efface.shard.spread.stubs import anonymised
 from efface.shard.writes.pending import require_finished
 
 
@@ -97,7 +98,10 @@ async def _take(
                 seqno += 1
                 numbers[summarised] += 1
                 fresh.append(Item(replace(item.head, seqno=seqno, number=numbers[summarised]), item.body))
-        primary.put(slice_, fresh, slice_.copies(repeated))
+        again = slice_.copies(repeated)
+        if isinstance(call, calls.TakeRecords):  # a shard that is refilled has yet to count and to sign
+            fresh, again = anonymised(slice_, fresh), anonymised(slice_, again)
+        primary.put(slice_, fresh, again)
         await asyncio.sleep(0)
     if call.items:
         await require_finished(primary, call.tenant, (item.head.key for item in call.items))
