@@ -35,3 +35,8 @@ asserted that all stubs name her until `complete`. It now asserts that only the 
 during the purge may get `found: null`.
 
 **Since then** the snapshots [are purged by the log](../whole-writes.md#snapshots-are-purged-by-the-log), which ends what was left, except for a stub that a move brings.
+
+**A stub that a move brings** now names nobody (`shard/spread/stubs.py`). To void the two shards' receipts at each move would starve
+erasures during a spread, which moves ranges half of the time. To strip names at every door needs each replica to know, through a
+restart, how far it has signed. The name serves only the count, and the shard that owned the record at the erasure makes that. So the
+source logs the reached ids before the flip, and the stubs leave without it. The same goes for the remote records that they leave behind.
