@@ -39,4 +39,6 @@ during the purge may get `found: null`.
 **A stub that a move brings** now names nobody (`shard/spread/stubs.py`). To void the two shards' receipts at each move would starve
 erasures during a spread, which moves ranges half of the time. To strip names at every door needs each replica to know, through a
 restart, how far it has signed. The name serves only the count, and the shard that owned the record at the erasure makes that. So the
-source logs the reached ids before the flip, and the stubs leave without it. The same goes for the remote records that they leave behind.
+source logs the reached ids before the flip, and the stubs leave without it. We first stripped the remote records that they leave behind too, and
+`test_counts.py` showed that a restarted source counts by those. They keep the name, but no stub gives one back to a replica whose own
+stub has forgotten it (`stub_after`).

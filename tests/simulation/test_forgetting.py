@@ -145,15 +145,17 @@ async def test_a_file_from_before_its_stubs_brings_nothing_back_though_the_manif
     await reach("the sweep", lambda: not inspection.remains(machine, [CANARY]), 5)
 
 
+@pytest.mark.parametrize("last", ["shard", "primary"])
 @pytest.mark.parametrize("is_erased_first", [False, True])
 @simulated(shards=2)
-async def test_no_stub_that_a_move_brings_names_a_person_whose_erasure_is_complete(shop, is_erased_first):
-    """The records are on their way while the shard that they go to signs, and the other shard signs last."""
+async def test_no_stub_that_a_move_brings_names_a_person_whose_erasure_is_complete(shop, is_erased_first, last):
+    """The records are on their way while their new shard signs. The old shard, or its primary, signs last."""
     world, is_held, sent = shop.world, True, []
 
     def owed(custodian, owed=NodeCustodian._owed):
         positions, debts = owed(custodian)
-        return positions, [debt for debt in debts if not (is_held and debt.shard == source)]
+        is_last = is_held and (last == "shard" or custodian._env.node == world.etcd.state.shards[source].primary)
+        return positions, [debt for debt in debts if not (is_last and debt.shard == source)]
 
     def delay(_, __, call):
         if isinstance(call, TakeRecords) and call.items and not sent:

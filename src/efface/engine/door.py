@@ -212,6 +212,14 @@ def record_stub(head: Head, erased: set[bytes]) -> Item:
     return Item(replace(head, subjects=subjects, job="", purged=True), None)
 
 
+def stub_after(ours: Head | None, stub: Item) -> Item:
+    """It names nobody whom the stub that it replaces has forgotten, since this replica may have signed for that."""
+    if not (ours and ours.purged and ours.number == stub.head.number):
+        return stub
+    kept = set(unpack(ours.subjects))
+    return Item(replace(stub.head, subjects=b"".join(filter(kept.__contains__, unpack(stub.head.subjects)))), stub.body)
+
+
 def artifact_stub(inside: Surroundings, item: Item, awaits_parents: bool = False) -> Item:
     """A job that holds no content if it can be rebuilt, and else its `last_stub`."""
     head, body = item.head, item.body

@@ -24,7 +24,7 @@ from efface.cluster.keys.replica_keys import manifest_of
 from efface.engine.catalog import Catalog
 from efface.engine.contents import Contents, may_wait
 from efface.engine.cost import STEP_US, parsing_us
-from efface.engine.door import Door, artifact_stub, record_stub
+from efface.engine.door import Door, artifact_stub, record_stub, stub_after
 from efface.engine.heads import Heads, Mask
 from efface.engine.index.framing import is_needed_at_start, parser_of
 from efface.engine.index.writer import IndexHeap
@@ -312,6 +312,10 @@ class Slice:
         if self.moved_out is not None:
             self._note_moving_out(items, self.moved_out)
         screened = self.context.door.screen(self, [renewed(item, self._known) for item in items])
+        screened = [
+            stub_after(self.catalog.heads.get(item.head.key), item) if item.head.purged and item.head.subjects else item
+            for item in screened
+        ]
         if put and put[1] and put <= self._confirmed:  # no confirmation would follow a change that comes again
             put = None
         if put:

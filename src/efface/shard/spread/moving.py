@@ -31,7 +31,6 @@ from efface.shard.routing import ask_primary, by_shard
 from efface.shard.spread import linking, taking
 from efface.shard.spread.describing import as_remote_record
 from efface.shard.spread.strays import misplaced
-from efface.shard.spread.stubs import anonymised
 from efface.shard.store import Store
 from efface.shard.writes.pending import require_finished
 
@@ -184,8 +183,7 @@ async def _leave_remote_records(primary: Primary, slice_: Slice, records: list[b
         else:
             remote_records = [(Item(Head(key, Kind.REMOTE_RECORD), None), 0) for key in keys]
         numbered = enumerate(remote_records, primary.last_seqno(slice_) + 1)
-        items = [Item(replace(i.head, seqno=s, number=n), i.body) for s, (i, n) in numbered]
-        primary.put(slice_, anonymised(slice_, items))
+        primary.put(slice_, [Item(replace(i.head, seqno=s, number=n), i.body) for s, (i, n) in numbered])
         primary.env.metrics["efface_records_moved_total"] += len(keys)
     await primary.committed()
 

@@ -98,10 +98,9 @@ async def _take(
                 seqno += 1
                 numbers[summarised] += 1
                 fresh.append(Item(replace(item.head, seqno=seqno, number=numbers[summarised]), item.body))
-        again = slice_.copies(repeated)
         if isinstance(call, calls.TakeRecords):  # a shard that is refilled has yet to count and to sign
-            fresh, again = anonymised(slice_, fresh), anonymised(slice_, again)
-        primary.put(slice_, fresh, again)
+            fresh = anonymised(slice_, fresh)
+        primary.put(slice_, fresh, slice_.copies(repeated))
         await asyncio.sleep(0)
     if call.items:
         await require_finished(primary, call.tenant, (item.head.key for item in call.items))
