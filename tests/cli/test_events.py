@@ -15,6 +15,7 @@ import pytest
 
 from efface.cli.exits import Exit
 from efface.client import Chunk, Record
+from efface.importing.deletions import Signs
 from efface.importing.histories import Survey, histories
 from efface.importing.sheet import BadFile
 from efface.importing.tickets import Layout, read_csv, read_json_lines
@@ -73,6 +74,71 @@ def test_a_field_of_events_in_another_letter_case_is_not_ignored():
     assert not read(line, read_json_lines, deleted="")[0].deleted
 
 
+def in_both_formats(name, value, **layout):
+    """What a ticket with this further column becomes."""
+    line = json.dumps({"id": 1, "subjects": "ada", "text": "x", name: value})
+    return read(f"id,subjects,text,{name}\n1,ada,x,{value}\n", **layout) + read(line, read_json_lines, **layout)
+
+
+@pytest.mark.parametrize(
+    ("name", "living", "gone"),
+    [
+        *(("status", "open", "deleted"), ("Status", "", "Deleted"), ("_fivetran_deleted", False, True)),
+        *(("_FIVETRAN_DELETED", 0, 1), ("__deleted", "false", "true"), ("IsDeleted", False, True)),
+        *(("_ab_cdc_deleted_at", "", "2026-03-02T10:00:00Z"), ("_sdc_deleted_at", None, "2026-03-02 10:00:00")),
+    ],
+)
+def test_the_deletions_of_common_exports_need_no_option(name, living, gone):
+    assert [record.deleted for record in in_both_formats(name, gone)] == [True, True]
+    assert [record.deleted for record in in_both_formats(name, living)] == [False, False]
+    assert [record.deleted for record in in_both_formats(name, gone, deleted="")] == [False, False]
+
+
+@pytest.mark.parametrize(
+    ("name", "living", "gone"),
+    [
+        *(("deleted_at", "0000-00-00 00:00:00", "2026-03-02"), ("deletedAt", 0, 1772445600), ("del_flag", "N", "Y")),
+        *(("trashed", False, True), ("delete_after", "9999-12-31", "2026-03-02"), ("state", "open", "Removed")),
+        *(("op", "u", "d"), ("eventName", "MODIFY", "REMOVE"), ("type", "ticket.created", "ticket.soft_deleted")),
+        *(("_fivetran_active", True, False), ("requester.is_deleted", False, True), ("status", "new", "trash")),
+    ],
+)
+def test_any_other_sign_of_a_deletion_makes_a_bad_row_whose_advice_works(name, living, gone):
+    assert [record.deleted for record in in_both_formats(name, living)] == [False, False]
+    assert [record.deleted for record in in_both_formats(name, gone, signs=Signs(ignored=(name,)))] == [False, False]
+    problem, same = in_both_formats(name, gone)
+    assert problem == same and f"--ignore-column {name!r}" in problem
+    advised = {"deleted": name} if "--deleted-column" in problem else {"signs": Signs(((name, str(gone)),))}
+    assert [record.deleted for record in in_both_formats(name, gone, **advised)] == [True, True]
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("title", "My account was deleted"), ("can_delete", True), ("grade", "D"), ("model", 7), ("tags", "delete")],
+)
+def test_other_columns_say_nothing_of_deletions(name, value):
+    assert [record.deleted for record in in_both_formats(name, value)] == [False, False]
+
+
+def test_a_nested_sign_deletes_only_if_it_is_the_tickets_own():
+    def line(**fields):
+        return json.dumps({"subjects": "ada", "text": "x", "ticket": {"id": 1}} | fields)
+
+    assert read(line(ticket={"id": 1, "status": "deleted"}), read_json_lines, id="ticket.id")[0].deleted
+    for fields in {"requester": {"status": "deleted"}}, {"comments": [{"deleted": True}]}, {"_meta": {"op": "d"}}:
+        assert "may mean that the ticket is deleted" in read(line(**fields), read_json_lines, id="ticket.id")[0]
+
+
+def test_a_status_deletes_though_it_is_stored_and_an_option_names_other_values(efface, client):
+    Path("in.csv").write_text("id,subjects,text,status\n1,ada,x,open\n2,ada,x,open\n3,ada,x,open\n")
+    efface("import", tenant := uuid.uuid4().hex, "in.csv", "--meta-column", "status")
+    Path("in.csv").write_text("id,subjects,text,status\n1,ada,x,deleted\n2,ada,x,Spam\n3,ada,x,solved\n")
+    said = efface("import", tenant, "in.csv", "--meta-column", "status", "--deleted-when", "status=spam")
+    assert "1 row had a deletion in 'status'" in said and [record.id for record in client.scan(tenant)] == ["3"]
+    assert "no heading 'state'" in efface("import", tenant, "in.csv", "--deleted-when=state=x", code=Exit.BAD_INPUT)
+    assert "status=deleted" in efface("import", tenant, "in.csv", "--deleted-when=status", code=Exit.BAD_INPUT)
+
+
 def test_a_file_of_deletions_needs_only_ids():
     gone = Record("1", deleted=True)
     assert read("id,deleted\n1,true\n2,false\n") == [
@@ -117,6 +183,25 @@ def load(efface):
         return efface("import", tenant, "in.csv", "--subject-separator", "|", "--json", *options, code=code)
 
     return run
+
+
+@pytest.mark.parametrize("revision", [1772445600, 1772445600000, 20260302100000, 7])
+def test_a_row_in_another_unit_is_not_called_stale(load, client, revision):
+    tenant, first = uuid.uuid4().hex, "1,ada,card,2026-03-01T10:00:00Z,,"
+    together = load(tenant, [first, deletion := f"1,ada,,{revision},true,"], code=Exit.BAD_ROWS)
+    assert ["different units" in row["problem"] for row in together["bad_rows"]] == [True, True]
+    load(tenant, [first])
+    for row, options in itertools.product((deletion, f"1,ada,edited,{revision},,"), ([], ["--dry-run"])):
+        [bad] = load(tenant, [row], *options, code=Exit.BAD_ROWS)["bad_rows"]
+        assert "one unit" in bad["problem"]
+    assert load(tenant, ["1,ada,,2026-02-28T10:00:00Z,true,"])["stale"] == 1
+    assert load(tenant, ["1,ada,,2026-03-02T10:00:00Z,true,"])["deleted"] == 1
+    assert load(tenant, [deletion])["stale"] == 1  # nothing is left to delete
+
+
+def test_a_deletion_with_no_revision_is_not_called_older_than_a_redaction(load):
+    load(tenant := uuid.uuid4().hex, ["1,ada,clean,2,,true"])
+    assert "revision is missing" in load(tenant, ["1,ada,,,true,"], code=Exit.BAD_ROWS)["bad_rows"][0]["problem"]
 
 
 def test_a_stale_row_brings_back_no_person_whom_a_redaction_dropped(load, client):

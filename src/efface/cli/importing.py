@@ -22,6 +22,7 @@ from efface.cli.output import counted, print_json, progress_bar, remark, say, ta
 from efface.cli.uploading import Tally, in_batches, upload
 from efface.client import Client
 from efface.importing.ahead import Parsed
+from efface.importing.deletions import Signs
 from efface.importing.histories import Survey, histories
 from efface.importing.rounding import unrounded
 from efface.importing.sending import Batch, Sender
@@ -31,6 +32,13 @@ from efface.importing.vectors import of_one_size
 
 FORMATS = {".csv": "csv", ".tsv": "csv", ".jsonl": "jsonl", ".ndjson": "jsonl", ".json": "jsonl"}
 SAMPLE_ROWS = 5
+
+
+def _pairs(_: click.Context, __: click.Parameter, given: tuple[str, ...]) -> tuple[tuple[str, str], ...]:
+    pairs = tuple((name, value) for name, _, value in (text.partition("=") for text in given))
+    if not all(name and value.strip() for name, value in pairs):
+        raise click.BadParameter("write a column and its value, as in status=deleted")
+    return pairs
 
 
 @click.command("import")
@@ -65,6 +73,14 @@ SAMPLE_ROWS = 5
     help="The source's order, as a number or a time; '' for none.  [default: revision, if there is one]",
 )
 @click.option("--deleted-column", help="True in a row that deletes; '' for none.  [default: deleted, if there is one]")
+@click.option(
+    "--deleted-when",
+    multiple=True,
+    callback=_pairs,
+    metavar="COLUMN=VALUE",
+    help="A row deletes if this column holds this value. Repeatable.",
+)
+@click.option("--ignore-column", multiple=True, help="It marks no deletions, though it seems to. Repeatable.")
 @click.option("--redact-column", help="True in a row that redacts; '' for none.  [default: redact, if there is one]")
 @click.option(
     "--chunk-chars",
@@ -118,6 +134,8 @@ def import_file(
     model: str | None,
     revision_column: str | None,
     deleted_column: str | None,
+    deleted_when: tuple[tuple[str, str], ...],
+    ignore_column: tuple[str, ...],
     redact_column: str | None,
     chunk_chars: int,
     language: str | None,
@@ -138,11 +156,14 @@ def import_file(
         raise click.UsageError("the file's name does not tell its format; pass --format")
     if redact and merge:
         raise click.UsageError("give --redact or --merge, not both")
+    if deleted_when and file_format == "records":
+        raise click.UsageError('--deleted-when reads a column; a line of records deletes with "deleted": true')
     # A column that an option names is what that option says, even if its heading is `revision` or `deleted`.
-    named = {*subject_column, *text_column, *suggest_column, *meta_column, *text_meta_column}
+    named = {*subject_column, *text_column, *suggest_column, *meta_column, *text_meta_column, *dict(deleted_when)}
     defaults = {"revision": revision_column, "deleted": deleted_column, "redact": redact_column}
     taken = set(map(heading, named | {id_column, vector_column or "", *(given or "" for given in defaults.values())}))
-    optional = {name for name, given in defaults.items() if given is None and name not in taken}
+    ignored = {name.strip().casefold() for name in ignore_column}
+    optional = {name for name, given in defaults.items() if given is None and name not in taken | ignored}
     if (subject_column, text_column) == (("subjects",), ("text",)):
         optional |= {"subjects", "text"}
     layout = Layout(
@@ -164,6 +185,7 @@ def import_file(
         quotes,
         redacts_all=redact,
         keeps_left_out=not replace,
+        signs=Signs(deleted_when, ignore_column),
     )
 
     def read(file: TextIO, layout: Layout) -> Iterator[Parsed]:

@@ -13,17 +13,15 @@ import msgspec
 
 from efface.api.conditions import LOWER, is_operation
 from efface.base.iso_times import read_time
+from efface.base.time_units import UNIX_UNITS, unit_of
 
 _COMPARE = {"$gt": operator.gt, "$gte": operator.ge, "$lt": operator.lt, "$lte": operator.le}
 _TYPES = {str: "text", int: "a number", float: "a number", bool: "true or false", dict: "an object", list: "a list"}
 _YEAR_OR_MONTH = re.compile(r"[12]\d{3}(-(0[1-9]|1[0-2]))?", re.ASCII)
 _YEAR_FIRST = re.compile(r"[12]\d{3}(\D{1,2}\d{1,2})*", re.ASCII)
-_DAY_AS_NUMBER = re.compile(r"(19|20)\d\d(0[1-9]|1[0-2])([0-3]\d(\d{6})?)?", re.ASCII)
 _YEAR_LAST = re.compile(r"[0-3]\d[0-3]\d(19|20)\d\d", re.ASCII)
 # Programs' first days lie in the years 0 to 1904, or in 1970. A zone can move such a moment to the day before or after.
 _NEVER = re.compile(r"(0\d{3}|1[0-8]\d\d|190[0-4])([-/.]?[0-3]\d){2}|1969\D?12\D?31|1970\D?01(\D?0[12]|$)", re.ASCII)
-_UNIX_UNITS = {"seconds": 1, "milliseconds": 10**3, "microseconds": 10**6, "nanoseconds": 10**9}
-_UNIX_YEARS = 6e8, 4.2e9  # 1989 to 2103
 _PAST_ALL = "~"  # sorts after each sign of a time
 _ON_BOTH_SIDES = "in a list with values on either side of a bound; expire by a key that holds one value"
 _MAY_MEAN_NEVER = "which many programs write for no time at all; give the range a lower bound too"
@@ -76,10 +74,10 @@ def _doubts(value: Any, condition: Mapping[str, Any]) -> Iterator[str]:
             yield from _doubts_of_text(value, side, bound, is_open_below)
         elif not _COMPARE[side](value, bound):
             yield _ON_BOTH_SIDES
-        elif unit := _unit(bound):
-            if is_open_below and (value <= 0 or (unit not in _UNIX_UNITS and _NEVER.match(str(int(value))))):
+        elif unit := unit_of(bound):
+            if is_open_below and (value <= 0 or (unit not in UNIX_UNITS and _NEVER.match(str(int(value))))):
                 yield _MAY_MEAN_NEVER
-            if value > 0 and (own := _unit(value)) != unit and list(map(_unit, bounds.values())) != [unit, unit]:
+            if value > 0 and (own := unit_of(value)) != unit and list(map(unit_of, bounds.values())) != [unit, unit]:
                 reading = f"reads as a time in {own}" if own else "may be in another unit"
                 yield f"which {reading}, while {bound} reads as a time in {unit}; give two bounds in the values' unit"
 
@@ -118,13 +116,6 @@ def _sort_alike(value: str, bound: str) -> bool:
         return own == other or (own.startswith(other) and own[len(other)] != "0" and not value.startswith(bound))
     are_dates = _YEAR_LAST.fullmatch(value) and _YEAR_LAST.fullmatch(bound)
     return own == other and len(re.findall("0+", own)) == 1 and not own.startswith("-") and not are_dates
-
-
-def _unit(number: float) -> str | None:
-    """Of a number that looks like a time."""
-    if _DAY_AS_NUMBER.fullmatch(digits := str(int(number))):
-        return f"the form {'YYYYMMDDhhmmss'[: len(digits)]}"
-    return next((unit for unit, size in _UNIX_UNITS.items() if _UNIX_YEARS[0] <= number / size < _UNIX_YEARS[1]), None)
 
 
 def _loosely(value: Any) -> str:

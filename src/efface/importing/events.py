@@ -5,6 +5,7 @@ from typing import Any
 
 from efface.api.revisions import read_revision
 from efface.base.iso_times import read_time
+from efface.base.time_units import UNIX_UNITS, unit_of
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _EMPTY = ("", "null", "\\n")
@@ -13,9 +14,13 @@ _AHEAD_OF_UTC = timedelta(hours=14)  # the most that a time with no zone can be
 _CLOCKS_DIFFER = timedelta(minutes=5)
 
 
+def text_in(value: Any) -> str:
+    return "" if value is None else str(value).strip()
+
+
 def revision_in(value: Any, column: str) -> int | None:
     """A time counts as its microseconds since 1970."""
-    text = "" if value is None else str(value).strip()
+    text = text_in(value)
     if text.lower() in _EMPTY:
         return None
     if (revision := read_revision(text)) is not None:
@@ -26,12 +31,12 @@ def revision_in(value: Any, column: str) -> int | None:
 
 def is_deletion(value: Any, column: str) -> bool:
     """A time is that of the deletion. Programs also write their first or last day for none, or the day it is due."""
-    text = "" if value is None else str(value).strip()
+    text = text_in(value)
     if text.lower() in _YES + _NO:
         return text.lower() in _YES
     cure = "if that column marks no deletions, pass --deleted-column ''"
-    if (time := read_time(text)) and time.since_1970() > timedelta(days=1):
-        if time.since_1970(_AHEAD_OF_UTC) > datetime.now(UTC) - _EPOCH + _CLOCKS_DIFFER:
+    if (time := _earliest(text)) is not None and time > timedelta(days=1):
+        if _is_to_come(time):
             raise ValueError(
                 f"{column!r} holds {text[:40]!r}, which is yet to come; leave it empty if the ticket lives"
             )
@@ -39,8 +44,29 @@ def is_deletion(value: Any, column: str) -> bool:
     raise ValueError(f"{column!r} holds {text[:40]!r}, not true, false or the time of a deletion; {cure}")
 
 
+def may_be_deletion(value: Any) -> bool:
+    """Of a column whose name speaks of deletion. It is anything but a way to write "no", "never" or "not yet"."""
+    text = text_in(value)
+    if not value or text.lower() in _NO or not text.strip("0.-:T Z"):
+        return False
+    return (time := _earliest(text)) is None or (time > timedelta(days=1) and not _is_to_come(time))
+
+
+def _earliest(text: str) -> timedelta | None:
+    """How long after 1970 an ISO time or a Unix time is, at the least."""
+    if time := read_time(text):
+        return time.since_1970(_AHEAD_OF_UTC)
+    if (number := read_revision(text)) and (size := UNIX_UNITS.get(unit_of(number) or "")):
+        return timedelta(seconds=number // size)
+    return None
+
+
+def _is_to_come(since_1970: timedelta) -> bool:
+    return since_1970 > datetime.now(UTC) - _EPOCH + _CLOCKS_DIFFER
+
+
 def is_redaction(value: Any, column: str) -> bool:
-    text = "" if value is None else str(value).strip()
+    text = text_in(value)
     if text.lower() in _YES + _NO:
         return text.lower() in _YES
     cure = "if that column marks no redactions, pass --redact-column ''"

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 from typing import Self
 
 from efface.api.schemas import Record
+from efface.base.time_units import may_differ_in_unit
 from efface.importing.ahead import Parsed
 
 History = list[Parsed]  # the rows of one id, oldest first; or one bad row
@@ -63,6 +64,11 @@ def _in_order(rows: list[tuple[int, Record]], bad_redactions: dict[int, int]) ->
     twice = f"line {first} has the id {own.id!r} too; each row needs its own, or else a revision"
     if not (others or bad_redactions) or own.revision is None:
         return [rows[0], *((line, twice) for line, _ in others)]
+    dated = sorted((record.revision, line) for line, record in rows if record.revision is not None)
+    if may_differ_in_unit(dated[0][0], dated[-1][0]):
+        lines = f"lines {dated[0][1]} and {dated[-1][1]}"
+        unlike = f"{lines} give the id {own.id!r} revisions in different units, so their order is unknown; use one unit"
+        return [(line, unlike) for line, _ in rows]
     history, events = History(), dict[object, tuple[int, Record]]()
     for line, record in sorted(rows, key=lambda row: _place(row[1])):
         earlier, twin = events.setdefault((_place(record), record.register), (line, record))

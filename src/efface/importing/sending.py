@@ -9,6 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from efface.api import limits
+from efface.api.explanations import LOST_REDACTION
 from efface.api.schemas import LEFT_OUT, Record, WriteResult
 from efface.client import Chunk, Client, HasErasedSubject, NotRedacted, PartlyRefused, Refused
 from efface.client.encoding import batches, batches_by_id
@@ -105,7 +106,7 @@ class Sender:
         if not doubted:
             return
         rows, written = Batch(doubted.items()), dict[str, Record]()
-        stale = {outcome.line for outcome in self._try_texts(rows) if outcome.status == "stale"}
+        stale = {outcome.line for outcome in self._try_texts(rows) if outcome.status in ("stale", "incomparable")}
         absent = {doubted[line].id for line, status, _ in self._try_texts(rows, if_version=0) if status == "stored"}
         for line, record in batch:
             if line in stale:
@@ -206,6 +207,6 @@ def _outcome(line: int, record: Record, result: WriteResult) -> Outcome:
     if record.redact and is_too_late(result):
         return Outcome(line, "not_redacted")
     if result.status == "stale" and result.message:
-        return Outcome(line, "before_lost_redaction")
+        return Outcome(line, "before_lost_redaction" if result.message == LOST_REDACTION else "incomparable")
     status = "deleted" if record.deleted and result.status == "stored" else result.status
     return Outcome(line, status, result.erasure if record.redact else None)

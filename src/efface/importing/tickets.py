@@ -18,6 +18,7 @@ from efface.api.schemas import Record
 from efface.base.mentions import count_at_signs
 from efface.base.strict_json import repeated_key
 from efface.importing.ahead import Parsed
+from efface.importing.deletions import Cell, Signs, is_flag, unread_fields
 from efface.importing.events import is_deletion, is_redaction, revision_in
 from efface.importing.histories import BadRedaction
 from efface.importing.left_out import PartOfText, is_placeholder
@@ -76,6 +77,7 @@ class Layout:
     redacts_all: bool = False
     keeps_left_out: bool = False  # a row sets only the fields that it gives
     may_lack_text: bool = False  # other rows have it, so its field is rightly named
+    signs: Signs = field(default_factory=Signs)  # of a deletion, besides `deleted`
     notes: Notes = field(default_factory=Notes)
 
     @property
@@ -85,7 +87,17 @@ class Layout:
     @property
     def single(self) -> list[str]:
         """Those besides the id that hold one value."""
-        return [name for name in (self.vector, self.revision, self.deleted, self.redact) if name]
+        marking = (name for name, _ in self.signs.when)
+        return [name for name in (self.vector, self.revision, self.deleted, self.redact, *marking) if name]
+
+    @property
+    def seeks_deletions(self) -> bool:
+        """In columns that no option names. An empty name for `deleted` says that none marks any."""
+        return self.deleted != ""
+
+    def has_deletions(self, names: Iterable[str]) -> bool:
+        """Whether a file with these columns may be one of deletions alone."""
+        return bool(self.signs.when) or (self.seeks_deletions and any(map(is_flag, names)))
 
     def needed(self, has_deletions: bool) -> list[str]:
         """A file of deletions needs no people and no text."""
@@ -119,7 +131,8 @@ def read_csv(lines: Iterable[str], layout: Layout, *, escaped: bool = False) -> 
     """An option that is repeatable reads every column under its heading."""
     try:
         sheet = Sheet(lines, layout.id, escaped=escaped, quotes=layout.quotes)
-        needed = layout.needed(has_deletions=bool(layout.deleted and sheet.columns(layout.deleted)))
+        has_column = bool(layout.deleted and sheet.columns(layout.deleted))
+        needed = layout.needed(has_deletions=has_column or layout.has_deletions(sheet.header.cells))
         indexes = {name: sheet.some_columns(name) for name in layout.columns if name in needed or sheet.columns(name)}
         indexes |= {name: [sheet.column(name)] for name in (layout.id, *layout.single) if name in indexes}
     except MissingHeading as error:
@@ -130,7 +143,8 @@ def read_csv(lines: Iterable[str], layout: Layout, *, escaped: bool = False) -> 
 
 
 def _read_sheet(sheet: Sheet, indexes: dict[str, list[int]], layout: Layout, may_be_escaped: bool) -> Iterator[Parsed]:
-    last = max(map(max, indexes.values()))
+    last, read = max(map(max, indexes.values())), {index for some in indexes.values() for index in some}
+    unread = [(at, name.lstrip("\ufeff").strip()) for at, name in enumerate(sheet.header.cells) if at not in read]
 
     def parse(cells: list[str]) -> Record | str:
         values: dict[str, Any] = {}
@@ -144,7 +158,8 @@ def _read_sheet(sheet: Sheet, indexes: dict[str, list[int]], layout: Layout, may
             layout.notes.of_rows["had backslashes, which stay; if a database wrote the file, pass --format copy"] += 1
         if layout.vector and values[layout.vector].startswith("["):
             values[layout.vector] = msgspec.json.decode(values[layout.vector])
-        if isinstance(record := _record(values, layout), str):
+        others = ((name, cells[at]) for at, name in unread if at < len(cells))
+        if isinstance(record := _record(values, others, layout), str):
             return record
         if _has_footers_label(record) and not layout.literal_ids and not _has_words(_texts(values, layout.text)):
             cure = "delete that row, or pass --literal-ids"
@@ -182,6 +197,7 @@ def _may_be_a_ticket(cells: list[str], parts: list[list[int]]) -> bool:
 
 def read_json_lines(file: TextIO, layout: Layout) -> Iterator[Parsed]:
     columns, people, unnamed = layout.columns, layout.subjects, layout.optional.intersection(layout.single)
+    read = frozenset(columns)
 
     def parse(line: str) -> Record | str:
         fields = _decode_object(line)
@@ -189,11 +205,12 @@ def read_json_lines(file: TextIO, layout: Layout) -> Iterator[Parsed]:
         for key in fields.keys() - columns:
             if key == "if_version" and fields[key] is not None:
                 raise ValueError("its `if_version` would not count; pass --format records")
-            if (name := heading(key)) in unnamed and name not in fields:
+            if (name := heading(key)) in unnamed and name not in fields and not is_flag(key):
                 raise ValueError(f"it has {key!r}, not {name!r}; pass --{name}-column with that field, or with ''")
         found = {name: _field(fields, name, people if name in people else ()) for name in columns}
         found |= {name: _from_above(fields, name) for name, value in found.items() if value is _MISSING}
-        return _record({name: value for name, value in found.items() if value is not _MISSING}, layout)
+        values = {name: value for name, value in found.items() if value is not _MISSING}
+        return _record(values, unread_fields(fields, read), layout)
 
     unseen = _unseen_fields(file, layout)
     file.seek(0)
@@ -211,6 +228,7 @@ def _unseen_fields(lines: Iterable[str], layout: Layout) -> set[str] | None:
         if isinstance(fields, dict):
             has_objects = True
             has_deletions |= bool(layout.deleted) and _field(fields, layout.deleted or "") is not _MISSING
+            has_deletions |= layout.has_deletions(fields)
             unseen -= {name for name in unseen if _field(fields, name) is not _MISSING}
             if may_be_records and "chunks" in fields and "text" in unseen:
                 return None
@@ -316,25 +334,36 @@ def _leads_to_nobody(value: Any, path: str) -> bool:
     return isinstance(value, dict) and value.get(path.partition(".")[0]) == []
 
 
-def _record(values: dict[str, Any], layout: Layout) -> Record | str:
+def _record(values: dict[str, Any], unread: Iterable[Cell], layout: Layout) -> Record | str:
     names = _texts(values, (layout.id,))
     if len(names) != 1:
         raise ValueError(f"{layout.id!r} must hold the record's one id (--id-column)")
     ids.check(names, layout.literal_ids)
     revision = revision_in(values.get(layout.revision), layout.revision) if layout.revision else None
     redact = bool(layout.redact and is_redaction(values.get(layout.redact), layout.redact)) or layout.redacts_all
-    record = _attempt(partial(_event, layout, names[0], revision, redact), values)
+    record = _attempt(partial(_event, layout, names[0], revision, redact, unread), values)
     if isinstance(record, str) and redact and revision is not None:
         return BadRedaction.of(names[0], revision, record)
     return record
 
 
-def _event(layout: Layout, record_id: str, revision: int | None, redact: bool, values: dict[str, Any]) -> Record:
+def _deletes(values: dict[str, Any], unread: Iterable[Cell], layout: Layout) -> bool:
+    if (layout.deleted and is_deletion(values.get(layout.deleted), layout.deleted)) or layout.signs.is_named_in(values):
+        return True
+    states = ((name, values.get(name)) for name in (*layout.meta, *(name for name, _ in layout.signs.when)))
+    if column := layout.seeks_deletions and layout.signs.deleting(unread, states, layout.id):
+        layout.notes.of_rows[f"had a deletion in {column!r}"] += 1
+    return bool(column)
+
+
+def _event(
+    layout: Layout, record_id: str, revision: int | None, redact: bool, unread: Iterable[Cell], values: dict[str, Any]
+) -> Record:
     if unchanged := {name for name, value in values.items() if is_placeholder(value)}:
         values = {name: value for name, value in values.items() if name not in unchanged}
     people = _texts(values, layout.subjects)
     named = [cell for cell in people if layout.literal_ids or cell not in _NULLS]
-    if layout.deleted and is_deletion(values.get(layout.deleted), layout.deleted):
+    if _deletes(values, unread, layout):
         deletion = {"id": record_id, "subjects": _people(named, layout), "revision": revision, "deleted": True}
         return msgspec.convert(deletion | {"redact": redact}, Record)
     has_text = not (values.keys().isdisjoint(layout.text) and unchanged.isdisjoint(layout.text))

@@ -11,6 +11,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from efface.api import schemas as s
+from efface.api.explanations import INCOMPARABLE, LOST_REDACTION, TOO_LATE, UNORDERED
 from efface.api.limits import JOB_INPUT_BYTES
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.items import Chunk
@@ -45,19 +46,7 @@ Outcome = calls.Outcome | tuple[Literal["replaced"], None]
 UNANSWERED: Outcome = "unavailable", None
 REPLACED: Outcome = "replaced", None  # fenced, and perhaps because an earlier try of this write was stored
 _ERASED: Outcome = "erased", None
-_UNORDERED = (
-    "nothing was stored: this would replace or undo another write, and might be the older of the two. Send `seen` "
-    'beside the items, or give a record a `revision` or `if_version`. With "seen": "*", the last to arrive wins'
-)
-_LOST_REDACTION = (
-    "nothing was stored, and the record is absent: a restore or a give-up has lost its redacted version, and this "
-    "write may hold what was removed. Send the redaction again with its `revision`, or write a later revision"
-)
-_TOO_LATE = (
-    "nothing was stored: so many keys of `meta` have been removed since this `revision` that the record cannot tell "
-    "whether one of this event's was among them. Send the record as it is now, with its latest revision"
-)
-_MESSAGES = {"unordered": _UNORDERED, "awaits_redaction": _LOST_REDACTION, "too_late": _TOO_LATE}
+_MESSAGES = {"unordered": UNORDERED, "awaits_redaction": LOST_REDACTION, "too_late": TOO_LATE}
 _MAY_BE_OWN_DOING = ("replaced", "conflict", "erased")  # a try in an earlier term may have been stored all the same
 
 
@@ -401,7 +390,7 @@ def _unless_unordered(reply: s.WriteResults) -> s.WriteResults:
     """A caller that checks only the HTTP status must not take a dropped update or deletion for a stored one."""
     unordered = [at for at, each in enumerate(reply.results) if each.status == "unordered"] if reply.errors else []
     if unordered and not any(each.status in ("stored", "unavailable") or each.erasure for each in reply.results):
-        raise Refused(409, "unordered", f"item {unordered[0]}: {_UNORDERED}")
+        raise Refused(409, "unordered", f"item {unordered[0]}: {UNORDERED}")
     return reply
 
 
@@ -454,7 +443,9 @@ def _results(
 def _result(name: str, outcome: Outcome) -> s.WriteResult:
     status, version = outcome
     if status == "before_lost_redaction":
-        return s.WriteResult(name, "stale", message=_LOST_REDACTION)
+        return s.WriteResult(name, "stale", message=LOST_REDACTION)
+    if status == "incomparable":
+        return s.WriteResult(name, "stale", version, message=INCOMPARABLE)
     if status == "fenced":
         return s.WriteResult(name, "unavailable")
     if status == "replaced":

@@ -113,7 +113,7 @@ class Weigh(Call[Weights]):
 
 # `fenced`: the item has changed since the call's `seen`. `merged`: the record is to be erased with its subject.
 # `not_redacted`: stale, and no repeat of a redaction that has its revision.
-_Status = Literal[WriteStatus, "fenced", "merged", "not_redacted", "before_lost_redaction"]
+_Status = Literal[WriteStatus, "fenced", "merged", "not_redacted", "before_lost_redaction", "incomparable"]
 Outcome = tuple[_Status, int | None]  # and the version
 FENCED: Outcome = ("fenced", None)
 

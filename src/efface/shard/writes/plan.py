@@ -27,7 +27,7 @@ from efface.shard.writes.working_copy import WorkingCopy
 
 def is_taken(outcome: calls.Outcome | None) -> bool:
     """Whether it says that the record has the write's subjects."""
-    return outcome is not None and outcome[0] in ("stored", "stale", "not_redacted")
+    return outcome is not None and outcome[0] in ("stored", "stale", "not_redacted", "incomparable")
 
 
 class Plan:
@@ -232,7 +232,7 @@ class Plan:
             self._stage(copy, after, sent)
         else:
             self._accept(copy, after, sent, event, is_write=verdict == "stored" and not terms.register)
-        return copy.outcome(verdict)
+        return copy.outcome(sent, verdict)
 
     def _is_alone(self, sent: Draft) -> bool:
         """Whether it is a plain write or deletion of a new record, which has no other event to be ordered with."""

@@ -6,6 +6,7 @@ from efface.api.limits import META_BYTES, SUBJECTS_IN_ALL
 from efface.api.schemas import is_meta_too_large
 from efface.base.digests import unpack
 from efface.base.items import Item, Writes, record_detail
+from efface.base.time_units import may_differ_in_unit
 from efface.cluster.control.redactions import Redaction
 from efface.shard import calls
 from efface.shard.writes.drafts import Draft, meta_in, record_in, whole_draft
@@ -56,7 +57,7 @@ class WorkingCopy:
         if verdict == "overtaken":
             return "not_redacted", self.version or None
         if verdict == "barred" and not (terms.register and is_covered):
-            return self._barred(event)
+            return self._barred(sent, event)
         if is_covered:
             return "merged" if terms.merge else "has_erased_subject" if self.is_living else "erased", None
         if verdict == "unknown" or verdict == "too_late":
@@ -78,7 +79,7 @@ class WorkingCopy:
         added = {digest for digest in event.subjects.values() if digest not in self.subjects}
         return ("too_many_subjects", None) if len(self.subjects) + len(added) > SUBJECTS_IN_ALL else None
 
-    def _barred(self, event: Event) -> calls.Outcome:
+    def _barred(self, sent: Draft, event: Event) -> calls.Outcome:
         """A loss may have taken the redacted version. Then no later text is stored, and the sender must hear of that.
 
         Nothing tells whether a write at the redaction's revision has its text or the old one: a digest in the log
@@ -86,12 +87,23 @@ class WorkingCopy:
         """
         is_lost = self._text_redacted_at is not None and (not self.record or self.record.stamp_of(CHUNKS) == NEVER)
         if not (is_lost and event.values.get(LIFE)) or event.is_registration:
-            return "stale", self.version or None
+            return self._stale(sent)
         return "awaits_redaction" if event.revision in (None, self._text_redacted_at) else "before_lost_redaction", None
 
-    def outcome(self, verdict: Verdict) -> calls.Outcome:
+    def _stale(self, sent: Draft) -> calls.Outcome:
+        """The sender must hear if its event may be the later one after all, as when a feed has changed its unit."""
+        own, stored = body_of(sent.item).revision, self.record.revision if self.record else None
+        is_deletion = sent.item.head.deleted
+        if stored is None or sent.terms.redact or sent.terms.register or (is_deletion and not self.is_living):
+            return "stale", self.version or None
+        is_in_doubt = is_deletion if own is None else may_differ_in_unit(own, stored)
+        return "incomparable" if is_in_doubt else "stale", self.version or None
+
+    def outcome(self, sent: Draft, verdict: Verdict) -> calls.Outcome:
         """Of an event that is not refused."""
-        return verdict if verdict == "stale" or verdict == "not_redacted" else "stored", self.version or None
+        if verdict == "stale":
+            return self._stale(sent)
+        return verdict if verdict == "not_redacted" else "stored", self.version or None
 
     def redact(self, after: Record) -> None:
         self.subjects = dict.fromkeys(after.subjects.values())
@@ -104,7 +116,7 @@ class WorkingCopy:
             self.redact(after)
         self.version += self.is_changed_by(after)
         self.record = after
-        return self.outcome(verdict)
+        return self.outcome(sent, verdict)
 
     def _is_unrelated_to(self, event: Event) -> bool:
         """Whether both name somebody, and share neither a subject nor their text."""

@@ -1,0 +1,18 @@
+"""The `message` of each result of a write on which its sender must act."""
+
+UNORDERED = (
+    "nothing was stored: this would replace or undo another write, and might be the older of the two. Send `seen` "
+    'beside the items, or give a record a `revision` or `if_version`. With "seen": "*", the last to arrive wins'
+)
+LOST_REDACTION = (
+    "nothing was stored, and the record is absent: a restore or a give-up has lost its redacted version, and this "
+    "write may hold what was removed. Send the redaction again with its `revision`, or write a later revision"
+)
+TOO_LATE = (
+    "nothing was stored: so many keys of `meta` have been removed since this `revision` that the record cannot tell "
+    "whether one of this event's was among them. Send the record as it is now, with its latest revision"
+)
+INCOMPARABLE = (
+    "nothing was stored, though this may be the later event: its `revision` is missing, or too low to be in the "
+    "stored one's unit of time. Give all of a record's revisions in one unit"
+)
