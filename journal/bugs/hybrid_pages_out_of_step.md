@@ -21,6 +21,5 @@ one fails, is named as slow, or answers no probe. If no call brings an answer, i
 **Cost.** Two hybrid searches in three take a hop, are not cached, and are not hedged early. A frozen node holds the first of
 them for 0.3 s, and one that answers probes but no searches for up to 2 s. Other searches are as before.
 
-**Left.** Pages on either side of a change of replica, or of a calibration, can still overlap. No request says which ranking the
-earlier pages came from, and a lost replica's is gone. [An exact ranking was tried](../limits.md#the-pages-of-a-hybrid-search-overlap-across-a-change-of-replica).
-`test_the_pages_of_a_hybrid_search_are_in_step_though_their_replica_changes` is expected to fail.
+**Later.** Pages on either side of a change of replica, or of a calibration, still overlapped. [A cursor](../search-cursors.md) ends that,
+and only searches that give `candidates` or `offset` are still sent to the same replicas.

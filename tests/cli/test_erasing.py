@@ -130,6 +130,14 @@ def test_pages_through_one_hit_a_record(efface, client, tenant):
     assert "`offset` and `k`" in efface("search", tenant, "receipt", "--offset", "995", code=Exit.FAILED)
 
 
+def test_pages_by_a_cursor(efface, client, tenant):
+    client.put_records(tenant, [Record(f"T-{n}", ["u"], [Chunk("receipt" + " x" * n)]) for n in range(3)])
+    cursor = efface("search", tenant, "receipt", "--paged", "-k", "2").partition("--cursor=")[2].split()[0]
+    last = efface("search", tenant, "receipt", "--cursor", cursor, "--json")
+    assert [hit["record"] for hit in last["hits"]] == ["T-2"] and not last.get("next")
+    assert "another search" in efface("search", tenant, "refund", "--cursor", cursor, code=Exit.FAILED)
+
+
 def test_filters_by_range_and_shows_meta(efface, client, tenant):
     client.put_records(tenant, [Record(f"T-{n}", ["u"], [Chunk("receipt")], meta={"n": n}) for n in range(4)])
     hits = efface("search", tenant, "receipt", "--meta", 'n:={"$gt":2}', "--with-meta", "--json")["hits"]

@@ -94,6 +94,16 @@ def admin(cluster, tenant):
         yield client
 
 
+def test_a_cursor_from_plain_http_goes_on_over_a_stream(cluster, admin, crowd, tenant):
+    crowd.connect(cluster.client_toml)
+    assert within(60, lambda: crowd.finds_all(tenant))
+    vector = list(range(COUNT))
+    cursor = admin.search(tenant, vector=vector, k=3, paged=True).next
+    crowd.streamed.clear()
+    assert set(crowd.search(tenant, [{"vector": vector, "cursor": cursor}] * 30)) == {f"r{COUNT - 4}"}
+    assert crowd.streamed
+
+
 def test_every_kind_of_search_and_every_refusal_is_as_over_plain_http(cluster, admin, crowd, tenant):
     issued = admin.create_token("read", tenant=tenant)
     crowd.connect(cluster.client_toml, token=issued.token)

@@ -93,6 +93,6 @@ async def test_a_collapsed_search_shows_the_best_chunk_of_each_ticket_through_an
 
 
 def test_an_offset_past_the_last_possible_hit_is_refused():
-    assert s.Search(text="case", k=10, offset=990).candidates == 1000
+    s.Search(text="case", k=10, offset=990)
     with pytest.raises(ValueError, match="`offset` and `k`"):
         s.Search(text="case", k=10, offset=991)

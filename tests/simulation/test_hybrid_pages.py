@@ -1,4 +1,4 @@
-"""Replicas rank by approximations of their own, so the same ones answer all the pages of a hybrid search."""
+"""Replicas rank by approximations of their own, so the same ones answer a hybrid search's pages by `offset`."""
 
 import asyncio
 
@@ -84,5 +84,22 @@ async def test_a_node_searches_its_own_replica_if_every_call_takes_too_long(shop
     await fill(shop)
     delay(shop.clients, 5, lambda _, __, call: is_a(call, "Gather"))
     for node in shop.world.machines:
-        page = await shop.through(node).once("search", s.Search(VECTORS[0], "w1"))
+        page = await shop.through(node).once("search", s.Search(VECTORS[0], "w1", offset=0))
         assert len(page.hits) == 10 and not page.partial
+
+
+@simulated(shards=1)
+async def test_only_a_search_that_may_be_a_page_by_offset_leaves_a_node_that_has_a_replica(shop, searched):
+    await fill(shop)
+
+    async def searchers(**fields) -> list[str]:
+        found = []
+        for node in shop.world.machines:
+            searched.clear()
+            await shop.through(node).once("search", s.Search(VECTORS[0], "w1", **fields))
+            found += [searcher for searcher, _ in searched]
+        return found
+
+    assert await searchers() == await searchers(k=200) == list(shop.world.machines)
+    assert await searchers(paged=True, candidates=150) == list(shop.world.machines)
+    assert len(set(await searchers(candidates=100, k=11))) == len(set(await searchers(offset=0, k=12))) == 1

@@ -699,20 +699,27 @@ class Tenants(Reply):
     next: str | None
 
 
+USUAL_CANDIDATES = 100
+
+
 class Search(Request):
-    """A vector, words or both. `candidates` is raised to `offset` + `k` if it is lower."""
+    """A vector, words or both. `candidates` is 100 if it is left out, and is raised to the rank of the page's last hit.
+
+    `paged`: the reply's `next` is the `cursor` of the next page, which repeats no hit. A `cursor` implies it."""
 
     vector: Vector | None = None
     text: Annotated[str, Meta(max_length=limits.QUERY_TEXT_BYTES)] | None = None
     k: HitCount = 10
-    candidates: HitCount = 100
+    candidates: HitCount | UnsetType = UNSET
     kinds: Labels | None = None
     filter: Filter | UnsetType = UNSET
     with_meta: bool = False
     model: Model = None
     match: Annotated[Literal["any", "all"], Meta(description="Whether a hit must hold every word.")] = "any"
     collapse: Annotated[bool, Meta(description="Whether a record gives only its best hit.")] = False
-    offset: Annotated[int, Meta(ge=0, lt=limits.HITS, description="How many hits to skip.")] = 0
+    offset: Annotated[int, Meta(ge=0, lt=limits.HITS, description="How many hits to skip.")] | UnsetType = UNSET
+    paged: bool = False
+    cursor: Annotated[str, Meta(max_length=limits.CURSOR_BYTES + 11 * limits.HITS)] | None = None  # it lists hits
 
     def __post_init__(self) -> None:
         if self.text is not None:
@@ -721,10 +728,18 @@ class Search(Request):
             raise ValueError("`match` needs `text`")
         elif self.vector is None:
             raise ValueError("a search needs a `vector`, `text` or both")
-        if (ranked := self.offset + self.k) > self.candidates:
-            if ranked > limits.HITS:
+        if self.cursor is not None:
+            self.paged = True
+        if self.offset:
+            if self.paged:
+                raise ValueError("`offset` cannot go with `paged` or a `cursor`")
+            if self.offset + self.k > limits.HITS:
                 raise ValueError(f"`offset` and `k` may add up to at most {limits.HITS:,}")
-            self.candidates = ranked
+
+    @property
+    def may_page_by_offset(self) -> bool:
+        """The first of such pages may give only the `candidates` that all of them share."""
+        return self.offset is not UNSET or self.candidates is not UNSET
 
 
 class Hit(Reply, omit_defaults=True):
@@ -744,12 +759,15 @@ class Hit(Reply, omit_defaults=True):
 
 
 class Hits(Reply, omit_defaults=True):
-    """`reembedding`: it is `partial` since the tenant's model is changing, so another node would find no more."""
+    """`reembedding`: it is `partial` since the tenant's model is changing, so another node would find no more.
+
+    `next`: only if the search was `paged`. It is null on the last page."""
 
     hits: list[Hit]
     partial: bool
     cached: bool
     reembedding: bool = False
+    next: str | None = None
 
 
 class Suggest(Request):

@@ -32,6 +32,10 @@ class Digests:
     def of_sender(self, sender: str) -> bytes:
         return self._digest(b"sender\0%b" % sender.encode())[:SENDER_DIGEST_BYTES]
 
+    def of_search(self, scope: bytes, message: bytes) -> bytes:
+        """For a cursor: of a search in a tenant, or of a hit in a search. The scope is that one's digest."""
+        return self._digest(b"search\0%b%b" % (scope, message))
+
     def _digest(self, message: bytes) -> bytes:
         state = self._keyed.copy()
         state.update(message)

@@ -54,7 +54,9 @@ def _as_typed(text: str) -> Any:
 @click.option("--vector", callback=_parse_vector, metavar="JSON", help="Search by this vector, as in [0.1,0.9].")
 @click.option("--model", type=ID, help="The model that made the vector, if the tenant's has a name.")
 @click.option("-k", "k", type=click.IntRange(1, limits.HITS), default=10, show_default=True, help="How many hits.")
-@click.option("--offset", type=click.IntRange(0, limits.HITS - 1), default=0, help="Skip so many hits.")
+@click.option("--offset", type=click.IntRange(0, limits.HITS - 1), help="Skip so many hits. Give 0 for a first page.")
+@click.option("--paged", is_flag=True, help="Also give the cursor of the next page.")
+@click.option("--cursor", help="Go on after the page that gave this.")
 @click.option("--collapse", is_flag=True, help="Show only the best hit of each record.")
 @click.option("--match", type=click.Choice(["any", "all"]), default="any", show_default=True, help="Of the words.")
 @click.option("--kind", "kinds", multiple=True, help="Only this kind: chunk, summary, ... Repeatable.")
@@ -76,7 +78,9 @@ def search(
     vector: list[float] | None,
     model: str | None,
     k: int,
-    offset: int,
+    offset: int | None,
+    paged: bool,
+    cursor: str | None,
     collapse: bool,
     match: Literal["any", "all"],
     kinds: tuple[str, ...],
@@ -96,6 +100,8 @@ def search(
         model=model,
         k=k,
         offset=offset,
+        paged=paged,
+        cursor=cursor,
         collapse=collapse,
         match=match,
         kinds=kinds or None,
@@ -105,7 +111,7 @@ def search(
     )
     if not found.hits and client.get_tenant(tenant) is None:
         remark(f"The tenant {tenant} is unknown or erased.")
-    elif not found.hits:
+    elif not (found.hits or cursor):
         for name, has_numbers in _ranges(meta):
             any_other = {"$gte": "\0" if has_numbers else -sys.float_info.max}
             if client.search(tenant, text, vector=vector, k=1, meta={name: any_other}).hits:
@@ -118,7 +124,9 @@ def search(
             table(["SCORE", "KIND", "ID", "TEXT"] + ["META"] * with_meta, [_row(hit, with_meta) for hit in found.hits])
         )
     else:
-        remark("No hits.")
+        remark("No more hits." if cursor else "No hits.")
+    if found.next and not as_json:
+        remark(f"For the next page, add --cursor={found.next}")
     if found.reembedding:
         raise Stop(Exit.UNAVAILABLE, "some hits may be missing until `reembed` has ended; see `efface jobs list`")
     if found.partial:

@@ -210,7 +210,7 @@ class AsyncClient(OutsideCalls):
         *,
         vector: "NDArray[Any] | Sequence[float] | bytes | None" = None,
         k: int = 10,
-        candidates: int = 100,
+        candidates: int | None = None,
         kinds: Sequence[str] | None = None,
         subject: str | None = None,
         meta: Mapping[str, Any] | None = None,
@@ -218,10 +218,16 @@ class AsyncClient(OutsideCalls):
         model: str | None = None,
         match: Literal["any", "all"] = "any",
         collapse: bool = False,
-        offset: int = 0,
+        offset: int | None = None,
+        paged: bool = False,
+        cursor: str | None = None,
     ) -> schemas.Hits:
-        """Searches by words, by vector or by both. `subject` and `meta` keep only chunks of matching records."""
-        query: Json = {"k": k, "candidates": candidates}
+        """Searches by words, by vector or by both. `subject` and `meta` keep only chunks of matching records.
+
+        With `paged`, the reply's `next` is the `cursor` of the same search's next page, or None after the last."""
+        query: Json = {"k": k}
+        if candidates is not None:
+            query["candidates"] = candidates
         if text is not None:
             query["text"] = text
         if model is not None:
@@ -232,8 +238,12 @@ class AsyncClient(OutsideCalls):
             query["with_meta"] = True
         if collapse:
             query["collapse"] = True
-        if offset:
+        if offset is not None:
             query["offset"] = offset
+        if paged:
+            query["paged"] = True
+        if cursor is not None:
+            query["cursor"] = cursor
         if match != "any":
             query["match"] = match
         query |= _filter(subject, meta)

@@ -74,7 +74,7 @@ class Sender(Protocol):
 
 class Pin(Struct):
     """Each replica finds slightly other nearest vectors, and a fusion goes by every rank. So all the pages of a hybrid
-    search are asked of the same replicas, whichever node they come to."""
+    search by `offset` are asked of the same replicas, whichever node they come to. Pages by a cursor need no pin."""
 
     readers: Readers  # which shun no node merely for being late
     seed: int

@@ -34,6 +34,7 @@ from efface.server.gathering import NEW_MODEL, Gatherer, Gathering, require_lang
 from efface.server.http.balancing import sibling_has_room
 from efface.server.local_shards import LAG_POLL_S, LAG_POLLS, LocalShards
 from efface.server.scatter import NO_ROOM, Holding, Pin, Scatter, Share
+from efface.server.search_pages import Page
 from efface.server.vectors import check_model, unit
 from efface.shard.routing import Readers
 
@@ -144,7 +145,7 @@ class Searcher:
         if (known := front.living(key)) is None:
             if request.vector is not None:
                 unit(request.vector)
-            return _NOTHING
+            return Page(front, key, request).cut_from(_NOTHING) if request.paged else _NOTHING
         asked = _Awaited(reply := self._loop.create_future())
         self._again(self._new(key, known, request, at, asked, asked.answer))
         return reply.result() if reply.done() else reply
@@ -162,14 +163,19 @@ class Searcher:
             if request.model or tenant.model:
                 check_model(request.model, tenant)
             vector = unit(vector, tenant.dim)
-        query = Query(vector, request.text, request.k, request.candidates, request.kinds)
+        query = Query(vector, request.text, request.k, request.candidates or s.USUAL_CANDIDATES, request.kinds)
         pin = None
         if request.text is not None:
             query.language, query.all_words = tenant.language, request.match == "all"
-            pin = Pin(self._pinned_readers, crc32(vector)) if vector else None
+            pin = Pin(self._pinned_readers, crc32(vector)) if vector and request.may_page_by_offset else None
         if request.with_meta or request.collapse or request.offset:
-            query.with_meta, query.collapse, query.offset = request.with_meta, request.collapse, request.offset
-            query.k += request.offset
+            query.with_meta, query.collapse, query.offset = request.with_meta, request.collapse, request.offset or 0
+            query.k += query.offset
+        if request.paged:
+            page = Page(self._front, key, request)
+            query.k, answer, pin = page.depth, partial(page.answer, answer), None
+        if query.k > query.candidates:
+            query.candidates = query.k
         if narrowing := request.filter:
             names = self._front.names
             names.check_asked(key, narrowing.subject or None, "`filter.subject`")
