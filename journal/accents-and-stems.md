@@ -26,3 +26,41 @@ asks for one of the former, so a word finds itself whatever the accents, even if
 - Turkish endings depend on the harmony of vowels, and folding has already made one letter of its two i. So whole words are tried with each
   kind of vowel, and a query asks for the shortest stem if its own still has the plural's ending.
 - Serbian has other endings for a word with any accent, so each word is also tried with one.
+
+## Up to three stems
+
+**Problem.** A guessed ending need not give a word, so [unrelated words met](bugs/guessed_accents_add_false_hits.md), and a list of exceptions
+could not keep up. The guesses were needed only because a query could ask for one term a word.
+
+**Decision.** In a text and in a query alike, a word has the stems of three spellings: as typed, without accents, and with its `IMPLIED`
+ending. Two words meet if they share one. Only Turkish and Serbian keep their endings, as `GUESSED`, and their results are unchanged.
+
+These are the 20,000 most frequent words of wordfreq, before and after. A pair meets by a guess if its words share no stem as typed or without
+accents. What is left of those comes from `IMPLIED`. The percentages are of the pairs that Snowball gives one stem.
+
+| | Spanish | Italian | Polish | French | Portuguese | Czech | Hungarian |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Pairs that meet by a guess | 2,239, 378 | 1,285, 0 | 1,417, 488 | 314, 16 | 351, 34 | 768, 230 | 6,553, 76 |
+| Forms found, with accents on both sides, % | 100, 100 | 100, 100 | 99.9, 100 | 100, 100 | 100, 100 | 99.9, 100 | 99.9, 100 |
+| With none in the text, % | 100, 96.1 | 100, 98.5 | 99.9, 96.6 | 100, 99.7 | 100, 98.3 | 99.8, 98.6 | 99.8, 95.9 |
+| With none on either side, % | 96.1, 92.3 | 98.6, 97.1 | 96.7, 93.8 | 99.7, 99.3 | 98.3, 96.6 | 98.5, 97.2 | 96.0, 92.3 |
+
+So text without accents loses up to 4% of its other forms, and French `ami` no longer finds `amis`, which Snowball keeps apart.
+
+| How a word's stems score | Result |
+| --- | --- |
+| As separate terms | The word counts twice against the query's others, and `match: all` demands both. Not built. |
+| Each with a share of the weight | Another form counts half. Not built. |
+| Their postings are merged into one term's | It needs room for each such word in each run, and again for each hit of a merge. Not built. |
+| By the best stem, with the rarity of the commonest | Chosen. The sum over all stems still bounds a score, so pruning is unchanged, and only documents that pass it are corrected. |
+
+Words of a query that share a stem are one word, as they were.
+
+**Cost.** In process, on 30,000 chunks of 50 words drawn by frequency, in µs of CPU. Old and new ran side by side on a crowded machine, and these
+are the ranges of three runs. Searches gained since a query's stems take less Python.
+
+| Before; after | English | Spanish | Polish |
+| --- | --- | --- | --- |
+| Indexing a chunk | 69 to 72; 71 to 76 | 365 to 389; 277 to 287 | 434 to 467; 341 to 371 |
+| A search of 3 words | 58 to 70; 42 to 59 | 75 to 87; 63 to 75 | 97 to 137; 79 to 132 |
+| A search of 60 words | 437 to 485; 194 to 213 | 663 to 835; 480 to 552 | 796 to 906; 650 to 797 |

@@ -6,12 +6,13 @@ import hashlib
 import msgspec
 import numpy as np
 import pytest
+import Stemmer
 from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
 from efface.base.items import Body, Chunk, Head, Item, Kind, RecordDetail, encode_detail
 from efface.engine import verify
-from efface.engine.index import framing, part, postings, writer
+from efface.engine.index import framing, part, postings, terms, writer
 from efface.engine.list_numbers import lacks_list_numbers, write_list_numbers
 from efface.engine.loading import read_content
 from efface.engine.purge import compact, is_sparse, purge
@@ -183,6 +184,27 @@ async def test_frames_that_are_missing_or_of_another_parser_are_made_a_few_files
     assert max(sizes) < 1.4 * rig.disk.used_bytes
     await rig.restart()
     assert parsed(rig) < 50 and state(rig) == before and await leftovers(rig) == {} and not is_sparse(rig.slice)
+    rig.close()
+
+
+async def test_the_stems_that_0_3_0_guessed_are_gone_after_a_start(monkeypatch):
+    def found(text):
+        return len(rig.search(Query(text=text, language="italian", k=1000)))
+
+    rig, items = Rig(), [wide(number) for number in range(1, 300)]
+    items[0].body.chunks[0] = replace(items[0].body.chunks[0], text="maniera")
+    rig.state.tenants[TENANT].language = "italian"
+    with monkeypatch.context() as patched:
+        patched.setattr(framing, "STEMS_VERSION", Stemmer.version())
+        patched.setattr(terms, "stems_of", lambda words, _: [*words, *["man"] * ("maniera" in words)])
+        framing.parser_of.cache_clear()
+        await rig.restart()
+        rig.slice.admit(items)
+        await rig.restart()
+        assert not parsed(rig) and found("mano") == 1
+    framing.parser_of.cache_clear()
+    await rig.restart()
+    assert (found("mano"), found("maniera")) == (0, 1)
     rig.close()
 
 

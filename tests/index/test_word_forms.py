@@ -15,7 +15,9 @@ LINES = [line.split() for line in Path(__file__).with_name("word_forms.txt").rea
 
 
 def finds(query, text, language=""):
-    return query_words(query, language).rstrip(b"\0") in words_of(text, language).split(b"\0")
+    """The query is one word, which may have several stems."""
+    stems = query_words(query, language).rstrip(b"\0").split(b"\0\1")
+    return not set(stems).isdisjoint(words_of(text, language).split(b"\0"))
 
 
 def spellings(word):
@@ -65,6 +67,7 @@ def test_forms_that_meet_only_by_their_accents_still_do(language, one, other):
         ("spanish", "estado", "estadio"),
         ("spanish", "salir", "salario"),
         ("french", "moi", "mois"),
+        ("italian", "mano", "maniera"),
         ("polish", "pole", "polacy"),
         ("turkish", "para", "parti"),
         ("turkish", "kimse", "g\u00fcn\u00fc"),
@@ -72,6 +75,11 @@ def test_forms_that_meet_only_by_their_accents_still_do(language, one, other):
 )
 def test_no_word_is_found_by_a_spelling_that_it_cannot_have(language, query, text):
     assert not finds(query, text, language)
+
+
+@pytest.mark.parametrize("text", ["copia", "copias", "copio"])
+def test_a_word_with_an_accent_finds_all_that_it_would_without(text):
+    assert finds("copi\u00f3", text, "spanish") and finds(text, "copi\u00f3", "spanish")
 
 
 @pytest.mark.parametrize("language", NEVER_ACCENTED)

@@ -121,7 +121,8 @@ def test_bad_input_names_its_field(kind, fields, named):
     ],
 )
 def test_endings_and_accents_do_not_count(language, stored, asked):
-    assert query_words(asked, language).rstrip(b"\0") in chunk_words([stored], None, language).split(b"\0")
+    stems = query_words(asked, language).rstrip(b"\0").split(b"\0\1")
+    assert set(stems) & set(chunk_words([stored], None, language).split(b"\0"))
 
 
 @pytest.mark.parametrize("language", LANGUAGES)

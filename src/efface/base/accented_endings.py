@@ -1,87 +1,9 @@
 """The endings whose accents change a word's stem, by language. journal/accents-and-stems.md has the method."""
 
-ENDINGS = {
-    "basque": """
-        ñi
-    """,
-    "catalan": """
-        à ància àssem àtiva àveu ábamos án áramos ás ásemos áveu ça è èixer èssiu é éis éramos és ésemos éssem éssiu
-        í íais íamos ían ías ícia ícies íem íeu ís íssim íssima íssimes íssims ístic ívol ïm ïu ò òria òries ó ógica
-        ógics ógiques ós ús ües
-    """,
-    "czech": """
-        ách ám ávce é ého ému í ích ího ím ími ímu ých ým če čem čet či čin čina činou činu činy čině čtiny čtině
-        čtí čí čích čího čím ěte ětem ěti ň štiny štině ští ům ův žete
-    """,
-    "danish": """
-        ærlig ærlige ærligt øst
-    """,
-    "dutch": """
-        ële ëren
-    """,
-    "estonian": """
-        äeb äed äeks äeksid äeksime äeksin äeksite äeme äen äete äevad ägema ägemata äha ähakse ähti äi äia äiakse
-        äib äid äidi äiks äiksid äiksime äiksin äiksite äima äimata äime äin äis äite äivad ääb ääd ääda äädakse
-        äädi ääks ääksid ääksime ääksin ääksite ääme ään ääte äävad õeb õed õeks õeksid õeksime õeksin õeksite õeme
-        õen õete õevad õi õib õid õida õidakse õidi õiks õiksid õiksime õiksin õiksite õima õimata õime õin õis õite
-        õivad ööb ööd öödakse öödi ööks ööksid ööksime ööksin ööksite ööma öömata ööme öön ööte öövad üüa üüakse üüb
-        üüd üüdi üüks üüksid üüksime üüksin üüksite üüma üümata üüme üün üüs üüte üüvad
-    """,
-    "finnish": """
-        ät
-    """,
-    "french": """
-        èr ère èrement èrent ères é ée ées és îmes ïcité ïque ïques ïs ïsme
-    """,
-    "german": """
-        äer
-    """,
-    "hungarian": """
-        á ád ádban ái áit ák ákat ál ám án ánk ánt át é éd éi ék ékben éke ékei éken éket éki ékot ékre ékről ékát
-        él ém én énet ént épp éppen ért ét éttel ít ó óan óban ód ódban ódon ódot ók óka ókai ókat ól óm ón ónak ót
-        óvá öm úk úl ő őbe őben ően ők őke őket őkkel őknek ől őnek őre őt ővé
-    """,
-    "irish": """
-        áibh áil áilíocht áimh áin áire áirí éamh í íoch íocht íochta íochtaí óideacha óidigh úil
-    """,
-    "italian": """
-        à é í ò
-    """,
-    "lithuanian": """
-        č čas če čia čiai čiais čiam čiame čiams čiant čiantis čias čiasi čiau čiaus čiausi čiausia čiausiai
-        čiausias čiausio čiausiojo čiausios čio čioje čioji čiojo čiomis čios čiose čiosios čioti čiu čiui čiuje
-        čiukas čiulis čiumi čiuojant čiuose čiuosi čiuoti čius čią čiąją čiąjį čių čiųjų čo čus čą čų ė ėj ėja ėjai
-        ėjais ėjams ėjant ėjas ėjau ėjaus ėje ėjo ėjom ėjome ėjomės ėjos ėjosi ėjote ėjui ėjus ėjusi ėją ėjėjas ėję
-        ėjęs ėjį ėjų ėl ėliai ėlio ėlis ėliuose ėlius ėlių ėlyje ėlė ėlės ėlį ėm ėme ėmis ėms ėmės ėn ės ėse ėt ėta
-        ėtai ėtas ėte ėti ėties ėtimi ėtinga ėtingas ėtis ėto ėtoja ėtojai ėtojas ėtojo ėtoją ėtojų ėtos ėtyje ėtės
-        ėtų į ška škai škas škaus škia škiai škio škis škių ško škoji škos škosios škus škyje šką škė škų škųjų št
-        šč ų ųj ųjį ųjų ųs ųsi ž žas že žia žiai žiais žiame žiant žiantis žiasi žiau žiausia žiausias žiausio
-        žiausios žiausią žiausių žio žioje žioji žiojo žiojoje žios žiosios žioti žiu žiui žiulis žiulė žiulę žiulį
-        žiuose žiuotis žius žiąją žių žiųjų žo
-    """,
-    "norwegian": """
-        å år ås ær ærlig ærlige ærs ært ærte
-    """,
-    "polish": """
-        ów ą ąc ąca ące ącego ącej ący ących ącym ącymi ącą ąłeś ć ę ęcie ęli ł ła łaby łabym łam łaś łby łbym łbyś
-        łem łeś ło łoby ły łyby łyście łyśmy ś ście śmy ść
-    """,
-    "portuguese": """
-        á ária ásseis ássemos ávamos áveis ável ância ãe ães ão ãos ção ções ésseis ência ências êssemos íamos ída
-        ídas ído ídos íeis ísseis íssemos ível õe
-    """,
-    "romanian": """
-        ând ându ânt ântul ântului ă ăi ăm ărea ăsc ăște ăști ăți șe șele șelor și șii ște ști știului ți ția ție
-        ției ții țiile țiilor ților țiune țiunea țiuni țiunii țiunile țiunilor ță
-    """,
+# In these languages accents decide whether a stemmer sees most endings at all, so a text's words are tried with each.
+GUESSED = {
     "serbian": """
         ćali ćam ćamo ćati ćen ćena ćeni ćeno đaje đaju šan šte
-    """,
-    "spanish": """
-        á ábamos áis éis éramos és ésemos í ía íais íamos ían ías íes ís ó üe
-    """,
-    "swedish": """
-        ände ändes är å åket ås åt ör öst östern
     """,
     "turkish": """
         çe önce önde önden öne öte öteki öye öyle öyledir öyleydi öyleyim öyleyse öğle ükten üler üm ümden üme ümle
@@ -93,7 +15,7 @@ ENDINGS = {
     """,
 }
 
-# Those that hardly any word has without the accents, so that a query which lacks them is taken to mean them.
+# Those that hardly any word has without the accents, so that a word which lacks them is also taken to mean them.
 IMPLIED = {
     "catalan": """
         ió iós tícia èixer ístic òria
@@ -138,18 +60,8 @@ IMPLIED = {
     """,
 }
 
-# Frequent words that would be no words with one of the endings, and would then get the stem of an unrelated word.
+# Frequent words that would be no words with a guessed ending, and would then get the stem of an unrelated word.
 NEVER_ACCENTED = {
-    "french": """
-        avis dis fois lis mis mois pis pris vis
-    """,
-    "polish": """
-        niemiec polacy prac pracy wraca
-    """,
-    "spanish": """
-        barrio bolivia casi colegio contrario copia estadio mario medio novia novio patio previa primaria
-        principio promedio rosario salario series serio victoria
-    """,
     "turkish": """
         analiz antik aziz bina dahi ege haydi kadir kesin kore parti romantik sanayi sinema takdir vakti
     """,

@@ -8,11 +8,12 @@ from itertools import chain
 
 import Stemmer  # type: ignore[import-not-found]  # it has no stubs
 
-from efface.base.accented_endings import ENDINGS, IMPLIED, NEVER_ACCENTED
+from efface.base.accented_endings import GUESSED, IMPLIED, NEVER_ACCENTED
 
 LANGUAGES: tuple[str, ...] = tuple(Stemmer.algorithms())
 NO_LANGUAGE = "none"
-STEMMER_VERSION: str = Stemmer.version()
+# Raise the number with any change to the stems of a text. The stored indexes of tenants with a language are made again.
+STEMS_VERSION = f"{Stemmer.version()} 2"
 
 _WITHOUT_ACCENTS = ("english", "porter", "earlymodernenglish")  # in their rules
 _ACCENTS = re.compile(r"(?<=[a-z])[\u0300-\u036f]+")
@@ -25,28 +26,56 @@ _TURKISH_VOWELS = str.maketrans("i", "\u0131"), str.maketrans("ou", "\u00f6\u00f
 
 
 def stems_of(words: list[str], language: str) -> list[str]:
-    """Of a text's words in lower case. Each has a stem for every way in which its ending may be accented."""
-    plain = list(map(_unaccented, words))
-    if language not in ENDINGS:
-        return list(map(_stems(plain, language).__getitem__, plain))
-    possible, own = _possible_stems(plain, language), _stems(words, language)
-    return [stem for word, bare in zip(words, plain, strict=True) for stem in possible[bare] | {own[word]: None}]
+    """Of a text's words in lower case. A word may have several."""
+    by_word = _stems_by_word(words, language)
+    if language in GUESSED:
+        plain = {word: _unaccented(word) for word in by_word}
+        possible = _possible_stems(plain.values(), language)
+        by_word = {word: tuple(possible[plain[word]] | dict.fromkeys(own)) for word, own in by_word.items()}
+    return list(chain.from_iterable(map(by_word.__getitem__, words)))
 
 
-def sought_stems(words: list[str], language: str) -> list[str]:
+def sought_stems(words: list[str], language: str) -> list[tuple[str, ...]]:
+    """For each distinct word of a query, the stems of which a text must have one. Words that share one count once."""
+    if language in GUESSED:
+        return list(zip(_guessed_stems(words, language)))
+    found = list(_stems_by_word(words, language).values())
+    return found if all(len(stems) == 1 for stems in found) else _joined(found)
+
+
+def _stems_by_word(words: list[str], language: str) -> dict[str, tuple[str, ...]]:
+    """Up to three: those of a word as it is typed, without its accents, and with those that its ending implies."""
+    implied = IMPLIED.get(language, "")
+    if language in _WITHOUT_ACCENTS or (not implied and all(map(str.isascii, words))):
+        stems = _stems(words, language)
+        return dict(zip(stems, zip(stems.values()), strict=True))
+    spellings = {word: (word, _unaccented(word), _with_endings(word, implied)[-1]) for word in dict.fromkeys(words)}
+    stems = _stems(chain.from_iterable(spellings.values()), language)
+    return {word: tuple({stems[each]: None for each in its}) for word, its in spellings.items()}
+
+
+def _joined(words: list[tuple[str, ...]]) -> list[tuple[str, ...]]:
+    """Those that share a stem become one, so that no stem stands twice."""
+    word_of: dict[str, tuple[str, ...]] = {}
+    for stems in words:
+        joined = tuple(dict.fromkeys(chain.from_iterable([word_of.get(stem, (stem,)) for stem in stems])))
+        word_of |= dict.fromkeys(joined, joined)
+    return list({stems[0]: stems for stems in word_of.values()}.values())
+
+
+def _guessed_stems(words: list[str], language: str) -> list[str]:
     """One for each word of a query. A text has it for that word whatever its accents are there."""
     plain = list(map(_unaccented, words))
-    meant = {word: _with_endings(word, IMPLIED.get(language, ""))[-1] for word in words}
-    possible, stems = _possible_stems(plain, language), _stems(chain(words, plain, meant.values()), language)
+    possible, stems = _possible_stems(plain, language), _stems(chain(words, plain), language)
 
     def choose(word: str, bare: str) -> str:
-        told = next(stems[each] for each in (meant[word], word, bare) if stems[each] in possible[bare])
+        told = stems[word] if stems[word] in possible[bare] else stems[bare]
         return min(possible[bare], key=len) if language == "turkish" and _TURKISH_PLURAL.search(told) else told
 
     return list(map(choose, words, plain))
 
 
-def _possible_stems(plain: list[str], language: str) -> dict[str, dict[str, None]]:
+def _possible_stems(plain: Iterable[str], language: str) -> dict[str, dict[str, None]]:
     spellings = {word: _spellings(word, language) for word in dict.fromkeys(plain)}
     stems = _stems(chain.from_iterable(spellings.values()), language)
     return {word: {stems[each]: None for each in its} for word, its in spellings.items()}
@@ -55,7 +84,7 @@ def _possible_stems(plain: list[str], language: str) -> dict[str, dict[str, None
 def _spellings(plain: str, language: str) -> list[str]:
     if (plain, language) in _NEVER_ACCENTED:
         return [plain]
-    found = _with_endings(plain, ENDINGS.get(language, ""))
+    found = _with_endings(plain, GUESSED[language])
     if language == "turkish":  # whose endings count only if their vowels are in harmony with those before them
         found = [each for each in found if not each.startswith("\u011f")]  # no word begins with a soft g
         found += [each.translate(vowels) for each in found for vowels in _TURKISH_VOWELS]

@@ -23,6 +23,7 @@ class Statistics(Struct, array_like=True):
     rows: int
     words: int
     rows_by_term: list[int]
+    joins: bytes = b""  # for each term, 1 if it is another stem of the word before. Empty if none is
 
 
 class Guests(Struct):

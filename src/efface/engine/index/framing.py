@@ -8,7 +8,7 @@ from zlib import crc32
 import msgspec
 
 from efface.base.items import Body, Head, Kind, RecordDetail, record_detail
-from efface.base.languages import STEMMER_VERSION
+from efface.base.languages import STEMS_VERSION
 from efface.engine.index.kernel import SIGNS, lib, u32
 from efface.engine.index.lanes import Code
 from efface.engine.index.tags import ARTIFACT_TAG, label_tag, meta_terms
@@ -24,7 +24,7 @@ _RULES = 5
 
 @cache
 def parser_of(language: str) -> int:
-    return crc32(f"{_RULES} {unicodedata.unidata_version} {language and language + STEMMER_VERSION}".encode())
+    return crc32(f"{_RULES} {unicodedata.unidata_version} {language and language + STEMS_VERSION}".encode())
 
 
 def is_needed_at_start(detail: RecordDetail) -> bool:

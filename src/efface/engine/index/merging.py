@@ -98,12 +98,14 @@ def _score_together(nodes: Sequence[Matches], query: Query) -> tuple[Ranking, fl
 def _summed(nodes: Sequence[Matches]) -> Statistics:
     all_ = [matches.statistics for matches in nodes]
     rows_by_term = list(map(sum, zip(*[each.rows_by_term for each in all_], strict=True)))
-    return Statistics(sum(each.rows for each in all_), sum(each.words for each in all_), rows_by_term)
+    return Statistics(sum(each.rows for each in all_), sum(each.words for each in all_), rows_by_term, all_[0].joins)
 
 
 def _scores(statistics: Statistics, counts: bytes) -> tuple[Array, list[float], float]:
     """Each hit's score, the most that each term can add to one, and what a score of 1 becomes."""
     weights = ffi.new("Weight[]", [(0, rows) for rows in statistics.rows_by_term])
+    for term, joins in enumerate(statistics.joins):
+        weights[term].joins = joins
     scores, totals = np.zeros(len(counts) // 2 // len(weights), np.int32), (statistics.rows, statistics.words)
     scale = lib.score_counts(weights, len(weights), *totals, u16(counts), len(scores), i32(scores))
     return scores, [weight.bound for weight in weights], scale

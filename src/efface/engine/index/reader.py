@@ -193,7 +193,8 @@ class IndexReader:
                 break
         holders = [weight.holders for weight in work.weights[0 : work.terms]]
         hits, ids = [row.hit for row in matched], [row.id for row in matched]
-        matches = Matches(Statistics(work.rows, work.words, holders), hits, ids, counts)
+        joins = bytes([weight.joins for weight in work.weights[0 : work.terms]]) if work.joined else b""
+        matches = Matches(Statistics(work.rows, work.words, holders, joins), hits, ids, counts)
         nearest = [(row.rank, row.id, row.hit) for row in rows if row.hit]
         return Gathered(nearest, [matches] if holders else [], disk.missed, disk.is_cut, artifacts)
 

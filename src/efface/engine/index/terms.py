@@ -34,6 +34,7 @@ class _Signs(dict[int, str]):
 
 _SEPARATORS, _SIGNS = _Separators(), _Signs()
 _FOLD = bytes(byte if byte >= 128 or chr(byte).isalnum() or byte == ord("_") else 0 for byte in range(256)).lower()
+_BEFORE_ANOTHER_STEM = "\0\1"  # the end of a term, and ANOTHER_STEM of native/api.h
 END_OF_CHUNK = 0xFF
 END = bytes(8)  # the kernel reads eight bytes at a time
 
@@ -42,9 +43,13 @@ Parsed = Mapping[tuple[str, str], bytes]  # what `words_of` gave for some texts 
 
 
 def query_words(text: str, language: str = "") -> bytes:
-    """Words in lower case, or their stems, each followed by a zero."""
+    """Words in lower case, or their stems, each followed by a zero. A word's further stems are marked as such."""
     words = _split(rendered(text) if may_have_escapes(text) else text).translate(_FOLD)
-    return _stemmed(words, language, sought_stems) + END
+    return _stemmed(words, language, _sought) + END
+
+
+def _sought(words: list[str], language: str) -> list[str]:
+    return list(map(_BEFORE_ANOTHER_STEM.join, sought_stems(words, language)))
 
 
 def chunk_words(texts: list[str], parsed: Parsed | None = None, language: str = "") -> bytes:

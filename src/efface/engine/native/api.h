@@ -57,7 +57,9 @@ typedef struct { int64_t rank; uint64_t row, place, origin, id; } Found;
 typedef struct { uint32_t count, room; Found found[MAX_HITS]; } Best;
 /* Where a part has an axis (index/axis.py), `values` are the direction of only what lies across it. */
 typedef struct { float scale, along, across; int32_t sum; int8_t values[MAX_DIM]; } Probe;
-typedef struct { uint64_t hash, holders; float bound; } Weight;
+/* A term `joins` the one before it if both are stems of one word of the query. In the text, ANOTHER_STEM precedes it. */
+enum { ANOTHER_STEM = 1 };
+typedef struct { uint64_t hash, holders; float bound; uint32_t joins; } Weight;
 
 /* A reader's working memory. It must be zero at first. */
 typedef struct {
@@ -72,7 +74,7 @@ typedef struct {
     Found on_disk[MAX_ON_DISK]; /* the best estimates of rows that are not in memory, in no order */
     Probe probe;
     uint64_t rows, words;
-    uint32_t terms, sources, flags, on_disk_count, made_count;
+    uint32_t terms, joined, sources, flags, on_disk_count, made_count;
     float error, word_scale;
 } Work;
 

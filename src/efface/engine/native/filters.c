@@ -81,8 +81,11 @@ size_t pass_filter(Reader *reader, const View *view, const Run *run) {
         sum = (sum >> 64) + ((unsigned __int128)(passing[b] &= ~others) << 1) + others;
         passing[b] |= others & ~(uint64_t)sum, marks[b] = view->source.counted || !view->only_live ? ~0ull : ~hidden[b];
     }
-    for (size_t t = 0; (count = keep_marked(passing, marks, blocks)) && view->all_words && t < work->terms; t++)
-        mark_term(reader, run, work->weights[t].hash, memset(marks, 0, 8 * blocks));
+    for (size_t t = 0; (count = keep_marked(passing, marks, blocks)) && view->all_words && t < work->terms;) {
+        memset(marks, 0, 8 * blocks);
+        for (size_t end = word_end(work->weights, work->terms, t); t < end; t++)
+            mark_term(reader, run, work->weights[t].hash, marks);
+    }
     return count;
 }
 

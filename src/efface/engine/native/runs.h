@@ -66,5 +66,11 @@ INLINE uint64_t next_word(const char **text, uint64_t seed) {
     return mix(mix(seed ^ (some & (zeros ^ (zeros - 1))))) & -2;
 }
 
+/* Where the stems of the query's word that begins at `first` end. */
+INLINE size_t word_end(const Weight *weights, size_t terms, size_t first) {
+    while (++first < terms && weights[first].joins) {}
+    return first;
+}
+
 Postings find_term(Reader *reader, const Run *run, uint64_t hash);
 size_t pass_filter(Reader *reader, const View *view, const Run *run);

@@ -24,11 +24,13 @@ INLINE void add_where(uint8_t *bytes, uint64_t bits, uint8_t value) {
 /* The distinct terms of a query, in the order of the text, which is the same on every node. */
 void read_terms(const Reader *reader, const char *text, size_t length) {
     Work *work = reader->work;
-    work->rows = work->words = work->terms = 0;
+    work->rows = work->words = work->terms = work->joined = 0;
     for (const char *end = text + length; text < end && work->terms < MAX_TERMS;) {
+        bool joins = *text == ANOTHER_STEM;
+        text += joins, work->joined += joins;
         uint64_t known = !*text, hash = known ? text++, 0 : next_word(&text, reader->seed);
         FOR(i, known ? 0 : work->terms) known |= work->weights[i].hash == hash;
-        if (!known) work->weights[work->terms++] = (Weight){.hash = hash};
+        if (!known) work->weights[work->terms++] = (Weight){.hash = hash, .joins = joins};
     }
 }
 
@@ -86,12 +88,16 @@ void count_holders(Reader *reader, const View *view) {
     }
 }
 
-/* BM25. Scores are integers, so a sum does not depend on its order. Returns what a score of 1 becomes. */
+/* BM25. Scores are integers, so a sum does not depend on its order. Returns what a score of 1 becomes.
+   A word with several stems is as common as the commonest of them, and a document scores by the best that it holds. */
 float weigh(Weight *weights, uint32_t terms, uint64_t rows) {
     float sum = 0;
     FOR(t, terms) rows = MAX(rows, weights[t].holders); /* rows may have been added since they were counted */
-    FOR(t, terms)
-        sum += weights[t].bound = (K1 + 1) * log1p((rows - weights[t].holders + 0.5) / (weights[t].holders + 0.5));
+    for (size_t t = 0; t < terms;) {
+        uint64_t end = word_end(weights, terms, t), holders = 0;
+        FOR(i, end - t) holders = MAX(holders, weights[t + i].holders);
+        for (; t < end; t++) sum += weights[t].bound = (K1 + 1) * log1p((rows - holders + 0.5) / (holders + 0.5));
+    }
     FOR(t, terms) weights[t].bound *= PRECISE / sum;
     return PRECISE / sum;
 }
@@ -137,7 +143,12 @@ void read_counts(Reader *reader, uint16_t *counts) {
 double score_counts(Weight *weights, uint32_t terms, uint64_t rows, uint64_t words, const uint16_t *counts,
                     uint32_t hits, int32_t *scores) {
     float scale = weigh(weights, terms, rows);
-    FOR(hit, hits) FOR(t, terms) scores[hit] += weight(weights[t].bound, per_word(rows, words), *counts++);
+    FOR(hit, hits) for (size_t t = 0; t < terms;) {
+        int32_t best = 0;
+        for (size_t end = word_end(weights, terms, t); t < end; t++, counts++)
+            best = MAX(best, weight(weights[t].bound, per_word(rows, words), *counts));
+        scores[hit] += best;
+    }
     return scale;
 }
 
@@ -170,6 +181,22 @@ static void estimate(Work *work, const uint8_t *lengths, size_t blocks, const ui
     }
 }
 
+/* The scores are sums over all terms until this takes off those of each word's stems but the best. */
+static void keep_best_stems(Reader *reader, const Run *run, const uint32_t *documents, int32_t *scores, size_t count) {
+    const Work *work = reader->work;
+    const uint8_t *lengths = lengths_of(reader->arena, run);
+    float cost = per_word(work->rows, work->words);
+    for (size_t first = 0, end; first < work->terms; first = end)
+        FOR(i, (end = word_end(work->weights, work->terms, first)) > first + 1 ? count : 0) {
+            int32_t best = 0, d = documents[i];
+            for (size_t t = first; t < end; t++) {
+                int32_t its = weight(work->weights[t].bound, cost, find_document(work->of[t], d, lengths[d], run->filled));
+                scores[i] -= MIN(best, its), best = MAX(best, its);
+            }
+        }
+    reader->budget -= 16 * count * work->joined;
+}
+
 /* Adds the `later` terms to the sums of the touched documents, and offers those. A first round reads only columns, and
    takes each other count as the highest, so that few documents are left to be sought in postings. */
 static void offer_touched(Reader *reader, const View *view, const Run *run, Offset at, size_t later, size_t touched) {
@@ -195,6 +222,7 @@ static void offer_touched(Reader *reader, const View *view, const Run *run, Offs
             FOR(i, count)
                 documents[kept] = documents[i], scores[kept] = scores[i], kept += scores[i] >= least_match(work);
         }
+        if (work->joined) keep_best_stems(reader, run, documents, scores, kept);
         FOR(i, kept) __builtin_prefetch(ties + documents[i]), __builtin_prefetch(rows + documents[i]);
         FOR(i, kept) {
             if (rank_of(scores[i], (uint32_t)ties[documents[i]] << 24 | 0xFFFFFF) < bar(&work->matches)) continue;
