@@ -23,5 +23,6 @@ evidence. A tester (a model) proposed that such a verdict need not last.
   in a quiet tenant, and builds wait for a queued input. For the same reason a retrial waits until a worker asks for the recipe.
 - **Test.** `tests/simulation/test_retrials.py`.
 - **Cost.** A bad input fails seven more times in its first day. Each retrial rebuilds what descends from it, as `efface jobs retry` does.
-- **What is left.** The doubt is in the primary's memory, so a new term or a move of the record forgets it. The input then waits for
-  `efface jobs retry`, as before. To store it would add a field to records and artifacts, which was not tried.
+- **After a new term or a move.** Verdicts are in the primary's memory, and at first were forgotten then. Now a primary doubts every input that it
+  finds set aside, and offers it after ten minutes. So a bad input fails at least once more for each new primary. Storing the doubt would spare that,
+  but would add a field to records and artifacts, and would not help what earlier releases have set aside.

@@ -14,10 +14,14 @@ is tried once a minute, so we undid it.
 Its failure counts if the job before it has been stored, since one reply reaches one worker. Otherwise it is never paired again, so a worker
 that fails whole leases loses only that one.
 
-**What is left.** The pair shows nothing if the worker takes one job at a time, fails whole leases, dies of the input, or reports failures
-before results. Its bad input is then still tried about once a minute.
+**What was left.** The pair shows nothing if the worker takes one job at a time, fails whole leases, dies of the input, or reports failures
+before results. No verdict can be right then, so a wrong one is made harmless.
 
-**Cost.** For each bad input, one more lease of sound jobs may fail and be offered again.
+**Second fix.** Once a job has gone on failing for ten minutes while others succeeded, each failure that follows someone's success counts. The
+verdict is in doubt, so the input is [offered again](broken_worker_sets_input_aside.md#retrials). An outage has no successes, and so counts once at most.
+The ten minutes first began again whenever a part of a record was done, which cost that long for each halving of its chunks.
 
-**Test.** `tests/simulation/test_nameless_workers.py`. What is left is `test_a_bad_input_is_set_aside_by_a_nameless_worker_that_takes_one_job_at_a_time`,
-which is expected to fail.
+**Cost.** For each bad input, one more lease of sound jobs may fail and be offered again. A sound input that a broken worker wins for ten
+minutes lacks its vector for ten more.
+
+**Test.** `tests/simulation/test_nameless_workers.py`.

@@ -2,7 +2,10 @@
 
 import asyncio
 
+import pytest
+
 from efface.api import schemas as s
+from efface.shard.jobs import failures
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
 
@@ -37,3 +40,35 @@ async def test_a_worker_that_fails_whole_leases_gets_a_suspect_beside_another_jo
             await shop.ask("fail_jobs", s.FailJobs([job.token for job in jobs]))
         await asyncio.sleep(0.2)
     assert (shared, done) == (0, 38)
+
+
+async def work_one_at_a_time(shop, turns, does=lambda text: text == "good", says_so=True, is_quiet=False):
+    for turn in range(turns):
+        if turn % 10 == 0 and not is_quiet:
+            await shop.store(record(f"r{shop.world.loop.now_s}", "good", embedded=False))
+        for job in (await shop.ask("lease_jobs", s.Lease(["embed"], 1, 1))).jobs:
+            if all(does(given.text) for given in job.inputs):
+                await shop.complete(job)
+            elif says_so:
+                await shop.ask("fail_jobs", s.FailJobs([job.token]))
+        await asyncio.sleep(0.2)
+
+
+@pytest.mark.parametrize("says_so", [True, False], ids=["reporting it", "dying of it"])
+@simulated(nodes=1)
+async def test_a_bad_input_is_set_aside_by_a_nameless_worker_that_takes_one_job_at_a_time(shop, monkeypatch, says_so):
+    monkeypatch.setattr(failures, "PATIENCE_S", 40)
+    monkeypatch.setattr(failures, "FIRST_RETRIAL_S", 100)
+    await shop.store(record("bad", "poison", embedded=False), record("long", "good", "poison", embedded=False))
+    await work_one_at_a_time(shop, 400, says_so=says_so)
+    assert await shop.is_set_aside("bad") and await shop.is_set_aside("long")
+    await work_one_at_a_time(shop, 600, lambda _: True, is_quiet=True)  # The verdict was in doubt.
+    assert await shop.ask("list_jobs", s.JobsQuery()) == s.Backlog(0, 0, [], None)
+
+
+@simulated(nodes=1)
+async def test_a_long_outage_sets_nothing_aside(shop, monkeypatch):
+    monkeypatch.setattr(failures, "PATIENCE_S", 10)
+    await work_one_at_a_time(shop, 20)
+    await work_one_at_a_time(shop, 300, lambda _: False)
+    assert not (await shop.ask("list_jobs", s.JobsQuery())).set_aside

@@ -1,4 +1,4 @@
-"""What only workers with no lasting name have failed is offered again."""
+"""What may have been set aside wrongly is offered again."""
 
 import asyncio
 from itertools import pairwise
@@ -73,6 +73,40 @@ async def test_a_bad_input_is_offered_once_each_time_and_ever_more_rarely(shop):
 async def test_the_verdict_of_a_named_worker_stands(shop):
     await set_aside(shop, worker="one")
     assert not await work(shop, 2 * FIRST_S, worker="one")
+
+
+@pytest.mark.parametrize("worker", [None, "one"])
+@simulated()
+async def test_a_new_primary_offers_what_it_finds_set_aside_again(shop, worker):
+    await set_aside(shop, worker=worker)
+    await shop.fail_over(0)
+    assert len(await work(shop, FIRST_S + 30, worker=worker)) == 1 and await shop.is_set_aside("r")
+    await work(shop, 3 * FIRST_S, fails=None)
+    assert await backlog(shop) == (0, 0)
+
+
+@simulated(nodes=1, shards=2)
+async def test_every_chunk_that_is_set_aside_is_offered_again_after_its_record_has_moved(shop):
+    await shop.store(*(record(f"r{n}", "hard", "hard", embedded=False) for n in range(6)))
+    await shop.serve(refuses="hard")
+    await shop.spread(2)
+    await work(shop, 4 * FIRST_S, fails=None)
+    assert await backlog(shop) == (0, 0)
+
+
+@simulated(nodes=1)
+async def test_a_build_with_no_usable_parent_is_not_queued_over_and_over(shop, monkeypatch):
+    await shop.store(record("r", "hard"), record("gone", "gone"))
+    await shop.store(summary("a", ["r", "gone"], "posted"))
+    version = (await shop.ask("get_artifact", id="a")).version
+    await shop.store(summary("top", [], "posted", s.Parent(artifact="a", version=version)))
+    await shop.erase("of gone")
+    await work(shop, 30, recipe="summary", worker="one")
+    assert await backlog(shop) == (0, 2)
+    reopened, real = [], failures.Failures.reopen
+    monkeypatch.setattr(failures.Failures, "reopen", lambda *given: reopened.append(given) or real(*given))
+    assert not await work(shop, 5 * FIRST_S, recipe="summary", worker="one")
+    assert len(reopened) <= 1 and await backlog(shop) == (0, 2)
 
 
 @simulated(nodes=1)

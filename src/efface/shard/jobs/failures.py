@@ -16,7 +16,11 @@ from then on, with half as many chunks after each failure, until a single input 
 input's and not the job's, so text that replaces it starts with none. A build keeps them while its parents only gain
 chunks.
 
-A verdict is in doubt unless a strike came from a named worker that had itself succeeded. See retrials.py.
+Some workers never give such runs. So once a job has gone on failing for ten minutes while others succeeded, each
+failure that follows someone's success counts.
+
+A verdict is in doubt if it needed that, or if no strike came from a named worker that had itself succeeded. See
+retrials.py.
 """
 
 import math
@@ -35,6 +39,7 @@ from efface.shard.jobs.queue import JobId
 SUSPECT_AFTER = 2
 STRIKES = 3
 LONGEST_PAUSE_S = 60.0
+PATIENCE_S = 600.0  # for fair trials of a job that keeps failing while others succeed
 FIRST_RETRIAL_S, RETRIAL_GROWTH = 600.0, 2
 DOUBT_A_MISTAKE, MOST_DOUBT = 8, 64  # in successes
 BROKEN_AFTER = 3  # failures in a row
@@ -127,12 +132,17 @@ class Standing:
             standing.failed_probes *= not was_probe
 
 
-class Doubted(NamedTuple):
-    """A verdict that holds only for a while."""
+class Verdict(NamedTuple):
+    """On an input that is set aside. One that is in doubt holds only for a while."""
 
-    attempt: Attempt
-    aside_s: float
-    until_s: float
+    attempt: Attempt | None = None  # None if another primary gave it
+    aside_s: float = math.inf
+    until_s: float = math.inf
+
+    @staticmethod
+    def in_doubt(attempt: Attempt | None = None, last_aside_s: float = 0.0) -> "Verdict":
+        aside_s = RETRIAL_GROWTH * last_aside_s or FIRST_RETRIAL_S
+        return Verdict(attempt, aside_s, now_s() + aside_s)
 
 
 @dataclass
@@ -141,6 +151,7 @@ class _Trouble:
     counted: int = 0
     probes: int = 0  # that may still be offered before the job itself is
     results: int = 0  # everyone's, at its last failure
+    outdone_s: float = math.inf  # when it first failed again though another job had been done meanwhile
     width: int = CHUNKS
     struck: Attempt | None = None  # the one that has the strikes
     strikes: int = 0
@@ -155,7 +166,8 @@ class Failures:
 
     def __init__(self) -> None:
         self._troubles: dict[JobId, _Trouble] = {}
-        self.doubted: dict[tuple[JobId, int], Doubted] = {}  # by the job and its chunk's place
+        self.verdicts: dict[JobId, dict[int, Verdict]] = {}  # by the place of the chunk
+        self.reviewed: set[JobId] = set()  # those that have a verdict for every input that is set aside
         self._standings: OrderedDict[tuple[bytes | str, ...], Standing] = OrderedDict()
 
     def __bool__(self) -> bool:
@@ -195,13 +207,20 @@ class Failures:
         worker.note_failure()
         for standing in worker.with_groups():
             standing.successes = 0
-        trouble.results = worker.everyones_results
+        is_outdone, trouble.results = trouble.results != worker.everyones_results, worker.everyones_results
         # Most lost leases are nobody's fault, so a job's first failure is not worth a probe.
         is_first = not (trouble.streak or trouble.counted)
         pause_s = min(LONGEST_PAUSE_S, 2.0 ** min(trouble.streak + trouble.strikes, 16))
         trouble.streak += 1
+        if is_outdone and not is_first:
+            trouble.outdone_s = min(trouble.outdone_s, now_s())
+        if trouble.aside_s and trouble.strikes:
+            trouble.struck = trouble.struck or attempt
         if counts or (trouble.aside_s and trouble.strikes and trouble.struck == attempt):
             _count(trouble, attempt, was_alone, is_sure=counts and worker.is_named and worker.has_succeeded)
+        elif is_outdone and now_s() >= trouble.outdone_s + PATIENCE_S:
+            _count(trouble, attempt, was_alone, is_sure=False)
+            trouble.is_sure = False
         if is_said and trouble.strikes and worker.cannot_do_probes and not worker.is_named:
             worker.unjudged = job
         trouble.probes = 0 if is_first else trouble.strikes + 1
@@ -275,13 +294,20 @@ class Failures:
         trouble, self._troubles[job] = self._troubles.get(job), _Trouble(counted=SUSPECT_AFTER)
         if trouble is None or trouble.strikes < STRIKES or trouble.struck != attempt:
             return False
-        self.doubted.pop((job, attempt.places[0]), None)
-        if not trouble.is_sure:
-            aside_s = RETRIAL_GROWTH * trouble.aside_s or FIRST_RETRIAL_S
-            self.doubted[job, attempt.places[0]] = Doubted(attempt, aside_s, now_s() + aside_s)
+        verdict = Verdict() if trouble.is_sure else Verdict.in_doubt(attempt, trouble.aside_s)
+        self.verdicts.setdefault(job, {})[attempt.places[0]] = verdict
         return True
 
-    def reopen(self, job: JobId, verdict: Doubted) -> None:
+    def review(self, job: JobId, places: Iterable[int]) -> None:
+        """Nothing says how sure another primary was of those that it has set aside."""
+        self.verdicts[job] = dict.fromkeys(places, Verdict.in_doubt()) | self.verdicts.get(job, {})
+        self.reviewed.add(job)
+
+    def forget_verdicts(self, job: JobId) -> None:
+        self.verdicts.pop(job, None)
+        self.reviewed.discard(job)
+
+    def reopen(self, job: JobId, verdict: Verdict) -> None:
         """Any one failure of the same input sets it aside again, so a bad one costs little."""
         self._troubles[job] = _Trouble(
             counted=SUSPECT_AFTER, width=1, struck=verdict.attempt, strikes=STRIKES - 1, aside_s=verdict.aside_s

@@ -1,6 +1,7 @@
-"""Offers again, at growing intervals, what only workers with no lasting name have failed.
+"""Offers again, at growing intervals, what may have been set aside wrongly.
 
-Such workers share one standing, so a broken one that always wins a job looks just like a bad input.
+Workers with no lasting name share one standing, so a broken one that always wins a job looks just like a bad input.
+Verdicts are only in a primary's memory, so it also doubts all that it finds set aside, after a new term or a move.
 """
 
 from functools import partial
@@ -9,30 +10,53 @@ from efface.base.items import Item, Kind, record_detail
 from efface.base.tasks import now_s, paced
 from efface.engine.slice import Slice
 from efface.shard.jobs import changes, states
+from efface.shard.jobs.lease import is_moving
 from efface.shard.jobs.leases import JOBS_A_STEP, Jobs
 from efface.shard.writes.updates import body_of
+
+READS_A_STEP = 16
 
 
 async def offer_due(jobs: Jobs) -> None:
     """Only while a worker asks for such jobs, since builds wait for one that is queued."""
-    doubted = jobs.failures.doubted
-    async for some in paced(list(doubted), JOBS_A_STEP):
-        for job, place in some:
-            (tenant, key), slice_, verdict = job, jobs.primary.replica.find(job[0]), doubted.get((job, place))
+    await _review(jobs)
+    async for some in paced(list(jobs.failures.verdicts), JOBS_A_STEP):
+        for job in some:
+            (tenant, key), slice_ = job, jobs.primary.replica.find(job[0])
             recipe = slice_.catalog.set_aside.get(key) if slice_ else None
             if not (slice_ and (recipe or key in slice_.catalog.waiting)):
-                doubted.pop((job, place), None)
-            elif recipe and verdict and now_s() >= verdict.until_s and jobs.workers.is_served(tenant, recipe):
-                await changes.change_all(
-                    jobs.primary, tenant, [key], partial(_reopened, jobs, place), states.with_children
-                )
+                jobs.failures.forget_verdicts(job)
+            elif recipe and _due(jobs, tenant, key) and jobs.workers.is_served(tenant, recipe):
+                keys = [] if is_moving(slice_, key) else [key]
+                await changes.change_all(jobs.primary, tenant, keys, partial(_reopened, jobs), states.with_children)
 
 
-def _reopened(jobs: Jobs, place: int, slice_: Slice, item: Item) -> Item | None:
+async def _review(jobs: Jobs) -> None:
+    failures = jobs.failures
+    found = ((slice_, key) for slice_ in jobs.primary.replica.slices() for key in list(slice_.catalog.set_aside))
+    async for some in paced(found, JOBS_A_STEP):
+        new = [(slice_, key) for slice_, key in some if (slice_.tenant, key) not in failures.reviewed]
+        async for few in paced(new, READS_A_STEP):
+            for slice_, key in few:
+                if not slice_.closed and key in slice_.catalog.set_aside:
+                    failures.review((slice_.tenant, key), _places_aside(slice_.stored(key)))
+
+
+def _places_aside(item: Item) -> tuple[int, ...]:
+    return record_detail(body_of(item).detail).set_aside if item.head.kind is Kind.RECORD else (0,)
+
+
+def _due(jobs: Jobs, tenant: bytes, key: bytes) -> list[int]:
+    verdicts = jobs.failures.verdicts.get((tenant, key), {})
+    return [place for place, verdict in verdicts.items() if now_s() >= verdict.until_s]
+
+
+def _reopened(jobs: Jobs, slice_: Slice, item: Item) -> Item | None:
+    """With one input at a time queued again."""
     job = slice_.tenant, item.head.key
-    if job[1] not in slice_.catalog.set_aside or not (verdict := jobs.failures.doubted.pop((job, place), None)):
-        return None
-    if item.head.kind is Kind.RECORD and place not in record_detail(body_of(item).detail).set_aside:
-        return None
-    jobs.failures.reopen(job, verdict)
-    return states.taken_back(item, place)
+    for place in _due(jobs, *job) if job[1] in slice_.catalog.set_aside else ():
+        verdict = jobs.failures.verdicts[job].pop(place)
+        if place in _places_aside(item):
+            jobs.failures.reopen(job, verdict)
+            return states.taken_back(item, place)
+    return None
