@@ -82,6 +82,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Recall on data that the rule was not made for](recall.md)
 - [Recall for each kind of vector in a tenant](bugs/recall_falls_for_new_topics.md)
 - [Which replica answers a hybrid search](bugs/hybrid_pages_out_of_step.md)
+- [Pages by a cursor](search-cursors.md)
 - [Alike vectors: an axis from twelve rows](alike-vectors.md)
 - [`meta` in the hit, one hit a record, and rows from disk](pages.md)
 - [The keyword index](keyword-index.md)
