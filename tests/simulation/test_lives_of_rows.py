@@ -1,6 +1,5 @@
 """What tells an outside row of a deleted record from a row of the record that is then written under its id."""
 
-from contextlib import nullcontext
 from unittest import mock
 
 import pytest
@@ -18,16 +17,6 @@ from tests.simulation.test_outside_stores import adopted, confirm, go_back, is_h
 async def revive(shop, deleted=None, written=None, who="ann"):
     await shop.store(s.Record("r", deleted=True, revision=deleted))
     return (await shop.put(record("r", "new", who=who, revision=written))).results[0].key
-
-
-async def swept_as_by_0_2_0(app, row):
-    """That purger registers with its custodian's token, does not give the row's key, and stores what it gets."""
-    issued, [its] = await app.client.put_custodian(app.name, [app.tenant]), app.rows[row]["sources"]
-    with mock.patch.object(world, "TOKEN", issued.token.encode()):
-        [result] = await app.client.register(app.tenant, [its])
-    if result.key:
-        app.rows[row]["keys"] = [result.key]
-    return result.status
 
 
 @pytest.mark.parametrize(
@@ -301,32 +290,6 @@ async def test_the_gate_hides_a_revived_records_old_row_though_a_custodian_has_n
     assert not await app.shown()
 
 
-@pytest.mark.parametrize(
-    ("row", "deleted", "written"), [(None, None, None), (None, 2, 3), (1, 2, None), (1, None, None)]
-)
-@simulated()
-async def test_a_purger_with_no_fingerprint_gets_no_key_for_a_row_that_may_precede_a_deletion(
-    shop, row, deleted, written
-):
-    await (app := await adopted(shop, swept=False)).publish("old", source(revision=row))
-    assert await swept_as_by_0_2_0(app, "old") == "stored"
-    await revive(shop, deleted, written)
-    status = await swept_as_by_0_2_0(app, "old")
-    assert await app.publish("new", source(revision=written)) and await app.shown() == {"new"}
-    assert status == "conflict"  # for which that purger deletes nothing
-    await sweep(app)
-    assert await app.shown() == {"new"} and "old" in app.rows
-
-
-@simulated()
-async def test_a_purger_with_no_fingerprint_gets_the_key_for_a_row_whose_revision_follows_the_deletion(shop):
-    await (app := await adopted(shop, swept=False)).publish("old", source())
-    await revive(shop, 2, 3)
-    app.write("new", [source(revision=3)], [])
-    assert [await swept_as_by_0_2_0(app, row) for row in ("old", "new")] == ["unknown", "stored"]
-    assert await app.shown() == {"new"}
-
-
 @simulated()
 async def test_a_purger_with_no_fingerprint_is_refused_once_a_record_has_more_lives_than_tasks_list(shop):
     app = await adopted(shop, swept=False)
@@ -362,15 +325,11 @@ async def test_another_records_key_does_not_date_a_row_after_a_redaction(shop):
     assert "no revision or key" in (await app.purger.run_once()).fault and await is_held(shop, redacted.erasure)
 
 
-@pytest.mark.parametrize(
-    ("has_fingerprint", "is_admin", "is_revived", "is_refused"),
-    [(True, False, False, True), (True, True, True, True), (False, True, True, True), (False, True, False, False),
-     (False, False, True, False)],
-)  # fmt: skip
+@pytest.mark.parametrize("has_fingerprint", [False, True])
+@pytest.mark.parametrize("is_admin", [False, True])
+@pytest.mark.parametrize("is_revived", [False, True])
 @simulated()
-async def test_a_purger_of_0_2_0_begins_no_round_in_which_it_would_relabel_rows(
-    shop, has_fingerprint, is_admin, is_revived, is_refused
-):
+async def test_a_purger_of_0_2_0_begins_no_round(shop, has_fingerprint, is_admin, is_revived):
     await (app := await adopted(shop, swept=False)).publish("row", source(revision=None))
     if has_fingerprint:
         await sweep(app)
@@ -379,7 +338,7 @@ async def test_a_purger_of_0_2_0_begins_no_round_in_which_it_would_relabel_rows(
     issued = await app.client.put_custodian(app.name, [app.tenant])
     with (
         mock.patch.object(world, "TOKEN", world.TOKEN if is_admin else issued.token.encode()),
-        pytest.raises(Refused, match="upgrade the purger") if is_refused else nullcontext(),
+        pytest.raises(Refused, match="upgrade the purger"),
     ):
         await app.client.call(b"POST", f"/v1/custodians/{app.name}/work", dict, b'{"max": 1000}')
     await app.purger.run_once(check=True)

@@ -292,7 +292,7 @@ SECTIONS: dict[str, list[Route]] = {
               (), lambda v, c: v.retire_custodian(c.grant, c.id, c.request), s.Empty, query=outside.Abandon,
               cluster_wide=True),
         Route("custodian_work", "POST /v1/custodians/{id}/work", "The keys that its store must lose, and its sweep",
-              ("custodian",), lambda v, c: v.custodian_work(c.grant, c.id, c.request), outside.Work,
+              ("custodian",), lambda v, c: v.custodian_work(c.id, c.request), outside.Work,
               outside.AskForWork, cluster_wide=True, reads_only=True),
         Route("custodian_receipts", "POST /v1/custodians/{id}/receipts", "Say how many rows a fresh look has found",
               ("custodian",), lambda v, c: v.custodian_receipts(c.id, c.request), outside.ReceiptOutcomes,

@@ -116,10 +116,11 @@ class Custodians(Front):
         custodians = self.state.outside.custodians
         return o.Custodians([await self.get_custodian(name) for name in sorted(custodians) if name in custodians])
 
-    async def custodian_work(self, grant: s.Grant, name: str, request: o.AskForWork) -> o.Work:
-        custodian, skip = self._custodian(name), request.skip or 0
-        if request.skip is None:
-            self._check_old_purger(grant, custodian)
+    async def custodian_work(self, name: str, request: o.AskForWork) -> o.Work:
+        self._custodian(name)
+        if (skip := request.skip) is None:  # a purger of 0.2.0 asks for work before each sweep, so it stops here
+            problem = "with no `skip` this may be a purger of 0.2.0, which would make deleted records' rows visible"
+            raise Refused(400, "invalid_request", f"{problem}; upgrade the purger, or give `skip` in your own")
         owed = await self.ask_coordinator(GetWork(self.state.position, name, request.max, skip, request.done))
         await self.follower.reach(owed.position)
         tasks = list[o.Task]()
@@ -133,14 +134,6 @@ class Custodians(Front):
         unknown = (other for other in self.state.outside.custodians.values() if not other.store)
         has_unknown_peers = any(other.tenants.keys() != custodian.tenants.keys() for other in unknown)
         return o.Work(tasks, sweep, owed.more, custodian.store, custodian.serial, has_unknown_peers)
-
-    def _check_old_purger(self, grant: s.Grant, custodian: OutsideCustodian) -> None:
-        """It asks for work before each sweep. It is stopped there if its registrations would pass for a publisher's."""
-        outside = self.state.outside
-        may_have_lives = outside.needs_fingerprint(custodian) or any(map(custodian.covers, outside.listed))
-        if may_have_lives and not outside.lacks_fingerprint(grant.custodian or ""):
-            problem = "with no `skip` this may be a purger of 0.2.0, which would make deleted records' rows visible"
-            raise Refused(400, "invalid_request", f"{problem}; upgrade the purger")
 
     def _task(self, task: Task, token: str) -> o.Task:
         outside, tenant = self.state.outside, self._name_of(task.tenant)

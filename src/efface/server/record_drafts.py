@@ -56,7 +56,7 @@ class RecordDrafts:
         self.terms: list[calls.Terms] = []
         self.sizes: list[int] = []
 
-    async def add(self, records: Sequence[s.Record], token_id: str, has_seen: bool, may_be_old_purger: bool) -> None:
+    async def add(self, records: Sequence[s.Record], token_id: str, has_seen: bool) -> None:
         async for some in paced_by(records, STEP_WEIGHT, _weight):
             for record in some:
                 self.items.append(draft := self._draft(record, await self._subjects(record.subjects)))
@@ -64,7 +64,7 @@ class RecordDrafts:
                 redact = calls.Redact(token_id, self._redaction_id(record)) if record.redact else None
                 row_key = None if record.row_key is None else pack_keys([record.row_key])
                 is_blind = not has_seen and record.revision is None and record.if_version is None
-                kind = patch, redact, record.register, row_key, is_blind, may_be_old_purger and row_key is None
+                kind = patch, redact, record.register, row_key, is_blind
                 self.terms.append(calls.Terms(record.if_version, record.merge, write_digest, record.if_related, *kind))
                 self.sizes.append(encoded_size(draft))
         if sum(self.sizes) > WRITTEN_BYTES:

@@ -149,8 +149,7 @@ class Writing(Erasing):
         given = [chunk.vector for record in records for chunk in record.chunks if chunk.vector is not None]
         key, chunker = await self._prepare(tenant, given, request)
         made = RecordDrafts(self.names, key, chunker, self._write_digester(token))
-        may_be_old_purger = self.state.outside.lacks_fingerprint(grant.custodian or "")
-        await made.add(records, grant.id, has_seen=request.seen is not None, may_be_old_purger=may_be_old_purger)
+        await made.add(records, grant.id, has_seen=request.seen is not None)
         drafts = made.items
         if request.check:
             return _checked(given, request.seen)

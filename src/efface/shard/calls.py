@@ -157,7 +157,6 @@ class Terms(Struct, array_like=True, frozen=True, gc=False):
     register: bool = False
     row_key: bytes | None = None
     is_blind: bool = False  # nothing tells whether it was sent before or after what is stored
-    may_be_old_sweep: bool = False  # a purger of 0.2.0 gives no `row_key`, so its row may be of any life
 
 
 class Earlier(Struct, array_like=True):

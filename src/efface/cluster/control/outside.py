@@ -51,9 +51,6 @@ class Outside(Struct):
     def goes_by_stems(self, tenant: bytes) -> bool:
         return tenant in self.by_stems or ALL_TENANTS in self.by_stems
 
-    def lacks_fingerprint(self, name: str) -> bool:
-        return name in self.custodians and not self.custodians[name].store
-
     def needs_fingerprint(self, custodian: OutsideCustodian) -> bool:
         """A purger that gives none may look only for its tasks' exact keys, and so miss a later life's."""
         if ALL_TENANTS in custodian.tenants:

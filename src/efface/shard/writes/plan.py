@@ -260,15 +260,13 @@ class Plan:
         row = copy.record, revision, lives.life_of(terms.row_key, copy.stored.head.key)
         if refusal == ("unknown", None):
             return lives.may_follow_lost_write(*row, self._reviser.is_from_before_loss(copy.stored))
-        if terms.may_be_old_sweep:
-            return not refusal and lives.may_precede_deletion(copy.record, revision, life=0)
         return not refusal and terms.row_key is not None and lives.may_precede_deletion(*row)
 
     def _is_registered(self, known: Head, event: Event, terms: calls.Terms) -> bool:
         """Whether the head alone shows that a registration changes nothing, so that the record need not be read."""
         if event.revision is not None or known.deleted or known.key in self.redacted or known.key in self._copies:
             return False
-        if (terms.row_key or terms.may_be_old_sweep) and life_in(known.key + self.slice.catalog.birth_of(known.key)):
+        if terms.row_key and life_in(known.key + self.slice.catalog.birth_of(known.key)):
             return False
         return set(unpack(known.subjects)).issuperset(event.subjects.values())
 
