@@ -29,7 +29,7 @@ INSERT INTO chunks (ticket, requester, body, embedding) VALUES
     ('T-3', 'cy@example.com', 'The parcel arrived broken.', '[0, 0, 1]')
 """
 INSERT = "INSERT INTO chunks (ticket, requester, body, embedding, efface_keys) VALUES (%s, %s, %s, %s, %s)"
-NEAREST = "SELECT body, efface_keys FROM chunks ORDER BY embedding <=> '[1, 0, 0]' LIMIT %s"
+NEAREST = "SELECT body, efface_keys, requester FROM chunks ORDER BY embedding <=> '[1, 0, 0]' LIMIT %s"
 
 
 def run(db: psycopg.Connection, url: str, table: str, client: Client, folder: Path) -> None:
@@ -47,8 +47,14 @@ def run(db: psycopg.Connection, url: str, table: str, client: Client, folder: Pa
         print(f"{ticket} is {'stored' if is_stored else 'refused'}")
 
     def search() -> None:
-        rows = client.allowed(TENANT, lambda count: db.execute(NEAREST, [count]), keys=lambda row: row[1], k=2)
-        print("nearest:", " | ".join(body for body, _ in rows))
+        rows = client.allowed(
+            TENANT,
+            lambda count: db.execute(NEAREST, [count]),
+            keys=lambda row: row[1],
+            subjects=lambda row: [row[2]],
+            k=2,
+        )
+        print("nearest:", " | ".join(body for body, *_ in rows))
 
     take_over = [
         "--postgres",

@@ -62,6 +62,7 @@ JOB_TOKEN_BYTES = 64 * KIB
 # Stores outside the cluster
 ROW_KEY_LETTERS = 64
 GATE_KEYS = 10_000
+GATE_SUBJECTS = 1000  # that one call names, over all of its keys
 CUSTODIANS = 100
 CUSTODIAN_TENANTS = 2000  # that are listed by name
 OTHER_COPIES = 100  # that the receipts of one call name

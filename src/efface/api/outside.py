@@ -28,11 +28,19 @@ def condemns(status: str, revision: int | None) -> bool:
 class RowKeys(Request):
     """A reader that needs only `allow` sets `with_erased` to false, which spares a question to a primary.
 
-    `with_known` also asks it for `known` and `ended`."""
+    `with_known` also asks it for `known` and `ended`. `subjects` has a list for each key, of people whom its row names.
+    The key is then allowed only if its record has all of them, so that their erasures reach it."""
 
     keys: Annotated[list[str], Meta(max_length=limits.GATE_KEYS)]
     with_erased: bool = True
     with_known: bool = False
+    subjects: list[list[Id]] = field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        if self.subjects and len(self.subjects) != len(self.keys):
+            raise ValueError("`subjects` must have one list for each key")
+        if sum(map(len, self.subjects)) > limits.GATE_SUBJECTS:
+            raise ValueError(f"`subjects` names over {limits.GATE_SUBJECTS} people; send fewer keys in a call")
 
 
 class Verdicts(Reply, omit_defaults=True):
@@ -98,7 +106,7 @@ class Custodians(Reply):
 
 
 class AskForWork(Request):
-    """`max` is the most tasks that the reply may have, after the first `skip`. A purger of 0.2.0 gives no `skip`.
+    """`max` is the most tasks that the reply may have, after the first `skip`. A call with no `skip` is refused.
 
     `done` asks for the tasks that it has confirmed, for a store that has forgotten which keys it bars."""
 

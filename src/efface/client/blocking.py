@@ -109,10 +109,11 @@ class Client:
         fetch: Callable[[int], Iterable[T]],
         *,
         keys: Callable[[T], Sequence[str] | None],
+        subjects: Callable[[T], Iterable[object] | None] | None = None,
         k: int = 10,
     ) -> list[T]:
         """The first `k` rows of an outside store that the gate allows. See `AsyncClient.allowed`."""
-        return finish(self.calls.allowed(tenant, fetch, keys=keys, k=k))
+        return finish(self.calls.allowed(tenant, fetch, keys=keys, subjects=subjects, k=k))
 
     close = _call(AsyncClient.close)
     put_tenant = _call(AsyncClient.put_tenant)

@@ -22,6 +22,7 @@ from efface.client.writing import Writer
 T = TypeVar("T")
 Records = Iterable[Record | Mapping[str, Any]]
 _Fate = Literal["allowed", "condemned", "hidden"]
+_Question = tuple[str, str]  # a key, and a person whom its record must have, or ""
 
 MOST_FETCHED = 10_000
 VERDICT_S = 60.0  # for how long a publisher asks what has become of a row that it has written
@@ -35,6 +36,18 @@ def _as_registration(record: Record | Mapping[str, Any]) -> Record | Mapping[str
     if not isinstance(record, Record):
         return {**record, "register": True}
     return record if record.register else msgspec.structs.replace(record, register=True)
+
+
+def _needs(keys: Sequence[str] | None, subjects: Iterable[object] | None) -> list[list[_Question]]:
+    """A row may be shown if the gate allows a question of each list: its records live, and one has each person."""
+    if isinstance(keys, str | bytes) or isinstance(subjects, str | bytes):
+        raise TypeError("`keys` must give a list of a row's keys, and `subjects` a list of its people")
+    named = (each.decode() if isinstance(each, bytes) else str(each) for each in subjects or () if each is not None)
+    people = [person for person in named if person.strip()]
+    if not keys or any(len(person.encode()) > limits.ID_BYTES for person in people):
+        return [[]]
+    lives = [] if people and len(keys) == 1 else [[(key, "")] for key in keys]
+    return lives + [[(key, person) for key in keys] for person in people]
 
 
 def _path(name: str, rest: str = "", abandon: bool = False) -> str:
@@ -115,23 +128,28 @@ class OutsideCalls:
         fetch: Callable[[int], Iterable[T] | Awaitable[Iterable[T]]],
         *,
         keys: Callable[[T], Sequence[str] | None],
+        subjects: Callable[[T], Iterable[object] | None] | None = None,
         k: int = 10,
     ) -> list[T]:
         """The first `k` rows that the gate allows. `fetch(n)` gives the best n rows, and `keys(row)` a row's keys.
 
         It fetches more until it has k, the store has no more, or it has asked for 10,000. A row with no key is omitted,
-        and so is one that the gate cannot judge.
+        and so is one that the gate cannot judge. `subjects(row)` gives the people whom a row names. It omits a row that
+        has gained a person without being published again, which her erasure would not hide.
         """
         if k < 1:
             raise ValueError("`k` must be at least 1")
-        wanted, judged = k + k // 4, dict[str, bool]()
+        wanted, judged = k + k // 4, dict[_Question, bool]()
         while True:
-            rows = [(row, keys(row) or ()) for row in await _result(fetch(wanted))]
-            if any(isinstance(own, str | bytes) for _, own in rows):
-                raise TypeError("`keys` must give a list of a row's keys")
-            fresh = list(dict.fromkeys(key for _, own in rows for key in own if key not in judged))
-            judged.update(zip(fresh, (await self.gate(tenant, fresh, with_erased=False)).allow, strict=True))
-            shown = list(islice((row for row, own in rows if own and all(map(judged.__getitem__, own))), k))
+            found = await _result(fetch(wanted))
+            rows = [(row, _needs(keys(row), subjects(row) if subjects else None)) for row in found]
+            asked = (each for _, needs in rows for questions in needs for each in questions if each not in judged)
+            fresh = list(dict.fromkeys(asked))
+            named = [[person] if person else [] for _, person in fresh] if subjects else None
+            verdicts = await self.gate(tenant, [key for key, _ in fresh], with_erased=False, subjects=named)
+            judged.update(zip(fresh, verdicts.allow, strict=True))
+            passing = (row for row, needs in rows if all(any(map(judged.__getitem__, each)) for each in needs))
+            shown = list(islice(passing, k))
             if len(shown) == k or len(rows) < wanted or wanted >= MOST_FETCHED:
                 return shown
             wanted = min(4 * wanted, MOST_FETCHED)
@@ -144,18 +162,34 @@ class OutsideCalls:
         return await self._writer.write(tenant_path(tenant, "/records"), b"records", records, WriteResult, tenant)
 
     async def gate(
-        self, tenant: str, keys: Sequence[str], *, with_erased: bool = True, with_known: bool = False
+        self,
+        tenant: str,
+        keys: Sequence[str],
+        *,
+        with_erased: bool = True,
+        with_known: bool = False,
+        subjects: Sequence[Sequence[str]] | None = None,
     ) -> o.Verdicts:
-        """Whether each of any number of keys may be shown now, and the indexes of those that never will be again."""
+        """Whether each of any number of keys may be shown now, and the indexes of those that never will be again.
+
+        `subjects` has a list for each key. The key is then allowed only if its record has all of those people.
+        """
         if isinstance(keys, str):
             raise TypeError("give a list of keys")
-        verdicts = o.Verdicts([], [])
-        for first in range(0, len(keys), limits.GATE_KEYS):
+        if subjects is not None and (len(subjects) != len(keys) or any(isinstance(own, str) for own in subjects)):
+            raise TypeError("give a list of subjects for each key")
+        verdicts, most = o.Verdicts([], []), max(map(len, subjects or ()), default=0)
+        step = max(1, limits.GATE_SUBJECTS // most) if most else limits.GATE_KEYS
+        for first in range(0, len(keys), step):
+            body: dict[str, object] = {"with_erased": with_erased, "with_known": with_known}
+            body["keys"] = list(keys[first : first + step])
+            if subjects and most:
+                body["subjects"] = list(map(list, subjects[first : first + step]))
             part = await self._session.call(
                 b"POST",
                 tenant_path(tenant, "/gate"),
                 o.Verdicts,
-                msgspec.json.encode(o.RowKeys(list(keys[first : first + limits.GATE_KEYS]), with_erased, with_known)),
+                msgspec.json.encode(body),
                 tenant=tenant,
                 patience_s=READ_PATIENCE_S,
                 is_partial=lambda found: found.partial,

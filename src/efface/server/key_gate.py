@@ -3,18 +3,20 @@
 import asyncio
 from contextlib import suppress
 from functools import partial
+from itertools import chain
 
 import numpy as np
 
 from efface.api import outside as o
 from efface.base.digests import DIGEST_BYTES
-from efface.base.errors import Unavailable
+from efface.base.errors import Refused, Unavailable
 from efface.base.read_index import ReadIndex
 from efface.base.row_keys import KEY_BYTES, life_in, pack_keys
-from efface.base.tasks import attempt_all_for_client
+from efface.base.tasks import attempt_all_for_client, paced
 from efface.cluster.control.model import Tenant
 from efface.engine.births import ROW_KEY
 from efface.server.front import Front
+from efface.server.record_drafts import NAMES_A_STEP
 from efface.shard.key_checks import Fates, FindErased, KeyBatches
 from efface.shard.routing import across_moves, ask_primary, by_shard, owners_of
 
@@ -37,7 +39,9 @@ class KeyGate:
         if not (known and known.shards and count and self._state.outside.covers(key)):
             return o.Verdicts([False] * count, [])
         keys = pack_keys(request.keys)
-        allowed, is_partial = await across_moves(self._follower, known, partial(self._allowed, key, known, keys, at))
+        subjects = await self._digests(key, request.subjects) if request.subjects else []
+        asking = partial(self._allowed, key, known, keys, subjects, at)
+        allowed, is_partial = await across_moves(self._follower, known, asking)
         verdicts = o.Verdicts(np.frombuffer(allowed, bool).tolist(), [], is_partial)
         if (request.with_erased or request.with_known) and 0 in allowed:
             places = [place for place, is_allowed in enumerate(allowed) if not is_allowed]
@@ -53,14 +57,33 @@ class KeyGate:
             verdicts.partial |= is_partial
         return verdicts
 
-    async def _allowed(self, key: bytes, known: Tenant, keys: bytes, at: ReadIndex) -> tuple[bytes, bool]:
+    async def _digests(self, key: bytes, subjects: list[list[str]]) -> list[bytes]:
+        """For each key. They are compared with no tombstone, so a reader cannot learn from them who is erased."""
+
+        def digest(subject: str) -> bytes:
+            try:
+                return self._front.names.digest(key, "subject", subject)
+            except Refused:  # no record can have such an id
+                return bytes(DIGEST_BYTES)
+
+        digests = dict[str, bytes]()
+        async for some in paced(dict.fromkeys(chain.from_iterable(subjects)), NAMES_A_STEP):
+            digests.update(zip(some, map(digest, some), strict=True))
+        return [b"".join(map(digests.__getitem__, own)) for own in subjects]
+
+    async def _allowed(
+        self, key: bytes, known: Tenant, keys: bytes, subjects: list[bytes], at: ReadIndex
+    ) -> tuple[bytes, bool]:
         """A byte for each key, and whether a shard has not answered."""
         if len(known.shards) == 1:
-            return await self._batches.ask(at, known.shards[0], key, keys), False
+            return await self._batches.ask(at, known.shards[0], key, keys, subjects), False
         rows = np.frombuffer(keys, ROW_KEY)
         owners = owners_of(known, rows["key"].tobytes())
         places = {shard: own for shard in known.shards if len(own := np.flatnonzero(owners == shard))}
-        asked = [self._batches.ask(at, shard, key, rows[own].tobytes()) for shard, own in places.items()]
+        asked = [
+            self._batches.ask(at, shard, key, rows[own].tobytes(), subjects and [subjects[place] for place in own])
+            for shard, own in places.items()
+        ]
         if not any(answers := await attempt_all_for_client(asked)):
             raise Unavailable("no replica of this tenant may answer now")
         allowed = np.zeros(len(rows), bool)

@@ -5,14 +5,14 @@ replica may have hidden a record for a subject whose write is not committed, and
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from inspect import iscoroutine
 from typing import Any
 
 from msgspec import Struct
 
-from efface.base.digests import unpack
+from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.errors import Refused, Unavailable
 from efface.base.items import Head, Kind
 from efface.base.read_index import ReadIndex
@@ -26,6 +26,7 @@ from efface.shard.routing import Readers
 
 KEYS_A_STEP = 1024
 BATCH_BYTES = 10_000 * KEY_BYTES
+SUBJECTS_WEIGHT = 10  # a key with subjects takes about as long to judge as so many more without
 BATCH_TENANTS = 64
 
 
@@ -33,12 +34,14 @@ class AllowKeys(calls.ReadRanges[bytes]):
     """The reply has a byte for each key, which is 1 if that is allowed."""
 
     keys: bytes
+    subjects: Sequence[bytes] = ()  # if it has any, then for each key the digests that its record must have
 
 
 class AllowKeysOfTenants(calls.ToShard[dict[bytes, bytes]]):
     """Several `AllowKeys`, by tenant. The reply leaves out those that cannot be answered at once."""
 
     keys: dict[bytes, bytes]
+    subjects: dict[bytes, list[bytes]]
 
 
 class Fates(Struct):
@@ -54,7 +57,12 @@ class FindErased(calls.ToPrimary[Fates]):
 
 
 def allow_keys(view: View, call: AllowKeys) -> bytes:
-    return view.allows(call.keys).tobytes()
+    allowed = view.allows(call.keys)
+    for at, subjects in enumerate(call.subjects):
+        if subjects and allowed[at]:
+            head = view.shown_head(call.keys[at * KEY_BYTES : at * KEY_BYTES + DIGEST_BYTES])
+            allowed[at] = bool(head and set(unpack(subjects)).issubset(unpack(head.subjects)))
+    return allowed.tobytes()
 
 
 def allow_none(call: AllowKeys) -> bytes:
@@ -68,7 +76,8 @@ async def allow_each(
     answers = {}
     for tenant, keys in call.keys.items():
         with suppress(Refused, Unavailable):
-            if iscoroutine(answer := handle(AllowKeys(call.shard, call.position, tenant, keys))):
+            own = AllowKeys(call.shard, call.position, tenant, keys, call.subjects.get(tenant, ()))
+            if iscoroutine(answer := handle(own)):
                 answer.close()
             else:
                 answers[tenant] = answer
@@ -99,7 +108,12 @@ async def find_erased(primary: Primary, call: FindErased) -> Fates:
 class _Batch(Struct):
     at: ReadIndex
     asked: dict[bytes, list[tuple[bytes, asyncio.Future[bytes]]]] = {}  # by tenant
+    subjects: dict[asyncio.Future[bytes], Sequence[bytes]] = {}  # of the questions that name any
     size: int = 0
+
+    def subjects_of(self, tenant: bytes) -> list[bytes]:
+        parts = (self.subjects.get(answer) or [b""] * (len(keys) // KEY_BYTES) for keys, answer in self.asked[tenant])
+        return [each for part in parts for each in part]
 
 
 class KeyBatches:
@@ -110,7 +124,9 @@ class KeyBatches:
         self._open: dict[int, _Batch] = {}
         self._sending: set[asyncio.Task[None]] = set()
 
-    def ask(self, at: ReadIndex, shard: int, tenant: bytes, keys: bytes) -> asyncio.Future[bytes]:
+    def ask(
+        self, at: ReadIndex, shard: int, tenant: bytes, keys: bytes, subjects: Sequence[bytes] = ()
+    ) -> asyncio.Future[bytes]:
         """As `AllowKeys`. A call carries this process's position, which is past the read index of each of its parts."""
         batch, loop = self._open.get(shard), asyncio.get_running_loop()
         if batch is None or batch.size >= BATCH_BYTES or len(batch.asked) >= BATCH_TENANTS:
@@ -118,22 +134,27 @@ class KeyBatches:
             self._sending.add(task := loop.create_task(self._send(shard, batch)))
             task.add_done_callback(self._sending.discard)
         batch.asked.setdefault(tenant, []).append((keys, answer := loop.create_future()))
-        batch.size += len(keys)
+        batch.size += len(keys) + SUBJECTS_WEIGHT * KEY_BYTES * len(subjects)
+        if subjects:
+            batch.subjects[answer] = subjects
         return answer
 
     async def _send(self, shard: int, batch: _Batch) -> None:
         if self._open.get(shard) is batch:
             del self._open[shard]
         keys = {tenant: b"".join([own for own, _ in asked]) for tenant, asked in batch.asked.items()}
+        subjects = {tenant: batch.subjects_of(tenant) for tenant in keys} if batch.subjects else {}
 
         async def ask_singly(tenant: bytes) -> None:
             try:
-                _settle(batch.asked[tenant], await self._readers.read(batch.at, shard, AllowKeys, tenant, keys[tenant]))
+                parts = tenant, keys[tenant], subjects.get(tenant, ())
+                _settle(batch.asked[tenant], await self._readers.read(batch.at, shard, AllowKeys, *parts))
             except Exception as failure:
                 _settle(batch.asked[tenant], failure)
 
         with suppress(Refused, Unavailable):
-            answers = await self._readers.read(batch.at, shard, AllowKeysOfTenants, keys) if len(keys) > 1 else {}
+            asking = AllowKeysOfTenants, keys, subjects
+            answers = await self._readers.read(batch.at, shard, *asking) if len(keys) > 1 else {}
             for tenant, allowed in answers.items():
                 _settle(batch.asked.pop(tenant), allowed)
         if batch.asked:
