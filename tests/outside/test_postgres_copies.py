@@ -57,7 +57,7 @@ def guest(database, db, store):
 
 
 def named(store):
-    return {f"{copy.kind} {copy.name}".strip() for copy in store.other_copies()}
+    return {f"{copy.kind} {copy.name}".strip() for copy in (*store.expunge(), *store.other_copies())}
 
 
 def delete_first(store):

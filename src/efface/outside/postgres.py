@@ -317,8 +317,12 @@ class PostgresTable(Store):
         """The process of each transaction that has written to the table."""
         return dict(self._table.ask(_WRITERS, self._table.oid))
 
+    @_in_session
     def other_copies(self) -> list[OtherCopy]:
-        """It first waits a while for older transactions and for standbys, and renews the planner's statistics."""
+        return list(lasting_copies(self._table))
+
+    def expunge(self) -> list[OtherCopy]:
+        """It waits a while for older transactions and for standbys, and renews the planner's statistics."""
         with self._session():
             followers, deadline_s = Followers(self._table), time.monotonic() + FOLLOWERS_S
         while True:
@@ -327,9 +331,7 @@ class PostgresTable(Store):
             if not followers.may_catch_up or time.monotonic() > deadline_s:
                 break
             time.sleep(LOOK_S)
-        copies += [OtherCopy("planner statistics")] * (not self._resample())
-        with self._session():
-            return [*copies, *lasting_copies(self._table)]
+        return copies if self._resample() else [*copies, OtherCopy("planner statistics")]
 
     def _resample(self) -> bool:
         """Each try gives up before PostgreSQL would cancel an autovacuum for it, or erasures could starve that."""
