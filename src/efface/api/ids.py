@@ -78,6 +78,13 @@ _ELEMENT = re.compile(
 )
 _IN_QUOTES = re.compile(r"""\\(["'\\/])|(?:\\u[0-9a-fA-F]{4})+""")
 _PLAIN = re.compile(r"(?!.*_x00)[\w.+@-]+", re.ASCII)
+# The commonest ids, which no rule doubts. A sweep reads every row twice, and all rules take 5 to 15 µs an id.
+_COMMON = re.compile(
+    rf"[1-9]\d{{0,8}}|(?!(?i:{_MONTH})-)[A-Za-z]{{1,16}}[-_]?\d{{1,20}}"
+    r"|(?!0{8})[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
+    r"|(?!.{255}|.*_x00)\w+([.+-]\w+)*@([a-z0-9]+[.-])*[a-z0-9]+\.[a-z]{2,}",
+    re.ASCII,
+)
 _LIST = re.compile(r"[,;|\t\r\n]|^\[")
 _LIST_BEFORE_NAME = re.compile(r"[;|\t\r\n]|[\d_].*,")
 _KEPT_WHOLE = r'"[^"]*"(?=\s*<)|@[^\s@<>(),;|]+\s*\([^()]*\)'
@@ -87,6 +94,8 @@ _UNQUOTED_MAILBOX = re.compile(r'[^"<]*<.*>', re.S)
 
 def damage(name: str) -> str | None:
     """Says what is wrong, if this is not the id that was meant."""
+    if _COMMON.fullmatch(name):
+        return None
     if len(name.encode()) > limits.ID_BYTES:
         return f"an id is longer than {limits.ID_BYTES} bytes; check the quotes and the column"
     if (found := _DAMAGED.fullmatch(name.strip())) and found.lastgroup:
@@ -152,6 +161,8 @@ def split(value: str, separator: str) -> list[str]:
 
 def people_in(value: str, separator: str | None, is_literal: bool) -> list[str]:
     """Raises ValueError unless each is surely one person's id. The separator `""` says that nothing parts people."""
+    if _COMMON.fullmatch(value) and not (separator and separator in value):
+        return [value]
     listed = elements(value) if separator and separator.strip() == "," else None
     names = [name for name, _ in listed] if listed is not None else split(value, separator) if separator else [value]
     names = [name for name in names if name.strip()]
