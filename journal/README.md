@@ -21,6 +21,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Whom an artifact's name stands for](artifact-names.md)
 - [Erasing from stores outside the cluster](outside-stores.md)
 - [What a purger must prove before it deletes or signs](earned-receipts.md)
+- [What else holds a PostgreSQL table's rows](postgres-copies.md)
 - [Rows of a deleted record, and rows of the next](lives-of-rows.md)
 - [Tokens and the audit trail](audit-trail.md)
 - [Who a node is, and who signs](identity.md)

@@ -138,7 +138,7 @@ The author of the fixes wrote these arguments, after that review.
 - **Argument.** Its sweep registers a row without the row's key, and stores the key that it gets. A publisher makes the very same
   call for a new row, and must get a key.
 - **Merely costly.** The tokens differ. It is [fixed](bugs/old_purger_relabels_revived_rows.md) for the token of a custodian with no fingerprint.
-  With any other token its call for work is refused, which leaves only a round that is already under way.
+  Since 0.4.0 its call for work is refused with any token, and the upgrade stops it first.
 
 ### A late row lands after the certificate
 
@@ -155,7 +155,7 @@ The author of the fixes wrote these arguments, after that review.
   reader sends that key before the purger has read the store.
 - **Impossible, for a reader that sends only keys, where no trigger sees the write.** The gate gets the same calls in both, and must allow the
   key in the first, as the manual's own example asserts. Refusing both would blank the tenant after each erasure for as long as its purger is away.
-- **What could be added.** Readers could send each row's subjects too. That would let a `read` token ask who has been erased, and would not help today's readers.
+- **Added since.** Readers send each row's subjects too. They are compared with the record's and with no tombstone, so nobody can ask who is erased.
 
 ## Searches
 
@@ -282,7 +282,7 @@ A tester (a model) that wrote neither the arguments on outside stores nor those 
 | A purger of 0.2.0 relabels rows | Merely costly, since its token gives it away. [Fixed](bugs/old_purger_relabels_revived_rows.md) but for a round that is already under way. |
 | `meta` before a first build | Merely costly. List the doubtful artifacts, and offer to strip them. |
 | A late row | Can be narrowed. Let `publish` open a publication and close it in its call to the gate, and wait for open ones. That is untried. A fenced write for OpenSearch has been [added](bugs/open/late_outside_row.md). |
-| A row that has gained a person | Can be narrowed. `allowed` could send the rows' subjects. PostgreSQL's generated columns and triggers have since been [fixed](bugs/open/gained_person_passes_gate.md). |
+| A row that has gained a person | Can be narrowed. `allowed` could send the rows' subjects. PostgreSQL's generated columns and triggers have since been [fixed](bugs/gained_person_passes_gate.md). |
 | A roll-up before the first embedder | Impossible by default. A setting would help those who set it. |
 | A broken nameless worker | Impossible to judge. What only such workers have failed is [now offered again](bugs/broken_worker_sets_input_aside.md#retrials), at growing intervals. |
 | A preview of an uncommitted write | Can be narrowed, by saying so in the reply. |

@@ -14,7 +14,7 @@ purger's receipt, which would blank every search meanwhile.
 **Fixed for PostgreSQL.** This file once said that a trigger cannot tell such an update from a `publish`. A tester (a model)
 showed with `gained_person_trigger_demo` that it can, since `UPDATE OF` fires whenever a column is set, even to its old value.
 A row that gains a person or a record, without its keys being set, now gets a key of no record, which the next sweep drops.
-That hides an innocent row [until then](../orm_publish_stays_hidden.md), and each update of a row with keys calls a function, which was not timed.
+That hides an innocent row [until then](orm_publish_stays_hidden.md), and each update of a row with keys calls a function, which was not timed.
 The test is `test_a_row_that_gains_a_person_is_hidden_until_it_is_swept`.
 
 **Fixed for generated columns and other triggers.** A tester (a model) proposed a trigger that runs after the write. That would have
@@ -24,11 +24,13 @@ so that they fire last, and they work out a generated column from its expression
 `test_the_marking_trigger_is_renewed_when_a_generated_column_has_another_expression`. Each update of a row with keys works out such an
 expression two or four times more, which was not timed.
 
-**What is left.** Valkey and OpenSearch have no trigger. In PostgreSQL, a program that writes every column back looks like a
-publisher, and a trigger whose name begins with a letter outside ASCII still fires later. A changed expression is followed only once the trigger is renewed.
+**Fixed after a rename.** If the source of a generated column was renamed, the trigger swallowed its error and marked nothing
+(`renamed_source_stops_marking`). It now marks every update that it cannot judge, and the purger renews it before each look for marked rows.
 
-**Not tried.** `allowed` could take each row's subjects as an option. No program would have to change, and those that gave them would be safe in every store.
+**Fixed for readers that name a row's people.** Valkey and OpenSearch have no trigger, and in PostgreSQL a program that writes every column
+back looks like a publisher. So `allowed` and the gate take each row's subjects, and allow a key only if its record has them. Asking whether
+they are erased was the first idea, but would let a `read` token ask that of anybody. It costs a digest for each subject, and a look at the record's head.
 
-[The limits](../../limits.md#a-row-that-has-gained-a-person-passes-the-gate) argue that nothing can help the programs of today.
+**What is left.** [Nothing can help](../limits.md#a-row-that-has-gained-a-person-passes-the-gate) a reader that sends only keys, where no trigger sees the write.
 
-**Test.** `test_the_gate_hides_a_row_that_has_gained_an_erased_person`, which is expected to fail.
+**Tests.** `tests/simulation/test_named_rows.py`, and `test_a_marking_trigger_that_a_rename_has_outdated_marks_every_update_until_it_is_renewed`.
