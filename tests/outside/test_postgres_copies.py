@@ -107,6 +107,15 @@ def test_a_deletion_makes_no_copy_and_leaves_the_copier_as_it_was(db, store, how
     assert db.execute("TABLE log").rowcount == 1 and db.execute(modes).fetchall() == before
 
 
+@pytest.mark.parametrize("how", ["row", "cascade", "rule"])
+def test_pages_are_deleted_at_once_without_copies_or_a_deadlock(db, rig, store, how):
+    rig.put({f"r{number}": entry("r") for number in range(8 * rig.page_rows)})
+    db.execute(LOG + COPYING[how])
+    with ThreadPoolExecutor(store.threads) as threads:
+        assert sum(threads.map(store.delete, list(store.pages()))) == 8 * rig.page_rows + 2
+    assert not db.execute("TABLE log").rowcount
+
+
 def test_a_partitions_rows_are_not_copied_either(database, db):
     db.execute("""
         CREATE TABLE chunks (ticket text PRIMARY KEY, tenant text, people text, revision int) PARTITION BY LIST (ticket);
