@@ -59,6 +59,11 @@ def test_a_cell_that_is_neither_makes_a_bad_row(cells):
     assert "-column ''" in problem
 
 
+@pytest.mark.parametrize("cells", ["2026-03-01 10:00 PST,", "3,2026-03-01 10:00:00 IST"])
+def test_a_zone_with_no_single_offset_is_named_as_the_cause(cells):
+    assert "no single offset" in read(f"{HEADER}1,ada,x,{cells}\n")[0]
+
+
 def test_a_time_that_is_yet_to_come_deletes_nothing():
     soon = datetime.now(UTC) + timedelta(hours=2)
     for cell in "9999-12-31 23:59:59", "9999-12-31T23:59:59-08:00", soon.date() + timedelta(days=30), soon:

@@ -7,7 +7,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 from efface.cli.exits import Exit
-from efface.client import AmbiguousFilter, Chunk, Client, Record
+from efface.client import AmbiguousFilter, Chunk, Client, Record, Refused
 
 OLD = '{"meta": {"n": {"$lt": 1500}}}'
 
@@ -196,3 +196,13 @@ def test_a_person_whose_records_are_all_deleted_can_still_be_erased(efface, clie
     said = efface("erase", tenant, "ada", "--yes")
     assert "1 deleted record" in said and "matches nothing" not in said
     assert client.put_records(tenant, [Record("r", ["ben"])])[0].status == "erased"
+
+
+@pytest.mark.parametrize("bound", ["2026-01-05T10:00:00Z", "2026-01-06T01:00:00Z", "2026-01-05 10:00 PST"])
+def test_a_zone_with_no_single_offset_stops_an_expiry_that_it_could_change(efface, client, bound):
+    client.put_records(tenant := uuid.uuid4().hex, [Record("r", ["ada"], meta={"at": "2026-01-05 12:00 IST"})])
+    narrowing = json.dumps({"meta": {"at": {"$lt": bound}}})
+    assert "no single offset" in efface("expire", tenant, "--filter", narrowing, "--yes", code=Exit.BAD_INPUT)
+    with pytest.raises(Refused if "PST" in bound else AmbiguousFilter, match="no single offset"):
+        client.expire(tenant, meta={"at": {"$lt": bound}})
+    assert client.get_record(tenant, "r")

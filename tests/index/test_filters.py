@@ -9,6 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from efface.api.conditions import check_conditions
+from efface.base.errors import Refused
 from efface.base.iso_times import read_time
 from efface.engine.index.tags import meta_test
 from tests.index.harness import TENANT, Node, clustered, digest, record
@@ -100,7 +101,7 @@ def test_times_are_compared_as_times_however_they_are_spelled(node, side):
         assert {text for text in stored if meta_test(asked)({"at": text})} == expected
 
 
-@pytest.mark.parametrize("zone", [" CET", " +0100 CET", "+01:00[Europe/Paris]", " Europe/Paris", "h"])
+@pytest.mark.parametrize("zone", [" CET", " +0100 CET", "+01:00[Europe/Paris]", "h"])
 def test_a_time_with_a_zones_name_keeps_its_place_in_the_day(zone):
     for bound in "2026-01-05 12:00:00", "2026-01-05T12:00:00Z", f"2026-01-05 12:00:00{zone}":
         for side, expected in ("$gte", ["15"]), ("$lt", ["09"]):
@@ -129,6 +130,29 @@ def test_a_range_reads_an_abbreviation_that_names_one_offset(clock):
 @pytest.mark.parametrize("zone", ["IST", "CST", "PST", "PDT", "IDT", "BST", "PM", "XYZ"])
 def test_no_offset_is_guessed_for_any_other(zone):
     assert read_time(f"2026-01-05 11:30 {zone}") is None
+
+
+@pytest.mark.parametrize("zone", [" IST", "PST", " pdt", " (PT)", " Europe/Paris", "[Asia/Tokyo]", " UTC+2", " PM PST"])
+def test_a_range_that_depends_on_an_unclear_zone_is_refused(zone):
+    with pytest.raises(ValueError, match="no single offset"):
+        check_conditions({"at": {"$gte": f"2026-01-05 12:00{zone}"}})
+    stored = [{"at": f"2026-01-05 {hour}:00:00{zone}", "open": True} for hour in ("00", "23")]
+    for bound, meta in ("2026-01-04T10:30:00Z", stored[0]), ("2026-01-06T10:30:00Z", stored[1]):
+        with pytest.raises(Refused, match="`at`"):
+            meta_test({"at": {"$lt": bound}})(meta)
+        assert not meta_test({"at": {"$lt": bound}, "open": False})(meta)
+    for bound, expected in ("2026-01-05 12:00", [False, True]), ("2026-01-04T09:00Z", [True, True]):
+        assert list(map(meta_test({"at": {"$gte": bound}}), stored)) == expected
+
+
+async def test_a_search_finds_the_one_unclear_zone_among_many_rows(node, rng):
+    vectors, near = clustered(rng, 3000, 64), {"at": {"$lt": "2026-01-05T00:00:00Z"}}
+    times = ["2026-01-05 11:30 IST", *["2026-01-01T00:00:00Z"] * 2999]
+    await node.load([record(str(n), ("common", vectors[n]), meta={"at": at}) for n, at in enumerate(times)])
+    for asked in {"text": "common"}, {"vector": vectors[7]}:
+        with pytest.raises(Refused, match="no single offset"):
+            node.ids(**asked, meta=near)
+        assert len(node.ids(**asked, meta={"at": {"$lt": "2026-01-03T00:00:00Z"}})) == 10
 
 
 def test_a_bound_with_no_zone_goes_by_the_values_own_clock():

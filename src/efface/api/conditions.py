@@ -4,9 +4,11 @@ from collections.abc import Mapping
 from typing import Any
 
 from efface.api import limits
+from efface.base.iso_times import UNCLEAR_ZONE, with_unclear_zone
 
 LOWER, UPPER = ("$gt", "$gte"), ("$lt", "$lte")
 OPERATORS = ("$in", "$ne", "$nin", "$exists", *LOWER, *UPPER)
+AMBIGUOUS_ZONE = "ambiguous_zone"  # the code of a range's refusal for a stored time
 
 
 def is_operation(condition: object) -> bool:
@@ -89,3 +91,5 @@ def _check_range(name: str, condition: dict[str, Any]) -> None:
         raise ValueError(f"the range on `{name}` has two bounds on one side")
     if kinds == {str} and not all(0 < len(bound.encode()) <= limits.BOUND_BYTES for bound in condition.values()):
         raise ValueError(f"a bound on `{name}` must be 1 to {limits.BOUND_BYTES} bytes of text")
+    if kinds == {str} and any(map(with_unclear_zone, condition.values())):
+        raise ValueError(f"a bound on `{name}` has {UNCLEAR_ZONE}")

@@ -20,6 +20,11 @@ _TIME = re.compile(
     r"(?: m=[+-][\d.]+)?)?",  # Go and Java add the zone's name, and Go the reading of its monotonic clock
     re.ASCII | re.IGNORECASE,
 )
+_BEFORE_NAME = re.compile(
+    r"\d{4}-\d\d-\d\d[T ]\d\d(?::?\d\d){1,2}(?:[.,]\d+)?(?= ?[(\[]?[A-Z]{2})", re.ASCII | re.IGNORECASE
+)
+UNCLEAR_ZONE = "a zone such as `PST`, which names no single offset; write the offset in digits, as in -08:00"
+EAST_OF_UTC, WEST_OF_UTC = timedelta(hours=14), timedelta(hours=12)  # the most that any clock is
 
 
 class IsoTime(NamedTuple):
@@ -52,3 +57,8 @@ def read_time(text: str) -> IsoTime | None:
     except ValueError:
         return None
     return IsoTime(moment.replace(tzinfo=None), fraction, _OFFSETS.get(zone.upper(), moment.utcoffset()), not time)
+
+
+def with_unclear_zone(text: str) -> IsoTime | None:
+    """The clock of a time that a name follows from which no offset can be told."""
+    return read_time(found[0]) if (found := _BEFORE_NAME.match(text)) and not read_time(text) else None

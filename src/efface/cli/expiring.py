@@ -14,7 +14,7 @@ from efface.cli.options import confirm, json_option, tenant_argument, with_clien
 from efface.cli.output import counted, print_json, printable, say, table
 from efface.client import AmbiguousFilter, Client
 from efface.client.blocking import finish
-from efface.client.expiring import Expired, Expiry
+from efface.client.expiring import Expired, Expiry, doubting_zones
 
 MOST_PARTS = 16
 VALUE_SHOWN = 60
@@ -67,7 +67,7 @@ def expire(client: Client, tenant: str, narrowing: Filter, dry_run: bool, yes: b
 
 def _find(client: Client, tenant: str, narrowing: Filter, parts: int) -> Expiry:
     expiry = Expiry(narrowing.meta or None)
-    with running_count("Matched") as show:
+    with running_count("Matched") as show, doubting_zones():
         for records in pages(client, tenant, narrowing, parts=parts):
             expiry.add(records)
             show(len(expiry.deletions))

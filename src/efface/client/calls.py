@@ -21,7 +21,7 @@ from efface.client.access import StrPath, find_nodes
 from efface.client.attempts import READ_PATIENCE_S
 from efface.client.encoding import batches, encode, erasure_path, segment, tenant_path, with_query
 from efface.client.erasing import AsyncErasing, Near
-from efface.client.expiring import Expired, Expiry
+from efface.client.expiring import Expired, Expiry, doubting_zones
 from efface.client.halving import change_in_parts, send_in_parts
 from efface.client.merging import HasErasedSubject
 from efface.client.outside import OutsideCalls
@@ -164,7 +164,8 @@ class AsyncClient(OutsideCalls):
             raise ValueError("give a `subject` or `meta` as the filter; an empty one would delete every record")
         expiry, cursor = Expiry(meta), None
         while True:
-            page = await self.scan_page(tenant, cursor, subject=subject, meta=meta)
+            with doubting_zones():
+                page = await self.scan_page(tenant, cursor, subject=subject, meta=meta)
             expiry.add(page.records)
             if (cursor := page.next) is None:
                 break

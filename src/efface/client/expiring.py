@@ -1,11 +1,13 @@
 """Deleting what a scan has found, unless it has changed since. Nothing goes before all that matches has been judged."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any
 
 import msgspec
 from msgspec import Struct
 
+from efface.api.conditions import AMBIGUOUS_ZONE
 from efface.api.schemas import Record, StoredRecord, WriteResult
 from efface.base.errors import Refused
 from efface.client.doubts import doubt_about, kept_values, matches_absence, unlike_type
@@ -22,6 +24,17 @@ class AmbiguousFilter(Refused):
 
     def __init__(self, doubt: str) -> None:
         super().__init__(400, "ambiguous_filter", f"nothing was deleted, since {doubt}")
+
+
+@contextmanager
+def doubting_zones() -> Iterator[None]:
+    """Around the scan of an expiry, which the cluster refuses if a stored time's zone leaves a match in doubt."""
+    try:
+        yield
+    except Refused as refusal:
+        if refusal.code != AMBIGUOUS_ZONE:
+            raise
+        raise AmbiguousFilter(refusal.message) from refusal
 
 
 class Expired(Struct):

@@ -4,13 +4,12 @@ from datetime import UTC, datetime, timedelta
 from typing import Any
 
 from efface.api.revisions import read_revision
-from efface.base.iso_times import read_time
+from efface.base.iso_times import EAST_OF_UTC, UNCLEAR_ZONE, read_time, with_unclear_zone
 from efface.base.time_units import UNIX_UNITS, unit_of
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _EMPTY = ("", "null", "\\n")
 _YES, _NO = ("true", "t", "yes", "y", "1"), ("false", "f", "no", "n", "0", "none", *_EMPTY)
-_AHEAD_OF_UTC = timedelta(hours=14)  # the most that a time with no zone can be
 _CLOCKS_DIFFER = timedelta(minutes=5)
 
 
@@ -25,6 +24,7 @@ def revision_in(value: Any, column: str) -> int | None:
         return None
     if (revision := read_revision(text)) is not None:
         return revision
+    _require_clear_zone(text, column)
     cure = "if that column is no revision, pass --revision-column ''"
     raise ValueError(f"{column!r} holds {text[:40]!r}, not a whole number from 0 or an ISO time; {cure}")
 
@@ -34,6 +34,7 @@ def is_deletion(value: Any, column: str) -> bool:
     text = text_in(value)
     if text.lower() in _YES + _NO:
         return text.lower() in _YES
+    _require_clear_zone(text, column)
     cure = "if that column marks no deletions, pass --deleted-column ''"
     if (time := _earliest(text)) is not None and time > timedelta(days=1):
         if _is_to_come(time):
@@ -52,10 +53,15 @@ def may_be_deletion(value: Any) -> bool:
     return (time := _earliest(text)) is None or (time > timedelta(days=1) and not _is_to_come(time))
 
 
+def _require_clear_zone(text: str, column: str) -> None:
+    if with_unclear_zone(text):
+        raise ValueError(f"{column!r} holds {text[:40]!r}, with {UNCLEAR_ZONE}")
+
+
 def _earliest(text: str) -> timedelta | None:
     """How long after 1970 an ISO time or a Unix time is, at the least."""
     if time := read_time(text):
-        return time.since_1970(_AHEAD_OF_UTC)
+        return time.since_1970(EAST_OF_UTC)
     if (number := read_revision(text)) and (size := UNIX_UNITS.get(unit_of(number) or "")):
         return timedelta(seconds=number // size)
     return None

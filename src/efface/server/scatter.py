@@ -11,6 +11,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from efface.api.conditions import AMBIGUOUS_ZONE
 from efface.api.limits import GATHERED_BYTES, MIB
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.net.rpc import ANY, Address, Call
@@ -187,7 +188,7 @@ class Scatter:
             self._readers.latencies[Gather].note(node, now_s() - began_s)
         if share is None:
             failure = None if reply.cancelled() else reply.exception()
-            if isinstance(failure, Refused) and failure.code == TOO_MUCH_TEXT:  # the node is sound
+            if isinstance(failure, Refused) and failure.code in (TOO_MUCH_TEXT, AMBIGUOUS_ZONE):  # the node is sound
                 self._finish(failure)
                 return
             if isinstance(failure, Internal | Overloaded):

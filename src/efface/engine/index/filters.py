@@ -10,7 +10,7 @@ from efface.engine.index.hits import RECORD_LABEL
 from efface.engine.index.kernel import Array, ffi, lib
 from efface.engine.index.rows import Rows
 from efface.engine.index.runs import RUN_FORMAT, Scratch
-from efface.engine.index.tags import ARTIFACT_TAG, Condition, label_tag, meta_conditions
+from efface.engine.index.tags import ARTIFACT_TAG, Condition, doubt_conditions, label_tag, meta_conditions
 from efface.engine.query import Query
 
 ANY_BUDGET = 1 << 62
@@ -25,12 +25,22 @@ def kinds_of(query: Query) -> int:
 
 
 def packed_filter(query: Query) -> bytes:
+    return pack_conditions(_besides_meta(query) + meta_conditions(query.meta or {}))
+
+
+def packed_doubts(query: Query) -> bytes:
+    """The filter of the rows that a range cannot place for sure. It is empty unless a bound names a zone."""
+    doubts = doubt_conditions(query.meta) if query.meta else None
+    return pack_conditions(doubts + _besides_meta(query)) if doubts else b""
+
+
+def _besides_meta(query: Query) -> list[Condition]:
     """The subject comes first, since most runs have none of its rows and are then asked nothing more."""
     conditions = [Condition((query.subject,))] if query.subject else []
     if query.kinds is not None and query.kinds != _ONLY_RECORDS:
         labels = tuple([label_tag(kind) for kind in query.kinds if kind != RECORD_LABEL])
         conditions.append(Condition(labels, (ARTIFACT_TAG,) * (RECORD_LABEL in query.kinds)))
-    return pack_conditions(conditions + meta_conditions(query.meta or {}))
+    return conditions
 
 
 def pack_conditions(conditions: list[Condition]) -> bytes:

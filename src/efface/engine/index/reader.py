@@ -20,13 +20,14 @@ import numpy as np
 from efface.api.limits import HITS
 from efface.engine.index.arena import ANY_TENANT, GENERATION, LIVE, ROOT, SWAPS, WORDS, Arena, scope_of
 from efface.engine.index.batch import ANY_KIND, ARTIFACT, RECORD
-from efface.engine.index.filters import ANY_BUDGET, kinds_of, packed_filter
+from efface.engine.index.filters import ANY_BUDGET, kinds_of, packed_doubts, packed_filter
 from efface.engine.index.hits import BEFORE_META, encode_reply, with_meta
 from efface.engine.index.kernel import SIGNS, Array, Pointer, ffi, lib, u8, u16, u64
 from efface.engine.index.merging import merge, page_of
 from efface.engine.index.on_disk import Chunks, DiskRows, Row
 from efface.engine.index.payloads import ON_DISK
 from efface.engine.index.rows import MOST_ROWS, ROW
+from efface.engine.index.tags import zone_refusal
 from efface.engine.index.terms import query_words
 from efface.engine.query import Gathered, Guests, Interrupted, Matches, Query, Statistics, TooLong
 
@@ -106,10 +107,11 @@ class IndexReader:
         Those are long, or come after the batch has taken long, or have their rows on disk.
         """
         packed: list[bytes] = []
+        probes: list[tuple[int, bytes]] = []  # the place of a search, and a request for any row that it doubts
         pin = self._enter(ANY_TENANT)
         known, on_disk = self._sources, self._on_disk
         try:
-            for shards, tenant, query in searches:
+            for place, (shards, tenant, query) in enumerate(searches):
                 is_plain = query.kinds is None and query.subject is None and not query.meta
                 kinds, filter_ = (ANY_KIND, b"") if is_plain else (kinds_of(query), packed_filter(query))
                 if on_disk and tenant in on_disk:
@@ -129,14 +131,22 @@ class IndexReader:
                     text,
                     filter_,
                 )
-            ends = ffi.new("uint32_t[]", len(searches) + 1)
-            self._ask(b"".join(packed), len(searches), ends + 1, _BRIEF_POSTINGS)
+                if filter_ and (doubts := packed_doubts(query)):
+                    probes.append((place, _probe(sources, vector, text, doubts, flags, kinds)))
+            if probes:
+                packed += (probe for _, probe in probes)
+            ends = ffi.new("uint32_t[]", len(searches) + len(probes) + 1)
+            self._ask(b"".join(packed), len(ends) - 1, ends + 1, _BRIEF_POSTINGS)
         finally:
             is_valid = self._leave(pin)
         if not is_valid or self._arena.changes != self._changes:
             return [b""] * len(searches)
         written = self._written
-        return [written[start:end] for start, end in pairwise(ffi.unpack(ends, len(ends)))]
+        found = [written[start:end] for start, end in pairwise(ffi.unpack(ends, len(ends)))]
+        for place, _ in reversed(probes):
+            if found.pop() != b"[]":
+                found[place] = b""
+        return found
 
     def search(
         self,
@@ -369,6 +379,10 @@ class IndexReader:
             sources = list(map(_shared_source, entries))
         else:
             sources = [self._source(*each, kinds, kept) for each in zip(entries, lives, strict=True)]
+        if filter_ and not query.only_count and (doubts := packed_doubts(query)):
+            probe = _probe(b"".join(sources), vector, text, doubts, lib.DESPITE_SWAPS | _flags(query), kinds)
+            if self._finds_any(probe) and self._is_held:
+                raise zone_refusal(query.meta or {})
         given = query.statistics
         statistics = array("Q", [given.rows, given.words, *given.rows_by_term]).tobytes() if given else b""
         asked = flags | lib.DESPITE_SWAPS | _flags(query) | lib.ONLY_COUNT * query.only_count
@@ -394,6 +408,16 @@ class IndexReader:
         folders = [self._arena.folder(entry) for entry in entries]
         nearest, matches = (self._rows(best, query) for best in (work.nearest, work.matches))
         return _Found(nearest, estimates, folders, matches, counts.tobytes())
+
+    def _finds_any(self, request: bytes) -> bool:
+        end, work = ffi.new("uint32_t *"), self._work
+        if not self._ask(request, 1, end, _BRIEF_POSTINGS if self._is_brief else ANY_BUDGET):
+            raise TooLong
+        return (
+            self._written[: end[0]] != b"[]"
+            if end[0]
+            else bool(work.nearest.count or work.matches.count or work.on_disk_count)
+        )
 
     def _ask(self, requests: bytes, count: int, ends: Pointer, budget: int) -> bool:
         """Whether the budget was enough."""
@@ -434,6 +458,12 @@ class IndexReader:
 
 def _flags(query: Query) -> int:
     return _ALL_WORDS * query.all_words | _COLLAPSE * query.collapse | _WITH_META * query.with_meta
+
+
+def _probe(sources: bytes, vector: bytes, text: bytes, filter_: bytes, flags: int, kinds: int) -> bytes:
+    """A request for one hit."""
+    head = _head(len(sources), len(vector), len(text), 0, len(filter_), 0, 1, 1, flags, kinds)
+    return b"".join([head, sources, vector, text, filter_])
 
 
 @lru_cache(1024)

@@ -2,6 +2,7 @@
 
 A value is a digest of its key and type, then bytes that sort as the number or the text does. None of them is zero.
 Text that is a time has two values: as its own clock reads, and in UTC for a range whose bound names a zone.
+One whose zone names no single offset also has a tag for its day, so that a range with a bound near it can be refused.
 """
 
 import hashlib
@@ -12,10 +13,11 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from efface.api.conditions import LOWER, UPPER, is_operation
+from efface.api.conditions import AMBIGUOUS_ZONE, LOWER, UPPER, is_operation
 from efface.api.limits import BOUND_BYTES
 from efface.base.digests import DIGEST_BYTES
-from efface.base.iso_times import read_time
+from efface.base.errors import Refused
+from efface.base.iso_times import EAST_OF_UTC, UNCLEAR_ZONE, WEST_OF_UTC, IsoTime, read_time, with_unclear_zone
 
 _FIELD_BYTES = 7
 _RAISED = bytes([*range(1, 256), 255])  # no text has the byte 255
@@ -55,6 +57,8 @@ def meta_terms(meta: Mapping[str, Any]) -> tuple[list[bytes], list[bytes]]:
             if type(value) is str and _MONTH.match(value):
                 local, in_utc = _sortable(value)
                 values += _ordered(field, _path(local)), _ordered(_in_utc(field), _path(in_utc))
+                if unclear := with_unclear_zone(value):
+                    tags.append(_unclear_tag(field, unclear.since_1970().days))
             elif type(value) in (str, int, float):
                 values.append(_ordered(field, path))
     return tags, values
@@ -77,8 +81,26 @@ def meta_conditions(meta: Mapping[str, Any]) -> list[Condition]:
     return conditions
 
 
+def doubt_conditions(meta: Mapping[str, Any]) -> list[Condition]:
+    """What an item meets if only its unclear zone may decide whether it matches. Empty if no item can."""
+    if not (ranges := _zoned_ranges(meta)):
+        return []
+    days = ((name, day) for name, bounds in ranges.items() for bound in bounds for day in _days_around(bound))
+    near = Condition(tuple({_unclear_tag(_field_tag(name), day) for name, day in days}))
+    return [near, *meta_conditions({name: asked for name, asked in meta.items() if name not in ranges})]
+
+
+def zone_refusal(meta: Mapping[str, Any]) -> Refused:
+    names = " or ".join(f"`{name}`" for name in _zoned_ranges(meta))
+    problem = f"an item's time in {names} may lie on either side of a bound, since it has {UNCLEAR_ZONE}"
+    return Refused(409, AMBIGUOUS_ZONE, f"{problem}, or give bounds with no zone, which go by each time's own clock")
+
+
 def meta_test(asked: Mapping[str, Any]) -> Callable[[Mapping[str, Any]], bool]:
-    """Tells whether an item's `meta` meets the conditions, as the index would. It hashes no list of values."""
+    """Tells whether an item's `meta` meets the conditions, as the index would. It hashes no list of values.
+
+    The test raises `Refused` for an item that meets the `doubt_conditions`.
+    """
     lists, rest = list[tuple[str, set[object], bool]](), dict(asked)
     for name, operands in asked.items():
         if is_operation(operands):
@@ -86,21 +108,52 @@ def meta_test(asked: Mapping[str, Any]) -> Callable[[Mapping[str, Any]], bool]:
             lists += [(name, _identities(operands[each]), each == "$nin") for each in operands.keys() - rest[name]]
             if not rest[name]:
                 del rest[name]
-    conditions = [(set(tags), set(without), low, high) for tags, without, low, high in meta_conditions(rest)]
+    conditions, doubts = (
+        [(set(tags), set(without), low, high) for tags, without, low, high in some]
+        for some in (meta_conditions(rest), doubt_conditions(rest))
+    )
 
     def passes(meta: Mapping[str, Any]) -> bool:
         for name, listed, is_negated in lists:
             if listed.isdisjoint(_identities(meta.get(name, []))) != is_negated:
                 return False
         own, values = meta_terms({name: meta[name] for name in rest if name in meta})
-        return all(
-            not tags.isdisjoint(own)
-            or (without and without.isdisjoint(own))
-            or any(low <= each < high for each in values)
-            for tags, without, low, high in conditions
-        )
+        if doubts and _meets(doubts, own, values):
+            raise zone_refusal(asked)
+        return _meets(conditions, own, values)
 
     return passes
+
+
+def _meets(
+    conditions: list[tuple[set[bytes], set[bytes], bytes, bytes]], own: list[bytes], values: list[bytes]
+) -> bool:
+    return all(
+        not tags.isdisjoint(own) or (without and without.isdisjoint(own)) or any(low <= each < high for each in values)
+        for tags, without, low, high in conditions
+    )
+
+
+def _zoned_ranges(meta: Mapping[str, Any]) -> dict[str, list[IsoTime]]:
+    """By key, the times that bound each range which is compared in UTC."""
+    ranges = {}
+    for name, asked in meta.items():
+        if type(asked) is dict:
+            texts = (asked.get(side) for side in (*LOWER, *UPPER))
+            times = [time for text in texts if type(text) is str and (time := read_time(text))]
+            if any(time.offset is not None for time in times):
+                ranges[name] = times
+    return ranges
+
+
+def _days_around(bound: IsoTime) -> range:
+    """Those that any clock shows at that moment, counted from 1970."""
+    moment = bound.since_1970()
+    return range((moment - WEST_OF_UTC).days, (moment + EAST_OF_UTC).days + 1)
+
+
+def _unclear_tag(field: bytes, day: int) -> bytes:
+    return tag(b"unclear", b"%b%d" % (field, day))
 
 
 def _identities(values: object) -> set[object]:
