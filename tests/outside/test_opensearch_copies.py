@@ -160,7 +160,12 @@ def test_clones_and_reindexed_copies_are_named_and_other_indexes_are_not(db, sto
     db.index(index="alike", id="a", body=entry("another"), refresh=True)
     db.index(index="logs", id="a", body={"line": "text"}, refresh=True)
     db.indices.create(index="empty", body=db.indices.get_mapping(index="v1")["v1"])
-    assert labels(store.other_copies()) == ["index clone", "index export", "index unswept"]
+    unplaced = {
+        "settings": {"routing.allocation.require._name": "none"},
+        "mappings": {"properties": {"ticket": {"type": "keyword"}}},
+    }
+    db.indices.create(index="unread", body=unplaced, params={"wait_for_active_shards": 0})
+    assert labels(store.other_copies()) == ["index clone", "index export", "index unread", "index unswept"]
 
 
 def test_a_repository_is_named_unless_it_has_only_other_indexes(server, db, store):

@@ -305,10 +305,12 @@ def test_a_replica_that_has_lost_its_link_is_named_also_by_a_later_purger():
             until(lambda: db.info()["connected_slaves"])
             assert rig.open(FIELDS).epoch() and rig.open(FIELDS).other_copies() == []
         until(lambda: not db.info()["connected_slaves"])
-        store = rig.open(FIELDS)
+        count, store = db.getdel("efface:replicas"), rig.open(FIELDS)
         assert [copy.label for copy in store.other_copies()] == ["disconnected replica"]
-        db.delete("efface:replicas")
-        assert store.other_copies() == []
+        db.config_set("repl-backlog-ttl", 1)
+        until(lambda: store.other_copies() == [])
+        db.set("efface:replicas", count)
+        assert [copy.label for copy in store.other_copies()] == ["disconnected replica"]
 
 
 @pytest.mark.parametrize("withheld", [(), ("-bgrewriteaof", "-bgsave")])

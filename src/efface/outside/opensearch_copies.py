@@ -15,6 +15,7 @@ from efface.outside.rows import Fields, Row
 from efface.outside.store import StoreError
 
 SAMPLE = 100  # documents of each index that may be a copy
+_WHOLE = {"search_pipeline": "_none", "allow_partial_search_results": "false"}
 _EVERY = {"expand_wildcards": "all"}
 
 
@@ -46,10 +47,11 @@ class Copies:
 
     def _indexes(self) -> Iterator[OtherCopy]:
         others = {index: about for index, about in all_indexes(self._db).items() if index not in self._members}
-        origin = self._fields.record or f"{self._fields.sources}.*"
-        alike = self._db.indices.get_field_mapping(index="*", fields=[origin, self._fields.keys], params=_EVERY)
+        telling = self._fields.record or self._fields.sources or "", self._fields.keys
+        paths = ",".join("*.mappings.properties." + name.replace(".", ".properties.") for name in telling)
+        alike = self._db.indices.get_mapping(index="*", params=_EVERY | {"filter_path": paths})
         for index, about in sorted(others.items()):
-            names, is_alike = names_in_mapping(about), bool(alike.get(index, {}).get("mappings"))
+            names, is_alike = names_in_mapping(about), index in alike
             if self._has_another_purger(index, about):
                 is_copy = False
             elif about["settings"].get("index.verified_before_close") == "true":
@@ -72,8 +74,13 @@ class Copies:
     def _holds_copies(self, index: str, names: set[str]) -> bool:
         """A copy from before the first sweep has neither a claim nor keys, and is known by its documents alone."""
         keyed_first = {"must": {"match_all": {}}, "should": {"exists": {"field": self._fields.keys}}}
-        if not (sample := self._search(index, {"bool": keyed_first})):
-            return False
+        try:
+            if not (sample := self._search(index, {"bool": keyed_first})):
+                return False
+        except TransportError as error:
+            if error.status_code not in (400, 503):  # as while it is restored, or has lost a shard
+                raise
+            return True
         if self._name in names or (not names and any(row.keys for row in sample.values())):
             return True
         own = self._search(self._name, {"ids": {"values": list(sample)}})
@@ -82,7 +89,7 @@ class Copies:
     def _search(self, index: str, query: dict[str, Any]) -> dict[str, Row]:
         body = {"query": query, "size": SAMPLE, "_source": [*self._fields.lineage, self._fields.keys]}
         try:
-            reply = self._db.search(index=index, body=body, params={"search_pipeline": "_none"})
+            reply = self._db.search(index=index, body=body, params=_WHOLE)
         except NotFoundError as error:
             raise StoreError(f"OpenSearch: the index {index} has just been deleted") from error
         return {hit["_id"]: self._row_of(hit.get("_source", {})) for hit in reply["hits"]["hits"]}

@@ -1,4 +1,4 @@
-"""Lets OpenSearch refuse a stalled publisher's document (journal/bugs/open/late_outside_row.md).
+"""Lets OpenSearch refuse a stalled publisher's document (journal/bugs/late_outside_row.md).
 
     find or make a fence -> ask the gate -> write through that fence
 

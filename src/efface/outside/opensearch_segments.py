@@ -6,6 +6,7 @@ journal/outside_copies.md says why each step is needed.
 """
 
 import logging
+import math
 import time
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -113,7 +114,7 @@ class _Shards:
         }
 
         def has_released(replica: _Replica, stats: dict[str, Any]) -> bool:
-            index, through = replica[0], last[replica[:2]]
+            index, through = replica[0], last.get(replica[:2], math.inf)
             if self._copies_segments(index) and not stats["routing"]["primary"]:
                 return True
             if int(stats["commit"]["user_data"].get("min_retained_seq_no", -1)) > through:
@@ -174,6 +175,7 @@ class _Shards:
             for index, about in reply["indices"].items()
             for shard, replicas in about["shards"].items()
             for each in replicas
+            if each["routing"]["state"] != "INITIALIZING"
         }
 
 

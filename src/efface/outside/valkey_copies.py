@@ -37,7 +37,8 @@ class Replicas:
         self._most = max(self._most, present)
         with suppress(valkey.exceptions.NoPermissionError):  # the user may be kept to the keys of one prefix
             self._most = self._db.eval(_RAISE_COUNT, 1, REPLICAS, present)
-        return self._most - present
+        # A server keeps a backlog for an hour after its last replica has left, which no purger may have seen.
+        return int(max(self._most, about["repl_backlog_active"]) - present)
 
 
 def search_indexes(db: Any, prefix: str) -> Iterator[OtherCopy]:

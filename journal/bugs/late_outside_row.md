@@ -12,7 +12,7 @@ with an erased key passed it, and it damaged living documents as they were writt
 `1.2345678901234568E16`.
 
 **Tried, and dropped.** A publisher can write a placeholder, ask the gate, and then write the content on condition of the placeholder's `_seq_no`.
-On a real server, [the shard refused that content](../../../experiments/fenced_put.patch) after the certificate. But the placeholder itself can land late.
+On a real server, [the shard refused that content](../../experiments/fenced_put.patch) after the certificate. But the placeholder itself can land late.
 With its lineage it names her, and without that the purger takes it for a faulty row. It would also replace a living document, which a crash would then lose.
 
 **Fixed for `OpenSearchIndex.put`.** It finds or makes an alias with a random name, asks the gate, and writes through that alias with `require_alias`.
@@ -30,9 +30,12 @@ a snapshot, or stayed on an index that was read-only during the purge. The check
 its certificate would name it. That would end the false proof in all stores, though not the late write. Each `publish` would need two durable writes,
 and a publisher that dies would hold its records' erasures until an operator gave it up.
 
-[The limits](../../limits.md#a-late-row-lands-after-the-certificate) argue that nothing can help the programs of today.
+[The limits](../limits.md#a-late-row-lands-after-the-certificate) argue that nothing can help the programs of today.
 
-**Test.** `test_no_late_row_lands_in_an_outside_store_after_the_certificate`, which is expected to fail.
+**The proof now says so.** `efface verify`, the report and the console say that a store is covered as of its receipt, and later only for fenced writes.
+
+**Test.** `test_a_plain_write_after_the_certificate_is_hidden_and_goes_at_the_next_check` in `tests/outside/test_late_rows.py`, and
+`test_a_store_is_covered_as_of_its_receipt` in `tests/proof/test_outside.py`.
 
 Schedule 1288 of `./dev soak` at d31fac02 met this with a store in memory. A row was written three seconds after its keys were given, and the
 cluster then answered nothing for 80 s. `publish` raised `Unavailable` and left the row, which the gate hid, and the erasure was complete.

@@ -3,10 +3,16 @@
 import pytest
 import valkey
 
+from efface.client import Client
 from efface.outside.conformance import entry
-from tests.known_bugs.marks import known_bug
 from tests.outside import rigs, servers
 from tests.outside.journeys import LINEAGE, Operator, tickets_in
+
+
+@pytest.fixture
+def client(cluster):
+    with Client(cluster.client_toml) as connected:
+        yield connected
 
 
 @pytest.fixture
@@ -30,9 +36,8 @@ def hashes():
         yield rig, ("--valkey", server.url, "--prefix", rigs.PREFIX), write
 
 
-@known_bug("late_outside_row")
 @pytest.mark.parametrize("store", ["index", "hashes"])
-def test_no_late_row_lands_in_an_outside_store_after_the_certificate(
+def test_a_plain_write_after_the_certificate_is_hidden_and_goes_at_the_next_check(
     cluster, client, request, tmp_path, monkeypatch, store
 ):
     monkeypatch.chdir(tmp_path)
@@ -41,4 +46,6 @@ def test_no_late_row_lands_in_an_outside_store_after_the_certificate(
     [registered] = client.register(operator.name, [{"id": "a", "subjects": ["ann"]}])
     operator.erase("ann")
     write(operator.name, registered.key)
+    assert tickets_in(rig) == ["a"] and client.gate(operator.name, [registered.key]).erased == [0]
+    operator("run", operator.name, "--once")
     assert not tickets_in(rig)
