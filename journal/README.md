@@ -20,6 +20,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Cleaning the `meta` that 0.2.0 kept through erasures](old-meta.md)
 - [Whom an artifact's name stands for](artifact-names.md)
 - [Erasing from stores outside the cluster](outside-stores.md)
+- [What else holds an outside store's rows](outside_copies.md)
 - [What a purger must prove before it deletes or signs](earned-receipts.md)
 - [What else holds a PostgreSQL table's rows](postgres-copies.md)
 - [Rows of a deleted record, and rows of the next](lives-of-rows.md)

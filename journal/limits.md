@@ -144,7 +144,7 @@ The author of the fixes wrote these arguments, after that review.
 
 - **Two histories.** A publisher gets its keys and falls silent. In the first it is dead. In the second it wakes after the certificate, and writes.
 - **Impossible, for a write that goes straight to Valkey or OpenSearch.** Until then nothing differs. The erasure must complete in the first,
-  or one crash of an application would hold it for ever. So only the store can refuse the write, and [these two cannot](bugs/open/late_outside_row.md).
+  or one crash of an application would hold it for ever. So only the store can refuse the write, and [these two cannot](bugs/late_outside_row.md).
   A lease on the keys needs the store to enforce it. To list open publications in the certificate needs a call that closes one, and a
   program that follows 0.2.0's manual makes none after a plain write, which gives keys too.
 - **Narrowed.** `OpenSearchIndex.put` is fenced. It is a new way to write, and leaves the plain one as it is.
@@ -281,7 +281,7 @@ A tester (a model) that wrote neither the arguments on outside stores nor those 
 | A registration by 0.2.0 | Impossible to decide, though the restore could list such records. Its expected failure made a true empty write, which no correct product could pass, and is deleted. |
 | A purger of 0.2.0 relabels rows | Merely costly, since its token gives it away. [Fixed](bugs/old_purger_relabels_revived_rows.md) but for a round that is already under way. |
 | `meta` before a first build | Merely costly. List the doubtful artifacts, and offer to strip them. |
-| A late row | Can be narrowed. Let `publish` open a publication and close it in its call to the gate, and wait for open ones. That is untried. A fenced write for OpenSearch has been [added](bugs/open/late_outside_row.md). |
+| A late row | Can be narrowed. Let `publish` open a publication and close it in its call to the gate, and wait for open ones. That is untried. A fenced write for OpenSearch has been [added](bugs/late_outside_row.md). |
 | A row that has gained a person | Can be narrowed. `allowed` could send the rows' subjects. PostgreSQL's generated columns and triggers have since been [fixed](bugs/gained_person_passes_gate.md). |
 | A roll-up before the first embedder | Impossible by default. A setting would help those who set it. |
 | A broken nameless worker | Impossible to judge. What only such workers have failed is [now offered again](bugs/broken_worker_sets_input_aside.md#retrials), at growing intervals. |
