@@ -5,6 +5,8 @@ compare-and-swap. Earlier ones are in *sheets*, which are written once. Facts ar
 or content. The binder has each sheet's key. So it shows which are missing, and nobody can read one that it has dropped.
 A second object has the binder's count of writes. It is written after the binder, and shows one that was put back alone.
 
+Any node's folder opens a binder, so its primary signs it with a key that lies on no disk, and it has each sheet's hash.
+
 Whatever is done to them counts only if the object `gate` is found open afterwards. An empty mount point has no gate,
 and a move closes it before it lists what to copy (models/facts.py).
 """
@@ -14,8 +16,12 @@ import hashlib
 import re
 import struct
 from enum import IntEnum
+from typing import Annotated, cast
 
-from msgspec import Struct
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from msgspec import Meta, Struct, msgpack
+from msgspec.structs import replace
 
 from efface.base.tasks import paced, together
 from efface.bundle.copies import Damaged, either, twice
@@ -30,6 +36,8 @@ PARALLEL = 16
 
 _NAME = re.compile(rf"({FOLDER}|{COUNTS})/[0-9]+/(binder|[0-9a-f]{{32}})")
 _AGE = struct.Struct(">QQ")  # in the open before a binder: a position of the log, and a count of its writer's writes
+_SIGNATURE_BYTES = 64
+_Count = Annotated[int, Meta(ge=0, lt=1 << 62)]
 
 
 class Did(IntEnum):
@@ -70,6 +78,8 @@ class Binder(Struct, array_like=True, frozen=True):
     builds_on: int = 0  # the carbons and a snapshot with a lower number may both lack a write
     count: int = 0  # of the writes that have changed its `substance`
     last_change: tuple[int, int] = (0, 0)  # the term and the ticket of the change that `seqnos` stands for
+    signer: bytes = b""  # its primary's public key. 0.3.0 did not sign
+    hashes: dict[bytes, bytes] = {}  # by the `keys`. One that 0.3.0 has listed lacks it until a primary has read that
 
     @property
     def substance(self) -> tuple[object, ...]:
@@ -80,6 +90,20 @@ class Binder(Struct, array_like=True, frozen=True):
     def keys(self) -> set[bytes]:
         """Of all the objects that it lists."""
         return {*self.sheets, *self.carbons, *map(items_key, self.carbons)}
+
+    def checked(self, key: bytes, stored: Stored | None) -> Stored | None:
+        """The object as it was written, if it is or one of its two copies is. Otherwise it is made empty, as damage."""
+        if not stored or (key not in self.hashes and key in self.keys):
+            return stored
+        data, half = stored.data, len(stored.data) // 2
+        if hash_of(data) == self.hashes.get(key):
+            return stored
+        mended = (twice(copy) for copy in (data[:half], data[half:]))
+        return Stored(next((each for each in mended if hash_of(each) == self.hashes.get(key)), b""), stored.tag)
+
+
+def hash_of(sheet: bytes) -> bytes:
+    return hashlib.sha256(sheet).digest()[:16]
 
 
 def items_key(carbon: bytes) -> bytes:
@@ -101,8 +125,8 @@ def seal_count(bundle: Bundle, shard: int, count: int) -> bytes:
 
 def open_count(bundle: Bundle, shard: int, stored: Stored | None) -> int:
     """0 if it is missing or damaged. It is written after the binder, and so must be read before it."""
-    with contextlib.suppress(Damaged):
-        return bundle.unseal(count_of(shard), stored.data[_AGE.size :], int) if stored else 0
+    with contextlib.suppress(Damaged, ValueError):
+        return bundle.unseal(count_of(shard), stored.data[_AGE.size :], _Count) if stored else 0
     return 0
 
 
@@ -114,14 +138,23 @@ def gate_of(generation: int) -> str:
     return f"{FOLDER}/gate-{generation}"
 
 
-def seal_binder(bundle: Bundle, shard: int, binder: Binder, age: tuple[int, int]) -> bytes:
-    return _AGE.pack(*age) + bundle.seal(binder_of(shard), binder)
+def seal_binder(bundle: Bundle, shard: int, binder: Binder, age: tuple[int, int], key: Ed25519PrivateKey) -> bytes:
+    encoded = msgpack.encode(binder)
+    return _AGE.pack(*age) + bundle.seal(binder_of(shard), key.sign(hashlib.sha256(encoded).digest()) + encoded)
 
 
 def open_binder(bundle: Bundle, shard: int, stored: Stored | None) -> Binder | None:
-    """None if it is missing or damaged."""
-    with contextlib.suppress(Damaged):
-        return bundle.unseal(binder_of(shard), stored.data[_AGE.size :], Binder) if stored else None
+    """None if it is missing or damaged, or its `signer` has not signed it. Only the log tells whose key that is."""
+    if not stored:
+        return None
+    with contextlib.suppress(Damaged, InvalidSignature, ValueError):
+        found = bundle.unseal(binder_of(shard), stored.data[_AGE.size :], cast(type[Binder | bytes], Binder | bytes))
+        if isinstance(found, Binder):  # of 0.3.0
+            return replace(found, signer=b"")
+        signature, encoded = found[:_SIGNATURE_BYTES], found[_SIGNATURE_BYTES:]
+        binder = msgpack.decode(encoded, type=Binder)
+        Ed25519PublicKey.from_public_bytes(binder.signer).verify(signature, hashlib.sha256(encoded).digest())
+        return binder
     return None
 
 

@@ -72,6 +72,7 @@ def remove(folder: Path, name: str, yes: bool, wait: bool) -> None:
         client.remove_node(name)
         _bring_up_to_date(client, folder)
     say(f"{name} is being removed. If it is running, leave it until it stops by itself.")
+    _tell_of_bundle(name)
     if wait:
         _follow_removal(folder, name)
 
@@ -91,6 +92,7 @@ def replace(folder: Path, name: str, address: str, yes: bool, wait: bool) -> Non
             confirm(f"Replace {name} at {node.url} for good?")
         _admit(client, folder, f"{address}@{node.zone}" if node.zone and "@" not in address else address, name)
     say(f"{name} will then be removed. If it is running, leave it until it stops by itself.")
+    _tell_of_bundle(name)
     if wait:
         _follow_removal(folder, name)
 
@@ -308,6 +310,10 @@ def _destroy_copy_of_key(folder: Path, public_key: bytes) -> None:
             destroy_key(config)
     except (OSError, ConfigError) as error:
         remark(f"{folder} is a removed node's, and may still sign: {error}. Destroy that folder.")
+
+
+def _tell_of_bundle(name: str) -> None:
+    say(f"Then withdraw its access to the recovery bundle. With {name}'s folder, a writer there can mislead a restore.")
 
 
 def _follow_removal(folder: Path, name: str) -> None:

@@ -5,6 +5,8 @@ from msgspec import Struct
 from efface.cluster.control import commands as c
 from efface.cluster.control.keyring import Keyring
 
+ANY_KEY = b""  # among a shard's signers, until its binder is known to be under a logged key
+
 
 class BundleState(Struct):
     decided_at: int = 0  # the position at which the nodes last found out whether they share one
@@ -14,6 +16,7 @@ class BundleState(Struct):
     holds: int = 0  # the log through this position, at least
     irrevocable_at: int = 0  # no erasure and no revocation of a token comes after this position, once it is decided
     binders: dict[int, int] = {}  # by shard: the position at which the log learnt that it has one
+    signers: dict[int, list[bytes]] = {}  # by shard: the keys that its binder may be under, the oldest first
     adoption: str = ""  # the last time that the nodes went on with a copy of it
     adopted_terms: list[int] = []  # each shard's term then. A binder of that term or an earlier one may be old
 
@@ -29,7 +32,13 @@ class BundleState(Struct):
         """Whether a binder that was last written in this term may have come with a copy."""
         return shard < len(self.adopted_terms) and term <= self.adopted_terms[shard]
 
-    def apply(self, command: c.ShareBundle | c.ClaimBundle | c.Bundled | c.BinderMade, position: int) -> None:
+    def signers_of(self, shard: int) -> list[bytes]:
+        """0.3.0 logged no keys. A restore or a recovery trusts a binder as it does the log, which may lack its key."""
+        return self.signers.get(shard, [ANY_KEY] if shard in self.binders else [])
+
+    def apply(
+        self, command: c.ShareBundle | c.ClaimBundle | c.Bundled | c.BinderMade | c.BinderKey, position: int
+    ) -> None:
         match command:
             case c.ShareBundle() if command.decided_at == self.decided_at:
                 self.decided_at, self.origin, self.seen_by = position, command.origin, command.seen_by
@@ -37,9 +46,13 @@ class BundleState(Struct):
                 self.holds = max(self.holds, command.position)
             case c.BinderMade():
                 self.binders.setdefault(command.shard, position)
+            case c.BinderKey():
+                keys = self.signers_of(command.shard)
+                keys = keys[keys.index(command.found) :] if command.found in keys else keys
+                self.signers[command.shard] = list(dict.fromkeys([*keys, command.key]))
             case c.ClaimBundle():
                 self.decided_at, self.origin, self.seen_by = position, command.origin, ()
-                self.generation = command.generation
+                self.generation, self.signers = command.generation, {}
         if self.decided_at == position:
             self.irrevocable_at = position
 

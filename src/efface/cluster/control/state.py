@@ -194,7 +194,7 @@ class ClusterState(StateFields):
                 self.leases.lapse(command)
             case c.BundleAdopted():
                 self.bundle.adopt(command, [shard.term for shard in self.shards])
-            case c.ShareBundle() | c.ClaimBundle() | c.Bundled() | c.BinderMade():
+            case c.ShareBundle() | c.ClaimBundle() | c.Bundled() | c.BinderMade() | c.BinderKey():
                 if isinstance(command, c.ClaimBundle):
                     is_drill = self.snapshots.is_drill and self.snapshots.restored_at == self.position
                     self.leases.claim(self.bundle.generation, self.position, is_drill)

@@ -1,7 +1,7 @@
 """A primary's hold on its shard's binder.
 
 It writes its own mark there before it writes or purges any sheet. From then on no earlier primary can list a sheet,
-however late its write comes.
+however late its write comes. It signs the binder, and believes only one that is under a key which the log has.
 """
 
 import asyncio
@@ -9,6 +9,7 @@ import contextlib
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from efface.base.tasks import TaskGroup, paced
@@ -17,14 +18,17 @@ from efface.bundle.facts import (
     Binder,
     binder_of,
     count_of,
+    hash_of,
     open_binder,
     open_count,
     seal_binder,
     seal_count,
     sheet_of,
 )
+from efface.bundle.sealing import new_key
 from efface.bundle.stores.objects import Stored
 from efface.cluster.control import commands as c
+from efface.cluster.control.bundle import ANY_KEY
 from efface.shard.facts.access import Access
 from efface.shard.replica import Replica
 
@@ -40,11 +44,11 @@ class Writing:
     """Sheets that are on their way, and that the binder does not list yet."""
 
     def __init__(self, binding: "Binding", shard: int) -> None:
-        self._binding, self._shard, self.keys = binding, shard, set[bytes]()
+        self._binding, self._shard, self.hashes = binding, shard, dict[bytes, bytes]()
 
     async def write(self, key: bytes, sealed: bytes) -> None:
         await self._binding.claim()
-        self.keys.add(key)
+        self.hashes[key] = hash_of(sealed)
         await self._binding.access.write(self._shard, sheet_of(self._shard, key), sealed)
 
 
@@ -52,6 +56,8 @@ class Binding:
     def __init__(self, replica: Replica, access: Access, propose: Propose) -> None:
         self._replica, self._state, self.access, self.propose = replica, replica.state, access, propose
         self._shard, self._term, self._mark = replica.number, replica.shard.term, secrets.token_bytes(8)
+        self._key = Ed25519PrivateKey.from_private_bytes(new_key())
+        self._signer = self._key.public_key().public_bytes_raw()
         self.held = Binder()  # as it has last written it
         self.is_sure = False  # that the bundle has no other, unless somebody has put an old one there
         self._tag: str | None = None
@@ -65,24 +71,60 @@ class Binding:
         is_logged = shard in self._state.bundle.binders
         return (await self._read(shard))[0] or Binder(has_gap=is_logged)
 
-    async def read(self, shard: int, keys: Iterable[bytes]) -> AsyncIterator[tuple[bytes, Stored | None]]:
+    async def read(
+        self, shard: int, keys: Iterable[bytes], binder: Binder | None = None
+    ) -> AsyncIterator[tuple[bytes, Stored | None]]:
+        """What this binder lists, or else its own."""
+        binder = binder or self.held
         async for some in paced(keys, PARALLEL):
             async with TaskGroup() as group:
                 reads = [group.start(self.access.read(self._shard, sheet_of(shard, key))) for key in some]
             for key, read in zip(some, reads, strict=True):
-                yield key, read.result()
+                yield key, binder.checked(key, read.result())
 
     async def _read(self, shard: int) -> tuple[Binder | None, str | None]:
         """With its tag. An old copy has a gap."""
         count = (await self._read_count(shard))[0]
-        stored = await self.access.read(self._shard, binder_of(shard))
-        if not (binder := open_binder(self.access.bundle, shard, stored)) and stored:
+        binder, stored = await self._read_signed(shard)
+        if stored and not binder:
             self.note_damage(binder_of(shard))
         if binder and binder.count < count:
             binder = replace(binder, has_gap=True, count=count)
         if binder and self._state.bundle.may_be_copied(shard, binder.term):
             binder = replace(binder, has_gap=True)
         return binder, stored.tag if stored else None
+
+    async def _read_signed(self, shard: int) -> tuple[Binder | None, Stored | None]:
+        """A key may have been logged or dropped just now, so a binder is doubted twice, around a look at the log."""
+        state, doubted = self._state, None
+        while True:
+            stored = await self.access.read(self._shard, binder_of(shard))
+            binder, signers = open_binder(self.access.bundle, shard, stored), state.bundle.signers_of(shard)
+            if not binder or binder.signer in signers or ANY_KEY in signers or state.version < c.BinderKey.since:
+                return binder, stored
+            if stored == doubted and signers:
+                return None, stored
+            if stored == doubted:  # the log knows of no binder, as when 0.3.0 has written one that never had a fact
+                return Binder(has_gap=bool(binder.recent or binder.sheets)), stored
+            doubted = stored
+            await self.propose()
+
+    @property
+    def _lacks_key(self) -> bool:
+        """Whether the log lacks this primary's key, or still allows any."""
+        signers = self._state.bundle.signers_of(self._shard)
+        return self._state.version >= c.BinderKey.since and (self._signer not in signers or ANY_KEY in signers)
+
+    async def _log_key(self, found: Binder) -> None:
+        if self._lacks_key:
+            position = await self.propose(c.BinderKey(self._shard, self._signer, found.signer))
+            await self._replica.follower.published(position)
+
+    async def hash_old_sheets(self) -> None:
+        """Those that 0.3.0 has listed, as they are now."""
+        if due := sorted(self.held.keys - self.held.hashes.keys()):
+            found = {key: hash_of(stored.data if stored else b"") async for key, stored in self.read(self._shard, due)}
+            await self.change(lambda binder: replace(binder, hashes=found | binder.hashes))
 
     async def _read_count(self, shard: int) -> tuple[int, str | None]:
         stored = await self.access.read(self._shard, count_of(shard))
@@ -121,11 +163,11 @@ class Binding:
         """Mends the binder, and deletes the sheets that it does not list. Returns the keys of those that are gone."""
         await self.claim()
         stored = await self.access.read(self._shard, binder_of(self._shard))
-        if not (stored and stored.tag == self._tag and self.is_sure):
+        if not (stored and stored.tag == self._tag and self.is_sure) or self._lacks_key:
             async with self._turn:
                 await self._store(unchanged)
         before, names = self.held.keys, set(await self.access.names(self._shard))
-        kept = {sheet_of(self._shard, key) for key in self.held.keys.union(*(w.keys for w in self._writings))}
+        kept = {sheet_of(self._shard, key) for key in self.held.keys.union(*(w.hashes for w in self._writings))}
         if strays := names - kept - {binder_of(self._shard)}:
             await self.change(unchanged)  # so none of them is a successor's
             await self.access.delete(self._shard, sorted(strays))
@@ -154,17 +196,23 @@ class Binding:
         tag, is_stale = None, not (self._is_claimed and self.is_sure)
         while tag is None:
             found = await self._take_over() if is_stale else self.held
+            await self._log_key(found)
             binder = edit(before := self.held if self._is_claimed else found)
             count = max(before.count, found.count) + (binder.substance != before.substance)
-            binder = replace(binder, term=self._term, writer=self._mark, count=count)
+            known = binder.hashes | {key: its for each in self._writings for key, its in each.hashes.items()}
+            hashes = {key: known[key] for key in filter(binder.keys.__contains__, known)}
+            binder = replace(
+                binder, term=self._term, writer=self._mark, count=count, signer=self._signer, hashes=hashes
+            )
             self._writes += 1
-            data = seal_binder(self.access.bundle, self._shard, binder, (self._state.position, self._writes))
+            data = seal_binder(self.access.bundle, self._shard, binder, (self._state.position, self._writes), self._key)
             try:
                 tag, is_stale = await self.access.write(self._shard, binder_of(self._shard), data, self._tag), True
             except BaseException:
                 self.is_sure = False
                 raise
         self.held, self._tag, self._is_claimed, self.is_sure = binder, tag, True, True
+        await self._log_key(binder)  # from now on no unsigned one counts
 
     async def _take_over(self) -> Binder:
         """Reads it, for a write over it. Unless it is plainly no successor's, the log must say that there is none."""

@@ -87,7 +87,9 @@ class Sheets:
         while True:
             binder, count = await self._binding.peek(shard), len(missed)
             yield binder.recent
-            async for key, stored in self._binding.read(shard, [key for key in binder.sheets if key not in seen]):
+            async for key, stored in self._binding.read(
+                shard, [key for key in binder.sheets if key not in seen], binder
+            ):
                 seen.add(key)
                 if (facts := open_sheet(key, stored)) is None:
                     missed.add(key)

@@ -28,6 +28,7 @@ async def keep_facts(primary: Primary) -> None:
         await primary.follower.wait_until(lambda: primary.state.bundle.shared)
         await _save_all(primary)
         await sheets.tidy()
+        await primary.facts.binding.hash_old_sheets()
         if primary.facts.binding.held.has_gap:
             await _fill_gap(primary)
         await primary.facts.carbons.tidy(primary.facts.save_carbons)

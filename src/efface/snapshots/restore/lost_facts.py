@@ -23,14 +23,14 @@ async def _lack(bundle: Bundle, shard: int, needs_forgotten: bool) -> str:
     async def read_binder() -> Binder | None:
         return open_binder(bundle, shard, await bundle.store.get(binder_of(shard)))
 
-    async def check(key: bytes) -> None:
-        if open_sheet(key, await bundle.store.get(sheet_of(shard, key))) is None:
+    async def check(binder: Binder, key: bytes) -> None:
+        if open_sheet(key, binder.checked(key, await bundle.store.get(sheet_of(shard, key)))) is None:
             lost.add(key)
 
     count = open_count(bundle, shard, await bundle.store.get(count_of(shard)))
-    binder = await read_binder()
-    async for some in paced(binder.sheets if binder else (), PARALLEL):
-        await together(*map(check, some))
+    if binder := await read_binder():
+        async for some in paced(binder.sheets, PARALLEL):
+            await together(*(check(binder, key) for key in some))
     if not (binder := await read_binder() if lost else binder):  # a cluster that runs on may have replaced them
         return f"{binder_of(shard)} is missing or damaged"
     if binder.count < count:

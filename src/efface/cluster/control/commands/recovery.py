@@ -44,6 +44,16 @@ class BundleAdopted(Base):
     is_on_trust: bool  # only the operator's word says that no erasure is forgotten
 
 
+class BinderKey(Base):
+    """The shard's primary will sign its binder with this key, whose private half is only in its memory."""
+
+    since = 6
+
+    shard: int
+    key: bytes
+    found: bytes  # the key of the binder that the bundle has now. No key from before that one counts any more
+
+
 class RunsOn(Base):
     """The host on which the node runs now, as base/presence.py names it."""
 
@@ -122,6 +132,7 @@ RecoveryCommand = (
     | ClaimBundle
     | Bundled
     | BinderMade
+    | BinderKey
     | BundleAdopted
     | RunsOn
     | LeasesLapsed

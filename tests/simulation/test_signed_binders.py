@@ -1,0 +1,185 @@
+"""A node's folder opens the binders, and yet what it seals passes for no primary's. Those of 0.3.0 count once."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import astuple, replace
+
+from efface.base.config.settings import ConfigError
+from efface.bundle import carbons
+from efface.bundle.facts import (
+    Binder,
+    Did,
+    Fact,
+    binder_of,
+    count_of,
+    items_key,
+    seal_binder,
+    seal_sheet,
+    sheet_of,
+)
+from efface.bundle.sealing import new_key
+from efface.bundle.tail import Bundle
+from efface.cluster.control import commands as c
+from tests.set_up import need
+from tests.simulation import restoring
+from tests.simulation.archive import items_in_carbons
+from tests.simulation.plain import record
+from tests.simulation.scripted import simulated, within
+from tests.simulation.test_facts import binders_of, facts_of, fill_a_sheet, restored
+from tests.simulation.test_following import deletion
+
+FIELDS_OF_0_3_0 = 12
+HOW = ["unsigned", "under another key", "with the primary's public key"]
+
+
+def binder_in(shop) -> Binder:
+    return dict(binders_of(shop))[0]
+
+
+def put_binder(shop, binder: Binder, how: str) -> None:
+    bundle, key = Bundle.of(shop.world.config, shop.bundle), Ed25519PrivateKey.from_private_bytes(new_key())
+    if how == "under another key":
+        binder = replace(binder, signer=key.public_key().public_bytes_raw())
+    unsigned = bytes(16) + bundle.seal(binder_of(0), astuple(binder)[: FIELDS_OF_0_3_0 if how == "0.3.0" else None])
+    is_signed = how not in ("unsigned", "0.3.0")
+    shop.bundle.objects[binder_of(0)] = seal_binder(bundle, 0, binder, (0, 0), key) if is_signed else unsigned
+
+
+def a_deletion_of_each(shop) -> dict[bytes, list[Fact]]:
+    deletions = [Fact(fact.key, Did.DELETE, 1 << 46, fact.subjects, (0, -1, -1, 0, 0)) for fact in facts_of(shop)]
+    return {shop.world.digests.tenant(shop.name): need(deletions, "a fact")}
+
+
+def lose_the_shard(shop) -> None:
+    for name in shop.shards[0].members:
+        shop.lose(name)
+
+
+async def give_up_warns(shop, warning: str) -> bool:
+    async def warns() -> bool:
+        return warning in str(await shop.once("cluster"))
+
+    await shop.give_up_first_shard()
+    return await within(30, warns)
+
+
+@pytest.mark.parametrize("how", HOW)
+@simulated(nodes=7)
+async def test_a_give_up_believes_no_binder_that_its_primary_has_not_signed(shop, how):
+    await shop.store(record("a", "text"))
+    recent = a_deletion_of_each(shop)
+    await shop.snapshot()
+    lose_the_shard(shop)
+    put_binder(shop, replace(binder_in(shop), recent=recent), how)
+    has_warned = await give_up_warns(shop, "has lost facts")
+    assert await within(60, lambda: shop.has_text("a", "text")) and has_warned
+
+
+@pytest.mark.parametrize("how", HOW)
+@simulated()
+async def test_a_new_primary_signs_nothing_that_its_predecessor_has_not(shop, how):
+    await shop.store(record("a", "text"))
+    recent, taken = a_deletion_of_each(shop), await shop.snapshot()
+    (machine := shop.world.machines[shop.shards[0].primary]).kill()
+    put_binder(shop, replace(binder_in(shop), recent=recent), how)
+    machine.start()
+    await shop.store(record("b", "text"))
+    await asyncio.sleep(10)
+    await restored(shop, taken)
+    assert await shop.text("a") == "text"
+
+
+@simulated(nodes=7)
+async def test_a_give_up_believes_no_sheet_that_is_sealed_anew(shop):
+    await shop.store(record("a", "text"))
+    facts = a_deletion_of_each(shop)
+    await shop.snapshot()
+    await fill_a_sheet(shop)
+    lose_the_shard(shop)
+    for key in binder_in(shop).sheets:
+        shop.bundle.objects[sheet_of(0, key)] = seal_sheet(key, facts)
+    has_warned = await give_up_warns(shop, "has lost facts")
+    assert await within(60, lambda: shop.has_text("a", "text")) and has_warned
+
+
+@simulated(nodes=7)
+async def test_a_give_up_believes_no_carbon_that_is_sealed_anew(shop):
+    await shop.store(record("a", "first"))
+    await shop.snapshot()
+    await shop.store(record("a", "second"))
+    lose_the_shard(shop)
+    item = max(items_in_carbons(shop.world, shop.bundle), key=lambda each: each.head.seqno)
+    false = replace(item, body=replace(item.body, chunks=[replace(item.body.chunks[0], text="false")]))
+    public, items = shop.world.etcd.state.snapshots.carbon_key, {shop.world.digests.tenant(shop.name): [false]}
+    for key in binder_in(shop).carbons:
+        shop.bundle.objects[sheet_of(0, items_key(key))] = carbons.seal_items(key, public, items)
+    has_warned = await give_up_warns(shop, "has lost copies of writes")
+    assert await within(60, lambda: shop.has_text("a", "first")) and has_warned
+
+
+@simulated()
+async def test_the_log_keeps_no_more_than_two_keys_of_a_shard(shop):
+    for number in range(4):
+        await shop.store(record(f"r{number}", "text"))
+        await shop.fail_over(0)
+    await shop.store(record("last", "text"))
+    assert len(shop.world.etcd.state.bundle.signers[0]) == 2
+
+
+async def write_as_0_3_0(shop) -> str:
+    """Leaves a deletion in a sheet, and the nodes stopped. Returns a snapshot from before it."""
+    await shop.store(record("a", "secret"), record("b", "text"))
+    taken = await shop.snapshot()
+    await shop.store(deletion("a"))
+    await fill_a_sheet(shop)
+    for machine in shop.world.machines.values():
+        machine.kill()
+    need(not shop.world.etcd.state.bundle.signers, "a log with no key")
+    put_binder(shop, binder_in(shop), "0.3.0")
+    del shop.bundle.objects[count_of(0)]
+    c.BinderKey.since = 6
+    return taken
+
+
+def as_0_3_0(script):
+    """The cluster logs no key until the script has stopped it."""
+
+    def test():
+        with patch.object(c.BinderKey, "since", 99):
+            simulated()(script)()
+
+    return test
+
+
+@as_0_3_0
+async def test_a_restore_reads_a_binder_of_0_3_0(shop):
+    taken = await write_as_0_3_0(shop)
+    await restored(shop, taken)
+    assert not await shop.found("secret")
+
+
+@as_0_3_0
+async def test_an_upgrade_keeps_the_facts_of_0_3_0_and_then_believes_nothing_unsigned(shop):
+    await write_as_0_3_0(shop)
+    old = binder_in(shop)
+    for machine in shop.world.machines.values():
+        machine.start()
+    assert await within(30, lambda: binder_in(shop).hashes.keys() >= old.keys), "the sheets get their hashes"
+    assert binder_in(shop).sheets.keys() >= old.sheets.keys() and not binder_in(shop).has_gap
+    assert shop.world.etcd.state.bundle.signers[0] == [binder_in(shop).signer]
+
+
+@simulated()
+async def test_a_restore_needs_the_operators_word_for_a_sheet_that_is_sealed_anew(shop):
+    await shop.store(record("a", "secret"))
+    taken = await shop.snapshot()
+    await shop.store(deletion("a"))
+    await fill_a_sheet(shop)
+    restoring.destroy(shop.world)
+    for key in binder_in(shop).sheets:
+        shop.bundle.objects[sheet_of(0, key)] = seal_sheet(key, {})
+    with pytest.raises(ConfigError, match="has lost facts"):
+        await shop.restore(taken)
