@@ -12,4 +12,4 @@ lost under an earlier release, the log says so, and no carbons are made until th
 **Tests.** `test_a_majority_takes_writes_though_one_of_its_nodes_missed_the_first_snapshot` and
 `test_writes_go_on_though_the_snapshots_key_is_lost_for_good`.
 
-**Cost.** One X25519 exchange for each carbon. Whoever has the cluster's secret and can write to the bundle can now forge a carbon, as they could a fact.
+**Cost.** One X25519 exchange for each carbon. Whoever has the cluster's secret and can write to the bundle could then forge a carbon, as they could a fact, until [binders were signed](../signed-binders.md).
