@@ -86,6 +86,7 @@ def test_remove_speaks_of_no_key_without_encryption(tmp_path):
     with LocalCluster(tmp_path, nodes=4, shards=1, encrypt=False, **SMALL) as cluster:
         told = command(cluster, "remove", "n4", "--yes", "--wait")
         assert "destroy its disk" in told and "key is destroyed" not in told
+        assert "withdraw its access to the recovery bundle" in told
 
 
 def test_add_says_why_the_second_node_is_kept_out(tmp_path, monkeypatch):
