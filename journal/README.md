@@ -112,6 +112,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Snapshots that an erasure can reach](snapshots.md)
 - [Old folders are input to a restore, and never run](folder-restore.md)
 - [Deletions, first subjects and seqnos go to the bundle before the reply](facts.md)
+- [Primaries sign their binders](signed-binders.md)
 - [From seven nodes up, writes are copied to the bundle](carbons.md)
 - [A snapshot's row takes its subjects with it](snapshot-subjects.md)
 - [Damage in a snapshot](snapshot-damage.md)
