@@ -1,5 +1,6 @@
 """A cluster whose bucket has a setting that keeps what must go, or loses what must stay."""
 
+import asyncio
 from unittest.mock import AsyncMock, patch
 
 from efface.api import schemas as s
@@ -58,3 +59,21 @@ async def test_a_rule_that_is_added_later_is_shown_and_what_it_has_deleted_is_re
     assert ("snapshots", "verified") in await shop.outcomes(await shop.erase("ada"))
     taken = await shop.snapshot()
     assert shop.world.etcd.state.snapshots.by_id[taken].is_whole
+
+
+@simulated()
+async def test_with_no_snapshots_a_bundle_that_keeps_old_versions_is_left_only_as_abandoned(shop):
+    _, bundle = await move_to_buckets(shop)
+    await shop.store(record("a", "text", who="ada"))
+    with patch.object(bundle, "require_no_history", AsyncMock(side_effect=Unfit("it keeps old versions"))):
+        erasure = await shop.erase("ada")
+        assert "--abandon" in (await move_to(shop.world, s.Places(None, "/new"))).detail
+        assert (await move_to(shop.world, s.Places(None, "/new", abandon=True))).state == "done"
+        assert ("snapshots", "abandoned") in await shop.outcomes(erasure)
+
+
+@simulated()
+async def test_one_node_keeps_the_reserve(shop):
+    with patch.object(shop.bundle, "keep_reserve", AsyncMock()) as keep_reserve:
+        await asyncio.sleep(100)
+    assert 3 <= keep_reserve.call_count <= 5

@@ -26,6 +26,7 @@ from efface.cluster.etcd.notes import memory_path
 from efface.node import ports
 
 PATIENCE_S = 120.0
+SLOW_START_S = 20.0
 STOP_PATIENCE_S = 30.0
 
 
@@ -217,7 +218,12 @@ def run_all(folder: Path, say: Callable[[str], None]) -> None:
         for node in range(len(group.configs)):
             group.start(node)
         say(f"Starting, with logs in {group.log_path(0).parent}")
-        group.wait_ready(math.inf)
+        try:
+            group.wait_ready(SLOW_START_S)
+        except Unavailable:
+            if not group.exited():
+                say(f"Not ready yet. `efface status -c {group.client_toml}` says what the nodes wait for")
+            group.wait_ready(math.inf)
         say(f"Ready at {', '.join(group.urls)}\nClients connect with {group.client_toml}. Ctrl-C stops the cluster.")
         running = len(group.configs)
         while running:

@@ -314,6 +314,8 @@ class Snapshots(Struct):
         elif move.abandon:
             if not command.marker:
                 self._fail_through(self.taken, "its place was abandoned")
+            if command.leaves_versions:
+                self.abandoned[command.id] = move.at_ms
             self._abandon(move.at_ms)
             move.stage, self.marker = "ended", command.marker
             return True

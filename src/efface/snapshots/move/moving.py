@@ -27,6 +27,7 @@ from efface.bundle.stores.objects import (
     ArchiveError,
     ObjectStore,
     TakenOver,
+    Unfit,
     own_names,
     takes_any_writer,
 )
@@ -111,6 +112,7 @@ class ArchiveMover:
             elif stage == "switching" and move.abandon:
                 async with unless_hung(target.stores, marker):
                     done.marker = await self._take_along(name, move)
+                    done.leaves_versions = await self._leaves_versions(target)
                     await self._abandon_bundle(move)
                 await self._require_unreplaced()  # a restore that claims later finds that the bundle is disowned
             elif stage == "switching":
@@ -211,6 +213,8 @@ class ArchiveMover:
                 await self._copies.await_all()  # now, while erasures go on
             await verify.own_files(replace(source, plain=has_plain), archive.catalog.archive)
         await self._require_tail(source, target)
+        if await self._leaves_versions(target):
+            await _require_no_history(source.bundle, facts.FOLDER)
         await self._require_distinct(source, target)
         async with limited(target.stores):
             await self._election.prove_shared(marker, move.target)
@@ -278,6 +282,16 @@ class ArchiveMover:
         noted = await Bundle.of(self._env.config, store).read(succession.POSITION)
         if not ours.issuperset(await store.names(MARKERS)) or (noted and noted.origin != self._state.bundle.origin):
             raise ArchiveError(f"{store.place} holds another cluster's backups; give a place of its own")
+
+    async def _leaves_versions(self, target: Site) -> bool:
+        """With no snapshots, no erasure waits for the old bundle to be cleared, and no marker has it listed."""
+        if self._moves_tail(target) and not self._snapshots.marker:
+            async with _if_it_answers():
+                try:
+                    await self._sites.at().bundle.require_no_history(facts.FOLDER)
+                except Unfit:
+                    return True
+        return False
 
     async def _require_tail(self, source: Site, target: Site) -> None:
         if self._moves_tail(target) and await Bundle.of(self._env.config, source.bundle).read() is None:
