@@ -169,7 +169,7 @@ This section is by the developer, and no reviewer has checked it.
   in place of 8,700, and takes 1.04 ms in place of 0.27. At that rate it becomes a long search from two million vectors, which a
   process runs one at a time, and passes the promised 50 ms at fifteen million with no other load. It was not kept.
 - **Not tried.** The second makes each search a replicated write, which lists records and which erasures must purge.
-- **Since fixed** by [a cursor](search-cursors.md). A new field that names the earlier pages' hits would be a fix. A tester (a model) named two more that are untried: one ranking
+- **Since fixed** by [a cursor](search-cursors.md) that names the earlier pages' hits. A tester (a model) named two other ways, which are untried: one ranking
   for all replicas, and exact scans for small tenants only.
 
 ## Who is believed
