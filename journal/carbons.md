@@ -22,7 +22,7 @@ as a spare is, and a give-up merges them by the same rule: the highest seqno win
 | Under which secret? | Also the snapshots', which is dealt in shares | The cluster's secret is in every node's folder, a revoked one's too. |
 | A commit whose primary died before its carbon? | Carbons say how far each tenant is copied, and the next primary exports what is above | Waiting for the client's repeat misses the sources of later artifacts. |
 | The place that a move leaves? | The snapshots sign after the nodes, and not until it is cleared | A wait of its own in the purge. Its test passed without it. |
-| In a restore? | They are dropped | An operator who chooses an older snapshot means to go back, and a restore is outside the failure model. |
+| In a restore? | At first they were dropped. [Now they stay](carbon-bases.md#a-restore), unless the operator goes back | |
 | With no snapshots? | None are made | They would never go, and no certificate would list a bundle that is abandoned with them. |
 
 ## Wrong guesses
@@ -36,16 +36,16 @@ as a spare is, and a give-up merges them by the same rule: the highest seqno win
 Only from seven nodes up. It has not been measured.
 
 - A group of commits waits for two more PUTs, side by side, before that of the binder. The primary reads each changed item back.
-- The bundle holds the content of about two intervals between snapshots. The binder grows by about 75 bytes for each 256 to 512 items.
+- The bundle holds the content of about two intervals between snapshots, or a tenth of the shard if that is less. The binder grows by about 75 bytes for each 256 to 512 items.
 - A new primary reads every carbon's summary before its first reply, and keeps 18 bytes for each item in them.
 - Every purge needs the bundle, and copies the living items of each carbon that it drops. Redactions and spreads wait for a carbon.
 - Each carbon takes one X25519 exchange, [so that no write needs the snapshots' key](bugs/writes_need_snapshot_shares.md).
 
 ## What is left
 
-- Writes from before the first snapshot, or before the seventh node, have no carbon until a snapshot has them.
+- A large shard's writes from before the seventh node, a lost binder or a damaged snapshot are exposed until [an interim snapshot](carbon-bases.md) is whole.
 - The operator still gives the shard up. To do that unasked and then destroy the old nodes' keys, the cluster would have to read the snapshot
-  and all carbons first, and know that the carbons began before that snapshot. The binder does not record that yet.
+  and all carbons first.
 - Nobody reads a carbon's items before a give-up, so damage to them shows only then, as a warning.
 
 ## The checks

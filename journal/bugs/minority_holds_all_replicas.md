@@ -7,7 +7,7 @@ It was a documented limit, which a reviewer (a model) found to be merely costly 
 **Cause.** Only the three replicas had the write, and from seven nodes up they are a minority.
 
 **Fix.** In such a cluster each write is [copied to the bundle](../carbons.md) before its reply, and a give-up merges the copies. Writes from before
-the first snapshot, or before the seventh node, are still exposed until a snapshot has them.
+the first snapshot, or before the seventh node, [were covered later](../carbon-bases.md).
 
 **Tests.** `tests/simulation/test_carbons.py`, and `tests/cluster/test_lost_shard.py` on real nodes. The schedules look into the carbons at each completed erasure.
 

@@ -28,5 +28,6 @@ def test_a_lost_shard_holds_up_no_other_tenant_and_is_given_up(tmp_path):
 
         told = command(cluster, "give-up", "--shard", "0", "--yes")
         assert "refilled from the snapshot" in told and "\n  t0\n" in told and "1 open erasure" in told
+        assert "No acknowledged write is lost" in told
         erasing["t0"].wait(60)
         assert sorted(hit.record for hit in client.search("t0", text="word").hits) == ["bob", "late"]

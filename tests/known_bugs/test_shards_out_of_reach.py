@@ -5,15 +5,6 @@ import asyncio
 from tests.known_bugs.marks import known_bug
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
-from tests.simulation.test_after_give_ups import lose_and_give_up
-
-
-@known_bug("minority_holds_all_replicas")
-@simulated(nodes=7, evict_after_s=5.0)
-async def test_a_write_before_the_first_snapshot_outlasts_the_disks_of_three_nodes_in_seven(shop):
-    await shop.store(record("a", "text"))
-    await lose_and_give_up(shop)
-    assert await shop.text("a") == "text"
 
 
 @known_bug("lost_shard_holds_erasures")

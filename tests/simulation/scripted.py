@@ -40,6 +40,11 @@ def losing_writes() -> Any:
     return patch("efface.shard.facts.replay.reclaim", AsyncMock())
 
 
+def without_interim_snapshots() -> Any:
+    """Decorates a test that needs seven nodes and no snapshot but its own. Carbons then begin with its first."""
+    return patch("efface.cluster.control.carbons.need_snapshot", lambda _: False)
+
+
 def simulated(**shape: Any) -> Callable[[Callable[..., Any]], Callable[..., None]]:
     """The script gets a `Tenant`, and then its parameters. Only its own `assert` gives an AssertionError."""
 

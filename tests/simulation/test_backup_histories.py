@@ -18,7 +18,7 @@ from efface.snapshots.restore import restoration
 from tests.simulation.bundling import Backup
 from tests.simulation.folders import back_up_stopped, only, restore_folders
 from tests.simulation.plain import record
-from tests.simulation.scripted import losing_writes, reach, simulated
+from tests.simulation.scripted import losing_writes, reach, simulated, without_interim_snapshots
 from tests.simulation.test_after_give_ups import lose_and_give_up
 
 STEPS, NAMES = 16, [f"r{n}" for n in range(12)]
@@ -26,6 +26,7 @@ KINDS = ["write"] * 4 + ["patch", "patch", "register", "register", "delete", "re
 
 
 @losing_writes()
+@without_interim_snapshots()
 @pytest.mark.parametrize("seed", range(12))
 def test_a_restore_has_all_that_its_inputs_held(seed):
     rng, gives_up = random.Random(seed), seed % 3 == 0

@@ -23,7 +23,7 @@ from tests.simulation.archive_faults import move_to
 from tests.simulation.bundling import bundle_away
 from tests.simulation.plain import record, summary
 from tests.simulation.redactions import CARD, first_version, redact
-from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.scripted import reach, simulated, within, without_interim_snapshots
 from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_facts import binders_of, restored, sheets_of
 from tests.simulation.test_following import deletion, note, told
@@ -142,8 +142,9 @@ async def test_writes_outlast_any_shard_of_a_spread_and_are_erased_from_all(shop
 
 
 @simulated(nodes=7)
-async def test_a_restore_goes_back_to_its_snapshot_and_leaves_no_carbon_of_the_lost_cluster(shop):
+async def test_a_restore_goes_back_to_an_older_snapshot_and_leaves_no_carbon_of_the_lost_cluster(shop):
     taken = await begin(shop)
+    await shop.snapshot()
     await shop.store(record("a", CARD, who="ada"))
     await restored(shop, taken)
     assert not await shop.found(CARD)
@@ -346,6 +347,7 @@ async def test_carbons_leave_the_room_that_erasures_need(shop):
     assert not await is_shown()
 
 
+@without_interim_snapshots()
 @simulated(nodes=7)
 async def test_a_majority_takes_writes_though_one_of_its_nodes_missed_the_first_snapshot(shop):
     await shop.store(record("a", "text"))
@@ -369,6 +371,7 @@ async def test_a_majority_takes_writes_though_one_of_its_nodes_missed_the_first_
     assert await shop.text("b") == "text"
 
 
+@without_interim_snapshots()
 @pytest.mark.parametrize("was_logged", [True, False], ids=["now", "under an earlier release"])
 @simulated(nodes=7)
 async def test_writes_go_on_though_the_snapshots_key_is_lost_for_good(shop, was_logged):
@@ -391,7 +394,7 @@ async def test_writes_go_on_though_the_snapshots_key_is_lost_for_good(shop, was_
 
 
 @simulated(nodes=7)
-async def test_the_snapshot_that_has_taken_the_place_of_carbons_is_deleted_only_after_a_newer_one_or_last(shop):
+async def test_the_snapshot_that_has_taken_the_place_of_carbons_is_deleted_only_after_a_newer_one(shop):
     async def is_deleted(snapshot: str) -> bool:
         try:
             await shop.ask("delete_snapshot", id=snapshot)
@@ -410,4 +413,4 @@ async def test_the_snapshot_that_has_taken_the_place_of_carbons_is_deleted_only_
     await lose_and_give_up(shop)
     assert await shop.text("late") == "text" and not was_deleted
     newer = await shop.snapshot()
-    assert [await is_deleted(each) for each in (base, newer, first, newer)] == [True, False, True, True]
+    assert [await is_deleted(each) for each in (base, newer, first, newer)] == [True, False, True, False]

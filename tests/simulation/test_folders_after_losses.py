@@ -10,7 +10,7 @@ from tests.set_up import need
 from tests.simulation.bundling import Backup, bundled
 from tests.simulation.folders import but, restore_folders
 from tests.simulation.plain import record, summary
-from tests.simulation.scripted import losing_writes, reach, simulated
+from tests.simulation.scripted import losing_writes, reach, simulated, without_interim_snapshots
 from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_folders_of_two_ages import APART, forget, restore_with_one_old_shard
 from tests.simulation.test_following import deletion, note, on_last_shard
@@ -61,6 +61,7 @@ async def test_an_id_that_was_used_again_keeps_its_summaries_though_the_cluster_
     assert await shop.text("of bob") == "made"
 
 
+@without_interim_snapshots()
 @losing_writes()
 @pytest.mark.parametrize("was_lost", [False, True])
 @simulated(**SPARES)
@@ -79,6 +80,7 @@ async def test_a_folder_from_before_a_give_up_brings_back_no_record_whose_marker
     assert await shop.found("text") == ["kept", "lost"]
 
 
+@without_interim_snapshots()
 @pytest.mark.parametrize("spreads", ["never", "before", "after"])
 @simulated(**SPARES)
 async def test_a_give_up_does_not_hide_that_markers_were_forgotten_before_it(shop, spreads):
@@ -97,6 +99,7 @@ async def test_a_give_up_does_not_hide_that_markers_were_forgotten_before_it(sho
     assert await shop.found("text") == ["kept", *later]
 
 
+@without_interim_snapshots()
 @simulated(**SPARES)
 async def test_a_record_that_was_lost_comes_back_though_markers_were_forgotten_before_and_after(shop):
     await shop.store(record("again", "other"), record("second", "other"))
@@ -110,6 +113,7 @@ async def test_a_record_that_was_lost_comes_back_though_markers_were_forgotten_b
     assert await shop.found("text") == ["again", "lost"]
 
 
+@without_interim_snapshots()
 @losing_writes()
 @simulated(**SPARES)
 async def test_a_lost_write_that_undid_a_deletion_comes_back_though_the_marker_was_forgotten(shop):

@@ -9,7 +9,7 @@ from tests.set_up import need
 from tests.simulation.bundling import Backup
 from tests.simulation.folders import but, only, remains_on_disks, restore_folders
 from tests.simulation.plain import record, summary
-from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.scripted import reach, simulated, within, without_interim_snapshots
 from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_following import deletion, get, note, on_last_shard
 from tests.simulation.test_markers import KEEP_S, forgotten
@@ -105,6 +105,7 @@ async def test_a_copy_that_has_forgotten_markers_takes_no_record_that_came_later
     assert await shop.found("text") == names
 
 
+@without_interim_snapshots()
 @simulated(nodes=7, shards=2, evict_after_s=20.0, deleted_keep_s=KEEP_S)
 async def test_a_record_that_a_give_up_lost_is_not_taken_for_forgotten(shop):
     await shop.store(record("first", "other"))

@@ -5,7 +5,7 @@ import pytest
 from efface.api import schemas as s
 from tests.set_up import need
 from tests.simulation.earlier import without_facts
-from tests.simulation.scripted import PATIENCE_S, simulated, within
+from tests.simulation.scripted import PATIENCE_S, losing_writes, simulated, within
 from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_counts import no_purge, restart_all
 from tests.simulation.test_given_up_moves import NAMES, SHAPE
@@ -21,6 +21,7 @@ def ticket(name, person):
     return s.Record(name, [person], [s.Chunk("ticket", VECTOR)])
 
 
+@losing_writes()
 @pytest.mark.parametrize("recipe", [None, "summary"])
 @pytest.mark.parametrize("restarts", [False, True])
 @without_facts

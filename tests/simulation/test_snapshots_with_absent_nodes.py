@@ -9,7 +9,7 @@ from efface.base.tasks import attempt
 from tests.set_up import need
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.plain import record, summary
-from tests.simulation.scripted import simulated, within
+from tests.simulation.scripted import simulated, within, without_interim_snapshots
 
 
 @simulated(nodes=7, evict_after_s=5.0)
@@ -60,6 +60,7 @@ async def test_of_two_nodes_a_snapshot_has_no_artifact_without_its_uncommitted_s
     assert await words_in_snapshots(shop.world) in (set(), {source, made})
 
 
+@without_interim_snapshots()
 @simulated(nodes=7, evict_after_s=5.0)
 async def test_a_shard_that_is_given_up_serves_with_few_shares_though_every_voter_has_restarted(shop):
     await shop.store(record("r", "text"))

@@ -9,7 +9,7 @@ from efface.cluster.recovery import SECEDED
 from tests.simulation.faults import Faults
 from tests.simulation.plain import record
 from tests.simulation.scenarios import NEVER_S, delay, is_a
-from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.scripted import reach, simulated, within, without_interim_snapshots
 from tests.simulation.test_recovery import LOST, OLD_SIDE, apart
 
 SEVEN = {"nodes": 7, "voters": 3}
@@ -110,6 +110,7 @@ async def test_nobody_begins_for_a_cut_off_minority_or_for_voters_that_start_las
     assert shop.world.etcd.state.era.number == 0
 
 
+@without_interim_snapshots()
 @pytest.mark.usefixtures("three_voters")
 @pytest.mark.parametrize("has_log", [False, True])
 @simulated(**SEVEN)

@@ -1286,6 +1286,7 @@ class GivenUp(Reply):
     moved_tenants: list[str]
     nodes: list[str]  # that held it and are down; their keys are destroyed once they have been away for evict_after_s
     open_erasures: int
+    has_copies: bool = False  # then nothing is lost: the recovery bundle has every write that the snapshot lacks
 
 
 class Cluster(Reply):

@@ -105,7 +105,7 @@ def replace(folder: Path, name: str, address: str, yes: bool, wait: bool) -> Non
 def give_up(folder: Path, shard: int, key: Path | None, yes: bool) -> None:
     """Stop waiting for a lost shard's replicas, so that its erasures complete.
 
-    It is refilled from the newest snapshot, and from any old or partial copy on a node that is up.
+    It is refilled from the newest snapshot, the bundle's copies of later writes, and any copy on a node that is up.
     """
     if not yes:
         confirm(f"Give up shard {shard}? What was written to it since the newest snapshot may be lost for good.")
@@ -117,18 +117,24 @@ def give_up(folder: Path, shard: int, key: Path | None, yes: bool) -> None:
     else:
         say(f"Shard {shard} is given up. There is no snapshot, so it begins again from what is left.")
         lost = "all that it held"
-    say(f"Lost: {lost}, for {counted(len(given.tenants), 'tenant')}, unless a node that is up has a copy.")
-    say("Send their writes again.")
+    tenants = counted(len(given.tenants), "tenant")
+    if given.has_copies:
+        say(f"The recovery bundle has copies of {lost}, for {tenants}. No acknowledged write is lost.")
+    else:
+        say(f"Lost: {lost}, for {tenants}, unless a node that is up has a copy.")
+        say("Send their writes again.")
     for tenant in given.tenants:
         say(f"  {printable(tenant)}")
-    if given.snapshot:
+    if given.has_copies:
+        say("Look at `efface status` once it serves: it warns if the snapshot or a copy proves damaged.")
+    elif given.snapshot:
         say("Look at `efface status` once it serves: if the snapshot proves damaged, that gives an earlier time.")
     if given.nodes:
         say(
             f"The keys of {', '.join(given.nodes)} are destroyed once they have been away for evict_after_s. "
             f"That completes {counted(given.open_erasures, 'open erasure')}. `efface status` shows the progress."
         )
-    if given.snapshot:
+    if given.snapshot or given.has_copies:
         _unlock_snapshots(folder, key or folder / "recovery.key")
 
 

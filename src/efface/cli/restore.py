@@ -123,7 +123,11 @@ def restore(
         say("This is a drill. Its cluster has its own signing keys, tokens and places, and the other is untouched.")
         say("It is an export: no erasure in the other reaches it, and no certificate covers it. Destroy it afterwards.")
     else:
-        if not done.survey.folders:
+        if _loses_no_write(done.survey):
+            say("The writes since the snapshot come back from the bundle. `efface status` will warn if any is missing.")
+        elif done.survey.folders and done.survey.keeps_carbons:
+            say("Those of which the bundle has copies come back from there.")
+        elif not done.survey.folders:
             taken_ms = done.survey.remains.state.snapshots.by_id[done.survey.snapshot].at_ms
             say(f"What cannot be brought back: writes since {rfc3339(taken_ms)}. Send them again.")
         if lease_s := done.survey.remains.state.leases.longest_s:
@@ -156,6 +160,12 @@ async def _check(source: Source) -> None:
     elif caveat := restoring.caveat_of(found):
         say(f"Certificates would say that the restore could not be checked: {caveat}.")
     say("A restore would work. Nothing was stored.")
+
+
+def _loses_no_write(found: Survey) -> bool:
+    state = found.remains.state
+    is_whole = found.keeps_carbons and not found.folders and found.restorable[found.snapshot]
+    return is_whole and all(state.snapshots.is_made_whole(found.snapshot, n) for n in range(len(state.shards)))
 
 
 def _describe(found: Survey, findings: Findings | None) -> None:

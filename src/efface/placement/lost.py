@@ -205,11 +205,14 @@ class LostShards:
             moved_tenants=sorted(name for key, name in names.items() if snapshot and key in snapshot.ranges),
             nodes=[name for name in state.shards[number].holders if name in self._down()],
             open_erasures=sum(len(batch.kinds) for key in held for batch in self._ledger.tally.open.get(key, ())),
+            has_copies=number in state.snapshots.given_up and state.snapshots.given_up[number].has_carbons,
         )
 
 
 def _reminder(given: s.GivenUp) -> str:
     """For an operator who runs the command again, and never saw its first answer."""
+    if given.has_copies:
+        return "It was given up earlier, and the recovery bundle had copies of its writes"
     since = f" since {given.snapshot_at or f'the snapshot {given.snapshot}'}" if given.snapshot else ""
     names, more = ", ".join(given.tenants[:TENANTS_NAMED]) or "none", len(given.tenants) - TENANTS_NAMED
     rest = f" and {more:,} more" if more > 0 else ""

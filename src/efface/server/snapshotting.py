@@ -44,8 +44,8 @@ class Snapshotting(Front):
         self._snapshot(snapshot)
         await self.decide(c.DeleteSnapshot(snapshot, grant.id))
         if self.state.snapshots.is_last_base(snapshot) and not self.state.snapshots.in_use(snapshot):
-            problem = "this snapshot has the only backup of some writes, since the bundle has dropped its copies"
-            raise Refused(409, "snapshot_in_use", f"{problem}. Take a newer snapshot first, or delete all the others")
+            problem = "this snapshot has the only backup of some writes, since the bundle has no copies of them"
+            raise Refused(409, "snapshot_in_use", f"{problem}. Take a newer snapshot first")
         if snapshot in self.state.snapshots.by_id:
             raise Refused(409, "snapshot_in_use", "replicas are being filled from this snapshot")
         return s.Empty()

@@ -143,6 +143,11 @@ class Replica:
         self.uncompared = ()
         self.publish()
 
+    @property
+    def shows_all(self) -> bool:
+        """Whether readers have been free to see all that it holds."""
+        return self.phase.may_read and not any(slice_.unconfirmed for slice_ in self._unconfirmed)
+
     def note_caught_up(self) -> None:
         self.is_caught_up = True
         self.publish()

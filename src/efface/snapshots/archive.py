@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
+from efface.bundle.carbons import secret_from
 from efface.bundle.copies import Damaged
 from efface.bundle.stores.objects import ArchiveError, TakenOver, own_names
 from efface.cluster.control import commands as c
@@ -106,7 +107,10 @@ class Archive:
             return cls(site, secret, Catalog(name or f"{CONTENT}{secrets.token_hex(8)}", site.credentials), tag)
         for key in filter(None, (secret, inherited)):
             with contextlib.suppress(ArchiveError):
-                return cls(site, secret, head.catalog(key), tag)
+                catalog = head.catalog(key)
+                if key != secret:
+                    catalog.carbon_secrets.insert(0, secret_from(key))
+                return cls(site, secret, catalog, tag)
         raise ArchiveError(f"{site.bundle.place} is damaged, or a restored cluster has taken it over")
 
     async def _write_manifests(self) -> None:

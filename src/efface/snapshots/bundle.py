@@ -123,6 +123,7 @@ class Catalog(Struct):
     ready: list[int] = []
     manifests: dict[int, ManifestRef] = {}  # by shard
     commits: int = 0
+    carbon_secrets: list[bytes] = []  # of the clusters that this one was restored from, the latest first
 
     @property
     def version(self) -> tuple[int, int]:

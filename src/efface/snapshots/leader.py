@@ -16,16 +16,18 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, now_s, together
 from efface.bundle.carbons import public_key_of, secret_from
-from efface.bundle.stores.objects import ArchiveError, Full, ObjectStore, TakenOver, Unfit
+from efface.bundle.stores.objects import ArchiveError, Full, ObjectStore, TakenOver, Unfit, fetch
 from efface.bundle.succession import require_unclaimed
 from efface.cluster.control import calls as control_calls
+from efface.cluster.control import carbons
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.keys.vault import Vault
 from efface.erasure.ledger import Ledger
 from efface.proof.receipt import Signer
-from efface.shard.facts.access import GetCarbonSecret
+from efface.shard.facts.access import GetCarbonSecrets
 from efface.snapshots.archive import Archive
+from efface.snapshots.bundle import HEAD
 from efface.snapshots.election import Election, NotShared
 from efface.snapshots.heartbeats import HEARTBEAT_S
 from efface.snapshots.leadership import Leadership
@@ -85,7 +87,7 @@ class SnapshotLeader:
         self._failing_s = 0.0
         self._first_failed: tuple[object, float] = None, 0.0  # at which work, and when; it outlasts a turn as leader
         self._reported_s = self._searched_s = float("-inf")
-        self._env.net.handle(GetCarbonSecret, self._carbon_secret)
+        self._env.net.handle(GetCarbonSecrets, self._carbon_secrets)
 
     async def run(self) -> None:
         await together(
@@ -112,6 +114,8 @@ class SnapshotLeader:
         self._outlook.update(self._founded_ms)
         since_s = self._since_scheduled.seconds(snapshots.last_scheduled_ms or self._founded_ms, env.wall_ms())
         due = schedule.due(snapshots, env.settings, since_s, env.wall_ms(), self._founded_ms)
+        if not due and carbons.need_snapshot(self._state):
+            due = schedule.interim(snapshots, env.wall_ms())
         looks_out = snapshots.abandoned or snapshots.bundle_abandonments or self._late_sheets.watched
         if env.node not in self._state.usable_voters or not (due or self._has_duties or looks_out):
             election.leads = False
@@ -351,11 +355,15 @@ class SnapshotLeader:
             return True
         return False
 
-    async def _carbon_secret(self, call: GetCarbonSecret) -> bytes:
+    async def _carbon_secrets(self, call: GetCarbonSecrets) -> list[bytes]:
         await self._follower.reach(call.position)
         if call.name != self._snapshots.secret:
             raise Unavailable("the snapshots have a new key")
-        return secret_from(await self._secret())
+        secret, former = await self._secret(), []
+        if call.with_former:
+            site = self._sites.at()
+            former = site.own_head((await fetch(site.bundle, HEAD)).data).catalog(secret).carbon_secrets
+        return [secret_from(secret), *former]
 
     async def _secret(self) -> bytes:
         name, config = self._snapshots.secret, self._env.config

@@ -270,7 +270,9 @@ class Leadership:
         """Until a shard has been thinned, a step of a deleted snapshot may still be under way there."""
         wanted, shards = self._retention(), range(len(self._state.shards))
         is_thinned = all(self._thinned.get(shard) == wanted for shard in shards)
-        return is_thinned and not self._snapshots.kept and not self.archive.catalog.manifests
+        return is_thinned and not (
+            self._snapshots.kept or self._snapshots.carbon_bases or self.archive.catalog.manifests
+        )
 
     async def _sweep(self) -> NoReturn:
         shards, swept_s = range(len(self._state.shards)), float("-inf")
@@ -302,15 +304,15 @@ class Leadership:
             self._load_trouble = ""
 
     async def _refill(self) -> NoReturn:
-        snapshots, loads = self._snapshots, dict[int, asyncio.Task[None]]()  # by the position of each giving up
+        snapshots, loads = self._snapshots, dict[tuple[int, int], asyncio.Task[None]]()  # by shard and position
         async with TaskGroup() as group:
             while True:
-                due = {one.position: (shard, one) for shard, one in snapshots.refills.items() if not one.unemptied}
-                for position in [position for position in loads if position not in due]:
-                    loads.pop(position).cancel()
-                for position, (shard, refill) in due.items():
-                    if position not in loads:
-                        loads[position] = group.start(self._refill_shard(shard, refill))
+                due = {(shard, one.position): one for shard, one in snapshots.refills.items() if not one.unemptied}
+                for key in [key for key in loads if key not in due]:
+                    loads.pop(key).cancel()
+                for key, refill in due.items():
+                    if key not in loads:
+                        loads[key] = group.start(self._refill_shard(key[0], refill))
                 await self._follower.changed.wait(60)
         raise AssertionError("unreachable")
 

@@ -4,12 +4,14 @@ from collections.abc import Iterator
 
 from efface.base.ages import Age
 from efface.base.config.places import unshared_places
+from efface.cluster.control import carbons
 from efface.cluster.control.follower import StateFollower
 from efface.proof.documents import rfc3339
 from efface.snapshots.election import Election
 from efface.snapshots.take import schedule
 
 FALLBACK_SHOWN_MS = 24 * 3600 * 1000
+UNCOPIED = "until the next snapshot is ready, some writes are only on their shards' three disks"
 
 
 class Outlook:
@@ -40,11 +42,17 @@ class Outlook:
                 writes = f"its writes since {rfc3339(one.whole_at_ms)}" if one.whole_at_ms else "all its writes"
                 yield f"shard {shard} was given up, and its snapshot was damaged: send {writes} again"
 
+    def _lacks_base(self) -> bool:
+        snapshots = self._snapshots
+        is_behind = snapshots.newest_current < snapshots.least_base if snapshots.marker else snapshots.has_just_failed
+        return is_behind and carbons.is_large(self._state) and carbons.need_snapshot(self._state)
+
     def _problems(self) -> dict[str, str]:
         election, has_archive = self._election, self._snapshots.marker
         return {
             "snapshots_unwritable": election.unwritable and f"cannot lead the snapshots: {election.unwritable}",
             "snapshots_unseen": election.blindness if has_archive and election.unseen else "",
+            "snapshot_awaited": UNCOPIED if has_archive and self._lacks_base() else "",
             "snapshot_repair": (
                 "the newest snapshot is damaged, and has yet to be replaced"
                 if schedule.needs_repair(self._snapshots)
@@ -61,6 +69,7 @@ class Outlook:
         return {
             "snapshots_unshared": "" if snapshots.marker else unshared,
             "snapshots_out_of_sight": election.blindness if snapshots.marker and not election.unseen else "",
+            "snapshot_lacking": UNCOPIED if not snapshots.marker and self._lacks_base() else "",
             "snapshot_failed": failure and f"the last snapshot failed: {failure}",
             "snapshots_damaged": damaged and f"damaged snapshots: {damaged}; see `efface snapshot list`",
             "refill_damaged": "; ".join(self._fallbacks()),

@@ -86,12 +86,23 @@ def give_up(state: StateFields, command: c.GiveUp) -> None:
     snapshots.refills[command.shard] = Refill(state.position, command.snapshot, nodes)
     earlier = snapshots.given_up.get(command.shard)  # the cluster itself may begin a refill again
     snapshots.given_up[command.shard] = GivingUp(
-        command.request or (earlier.request if earlier else ""), command.snapshot
+        command.request or (earlier.request if earlier else ""),
+        command.snapshot,
+        snapshots.is_made_whole(command.snapshot, command.shard),
     )
     state.reload([command.shard])
     if command.damage_found_ms:
         older = snapshots.by_id.get(command.snapshot)
         state.losses.fallbacks[command.shard] = Fallback(command.damage_found_ms, older.at_ms if older else 0)
+
+
+def end_restore(state: StateFields) -> None:
+    """If it has kept the carbons, each shard has yet to get the records that have moved to it since the snapshot."""
+    snapshots = state.snapshots
+    if (loaded := snapshots.by_id.get(snapshots.restoring)) and snapshots.carbon_markers:
+        for number in sorted({number for key in loaded.ranges for number in state.tenants[key].shards}):
+            snapshots.refills[number] = Refill(state.position, snapshots.restoring, (), is_loaded=True)
+    snapshots.restoring = ""
 
 
 def advance(state: StateFields, command: c.Emptied | c.Refilled) -> None:

@@ -14,6 +14,7 @@ MOVES_KEPT = 10
 LOSSES_KEPT = 100  # of each snapshot
 OUTDATED = "head"  # the name of the loss that an old or lost head is
 _OUTDATED_REASON = "the bundle was lost, or went back to an old copy"
+_ABANDONED_REASON = "its place was abandoned"
 
 
 class Snapshot(Struct):
@@ -25,6 +26,7 @@ class Snapshot(Struct):
     ranges: dict[bytes, tuple[tuple[int, ...], tuple[int, ...]]] = {}  # starts and owners of tenants moved since
     damage: dict[str, c.Loss] = {}  # by object. The rest of the snapshot is kept, and can be restored
     rolled_back: tuple[int, ...] = ()  # as in `Snapshots`, when it was taken
+    is_interim: bool = False  # as in `TakeSnapshot`
 
     @property
     def is_whole(self) -> bool:
@@ -83,6 +85,7 @@ class GivingUp(Struct):
 
     request: str
     snapshot: str
+    has_carbons: bool = False  # of every write that the snapshot lacks
 
 
 class Snapshots(Struct):
@@ -113,6 +116,9 @@ class Snapshots(Struct):
     is_word_void: bool = False  # such a leader sent the last `ArchiveCommitted`, and so the command that follows it
     carbon_keys: dict[str, bytes] = {}  # the latest, by the name of its secret
     built_on: int = 0  # the carbons and a snapshot with a lower number may both lack a write
+    carbon_bases: dict[int, int] = {}  # the same by shard, as of when its carbons began. Only of those that have any
+    carbon_markers: tuple[str, ...] = ()  # earlier markers of this archive, whose carbons still count
+    carbons_until: int = 0  # however few the nodes are, carbons are made until a snapshot from this number on is whole
 
     def __post_init__(self) -> None:
         """Works out what a checkpoint of an earlier release lacks."""
@@ -171,6 +177,24 @@ class Snapshots(Struct):
         return max((snapshot.number for snapshot in self.by_id.values() if snapshot.is_whole), default=0)
 
     @property
+    def newest_current(self) -> int:
+        """The newest whole one that no restore has rolled back."""
+        return max(self._current(), default=0)
+
+    def _current(self) -> list[int]:
+        return [one.number for one in self.by_id.values() if one.is_whole and one.number not in self.rolled_back]
+
+    @property
+    def least_base(self) -> int:
+        """The lowest number of a snapshot that the carbons of every shard bring up to date."""
+        return max([self.built_on, *self.carbon_bases.values()])
+
+    @property
+    def has_just_failed(self) -> bool:
+        last = next((one for one in reversed(self.by_id.values()) if one.state != "running"), None)
+        return last is not None and last.state == "failed" and last.detail != _ABANDONED_REASON
+
+    @property
     def has_outdated(self) -> bool:
         return any(number <= self.outdated_through for number in self.kept)
 
@@ -181,6 +205,9 @@ class Snapshots(Struct):
                 return name if move.was_to_abandon and places.items() <= move.target.items() else None
         return None
 
+    def next_interim(self, now_ms: int) -> c.TakeSnapshot:
+        return c.TakeSnapshot(f"auto-{self.taken + 1}", now_ms, None, is_interim=True)
+
     def is_ready(self, snapshot: str) -> bool:
         return snapshot in self.by_id and self.by_id[snapshot].state == "ready"
 
@@ -189,9 +216,33 @@ class Snapshots(Struct):
         return snapshot in loaded or (operation is not None and self.rebuilds[operation].snapshot == snapshot)
 
     def is_last_base(self, snapshot: str) -> bool:
-        """Whether, without it, there would still be snapshots, but none that the carbons bring up to date."""
+        """Whether the carbons and the other snapshots lack some of its writes.
+
+        The very last one may go if the archive is in trouble, since that can be the only way out.
+        """
+        if self.carbon_bases:
+            least, one = min(self.least_base, self.newest_current), self.by_id.get(snapshot)
+            is_last = one is not None and [number for number in self._current() if number >= least > 0] == [one.number]
+            return is_last and (len(self.kept) > 1 or not self.trouble)
+        # The primaries of release 0.3.0 logged only `built_on`.
         bases = [name for name, each in self.by_id.items() if each.is_whole and each.number >= self.built_on > 0]
         return bases == [snapshot] and len(self.kept) > 1
+
+    def is_made_whole(self, snapshot: str, shard: int) -> bool:
+        """Whether the shard's carbons have every write that this snapshot lacks. "" stands for none."""
+        one = self.by_id.get(snapshot)
+        number = one.number if one and one.is_whole and one.number not in self.rolled_back else 0
+        return shard in self.carbon_bases and number >= max(self.carbon_bases[shard], self.built_on)
+
+    def counts_carbons_of(self, marker: str) -> bool:
+        return bool(marker) and marker in (self.marker, *self.carbon_markers)
+
+    def _carry_carbons(self) -> None:
+        """Before the archive gets a new marker."""
+        self.carbon_markers = (*self.carbon_markers, self.marker)[-MOVES_KEPT:]
+
+    def end_carbons(self) -> None:
+        self.carbon_bases, self.carbon_markers, self.built_on = {}, (), 0
 
     def is_loading(self, shard: int) -> bool:
         """Whether the shard's replicas are being filled from a snapshot, and so take no role."""
@@ -206,15 +257,20 @@ class Snapshots(Struct):
             case c.TakeSnapshot() if command.id not in self.by_id:
                 self.taken += 1
                 self.by_id[command.id] = Snapshot(
-                    self.taken, command.at_ms, command.by is None, rolled_back=self.rolled_back
+                    self.taken,
+                    command.at_ms,
+                    command.by is None,
+                    rolled_back=self.rolled_back,
+                    is_interim=command.is_interim,
                 )
-                if command.by is None:
+                if command.by is None and not command.is_interim:
                     self.last_scheduled_ms = command.at_ms
             case c.EndSnapshot() if command.id == self.taking and (command.failure or not self.is_word_void):
                 snapshot = self.by_id[command.id]
                 snapshot.state, snapshot.detail = "failed" if command.failure else "ready", command.failure
                 if snapshot.is_whole:
                     self._fail_through(self.outdated_through, _OUTDATED_REASON)
+                    self.carbons_until = self.carbons_until if snapshot.number < self.carbons_until else 0
             case c.SnapshotsDamaged():
                 self._mark(command.losses)
             case c.ArchiveOutdated():
@@ -229,6 +285,8 @@ class Snapshots(Struct):
                 self.archive, self.version = command.archive, command.version
             case c.DeleteSnapshot() if not (self.in_use(command.id) or self.is_last_base(command.id)):
                 self.by_id.pop(command.id, None)
+            case c.CarbonsBegun() if command.marker == self.marker:
+                self.carbon_bases[command.shard] = command.builds_on
             case c.CarbonsBuildOn() if command.number <= self.newest_whole:
                 self.built_on = max(self.built_on, command.number)
             case c.CarbonKey() if command.secret == self.secret and not self.carbon_key:
@@ -239,7 +297,7 @@ class Snapshots(Struct):
                 self.abandoned = {old: at_ms for old, at_ms in self.abandoned.items() if old not in command.found}
             case c.AbandonArchive() if (command.marker, command.taken) == (self.marker, self.taken) and not self.kept:
                 self._abandon(command.at_ms)
-            case c.CloseArchive() if command.taken == self.taken and not self.kept:
+            case c.CloseArchive() if command.taken == self.taken and not self.kept and not self.carbon_bases:
                 self.marker, self.unpurged = "", ()
             case c.ArchiveTrouble():
                 self.trouble = command.reason
@@ -253,8 +311,6 @@ class Snapshots(Struct):
             case c.EndRebuild() if command.id == self.rebuilding:
                 rebuild = self.rebuilds[command.id]
                 rebuild.state, rebuild.detail = "failed" if command.failure else "done", command.failure
-            case c.RestoreLoaded():
-                self.restoring = ""
         if not (self.marker or self.taking or self.moving):  # nobody leads then, so nobody would take a report back
             self.trouble = ""
 
@@ -313,7 +369,9 @@ class Snapshots(Struct):
                 self.salvaged_turn, self.trouble = self.version[0], ""
         elif move.abandon:
             if not command.marker:
-                self._fail_through(self.taken, "its place was abandoned")
+                self._fail_through(self.taken, _ABANDONED_REASON)
+            elif self.carbon_bases:
+                self._carry_carbons()
             if command.leaves_versions:
                 self.abandoned[command.id] = move.at_ms
             self._abandon(move.at_ms)
@@ -367,12 +425,17 @@ class Snapshots(Struct):
             if self.is_frozen:
                 self.abandoned[name] = move.at_ms
             move.stage, move.failure = "ended", "the cluster was lost"
+        if command.keeps_carbons:
+            self._carry_carbons()
+        else:
+            self.end_carbons()
+        self.carbons_until = self.taken + 1 if command.keeps_carbons else 0
         if command.abandons_ms:
             self._abandon(command.abandons_ms)
         self.inherited = tuple(self.abandoned)
         self._leave(_places_in(settings, PLACE_KEYS), self.abandoned)  # the restore may have been given copies
         self.marker, self.trouble, self.is_drill = command.marker, "", self.is_drill or command.drill
-        self.salvaged_turn, self.is_word_void, self.built_on = 0, False, 0
+        self.salvaged_turn, self.is_word_void = 0, False
         self.restored_at, self.restoring, self.refills, self.given_up = position, command.snapshot, {}, {}
 
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from efface.base.era import Era
 from efface.cluster.control import (
+    carbons,
     cells,
     joining,
     nights,
@@ -217,6 +218,8 @@ class ClusterState(StateFields):
                 self.note(command.shard, Event.MERGE, [command.node])
             case c.Restored():
                 self._restored(command)
+            case c.RestoreLoaded():
+                refills.end_restore(self)
             case c.StartRebuild() if command.id not in self.snapshots.rebuilds:
                 self.snapshots.apply(command)
                 if any(len(shard.wanted) < REPLICAS for shard in self.shards):
@@ -243,14 +246,18 @@ class ClusterState(StateFields):
         if isinstance(command, c.Erase | c.RemoveToken) and self.bundle.decided_at:
             self.bundle.irrevocable_at = self.position
         if isinstance(command, c.Found | c.Restored | c.Restarted | c.Retire | c.Revoke):
-            version = self.version
+            version, size = self.version, self.size
             self.count_members()
+            if self.snapshots.carbon_bases and self.size < carbons.LEAST_NODES <= size:
+                self.snapshots.carbons_until = self.snapshots.taken + 1
             if self.version != version:
                 upgrade.leave_version(self, version)
             if version < READS_ALL_SINCE <= self.version:
                 self.outside.owe_sweeps(self.position)
             if self.min_disks < regrouping.DISKS or isinstance(command, c.Restored):
                 self.losses.write_sets.clear()
+        if self.snapshots.carbon_bases and not carbons.archive_for(self):
+            self.snapshots.end_carbons()
 
     def _found(self, command: c.Found) -> None:
         self.nodes = {member.name: Node(member) for member in command.members}
@@ -278,6 +285,8 @@ class ClusterState(StateFields):
         self.snapshots.restore(command, self.position, self.settings.values)
         self.snapshots.inherits_plain |= not self.settings.values.get("encrypt")
         self.settings.restore(self.position)
+        if command.keeps_carbons:  # they have the records where the ranges are now (`refills.end_restore`)
+            return
         # Each slice is loaded into the shard that it was saved from, so the ranges go back to where they were then.
         restored = self.snapshots.by_id.get(command.snapshot)
         earlier = dict(restored.ranges) if restored else {}

@@ -48,13 +48,14 @@ class RequireNoHistory(UseSheets[None]):
     shard: int
 
 
-class GetCarbonSecret(Call[bytes]):
-    """To the coordinator."""
+class GetCarbonSecrets(Call[list[bytes]]):
+    """To the coordinator. The present one comes first."""
 
     own_node_only = True
 
     position: int
     name: str  # of the snapshots' secret
+    with_former: bool  # those of the clusters that this one was restored from
 
 
 class Access:
@@ -65,7 +66,7 @@ class Access:
         self._open_store = cache(open_store)
         self._stand_in = "", 0.0  # and until when
         self._found_closed = False  # the gate, at the last look
-        self._secrets: dict[str, bytes] = {}
+        self._public_keys: dict[str, bytes] = {}  # by the name of the secret, where the log has none
         for kind in UseSheets.__subclasses__():
             self._env.net.handle(kind, self._serve)
 
@@ -75,14 +76,15 @@ class Access:
 
     async def public_key(self) -> bytes:
         """It seals carbons."""
-        return self._state.snapshots.carbon_key or public_key_of(await self.secret())
+        snapshots = self._state.snapshots
+        if not (public := snapshots.carbon_key or self._public_keys.get(name := snapshots.secret)):
+            self._public_keys = {name: (public := public_key_of((await self.secrets())[0]))}
+        return public
 
-    async def secret(self) -> bytes:
-        """It opens them."""
-        if (name := self._state.snapshots.secret) not in self._secrets:
-            call = GetCarbonSecret(self._state.position, name)
-            self._secrets = {name: await self._env.net.call(Address(self._env.node, "coordinator"), call, CALL_S)}
-        return self._secrets[name]
+    async def secrets(self, with_former: bool = False) -> list[bytes]:
+        """They open them."""
+        call = GetCarbonSecrets(self._state.position, self._state.snapshots.secret, with_former)
+        return await self._env.net.call(Address(self._env.node, "coordinator"), call, CALL_S)
 
     async def names(self, shard: int) -> list[str]:
         return await self._ask(shard, ListSheets(self._state.position, shard))

@@ -23,8 +23,7 @@ from efface.bundle.facts import PARALLEL, Binder, items_key
 from efface.bundle.sealing import new_key
 from efface.bundle.stores.objects import Full
 from efface.cluster.control import commands as c
-from efface.cluster.control.model import majority
-from efface.cluster.control.state import ClusterState
+from efface.cluster.control.carbons import archive_for, await_archive
 from efface.engine.heads import keys_in
 from efface.engine.slice import size_of
 from efface.shard.facts import rows
@@ -37,6 +36,9 @@ CARBON_ITEMS = 512
 SMALL_CARBONS = 32  # then the smallest are merged
 CARBONS_A_STEP = 8
 UNSAVED_ITEMS = 4096  # then they are saved though no client waits
+SMALL_SHARD_ITEMS = 4096  # such a shard is copied whole when its carbons begin, so they need no snapshot
+SNAPSHOT_BYTES, SNAPSHOT_SHARE = 64 << 20, 0.1  # carbons beyond both this size and this share of the shard get one
+OPENING_S = 10.0  # for which writes wait for the archive. Only the bundle may stop them for longer
 
 
 class Leader(Protocol):
@@ -44,18 +46,16 @@ class Leader(Protocol):
 
     async def propose(self, *commands: c.Command) -> int: ...
 
-    async def caught_up(self) -> None: ...
+    async def merged(self) -> None: ...
+
+    async def synced(self) -> None: ...
 
     async def committed(self) -> None: ...
 
+    @property
+    def ticket(self) -> int: ...
 
-def archive_for(state: ClusterState) -> str:
-    """Carbons are made only while the snapshots are a custodian, so that certificates list an abandoned bundle.
-
-    Nor are they made if nobody could ever open them.
-    """
-    is_needed = state.bundle.shared and state.size - state.min_disks >= majority(state.size)
-    return state.snapshots.marker if is_needed and state.snapshots.carbon_key != b"" else ""
+    def note_copied(self, ticket: int) -> None: ...
 
 
 def _fullness(summary: Summary) -> float:
@@ -71,17 +71,37 @@ class Carbons:
         self._doomed: dict[bytes, None] = {}  # those whose items are to be copied again
         self._covered: set[bytes] = set()  # those that a snapshot has made needless
         self._dropping: set[bytes] = set()  # the tenants that have forgotten items
-        self._archive = ""  # for which it has read the carbons of earlier terms
+        self._archive = ""  # for which it has taken up the carbons of earlier terms, or begun anew
+        self._has_waited = False  # for the archive to open, in vain
         self._purged_through = 0  # a position of the log
         self.lacks_room = False  # more of them would take what the bundle's disk keeps for erasures
 
     @property
+    def are_needed(self) -> bool:
+        """Whether a change is shown only after a saving."""
+        return bool(archive_for(self._state)) or (await_archive(self._state) and not self._has_waited)
+
+    @property
     def are_in_use(self) -> bool:
-        return bool(archive_for(self._state) or self._archive or self._binding.held.archive)
+        return self.are_needed or bool(self._archive or self._binding.held.archive)
+
+    @property
+    def have_changes(self) -> bool:
+        """That no saving has taken yet."""
+        return bool(self._changed)
+
+    @property
+    def must_begin_or_end(self) -> bool:
+        return (archive := archive_for(self._state)) != self._archive or (bool(archive) and self._is_unlogged)
+
+    @property
+    def _is_unlogged(self) -> bool:
+        state = self._state
+        return self._replica.number not in state.snapshots.carbon_bases and state.version >= c.CarbonsBegun.since
 
     def note(self, tenant: bytes, keys: Iterable[bytes]) -> bool:
         """In the step in which these items are put. Returns whether many wait."""
-        if not archive_for(self._state):
+        if not self.are_in_use:
             return False
         (changed := self._changed.setdefault(tenant, {})).update(dict.fromkeys(keys))
         return len(changed) >= UNSAVED_ITEMS
@@ -119,26 +139,29 @@ class Carbons:
             yield unchanged
             return
         await self._binding.claim()
-        await self._primary.caught_up()  # until then the carbons may have more than the slice
-        if not (archive := archive_for(self._state)):
-            yield lambda binder: replace(binder, carbons={}, archive="")
+        await self._primary.merged()  # until then the carbons may have more than the slice
+        if not (archive := await self._open_archive()):
+            await self._primary.synced()
+            yield lambda binder: replace(binder, carbons={}, archive="", builds_on=0)
             self._archive, self._changed = "", {}
             self._forget_unlisted()
+            self._primary.note_copied(0)
             return
-        if archive != self._archive:
-            await self._begin(archive)
+        begin = await self._begin(archive) if self.must_begin_or_end else unchanged
         old = await self._retire()
         taken: list[tuple[bytes, list[bytes]]] = []
         new: dict[bytes, Summary] = {}
 
         def edit(binder: Binder) -> Binder:
+            binder = begin(binder)
             kept = {key: at for key, at in binder.carbons.items() if key not in old}
             return replace(binder, carbons=kept | dict.fromkeys(new))
 
         try:
             with self._binding.writing() as writing:
-                await self._copy_changes(writing, taken, new)
-                await self._primary.committed()
+                ticket = await self._copy_changes(writing, taken, new)
+                await self._primary.synced()
+                await self._replica.follower.bundled(self._relied_on(tenant for tenant, _ in taken))
                 yield edit
         except BaseException:
             for tenant, keys in taken:
@@ -148,32 +171,75 @@ class Carbons:
             for key, summary in new.items():
                 self._learn(key, summary)
             self._forget_unlisted()
+        if begin is not unchanged:
+            await self._log_base(archive)
+            self._archive = archive
+        self._primary.note_copied(ticket)
 
-    async def _begin(self, archive: str) -> None:
-        """An earlier primary may have committed more than it has copied. What precedes the first carbon needs none."""
-        binding = self._binding
-        if binding.held.archive != archive:
-            first = Summary({}, {slice_.tenant: slice_.catalog.last_seqno for slice_ in self._replica.slices()}, 0)
-            with binding.writing() as writing:
-                await writing.write(key := new_key(), seal_summary(key, first))
-                builds_on = self._state.snapshots.taken + 1 if binding.held.has_gap else 0
-                await binding.change(
-                    lambda old: replace(old, carbons={key: None}, archive=archive, builds_on=builds_on)
-                )
-        through = dict[bytes, int]()
+    async def _open_archive(self) -> str:
+        """Its marker, or "" if no carbons can be made."""
+        state = self._state
+        if not self._has_waited:
+            with contextlib.suppress(Unavailable):
+                await self._replica.follower.changed.until(lambda: not await_archive(state), OPENING_S, "")
+        self._has_waited = await_archive(state)
+        return archive_for(state)
+
+    def _relied_on(self, tenants: Iterable[bytes]) -> int:
+        """The position through which a restore must have the log, to make sense of these tenants' items."""
+        known = map(self._state.tenants.__getitem__, tenants)
+        return max((max(one.shaped_at, one.flipped_at, one.model_at, one.erased_at) for one in known), default=0)
+
+    async def _begin(self, archive: str) -> Edit:
+        """Notes what the first saving must copy, and returns how it changes the binder."""
+        held, slices = self._binding.held, self._replica.slices()
+        if self._state.snapshots.counts_carbons_of(held.archive):
+            is_whole = await self._take_up()
+            # If the log has not followed them, neither their first snapshot nor a later one need have stayed.
+            builds_on = held.builds_on if is_whole and not self._is_unlogged else await self._next_snapshot()
+            return lambda binder: replace(binder, builds_on=max(binder.builds_on, builds_on))
+        count = sum(len(slice_.catalog.heads) for slice_ in slices)
+        is_small = count <= SMALL_SHARD_ITEMS and self._replica.nbytes <= SNAPSHOT_BYTES
+        for slice_ in slices:
+            self.note(slice_.tenant, slice_.unconfirmed)  # which a snapshot may leave out
+        if is_small:
+            await self._note_since({})
+        builds_on = 0 if is_small else await self._next_snapshot()
+        return lambda binder: replace(binder, carbons={}, archive=archive, builds_on=builds_on)
+
+    async def _take_up(self) -> bool:
+        """An earlier primary may have committed more than it has copied. Returns whether no carbon is lost."""
+        through, is_whole = dict[bytes, int](), True
         async for listed, summary in self.summaries():
             self._learn(listed, summary or Summary({}, {}, 0))
-            self._doomed |= {} if summary else {listed: None}
+            if not summary:
+                self._doomed[listed], is_whole = None, False
             for tenant, seqno in self._known[listed].through.items():
                 through[tenant] = max(seqno, through.get(tenant, 0))
+        await self._note_since(through)
+        self._forget_unlisted()
+        return is_whole
+
+    async def _note_since(self, seqnos: dict[bytes, int]) -> None:
         for slice_ in self._replica.slices():
-            heads, copied = slice_.catalog.heads, through.get(slice_.tenant, 0)
+            heads, copied = slice_.catalog.heads, seqnos.get(slice_.tenant, -1)
             if heads.last_seqno > copied:
                 async for keys in keys_in_steps(slice_):
-                    are_newer = heads.column("seqno", heads.find(keys_in(b"".join(keys)))) > copied
+                    are_newer = heads.column("seqno", heads.find(keys_in(b"".join(keys)))).astype("i8") > copied
                     self.note(slice_.tenant, compress(keys, are_newer.tolist()))
-        self._archive = archive
-        self._forget_unlisted()
+
+    async def _next_snapshot(self) -> int:
+        """The number of the first that will surely have all that has been put."""
+        await self._primary.synced()
+        await self._primary.propose()
+        return self._state.snapshots.taken + 1
+
+    async def _log_base(self, archive: str) -> None:
+        """The log then keeps that snapshot, or has it taken."""
+        number, snapshots, builds_on = self._replica.number, self._state.snapshots, self._binding.held.builds_on
+        is_news = self._is_unlogged or builds_on > max(snapshots.carbon_bases.get(number, 0), snapshots.built_on)
+        if is_news and self._state.version >= c.CarbonsBegun.since:
+            await self._primary.propose(c.CarbonsBegun(number, archive, builds_on))
 
     async def summaries(self) -> AsyncIterator[tuple[bytes, Summary | None]]:
         """The newest first. None for one that is lost."""
@@ -202,15 +268,18 @@ class Carbons:
 
     async def _copy_changes(
         self, writing: Writing, taken: list[tuple[bytes, list[bytes]]], new: dict[bytes, Summary]
-    ) -> None:
-        """Until a step in which none is left, so that no artifact is copied without what it was made from."""
+    ) -> int:
+        """Until a step in which none is left, so that no artifact is copied without what it was made from.
+
+        Returns the primary's ticket in that step.
+        """
         public = await self._binding.access.public_key()
-        is_whole = not self._changed
+        is_whole, ticket = not self._changed, self._primary.ticket
         while not is_whole:
             async with TaskGroup() as group:
                 for _ in range(PARALLEL // 2):
                     items = self._export(taken)
-                    is_whole, key = not self._changed, new_key()
+                    is_whole, ticket, key = not self._changed, self._primary.ticket, new_key()
                     slices = filter(None, (self._replica.find(tenant) for tenant, _ in taken if is_whole))
                     new[key] = summary = Summary(
                         {tenant: rows.rows_of(its) for tenant, its in items.items()},
@@ -223,6 +292,7 @@ class Carbons:
                     if is_whole:
                         break
                     await asyncio.sleep(0)
+        return ticket
 
     def _export(self, taken: list[tuple[bytes, list[bytes]]]) -> Items:
         """One carbon's share of the changes."""
@@ -291,22 +361,28 @@ class Carbons:
             raise Unavailable("the recovery bundle still has the key of a purged copy of writes")
 
     async def tidy(self, save: Callable[[], Awaitable[None]]) -> None:
-        """A give-up loads the newest whole snapshot, so a carbon need not wait for the older ones to go.
-
-        The log then keeps that snapshot. If it is damaged, or the binder is lost, only a new one has every write.
-        """
         if not self.are_in_use:
             return
         await save()
-        gone, state = await self._binding.look(), self._state
+        gone, archive = await self._binding.look(), self._archive
         lost = [key for key, its in self._known.items() if key in gone or (its.rows and items_key(key) in gone)]
         await self._copy_again(lost, save)
-        dates, newest = self._binding.held.carbons, state.snapshots.newest_whole
-        snapshots = state.snapshots
-        if 0 < newest < self._binding.held.builds_on and not (snapshots.taking or snapshots.restoring):
-            await self._primary.propose(
-                c.TakeSnapshot(f"auto-{snapshots.taken + 1}", self._replica.env.wall_ms(), None)
-            )
+        if archive and self._binding.held.archive != archive:  # they may be sealed to a lost cluster's key
+            await self._copy_again(list(self._known), save)
+            await self._binding.change(lambda old: replace(old, archive=old.archive and self._archive))
+        dates = self._binding.held.carbons.values()
+        if None in dates and self._state.snapshots.taken > max(at or 0 for at in dates):  # it costs an entry of the log
+            await self._date_new()
+        await self._drop_covered(save)
+        await self._limit_size()
+
+    async def _drop_covered(self, save: Callable[[], Awaitable[None]]) -> None:
+        """A give-up loads the newest whole snapshot, so a carbon need not wait for the older ones to go.
+
+        The log then keeps that snapshot. If it is damaged, only a new one has every write.
+        """
+        state, snapshots = self._state, self._state.snapshots
+        dates, newest = self._binding.held.carbons, snapshots.newest_current
         if covered := {key for key, taken in dates.items() if taken is not None and taken < newest}:
             if snapshots.built_on < newest and state.version >= c.CarbonsBuildOn.since:
                 await self._primary.propose(c.CarbonsBuildOn(newest))
@@ -316,6 +392,27 @@ class Carbons:
             await self._binding.change(lambda old: replace(old, builds_on=max(old.builds_on, newest)))
             self._covered |= covered & self._known.keys()
             await save()
+
+    async def _limit_size(self) -> None:
+        """Has a snapshot taken, after which all of today's carbons can go."""
+        snapshots, nbytes = self._state.snapshots, sum(summary.nbytes for summary in self._known.values())
+        is_busy = snapshots.taking or snapshots.moving or snapshots.trouble
+        if nbytes > max(SNAPSHOT_BYTES, SNAPSHOT_SHARE * self._replica.nbytes) and not is_busy:
+            taken = await self._date_new()
+            if snapshots.taken == taken:
+                await self._primary.propose(snapshots.next_interim(self._replica.env.wall_ms()))
+
+    async def _date_new(self) -> int:
+        """Gives each new carbon the number of the last snapshot that may lack its items, and returns that."""
+        new = {key for key, at in self._binding.held.carbons.items() if at is None}
+        await self._primary.committed()  # a snapshot leaves out a new record that is not shown yet
+        taken = await self._next_snapshot() - 1
+
+        def dated(old: Binder) -> Binder:
+            return replace(old, carbons={key: taken if key in new else at for key, at in old.carbons.items()})
+
+        await self._binding.change(dated)
+        return taken
 
     async def _copy_again(self, keys: list[bytes], save: Callable[[], Awaitable[None]]) -> None:
         """A few at a time, since clients' writes share these rounds."""

@@ -1,4 +1,4 @@
-"""Gives a shard that was given up the items of its carbons, as a merge would those of a partial replica."""
+"""Gives a shard that was given up or restored the items of its carbons, as a merge would those of a partial replica."""
 
 import asyncio
 
@@ -12,18 +12,22 @@ from efface.shard.replication.primary import Primary
 
 
 async def reclaim(primary: Primary) -> None:
-    """A restore has a new marker, and so takes none: it goes back to the snapshot that the operator has chosen."""
-    archive = primary.facts.binding.held.archive
-    if archive and archive == primary.state.snapshots.marker:
-        if primary.state.snapshots.newest_whole < primary.facts.binding.held.builds_on:
-            primary.facts.carbons.note_loss()
-        summaries = {key: summary async for key, summary in primary.facts.carbons.summaries() if summary}
-        await _take(primary, summaries, artifacts=False)
-        while await _take(primary, summaries, artifacts=True):  # one may have died of a parent that was out of date
-            pass
+    """A restore of an older snapshot takes none, since the operator has chosen to go back to that."""
+    binder, snapshots, carbons = primary.facts.binding.held, primary.state.snapshots, primary.facts.carbons
+    if not snapshots.counts_carbons_of(binder.archive):
+        if primary.replica.number in snapshots.carbon_bases:
+            carbons.note_loss()
+        return
+    if snapshots.newest_current < binder.builds_on:
+        carbons.note_loss()
+    summaries = {key: summary async for key, summary in carbons.summaries() if summary}
+    secrets = await primary.facts.binding.access.secrets(with_former=binder.archive != snapshots.marker)
+    await _take(primary, summaries, secrets, artifacts=False)
+    while await _take(primary, summaries, secrets, artifacts=True):  # one may have died of an out-of-date parent
+        pass
 
 
-async def _take(primary: Primary, summaries: dict[bytes, Summary], artifacts: bool) -> bool:
+async def _take(primary: Primary, summaries: dict[bytes, Summary], secrets: list[bytes], artifacts: bool) -> bool:
     """Whether any was better than the slice's."""
     binding, has_taken = primary.facts.binding, False
 
@@ -31,10 +35,11 @@ async def _take(primary: Primary, summaries: dict[bytes, Summary], artifacts: bo
         living = (each for each in summary.rows.items() if each[1] and _is_here(primary, each[0]))
         return any(Comparison(rows, primary.slice(tenant)).may_be_better(artifacts) for tenant, rows in living)
 
-    secret, keys = await binding.access.secret(), {items_key(key): key for key in summaries}
+    keys = {items_key(key): key for key in summaries}
     wanted = (other for other, key in keys.items() if is_wanted(summaries[key]))
     async for other, stored in binding.read(primary.replica.number, wanted):
-        if (items := open_items(keys[other], secret, stored)) is None:
+        opened = (open_items(keys[other], secret, stored) for secret in secrets)
+        if (items := next((each for each in opened if each is not None), None)) is None:
             primary.facts.carbons.note_loss()
         for tenant, its in (items or {}).items():
             has_taken |= await _adopt(primary, tenant, [i for i in its if (i.head.kind is Kind.ARTIFACT) == artifacts])

@@ -34,7 +34,7 @@ class Saving:
         self._unsaved_bytes = 0
         self._wanted = self._begun = self._ended = 0  # rounds of writing
         self._due, self._progress, self.untidy = Signal(), Signal(), Signal()
-        self._obstacle, self._admitted = "", set[bytes]()
+        self.obstacle, self._admitted = "", set[bytes]()
 
     def note(self, tenant: bytes, facts: list[Fact]) -> None:
         """In the step in which their items are put."""
@@ -47,6 +47,11 @@ class Saving:
     def note_changes(self, tenant: bytes, keys: Iterable[bytes]) -> None:
         """In the step in which any items are put."""
         if self.carbons.note(tenant, keys):
+            self.want_carbons()
+
+    def want_carbons(self) -> None:
+        """Of all that has been put. A round that is under way may have taken that already."""
+        if self._ended >= self._wanted or self.carbons.have_changes:
             self._wanted = self._begun + 1
             self._due.notify()
 
@@ -90,7 +95,7 @@ class Saving:
         try:
             await self._progress.until(lambda: self._ended >= wanted, SAVE_S, "the recovery bundle does not answer")
         except Unavailable as failure:
-            raise Unavailable(self._obstacle or str(failure)) from None
+            raise Unavailable(self.obstacle or str(failure)) from None
 
     async def run(self) -> NoReturn:
         while True:
@@ -108,9 +113,9 @@ class Saving:
             async with self.carbons.saving() as listing:
                 await self.sheets.add(due, listing)
         except Unavailable as failure:
-            self._obstacle = str(failure)
+            self.obstacle = str(failure)
             raise
-        self._saved, self._ended, self._obstacle = through, self._begun, ""
+        self._saved, self._ended, self.obstacle = through, self._begun, ""
         while self._unsaved and self._unsaved[0][0] <= through:
             self._unsaved_bytes -= sum(map(weight_of, self._unsaved.popleft()[2]))
         self._unsaved_keys = {key: noted for key, noted in self._unsaved_keys.items() if noted > through}

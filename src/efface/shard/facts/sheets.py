@@ -250,17 +250,17 @@ class Sheets:
     async def _date_new(self) -> None:
         """The state must be up to date for that, which costs an entry of the log. So it is done once a snapshot."""
         binding, snapshots = self._binding, self._state.snapshots
-        dates = [*binding.held.sheets.values(), *binding.held.carbons.values()]
+        dates = binding.held.sheets.values()
         if (binding.held.recent or None in dates) and snapshots.taken > max((each or 0 for each in dates), default=0):
             async with self._recent_turn:
                 await self._set_recent(binding.held.recent, spills=True)
-            new = {key for key, taken in (binding.held.sheets | binding.held.carbons).items() if taken is None}
+            new = {key for key, taken in binding.held.sheets.items() if taken is None}
             await binding.propose()
 
             def dated(listed: dict[bytes, int | None]) -> dict[bytes, int | None]:
                 return {key: snapshots.taken if key in new else taken for key, taken in listed.items()}
 
-            await binding.change(lambda old: replace(old, sheets=dated(old.sheets), carbons=dated(old.carbons)))
+            await binding.change(lambda old: replace(old, sheets=dated(old.sheets)))
 
     def _is_covered(self, taken: int | None) -> bool:
         """A shard that is being loaded may need any other's facts, and the snapshot of a restore may lack them."""

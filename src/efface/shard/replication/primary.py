@@ -62,7 +62,8 @@ class Primary:
     - Seqnos, record numbers and versions start from its term, so none that an earlier primary gave out comes again.
     - `committed` returns only when every member but the learners has synced all that was put before it and shows it,
       and every later round will learn who those members are.
-    - No member shows a change before it is committed (engine/unconfirmed.py).
+    - No member shows a change before it is committed (engine/unconfirmed.py). Where carbons are made, none shows
+      one before the bundle has it either.
     - Each member gets its changes in the order in which they were put.
     """
 
@@ -89,7 +90,9 @@ class Primary:
         self._uncommitted_bytes = 0
         self._ticket = self._synced = self._committed = 0
         self._last_tickets: dict[bytes, int] = {}  # by tenant: that of the last put that has raised its seqno
-        self._held: deque[tuple[int, int]] = deque()  # the first and last ticket of uncommitted puts that are held back
+        self._held: deque[tuple[int, int, int]] = deque()  # the first and last ticket and size of puts not yet shown
+        self._held_bytes = 0
+        self._copied = 0  # the bundle has the puts through this ticket. -1 while it may lack some of earlier terms
         self._confirmable = self._shown = 0  # the first ticket of the last such put that is committed, and shown here
         self._newly_committed = Signal()
         self._ticks_behind = 0  # of one sync of its own, since the others have ended theirs
@@ -172,7 +175,10 @@ class Primary:
     async def _become_whole(self, finish_writes: Step, replay_facts: Step) -> None:
         """A trusted replica is whole. If none is trusted, each may have lost something else, so all are merged."""
         has_unchecked_files = not self.replica.is_caught_up
+        if not (self.replica.shard.trusted and self.replica.shows_all):
+            self._copied = -1
         if not self.replica.shard.trusted:
+            self.replica.is_caught_up &= not self.facts.carbons.are_needed  # it may be trusted before they are saved
             while not all(node in self._links and self._links[node][0].merged for node in self._to_merge()):
                 await self._progress.wait(1.0)
             while await insist(self._merge_again):
@@ -208,8 +214,11 @@ class Primary:
         self._progress.notify()
 
     async def _until_trusted_have_all(self, but_silent: bool = False) -> None:
-        """Then no record that is here now can be lost, whichever of them leads next."""
-        ticket = self._ticket
+        """Then no record that is here now can be lost, whichever of them leads next, or if all their disks go.
+
+        No carbon is saved while a silent one holds up the commits. So a spare that is to replace it waits for none.
+        """
+        ticket, held = self._ticket, self._held[-1][1] if self._held else 0
 
         def lacks(node: str) -> bool:
             link = self._links[node][0]
@@ -220,8 +229,14 @@ class Primary:
             or self.replica.shard.epoch != self._epoch
             or self._synced < ticket
             or any(map(lacks, self._others(self.replica.shard.trusted)))
+            or (self._lacks_carbon(held) and not (but_silent and self._has_silent_trusted))
         ):
+            self._want_carbons()
             await self._progress.wait(TICK_S)
+
+    @property
+    def _has_silent_trusted(self) -> bool:
+        return any(link.is_silent and link.node in self.replica.shard.trusted for link in self._awaited)
 
     async def _merge_again(self) -> bool:
         """Whether that brought anything: an artifact may have died here of a source that another member has mended."""
@@ -348,6 +363,11 @@ class Primary:
             await every(TICK_S, partial(self._tick, looks))
 
     async def _tick(self, looks: TaskGroup) -> None:
+        if self._held:  # no call need wait for them, and the cluster may have ceased to make carbons
+            self._want_carbons()
+            self._advance()
+        if self._is_tidy and self.facts.carbons.must_begin_or_end:
+            self.facts.want_carbons()
         for link, _ in self._links.values():
             link.tick(min((peer.lateness_s for peer in self._awaited if peer is not link), default=0.0))
         for link in self._awaited:
@@ -456,10 +476,12 @@ class Primary:
             and all(self._links[node][0].reconciled for node in self._others(shard.trusted))
         )
 
-    async def caught_up(self) -> None:
+    async def merged(self) -> None:
         """Then it has every acknowledged write, though some that are half made may have yet to be finished."""
         problem = f"shard {self.replica.number} has too few replicas in sync"
-        await self._progress.until(lambda: not self.current or self._is_caught_up, WRITABLE_S, problem)
+        await self._progress.until(
+            lambda: not self.current or (self._is_checked and self._are_trusted_copied), WRITABLE_S, problem
+        )
         self.check()
 
     async def writable(self, refilling: bool = False) -> None:
@@ -494,6 +516,8 @@ class Primary:
         if full := self._nearly_full(rooms := self._rooms()):
             problem = f"the disk of {', '.join(full)} is nearly full, so shard {self.replica.number} takes no writes"
             raise Refused(503, "disk_full", f"{problem} until there is room; searches and erasures go on")
+        if self._held_bytes > UNCOMMITTED_BYTES:
+            raise Overloaded(f"too many writes to shard {self.replica.number} wait for the recovery bundle")
         if self.facts.carbons.lacks_room:
             problem = f"the disk of the recovery bundle is nearly full, so shard {self.replica.number} takes no writes"
             raise Refused(503, "disk_full", f"{problem} until there is room; searches and erasures go on")
@@ -535,7 +559,7 @@ class Primary:
         first, heads = self._ticket + 1, slice_.catalog.heads
         records = (item.head.key for item in items if item.head.kind is Kind.RECORD)
         new = {key: (self.term, first) for key in records if key not in heads}
-        frames, seqno = frames or {}, heads.last_seqno
+        frames, seqno, bytes_before = frames or {}, heads.last_seqno, self._uncommitted_bytes
         sent = [*again, *self.replica.apply(slice_.tenant, items, new=new, frames=frames, put=(self.term, first))]
         if heads.last_seqno > seqno:
             self._last_tickets[slice_.tenant] = first
@@ -549,7 +573,8 @@ class Primary:
             size = sum(map(size_of, some))
             self._send(slice_, calls.Change(slice_.tenant, some, [], its_new, first, frames=its_frames), size)
         if any(may_wait(item.head) for item in sent):
-            self._held.append((first, self._ticket))
+            self._held.append((first, self._ticket, self._uncommitted_bytes - bytes_before))
+            self._held_bytes += self._held[-1][2]
 
     def drop(self, slice_: Slice, keys: list[bytes]) -> None:
         """Forgets items on every member. Until the next purge, a crash may bring them back as they were last put."""
@@ -584,10 +609,30 @@ class Primary:
             while self._uncommitted and self._uncommitted[0][2] <= self._committed:
                 self._uncommitted_bytes -= self._uncommitted.popleft()[1]
             while self._held and self._held[0][1] <= self._committed and self._are_trusted_copied:
-                self._confirmable = self._held.popleft()[0]
+                if self._lacks_carbon(self._held[0][1]):
+                    break
+                self._confirmable, _, size = self._held.popleft()
+                self._held_bytes -= size
                 self._newly_committed.notify()
             self.turns.let_in()
         self._progress.notify()
+
+    @property
+    def ticket(self) -> int:
+        """That of the last change."""
+        return self._ticket
+
+    def note_copied(self, ticket: int) -> None:
+        """The bundle has what earlier terms have left, and the puts through this ticket."""
+        self._copied = max(self._copied, ticket)
+        self._advance()
+
+    def _lacks_carbon(self, ticket: int) -> bool:
+        return self._copied < ticket and self.facts.carbons.are_needed
+
+    def _want_carbons(self) -> None:
+        if self._is_checked and self._lacks_carbon(self._held[-1][1] if self._held else 0):
+            self.facts.want_carbons()
 
     @property
     def _are_trusted_copied(self) -> bool:
@@ -634,14 +679,24 @@ class Primary:
 
     async def committed(self) -> None:
         """Returns once all that has been put is on the disk of every member but the learners, and shown there."""
-        ticket, new = self._ticket, self._last_held
+        self._want_carbons()
+        await self._commit(self._ticket, self._last_held)
 
+    async def synced(self) -> None:
+        """As `committed`, but what waits for a carbon need not be shown yet."""
+        await self._commit(self._ticket, self._confirmable)
+
+    async def _commit(self, ticket: int, new: int) -> None:
         def is_done() -> bool:
             shown = min([self._shown, *(link.confirmed for link in self._awaited)])
             return self._committed >= ticket and shown >= new
 
         problem = f"the replicas of shard {self.replica.number} did not confirm in time"
-        await self._progress.until(lambda: is_done() or not self.current, COMMIT_S, problem)
+        try:
+            await self._progress.until(lambda: is_done() or not self.current, COMMIT_S, problem)
+        except Unavailable:
+            is_bundles_fault = self._committed >= ticket and self._lacks_carbon(new)
+            raise Unavailable((is_bundles_fault and self.facts.obstacle) or problem) from None
         if not is_done():
             self.check()
         if ticket and self.replica.shard.trusted:
@@ -650,13 +705,26 @@ class Primary:
         await self._announcer.announce(self._configured_at)
         await self.follower.published(self._configured_at)  # or a rebuilt control store might revoke these members
 
-    async def vouched(self, tenant: bytes, keys: Sequence[bytes]) -> None:
-        """As `committed`, before a client is told of its write of these items. The bundle then has their facts."""
+    async def vouched(self, tenant: bytes, keys: Sequence[bytes], judged: Sequence[bytes] = ()) -> None:
+        """As `committed`, before a client is told of its write of these items. The bundle then has their facts.
+
+        A reply that rests only on the items that were `judged`, and stores none, need not wait for others' carbons.
+        """
         noted, slice_ = self.facts.last_of(keys), self.replica.find(tenant)
         seqno, ticket = slice_.catalog.last_seqno if slice_ else 0, self._last_tickets.get(tenant, 0)
-        await self.committed()
-        if keys:
+        if not self.facts.carbons.are_needed:
+            await self.committed()
+            if keys:
+                await self.facts.vouch(noted, tenant, seqno, ticket)
+        elif keys:  # one write of the binder serves the facts and the carbon
+            last, new = self._ticket, self._last_held
+            await self.synced()
             await self.facts.vouch(noted, tenant, seqno, ticket)
+            await self._commit(last, new)
+        elif judged and slice_ and not any(key in slice_.unconfirmed for key in judged):
+            await self.synced()
+        else:
+            await self.committed()
 
     async def flush(self, call: calls.Flush) -> int:
         """Before a purge. It waits for the learners too, since their queues here may hold what is to be purged."""

@@ -260,7 +260,7 @@ class _Write:
         """Once all that the outcomes say is on every replica, in the first shard's lineage and in the bundle."""
         primary, outcomes, keys = self._primary, self._outcomes, self._item_keys
         await primary.vouched(
-            self._tenant, [key for key, outcome in zip(keys, outcomes, strict=False) if is_taken(outcome)]
+            self._tenant, [key for key, outcome in zip(keys, outcomes, strict=False) if is_taken(outcome)], keys
         )
         if self._tenant in self._state.links:
             await settle_links(primary.follower, self._tenant, (key for key in keys if key not in self._stuck))

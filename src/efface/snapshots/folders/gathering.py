@@ -9,6 +9,7 @@ from itertools import count
 import apsw
 
 from efface.base.digests import Digests
+from efface.bundle.carbons import secret_from
 from efface.bundle.sealing import new_key
 from efface.bundle.stores.objects import TakenOver
 from efface.cluster.control import commands as c
@@ -86,6 +87,7 @@ class Gathering:
             await site.leave_marker(site.new_marker())  # or the new nodes would take the places for empty mount points
             name = self._state.snapshots.archive or remains.catalog.archive or f"{CONTENT}{secrets.token_hex(8)}"
             catalog = Catalog(name, site.credentials, remains.catalog.turn, log=[] if drill else remains.catalog.log)
+            catalog.carbon_secrets = [] if drill else [secret_from(remains.secret), *remains.catalog.carbon_secrets]
             stored = await site.bundle.get(HEAD)
             archive = Archive(site, new_key(), catalog, stored.tag if stored else None)
         if not drill and await remains.log.read() != remains.tail:  # after the head was read, which a later one writes

@@ -35,6 +35,7 @@ from efface.bundle.tail import Tail
 from efface.cluster.bundling.union import ForeignLog
 from efface.cluster.control import commands as c
 from efface.cluster.control.admissions import entrusting
+from efface.cluster.control.carbons import archive_for
 from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.state import ClusterState
 from efface.erasure.audit import BY_RECOVERY_KEY
@@ -85,6 +86,7 @@ class Survey:
     folders: Examination | None = None
     doubt: str = ""  # what rests on the operator's word
     caveat: str = ""  # a doubt that needs no word
+    keeps_carbons: bool = False  # the bundle's copies of writes are added to the snapshot
 
 
 @dataclass(frozen=True)
@@ -115,15 +117,24 @@ async def survey(source: Source, log_file: BinaryIO | None = None) -> Survey:
             if not tries_left:
                 raise
     restorable = await remains.restorable()
-    if not source.folders or source.snapshot:
-        snapshot = _choose(restorable, source.snapshot, remains)
-    elif current := _not_rolled_back(remains.state, restorable):
+    current = _not_rolled_back(remains.state, restorable)
+    if current and not source.snapshot:
         snapshot = _choose(current, None, remains)
+    elif source.snapshot or not source.folders:
+        snapshot = _choose(restorable, source.snapshot, remains)
     else:
         require_no_snapshots(source.folders, remains)
-        return Survey(remains, "", {}, [], False, scratch)
+        return Survey(remains, "", {}, [], False, scratch, keeps_carbons=_has_carbons(source, remains))
     encrypts = "encrypt" not in remains.state.settings.values and await _has_only_sealed_files(remains)
-    return Survey(remains, snapshot, restorable, await gained_subjects(remains, snapshot), encrypts, scratch)
+    found = Survey(remains, snapshot, restorable, await gained_subjects(remains, snapshot), encrypts, scratch)
+    is_latest = snapshot in current and snapshot in (_choose(current, None, remains), [*current][-1])
+    return replace(found, keeps_carbons=is_latest and _has_carbons(source, remains))
+
+
+def _has_carbons(source: Source, remains: Remains) -> bool:
+    """Folders from both sides of a loss are merged under new numbers, which the carbons' artifacts would not cite."""
+    may_be_forked = source.folders and remains.state.losses.any_since_restore
+    return bool(archive_for(remains.state) and remains.bundled_through and not may_be_forked)
 
 
 def _keep(log_file: BinaryIO | None, scratch: LocalLog | None, page: list[bytes]) -> None:
@@ -199,7 +210,7 @@ async def restore(
     findings: Findings | None
     with tempfile.TemporaryFile() as log_file:  # the log holds no personal data
         if mode == "drill":
-            found = _examined(source, await survey(source, log_file))
+            found = replace(_examined(source, await survey(source, log_file)), keeps_carbons=False)
             secret, tail, findings = await _export(root, settings, source, found, log_file)
         else:
             tail, findings, first = await _shut_out(root, source, mode == "take over")
@@ -400,7 +411,9 @@ def _founding(
     is_on_trust = bool(found.doubt or found.caveat)
     commands: list[c.Command] = [
         *([c.SeedSettings("", {"encrypt": True})] if found.has_unlogged_encrypt else []),
-        c.Restored(*nodes, found.snapshot, kept, marker, is_drill, abandons_ms, is_on_trust, overlooked),
+        c.Restored(
+            *nodes, found.snapshot, kept, marker, is_drill, abandons_ms, is_on_trust, overlooked, found.keeps_carbons
+        ),
         c.ClaimBundle(tail.origin, tail.generation),
         *entrusting(first, state.admissions),
         *map(c.Withdraw, state.nodes),

@@ -125,6 +125,7 @@ class Restored(Base):
     abandons_ms: int = 0  # when the lost cluster's archive was given up, if the restore's places do not hold it
     is_on_trust: bool = False  # only the operator's word says that no erasure is forgotten, and no old node serves
     overlooked: tuple[str, ...] = ()  # the abandonments that the operator has noted and this log lacks, with its own
+    keeps_carbons: bool = False  # the writes since the snapshot come back from the bundle, as after a give-up
 
 
 RecoveryCommand = (

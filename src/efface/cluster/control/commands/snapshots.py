@@ -25,6 +25,7 @@ class TakeSnapshot(Base):
     id: str
     at_ms: int
     by: str | None  # None: the schedule
+    is_interim: bool = False  # it is for the carbons' sake, and neither puts off nor pushes out a scheduled one
 
 
 class EndSnapshot(Base):
@@ -60,6 +61,16 @@ class CarbonKey(Base):
 
     secret: str  # the name of that key
     public: bytes  # empty if it was lost before any was logged
+
+
+class CarbonsBegun(Base):
+    """The shard's carbons have every write that a snapshot with this number, or a higher one, may lack."""
+
+    since = 6
+
+    shard: int
+    marker: str  # of the archive. It does nothing if that has been replaced
+    builds_on: int  # 0 if they need no snapshot
 
 
 class CarbonsBuildOn(Base):
@@ -169,6 +180,7 @@ SnapshotCommand = (
     | OpenArchive
     | RekeyArchive
     | CarbonKey
+    | CarbonsBegun
     | CarbonsBuildOn
     | CloseArchive
     | AbandonArchive
