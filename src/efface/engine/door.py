@@ -39,6 +39,9 @@ class Surroundings(Protocol):
     def has_future(self, artifact: bytes) -> bool:
         """Whether the item is alive, will be rebuilt or has yet to come."""
 
+    def may_be_reposted(self, artifact: bytes) -> bool:
+        """Whether the facts may yet show that a later post of it is lost. Their replay then judges its children."""
+
     def names_erased_person(self, head: Head, body: Body) -> bool:
         """Whether an artifact's id, kind or recipe does."""
 
@@ -187,9 +190,7 @@ class Door:
         head = item.head
         if head.kind is Kind.ARTIFACT:
             tainted = head.sources and inside.lineage.judge(head).is_dead
-            # Only the bundle's facts tell whether a parent was posted anew, so their replay judges its children.
-            is_open = inside.shard in self._state.losses.reloading and self._state.bundle.shared
-            return artifact_stub(inside, item, awaits_parents=is_open) if tainted else item
+            return artifact_stub(inside, item, inside.may_be_reposted) if tainted else item
         return record_stub(head, erased) if erased and not head.purged and covers(erased, head) else item
 
 
@@ -220,10 +221,10 @@ def stub_after(ours: Head | None, stub: Item) -> Item:
     return Item(replace(stub.head, subjects=b"".join(filter(kept.__contains__, unpack(stub.head.subjects)))), stub.body)
 
 
-def artifact_stub(inside: Surroundings, item: Item, awaits_parents: bool = False) -> Item:
+def artifact_stub(inside: Surroundings, item: Item, is_awaited: Callable[[bytes], bool] = lambda _: False) -> Item:
     """A job that holds no content if it can be rebuilt, and else its `last_stub`."""
     head, body = item.head, item.body
-    if body and can_rebuild(inside, item, lambda parent: awaits_parents or inside.has_future(parent)):
+    if body and can_rebuild(inside, item, lambda parent: inside.has_future(parent) or is_awaited(parent)):
         outline = outline_of(inside.namesakes.noted(head, body))
         return Item(replace(head, job=artifact_detail(body.detail).recipe, purged=True), outline)
     return last_stub(inside, item)

@@ -704,6 +704,10 @@ class Slice:
     def holds_erased_address(self, id_: str, meta: bytes = b"") -> bool:
         return bool(self.context.door.erased_people(self.traces.contacts(id_, meta)))
 
+    def may_be_reposted(self, artifact: bytes) -> bool:
+        state = self.context.state
+        return self.shard in state.losses.reloading and state.bundle.shared
+
     def names_erased_person(self, head: Head, body: Body) -> bool:
         return self.namesakes.include_any(head, body, self.context.door.erased_people)
 

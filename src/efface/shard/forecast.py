@@ -58,6 +58,9 @@ class _Afterwards:
     def has_future(self, artifact: bytes) -> bool:
         return artifact not in self.gone and self._view.catalog.has_future(artifact)
 
+    def may_be_reposted(self, artifact: bytes) -> bool:
+        return False
+
     def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
         """Without the records that the targets take."""
         catalog = self._view.catalog

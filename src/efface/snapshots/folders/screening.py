@@ -1,7 +1,7 @@
 """Passes a merged slice through the door, and hands it to `saving.save` as a replica would."""
 
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 
 from msgspec.structs import replace
 
@@ -26,8 +26,17 @@ class MergedSlice:
     """The door decides from the outlines, and so each body is read only when it is saved."""
 
     def __init__(
-        self, state: ClusterState, door: Door, digests: Digests, tenant: bytes, shard: int, chosen: Choices
+        self,
+        state: ClusterState,
+        door: Door,
+        digests: Digests,
+        tenant: bytes,
+        shard: int,
+        chosen: Choices,
+        posts: Mapping[bytes, int] = {},
     ) -> None:
+        """`posts` has the seqno of each artifact's last post that the bundle knows of."""
+        self._posts = posts
         self.tenant, self.shard, self._door, self._chosen = tenant, shard, door, chosen
         self._known, self._position = state.tenants[tenant], state.position
         self._linked = state.links[tenant].pending if tenant in state.links else {}
@@ -35,6 +44,9 @@ class MergedSlice:
         self.namesakes = Namesakes(self._catalog, Traces(digests, tenant))
         self.dead_numbers, self.has_future = self._catalog.dead_numbers, self._catalog.has_future
         self.lineage = self._catalog.lineage
+
+    def may_be_reposted(self, artifact: bytes) -> bool:
+        return self._posts.get(artifact, 0) > self._catalog.heads[artifact].seqno
 
     def names_erased_person(self, head: Head, body: Body) -> bool:
         return self.namesakes.include_any(head, body, self._door.erased_people)
