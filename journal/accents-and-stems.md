@@ -33,7 +33,7 @@ asks for one of the former, so a word finds itself whatever the accents, even if
 could not keep up. The guesses were needed only because a query could ask for one term a word.
 
 **Decision.** In a text and in a query alike, a word has the stems of three spellings: as typed, without accents, and with its `IMPLIED`
-ending. Two words meet if they share one. Only Turkish and Serbian keep their endings, as `GUESSED`, and their results are unchanged.
+ending. Two words meet if they share one. Only Turkish [keeps its endings](#turkish-and-serbian), as `GUESSED`.
 
 These are the 20,000 most frequent words of wordfreq, before and after. A pair meets by a guess if its words share no stem as typed or without
 accents. What is left of those comes from `IMPLIED`. The percentages are of the pairs that Snowball gives one stem.
@@ -64,3 +64,22 @@ are the ranges of three runs. Searches gained since a query's stems take less Py
 | Indexing a chunk | 69 to 72; 71 to 76 | 365 to 389; 277 to 287 | 434 to 467; 341 to 371 |
 | A search of 3 words | 58 to 70; 42 to 59 | 75 to 87; 63 to 75 | 97 to 137; 79 to 132 |
 | A search of 60 words | 437 to 485; 194 to 213 | 663 to 835; 480 to 552 | 796 to 906; 650 to 797 |
+
+## Turkish and Serbian
+
+Both had kept their guesses unmeasured. These are the same 20,000 words. The percentages are of the pairs that Snowball gives one stem, and
+some pairs that meet only by a guess are true forms too.
+
+| | Pairs that meet by a guess | Found with accents on both sides, % | With none in the text, % | With none on either side, % |
+| --- | --- | --- | --- | --- |
+| Serbian, with guesses | 430 | 100 | 100 | 99.9 |
+| Serbian, with none (chosen) | 0 | 100 | 99.9 | 99.8 |
+| Turkish, with guesses (chosen) | 3,032 | 92.1 | 91.9 | 85.8 |
+| With none | 0 | 83.4 | 76.1 | 70.7 |
+| With one more spelling, in which every `i` is dotless | 3,432 | 99.9 | 91.5 | 85.3 |
+| With one more, in which those after a back vowel are | 1,932 | 98.6 | 90.2 | 83.7 |
+| With none, if folding kept the dotless `ı` | 0 | 100 | 82.5 | 70.7 |
+
+Serbian's guesses gained a tenth of a percent and made `pošta` find `postaju`, so they are gone. In Turkish every option without false
+hits loses more true pairs than that: 8,000 or more of 85,516, in text without accents. The two with one more spelling find more forms, but
+they make `para` find `parti` again.

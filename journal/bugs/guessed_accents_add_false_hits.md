@@ -20,4 +20,4 @@ Stored indexes are built again, since `_RULES` has changed.
 
 **Later.** Words that were not listed kept such hits, so Italian `mano` found `maniera`. The list also took away a true one: `copió` found
 `copias`, and not `copia` (the script `spanish_past_misses_present`). [Up to three stems a word](../accents-and-stems.md#up-to-three-stems)
-have replaced the guesses and the list, except in Turkish and Serbian. The tests are in `tests/index/test_word_forms.py` and `test_several_stems.py`.
+have replaced the guesses and the list, except in Turkish. The tests are in `tests/index/test_word_forms.py` and `test_several_stems.py`.

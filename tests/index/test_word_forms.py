@@ -69,6 +69,8 @@ def test_forms_that_meet_only_by_their_accents_still_do(language, one, other):
         ("french", "moi", "mois"),
         ("italian", "mano", "maniera"),
         ("polish", "pole", "polacy"),
+        ("serbian", "radi", "radiju"),
+        ("serbian", "po\u0161ta", "postaju"),
         ("turkish", "para", "parti"),
         ("turkish", "kimse", "g\u00fcn\u00fc"),
     ],

@@ -1,10 +1,7 @@
 """The endings whose accents change a word's stem, by language. journal/accents-and-stems.md has the method."""
 
-# In these languages accents decide whether a stemmer sees most endings at all, so a text's words are tried with each.
+# In Turkish, accents decide whether a stemmer sees most endings at all, so a text's words are tried with each.
 GUESSED = {
-    "serbian": """
-        ćali ćam ćamo ćati ćen ćena ćeni ćeno đaje đaju šan šte
-    """,
     "turkish": """
         çe önce önde önden öne öte öteki öye öyle öyledir öyleydi öyleyim öyleyse öğle ükten üler üm ümden üme ümle
         ün ünce ünde ündeki ünden üne ünler ünlerin ünü ünün ürdüler üste üye üzdeki üze üçte üğü ğ ğa ğda ğdan ğde

@@ -13,7 +13,7 @@ from efface.base.accented_endings import GUESSED, IMPLIED, NEVER_ACCENTED
 LANGUAGES: tuple[str, ...] = tuple(Stemmer.algorithms())
 NO_LANGUAGE = "none"
 # Raise the number with any change to the stems of a text. The stored indexes of tenants with a language are made again.
-STEMS_VERSION = f"{Stemmer.version()} 2"
+STEMS_VERSION = f"{Stemmer.version()} 3"
 
 _WITHOUT_ACCENTS = ("english", "porter", "earlymodernenglish")  # in their rules
 _ACCENTS = re.compile(r"(?<=[a-z])[\u0300-\u036f]+")
@@ -70,7 +70,7 @@ def _guessed_stems(words: list[str], language: str) -> list[str]:
 
     def choose(word: str, bare: str) -> str:
         told = stems[word] if stems[word] in possible[bare] else stems[bare]
-        return min(possible[bare], key=len) if language == "turkish" and _TURKISH_PLURAL.search(told) else told
+        return min(possible[bare], key=len) if _TURKISH_PLURAL.search(told) else told
 
     return list(map(choose, words, plain))
 
@@ -85,12 +85,9 @@ def _spellings(plain: str, language: str) -> list[str]:
     if (plain, language) in _NEVER_ACCENTED:
         return [plain]
     found = _with_endings(plain, GUESSED[language])
-    if language == "turkish":  # whose endings count only if their vowels are in harmony with those before them
-        found = [each for each in found if not each.startswith("\u011f")]  # no word begins with a soft g
-        found += [each.translate(vowels) for each in found for vowels in _TURKISH_VOWELS]
-    if language == "serbian":  # which has other endings for a word with any accent
-        found += [plain.replace(*letters, 1) for letters in zip("cszd", "\u010d\u0161\u017e\u0111", strict=True)]
-    return found
+    found = [each for each in found if not each.startswith("\u011f")]  # no word begins with a soft g
+    # A Turkish ending counts only if its vowels are in harmony with those before it.
+    return found + [each.translate(vowels) for each in found for vowels in _TURKISH_VOWELS]
 
 
 def _with_endings(word: str, endings: str) -> list[str]:
