@@ -19,3 +19,14 @@ So a purge, and a restore from folders, judge the artifacts before they take the
 removes at least what the slice refuses to keep, or the purge would never end.
 
 An address or an international number can mean nothing else. It stops a rebuild whatever the lineage, as in 0.2.0.
+
+## Ids that are numbers
+
+Up to 0.3.0 a bare number never counted, since `week/17` need not mean customer 17. But help desks number their users, so
+`profile/360012345678` outlived its person in the most ordinary set-up, if it had a parent that was not hers.
+
+The lineage already rules out nearly all chance matches: `topic/4417` must have been made from a record of user 4417. That is likely only where
+few artifacts share all people, as weeks, days and years do. So a number now counts from four digits up, unless it begins with a year from 1900 to 2099.
+A chance match costs an artifact that can be posted again, as it does for `topic/billing`. The cleaning of what 0.2.0 rebuilt has no lineage
+to ask, and still passes over numbers. The tests are `test_no_name_that_outlives_a_rebuild_stands_for_her` and
+`test_the_lineage_shows_a_namesake_whom_the_post_did_not_store`.

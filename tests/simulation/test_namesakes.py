@@ -99,20 +99,21 @@ async def test_her_name_goes_though_a_rebuild_has_left_her_record_out(shop, cut,
 
 @pytest.mark.parametrize("then", ["a failover", "a restore", "a restore from folders"])
 @pytest.mark.parametrize("why", ["an earlier release", "a later subject"])
+@pytest.mark.parametrize("who", ["u17", "4417"])
 @simulated()
-async def test_the_lineage_shows_a_namesake_whom_the_post_did_not_store(shop, why, then):
-    await shop.store(record("hers", "secret", who="u17" * (why == "an earlier release")), record("his", "kept"))
+async def test_the_lineage_shows_a_namesake_whom_the_post_did_not_store(shop, why, then, who):
+    await shop.store(record("hers", "secret", who=who * (why == "an earlier release")), record("his", "kept"))
     with patch.object(Namesakes, "of", (lambda *_: []) if why == "an earlier release" else Namesakes.of):
-        await shop.store(summary("profile/u17", ["hers", "his"], "text"))
-    await shop.store(record("hers", "secret", who="u17"))
+        await shop.store(summary(f"profile/{who}", ["hers", "his"], "text"))
+    await shop.store(record("hers", "secret", who=who))
     snapshot, backup = then == "a restore" and await shop.snapshot(), Backup(shop.world)
-    await erase(shop, "u17", lost=["profile/u17"])
+    await erase(shop, who, lost=[f"profile/{who}"])
     if then == "a failover":
         await shop.fail_over(0)
     else:
         await (shop.restore(snapshot) if snapshot else restore_folders(shop, backup))
     await shop.serve()
-    assert await shop.text("profile/u17") is None
+    assert await shop.text(f"profile/{who}") is None
 
 
 @pytest.mark.parametrize(("name", "parent"), [("notes on ada@example.com", "his"), ("notes", "hers")])

@@ -17,6 +17,7 @@ from efface.engine.traces import Traces
 
 _PATH_MARK, _MARK = re.compile(r"[/:=#|]"), re.compile(r"[\W_]")
 _LETTER, _DIGIT = re.compile(r"[^\W\d_]"), re.compile(r"\d")
+_LONG_NUMBER = re.compile(r"(?!(?:19|20)\d\d(?!\d))(?:\D*\d){4}")  # that does not begin with a year
 _CODE_AFTER_A_WORD = re.compile(r"^[^\W\d_]+[-_. ](?=\D*\d)(.*)")
 _PIECES_AN_ID = 10  # unless it ends the name
 _RUNS_A_NAME = 512  # so a name with over 50 marks gets shorter runs, or it would hold up the loop
@@ -60,10 +61,10 @@ class Namesakes:
         return bool(erased) and any(person in erased for person in self._among(head, body, guesses))
 
     def _guesses(self, body: Body) -> dict[bytes, list[_Part]]:
-        """By digest. A bare number may mean anything."""
+        """By digest. A short number or a year may be a part of a date, which thousands of people share."""
         found: dict[bytes, list[_Part]] = {}
         for part in {_Part(body.id, 0, len(body.id))}.union(*map(_possible_ids, names_of(body))):
-            if _LETTER.search(text := part.name[part.start : part.end].strip()):
+            if _LETTER.search(text := part.name[part.start : part.end].strip()) or _LONG_NUMBER.match(text):
                 for spelling in {text, lower_case(text)}:
                     found.setdefault(self._traces.digest(spelling), []).append(part)
         return found
