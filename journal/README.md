@@ -113,6 +113,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Old folders are input to a restore, and never run](folder-restore.md)
 - [Deletions, first subjects and seqnos go to the bundle before the reply](facts.md)
 - [Primaries sign their binders](signed-binders.md)
+- [Primaries sign their binders](signed-binders.md)
 - [From seven nodes up, writes are copied to the bundle](carbons.md)
 - [The copies in the bundle know their snapshot, and come before a change is shown](carbon-bases.md)
 - [A snapshot's row takes its subjects with it](snapshot-subjects.md)

@@ -9,7 +9,8 @@ A restore removed the roll-up, and posting the parent again did not bring it bac
 
 **Fix.** While a shard is reloading, the door keeps the outline of an artifact that has parent artifacts. The replay turns an erased parent whose post
 was lost into a [vacant one](restore_deletes_roll_up_of_replaced_artifacts.md), with no name, content or ancestors. It then removes the outlines that still have no parent.
-An artifact that is named after an erased person goes at the door, as before.
+An artifact that is named after an erased person goes at the door, as before. A restore from folders reads the facts itself, and keeps only the
+outlines that they call for, since no purge comes for the snapshot that it makes.
 
 **Test.** `test_a_roll_up_awaits_a_replaced_parent_whose_former_record_was_erased`, and
 `test_a_restore_leaves_no_outline_of_a_roll_up_whose_parents_were_erased_and_not_replaced`.

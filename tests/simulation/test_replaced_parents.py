@@ -219,3 +219,15 @@ async def test_a_roll_up_awaits_a_lost_post_though_its_former_record_is_erased_a
     assert await month_after(shop, *posts) == "new monday + new tuesday"
     await shop.certificate(await shop.erase("of c"))
     assert not await shop.text("month") and not remains_on_disks(shop, "new monday")
+
+
+@simulated()
+async def test_old_folders_keep_a_roll_up_of_a_replaced_parent_whose_former_record_was_erased(shop):
+    await post_month(shop)
+    backup = Backup(shop.world)
+    posts = await replace_days(shop, "nothing")
+    for parent in DAYS.values():
+        await shop.certificate(await shop.erase(f"of {parent}"))
+    await restore_folders(shop, backup)
+    assert not await shop.found("canary") and not remains_on_disks(shop, "canary")
+    assert await month_after(shop, *posts) == "new monday + new tuesday"

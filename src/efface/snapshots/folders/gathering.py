@@ -23,6 +23,7 @@ from efface.snapshots.folders.examining import Examination
 from efface.snapshots.folders.lives import Lives
 from efface.snapshots.folders.merging import merge
 from efface.snapshots.folders.past import Past
+from efface.snapshots.folders.posts import last_posts
 from efface.snapshots.folders.reports import vouch
 from efface.snapshots.folders.screening import MergedSlice
 from efface.snapshots.folders.sources import InFolder, InSnapshot, Source
@@ -99,6 +100,7 @@ class Gathering:
         state, counts = self._state, Counter[str]()
         earlier = [await self._remains.section(shard) for shard in range(len(state.shards)) if self._base]
         fresh = count(((state.last_term + TERMS_LOST_AT_MOST - 1) << TERM_SHIFT) + 1)  # the restore skips this term
+        posts = {shard: await last_posts(self._remains.log, shard) for shard in state.bundle.binders}
         for key, tenant in state.tenants.items():
             if tenant.gone:
                 continue
@@ -109,7 +111,9 @@ class Gathering:
             by_shard = await merge(tenant, sources, Lives(self._past, key), fresh)
             vouch(tenant, by_shard, state.losses, self._restored_at, fresh)
             for shard, chosen in by_shard.items():
-                merged = MergedSlice(self._restored, self._door, self._digests, key, shard, chosen)
+                merged = MergedSlice(
+                    self._restored, self._door, self._digests, key, shard, chosen, posts.get(shard, {})
+                )
                 await merged.screen()
                 own += merged.counts()
                 if into:

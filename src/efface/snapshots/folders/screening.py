@@ -33,7 +33,7 @@ class MergedSlice:
         tenant: bytes,
         shard: int,
         chosen: Choices,
-        posts: Mapping[bytes, int] = {},
+        posts: Mapping[bytes, int],
     ) -> None:
         """`posts` has the seqno of each artifact's last post that the bundle knows of."""
         self._posts = posts
