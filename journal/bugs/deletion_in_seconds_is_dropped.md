@@ -12,5 +12,8 @@ deletion with no revision that a redaction bars. Rows of one id in two units are
 
 **Test.** `test_a_row_in_another_unit_is_not_called_stale`.
 
-**Left.** An older event in a finer unit still wins over a stored one in a coarser unit. Revisions may be counters that jump,
-so the cluster refuses no higher one.
+**Siblings,** found by a second tester (a model). An older event in a finer unit replaced the text, undid a deletion, or brought
+back redacted words. A later one in a coarser unit got `stored` if it had one new key, though its text was dropped. Now an event is
+refused if it and any of the record's stamps are times in two units, and sort otherwise as numbers than as times. To refuse every
+much higher revision would stop counters that jump, and any change of unit. To convert revisions would change what reads show and
+outside rows carry. The first fix also refused a backfill at revision 0, and a file of a counter that had grown tenfold.

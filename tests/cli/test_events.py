@@ -119,7 +119,10 @@ def test_any_other_sign_of_a_deletion_makes_a_bad_row_whose_advice_works(name, l
 
 @pytest.mark.parametrize(
     ("name", "value"),
-    [("title", "My account was deleted"), ("can_delete", True), ("grade", "D"), ("model", 7), ("tags", "delete")],
+    [
+        *(("title", "My account was deleted"), ("can_delete", True), ("grade", "D"), ("model", 7), ("tags", "delete")),
+        *(("Nombre del cliente", "Ana"), ("stato_del_ticket", "aperto"), ("allowDelete", True), ("delete_url", "/1")),
+    ],
 )
 def test_other_columns_say_nothing_of_deletions(name, value):
     assert [record.deleted for record in in_both_formats(name, value)] == [False, False]
@@ -202,6 +205,20 @@ def test_a_row_in_another_unit_is_not_called_stale(load, client, revision):
     assert load(tenant, ["1,ada,,2026-02-28T10:00:00Z,true,"])["stale"] == 1
     assert load(tenant, ["1,ada,,2026-03-02T10:00:00Z,true,"])["deleted"] == 1
     assert load(tenant, [deletion])["stale"] == 1  # nothing is left to delete
+
+
+def test_an_older_row_in_a_finer_unit_replaces_nothing(load, client):
+    load(tenant := uuid.uuid4().hex, ["1,ada,second,1772445600,,"])
+    [bad] = load(tenant, ["1,ada,first,2026-03-01T10:00:00Z,,"], code=Exit.BAD_ROWS)["bad_rows"]
+    assert "one unit" in bad["problem"] and client.get_record(tenant, "1").chunks[0].text == "second"
+    assert load(tenant, ["1,ada,first,2026-03-01T10:00:00Z,,", "1,ada,third,2026-03-03T10:00:00Z,,"])["stale"] == 1
+
+
+@pytest.mark.parametrize(("first", "others"), [(0, []), (24_000_000, [90_000_000, 300_000_000])])
+def test_neither_a_backfill_at_zero_nor_a_growing_counter_is_in_another_unit(load, first, others):
+    rows = [f"1,ada,first,{first},,", "1,ada,second,900000000,,", *(f"{at},ada,x,{at},," for at in others)]
+    assert load(tenant := uuid.uuid4().hex, rows)["stored"] == len(rows)
+    assert load(tenant, rows)["stale"] == 1
 
 
 def test_a_deletion_with_no_revision_is_not_called_older_than_a_redaction(load):

@@ -121,3 +121,40 @@ async def test_an_event_from_before_the_removals_that_a_record_has_forgotten_is_
     assert late.status == "too_late" and "revision" in late.message
     assert await shop.ask("get_record", id="t") == before
     await shop.store(patch(19, meta={"state": "closed"}))
+
+
+SECOND = 1_772_445_600  # 2026-03-02 10:00:00
+COARSE_AND_FINE = [(SECOND, 10**3), (SECOND, 10**6), (SECOND * 10**3, 10**9), (20260302100000, 10**6), (20260302, 1)]
+
+
+@pytest.mark.parametrize(("stored", "unit"), COARSE_AND_FINE)
+@simulated(nodes=1)
+async def test_an_older_event_does_not_win_by_counting_in_a_finer_unit(shop, stored, unit):
+    older, same, later = ((SECOND + days * 86400) * unit for days in (-1, 0, 1))
+    await shop.store(ticket("t", "second", stored, "ann"), s.Record("gone", deleted=True, revision=stored))
+    await shop.store(first_version("r"))
+    await shop.put(replace(redacted("r"), revision=stored))
+    for event in ticket("t", "first", older, "bob"), s.Record("t", deleted=True, revision=older):
+        assert "one unit" in (await result_of(shop, event)).message
+    assert await told(shop, replace(ticket("t", "clean", older, "ann"), redact=True)) == ["stale"]
+    for name in "gone", "r":
+        assert await told(shop, *(ticket(name, "first", at, "ann") for at in (older, same))) == ["stale"] * 2
+    assert [await shop.text(name) for name in ("t", "gone", "r")] == ["second", None, "clean"]
+    assert (await shop.ask("get_record", id="t")).subjects == ["ann", "bob"]
+
+    # The source changes its unit. A part that still has the earlier one keeps its place.
+    await shop.store(patch(later, state="closed"))
+    assert await told(shop, ticket("t", "first", older, "ann"), ticket("t", "again", same, "ann")) == [
+        "stale",
+        "stored",
+    ]
+
+
+@simulated(nodes=1)
+async def test_a_later_event_in_a_coarser_unit_is_not_stored_in_part(shop):
+    def upsert(text, revision, **meta):
+        return replace(ticket("t", text, revision, "ann"), patch=True, upsert=True, meta=meta)
+
+    await shop.store(upsert("first", SECOND * 10**6))
+    result = await result_of(shop, upsert("second", SECOND + 60, state="closed"))
+    assert result.status == "stale" and "one unit" in result.message

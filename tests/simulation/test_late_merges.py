@@ -192,3 +192,14 @@ async def test_a_summary_follows_a_late_edit_of_a_record_that_had_none(shop):
     await take_back(shop, primary, await shop.erase("nobody"))
     need(await shop.has_text("r", "second"), "the late edit to be taken")
     assert await within(60, lambda: shop.has_text("digest", "second"))
+
+
+@simulated()
+async def test_a_summary_goes_with_the_late_deletion_of_a_record_that_had_none(shop):
+    with mock.patch.object(Fence, "refuses", return_value=False):
+        primary = await go_on_without(shop, s.Record("r", deleted=True))
+    shop.start_worker()
+    await shop.store(summary("digest", ["r"], "first"))
+    await take_back(shop, primary, await shop.erase("nobody"))
+    need(await shop.has_text("r", None), "the late deletion to be taken")
+    assert await within(60, lambda: shop.has_text("digest", None))

@@ -13,6 +13,6 @@ TOO_LATE = (
     "whether one of this event's was among them. Send the record as it is now, with its latest revision"
 )
 INCOMPARABLE = (
-    "nothing was stored, though this may be the later event: its `revision` is missing, or too low to be in the "
-    "stored one's unit of time. Give all of a record's revisions in one unit"
+    "nothing was stored but its subjects, since this event cannot be ordered: its `revision` is missing, or not in "
+    "the stored one's unit of time. Give all of a record's revisions in one unit"
 )

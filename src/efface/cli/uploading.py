@@ -23,7 +23,7 @@ PROBLEMS = {
     " --resend-redactions",
     "before_lost_redaction": "its record is absent, since a restore or a give-up has lost the redacted version, and the"
     " row is older than that; send the redaction again, or a later revision",
-    "incomparable": "it was left out, though it may be the later event: its revision is missing, or too low to be in"
+    "incomparable": "it was left out, since it cannot be ordered: its revision is missing, or not in"
     " the stored one's unit; give all revisions in one unit, in which an ISO time counts as microseconds",
     "loses_text": "its text is empty or lacks a field, so it could wipe stored text that has only not changed;"
     " give the whole text, with null for an empty field, or pass --replace",

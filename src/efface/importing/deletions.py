@@ -23,7 +23,12 @@ _ACTIVE = "fivetran active"  # in Fivetran's history mode, false for a deleted r
 
 _WORD_BREAK = re.compile(r"[\W_]+|(?<=[a-z])(?=[A-Z])")
 _DONE = "deleted|removed|trashed|destroyed|discarded|purged|erased|tombstoned?"
-_OF_DELETION = re.compile(rf"(?!can |.*\b(un|not )delet).*(delet(?!abl)|\b(is)?({_DONE}|del|trash|removal)\b)")
+_DEL = r"(.* )?is ?del$|(.* )?del (fla?g|ind|yn|at|on|date|dt|time)$|del$"  # elsewhere it is Spanish or Italian
+_PERMISSION = r"(is )?(user )?(can|may|allow|allows|prevent|protect)\b"
+_OF_DELETION = re.compile(
+    rf"(?!{_PERMISSION}|.*\b(un|not )delet|.* (url|uri|link|href|path)$)"
+    rf"({_DEL}|.*(delet(?!abl)|\b(is)?({_DONE}|trash|removal)\b))"
+)
 _OF_EVENTS = re.compile(r".*\b(op|operation|action|type|event|change|event name|method)")
 _OF_OPERATIONS = re.compile(r".*\b(op|operation|action)")
 _KIND = r"(?:\S*[._:/-]|(?:soft|hard|permanently|ticket) ?)?"  # as in `ticket.soft_deleted`

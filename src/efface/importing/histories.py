@@ -2,11 +2,14 @@
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from itertools import pairwise
 from typing import Self
 
 from efface.api.schemas import Record
 from efface.base.time_units import may_differ_in_unit
 from efface.importing.ahead import Parsed
+
+_BITS_APART = 4  # the least between times in two units
 
 History = list[Parsed]  # the rows of one id, oldest first; or one bad row
 
@@ -30,11 +33,20 @@ class Survey:
     def __init__(self, rows: Iterable[Parsed]) -> None:
         self.counts = Counter[str]()  # of each id's good rows
         self.bad_redactions: dict[str, dict[int, int]] = {}  # by id and revision, the line
+        self._sizes = set[int]()  # of the revisions, in bits
         for line, record in rows:
             if isinstance(record, BadRedaction):
                 self.bad_redactions.setdefault(record.id, {})[record.revision] = line
             elif not isinstance(record, str):
                 self.counts[record.id] += 1
+                self._sizes.add((record.revision or 0).bit_length())
+
+    def differ_in_unit(self, lower: int, higher: int) -> bool:
+        """A counter, such as a position in a database's log, also has the sizes between the two in other rows."""
+        if not may_differ_in_unit(lower, higher):
+            return False
+        sizes = sorted(size for size in self._sizes if lower.bit_length() <= size <= higher.bit_length())
+        return any(larger - smaller >= _BITS_APART for smaller, larger in pairwise(sizes))
 
 
 def histories(rows: Iterable[Parsed], survey: Survey) -> Iterator[History]:
@@ -42,7 +54,7 @@ def histories(rows: Iterable[Parsed], survey: Survey) -> Iterator[History]:
     held: dict[str, list[tuple[int, Record]]] = {}
 
     def release(name: str) -> History:
-        return _in_order(held.pop(name), survey.bad_redactions.get(name, {}))
+        return _in_order(held.pop(name), survey)
 
     for line, record in rows:
         if isinstance(record, str):
@@ -59,13 +71,14 @@ def waiting_for(line: int) -> str:
     return f"it must wait for the redaction on line {line}; correct that row"
 
 
-def _in_order(rows: list[tuple[int, Record]], bad_redactions: dict[int, int]) -> History:
+def _in_order(rows: list[tuple[int, Record]], survey: Survey) -> History:
     (first, own), *others = rows
+    bad_redactions = survey.bad_redactions.get(own.id, {})
     twice = f"line {first} has the id {own.id!r} too; each row needs its own, or else a revision"
     if not (others or bad_redactions) or own.revision is None:
         return [rows[0], *((line, twice) for line, _ in others)]
-    dated = sorted((record.revision, line) for line, record in rows if record.revision is not None)
-    if may_differ_in_unit(dated[0][0], dated[-1][0]):
+    dated = sorted((record.revision, line) for line, record in rows if record.revision)
+    if dated and survey.differ_in_unit(dated[0][0], dated[-1][0]):
         lines = f"lines {dated[0][1]} and {dated[-1][1]}"
         unlike = f"{lines} give the id {own.id!r} revisions in different units, so their order is unknown; use one unit"
         return [(line, unlike) for line, _ in rows]

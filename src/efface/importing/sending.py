@@ -37,7 +37,9 @@ class _Progress:
     lives: dict[str, Record] = field(default_factory=dict)  # the last row that could make or delete the record
     _bad_redactions: dict[str, int] = field(default_factory=dict)
     _late_redactions: dict[str, Batch] = field(default_factory=dict)
-    _awaiting: dict[str, list[int]] = field(default_factory=dict)  # the lines that a lost redaction has kept out
+    _awaiting: dict[str, list[int]] = field(
+        default_factory=dict
+    )  # the lines that are only stale if a later one is stored
 
     def holds_back(self, line: int, record: Record) -> bool:
         if is_held := record.id in self._bad_redactions and not record.redact:
@@ -51,7 +53,7 @@ class _Progress:
             self.lives[record.id] = record
             overtaken = (line for line in self._awaiting.pop(record.id, ()) if line != outcome.line)
             self.outcomes |= {line: Outcome(line, "stale") for line in overtaken}
-        elif outcome.status in ("awaits_redaction", "before_lost_redaction"):
+        elif outcome.status in ("awaits_redaction", "before_lost_redaction", "incomparable"):
             self._awaiting.setdefault(record.id, []).append(outcome.line)
         if outcome.redaction:  # it has erased all that the file's earlier ones would have
             for line, earlier in self._late_redactions.pop(record.id, ()):

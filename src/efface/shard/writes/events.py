@@ -4,10 +4,11 @@ Each event has a stamp, and each part of a record keeps the highest stamp that h
 lives, its chunks, its phrases and each key of its `meta`. An event with no revision comes right after all that the
 record has had. Events with equal stamps have no order, so the last to arrive wins.
 
-Three events are refused rather than placed. One that sets a key may be older than a removal which the record has
-forgotten. A patch of a record that does not live must be sent again. A redaction whose
-text has since been replaced could not promise anything, since the newer text may hold the same words. Nor may it take
-the key of a later deletion: a restore would lose that marker, and the record could come back.
+Four events are refused rather than placed. One whose revision is a time in another unit may sort unlike that time. One
+that sets a key may be older than a removal which the record has forgotten. A patch of a record that does not live must
+be sent again. A redaction whose text has since been replaced could not promise anything, since the newer text may hold
+the same words. Nor may it take the key of a later deletion: a restore would lose that marker, and the record could come
+back.
 """
 
 import hashlib
@@ -22,6 +23,7 @@ from msgspec.structs import replace
 
 from efface.api import limits
 from efface.base.items import Chunk
+from efface.base.time_units import in_one_unit
 
 Part = int | str  # one of the next three, or a key of `meta`
 LIFE, CHUNKS, PHRASES = range(3)
@@ -102,7 +104,9 @@ class Floor(NamedTuple):
 
 # `barred`: it is from before the last redaction, and so adds no subject either. `redacted`: the record needs a new key.
 # `overtaken`: a barred redaction that cannot count as made.
-Verdict = Literal["stored", "stale", "barred", "overtaken", "unknown", "redacted", "not_redacted", "too_late"]
+Verdict = Literal[
+    "stored", "stale", "barred", "overtaken", "unknown", "redacted", "not_redacted", "too_late", "incomparable"
+]
 
 _ABSENT = Record(rest=NEVER)
 
@@ -117,6 +121,8 @@ def apply(
         if is_same and event.subjects.keys() <= record.subjects.keys():
             return "stored", _with_vectors(record, event, at, replacing=True)
         return "overtaken" if event.redacts and _holds_more(record, event) else "barred", record
+    if event.revision and not event.is_registration and _sorts_unlike_its_time(record, at):
+        return "not_redacted" if event.redacts else "incomparable", _with_subjects(record, event, UNORDERED)
     if event.redacts and not (floor and at.revision == floor.revision):
         return _redact(record, event, at, floor, has_outside_rows)
     if event.redacts:
@@ -186,7 +192,18 @@ def _stamp(record: Record, event: Event, floor: Floor | None) -> Stamp:
 def _is_barred(event: Event, at: Stamp, floor: Floor) -> bool:
     if event.revision is None:
         return not event.is_expiry
-    return at < Stamp(floor.revision, Rank.WRITE if event.is_registration else Rank.REDACTION)
+    if event.is_registration:
+        return at < Stamp(floor.revision, Rank.WRITE)
+    return at < (redacted := Stamp(floor.revision, Rank.REDACTION)) or _is_earlier_in_time(at, redacted)
+
+
+def _is_earlier_in_time(at: Stamp, other: Stamp) -> bool:
+    own, its = in_one_unit(at.revision, other.revision)
+    return (own, *at[1:]) < (its, *other[1:])
+
+
+def _sorts_unlike_its_time(record: Record, at: Stamp) -> bool:
+    return any((at < each) != _is_earlier_in_time(at, each) for each in {record.rest, *record.stamps.values()})
 
 
 def _needs_life(marker: Record | None, event: Event, at: Stamp) -> bool:

@@ -90,19 +90,19 @@ class WorkingCopy:
             return self._stale(sent)
         return "awaits_redaction" if event.revision in (None, self._text_redacted_at) else "before_lost_redaction", None
 
-    def _stale(self, sent: Draft) -> calls.Outcome:
+    def _stale(self, sent: Draft, is_in_doubt: bool = False) -> calls.Outcome:
         """The sender must hear if its event may be the later one after all, as when a feed has changed its unit."""
         own, stored = body_of(sent.item).revision, self.record.revision if self.record else None
         is_deletion = sent.item.head.deleted
         if stored is None or sent.terms.redact or sent.terms.register or (is_deletion and not self.is_living):
             return "stale", self.version or None
-        is_in_doubt = is_deletion if own is None else may_differ_in_unit(own, stored)
+        is_in_doubt |= is_deletion if own is None else may_differ_in_unit(own, stored)
         return "incomparable" if is_in_doubt else "stale", self.version or None
 
     def outcome(self, sent: Draft, verdict: Verdict) -> calls.Outcome:
         """Of an event that is not refused."""
-        if verdict == "stale":
-            return self._stale(sent)
+        if verdict == "stale" or verdict == "incomparable":
+            return self._stale(sent, verdict == "incomparable")
         return verdict if verdict == "not_redacted" else "stored", self.version or None
 
     def redact(self, after: Record) -> None:
