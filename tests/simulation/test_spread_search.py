@@ -228,6 +228,15 @@ def test_a_message_is_counted_first_and_each_node_then_sends_only_k_hits(monkeyp
     assert simulate(1, script, SHAPE).failure is None
 
 
+def test_a_search_that_is_counted_first_finds_nothing_in_a_tenant_with_no_records():
+    async def script(clients: Clients) -> None:
+        await clients.world.ask("put_tenant", "t", s.TenantSettings(shards=7))
+        for node in clients.world.machines:
+            assert not await scores(clients.world, " ".join(f"w{n}" for n in range(40)), node)
+
+    assert simulate(1, script, SHAPE).failure is None
+
+
 def test_a_search_that_the_queue_refuses_gets_429_by_http_and_on_a_stream(monkeypatch):
     async def script(clients: Clients) -> None:
         world, request = clients.world, s.Search(text="common")

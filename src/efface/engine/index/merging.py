@@ -98,7 +98,8 @@ def _score_together(nodes: Sequence[Matches], query: Query) -> tuple[Ranking, fl
 def _summed(nodes: Sequence[Matches]) -> Statistics:
     all_ = [matches.statistics for matches in nodes]
     rows_by_term = list(map(sum, zip(*[each.rows_by_term for each in all_], strict=True)))
-    return Statistics(sum(each.rows for each in all_), sum(each.words for each in all_), rows_by_term, all_[0].joins)
+    joins = all_[0].joins if all_ else b""
+    return Statistics(sum(each.rows for each in all_), sum(each.words for each in all_), rows_by_term, joins)
 
 
 def _scores(statistics: Statistics, counts: bytes) -> tuple[Array, list[float], float]:
