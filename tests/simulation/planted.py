@@ -66,9 +66,9 @@ def _missed_nested_summary() -> None:
 def _acknowledgement_before_fsync() -> None:
     sync = Replica.sync
 
-    async def only_on_the_primary(self: Replica, touched: Any) -> None:
+    async def only_on_the_primary(self: Replica, *arguments: Any) -> None:
         if self.shard.primary == self.env.node:
-            await sync(self, touched)
+            await sync(self, *arguments)
 
     _replace(Replica, "sync", only_on_the_primary)
 

@@ -56,7 +56,9 @@ def get_artifact(view: View, call: calls.GetArtifact) -> calls.ReadArtifact | No
     records = [key for key in records if (view.shown_head(key) if key in changing else key not in view.catalog.markers)]
     for key, version in artifact_detail(body_of(item).detail).artifacts:
         if key in staying:
-            parents.append((view.get_id(key), version))
+            # One that only awaits its lost post has no name, or loses it with the next purge.
+            if (view.catalog.alive(key) or key in view.catalog.recipes) and (name := view.get_id(key)):
+                parents.append((name, version))
         elif parent := view.get_shown(key):  # its deletion is not committed
             parents.append((body_of(parent).id, version))
     return calls.ReadArtifact(item, view.get_ids(records), parents)
