@@ -8,7 +8,7 @@ without that key.
 **Cause.** To forget removals, a record raises the stamp of all its absent keys. That looked just like a later whole write.
 
 **Fix.** The record keeps the stamp of its last whole event while the two differ. An event between them that would add a
-key gets `too_late`. A record of an earlier release shows the same by a part whose stamp is below that of its absent keys.
+key gets `unordered` with the reason `too_late`. A record of an earlier release shows the same by a part whose stamp is below that of its absent keys.
 
 **Test.** `test_an_event_from_before_the_removals_that_a_record_has_forgotten_is_refused`.
 

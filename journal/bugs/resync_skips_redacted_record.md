@@ -8,8 +8,9 @@
 **Cause.** The log keeps a redaction's revision through a loss, and [bars writes at that revision](old_text_at_redactions_revision.md).
 A barred write got `stale`, which tells its sender that nothing is due, whether or not the redacted version was still there.
 
-**Fix.** While no text is stored, such a write gets `awaits_redaction`, and an older one `stale` with a message. Both make
-bad rows, unless a later row stores the record. `--resend-redactions` sends just those rows as the redactions.
+**Fix.** While no text is stored, such a write gets `unordered` and an older one `stale`, each with a `reason`. Both make
+bad rows, unless a later row stores the record. `--resend-redactions` sends just those rows as the redactions, and a restore or a
+give-up says so beforehand. The reasons were statuses at first, but 0.3.0's client then failed the whole batch as "not efface's".
 
 **Why the row is not simply stored.** An officer may have chosen the revision, and the source's own event with that number
 then has the old text, which would come back after its certificate. Only a digest of the redacted text could tell the two

@@ -1,12 +1,14 @@
 """Only a vector travels as base64."""
 
 import json
+import typing
 from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
 
 import numpy as np
 import pytest
 
+from efface.api.schemas import WriteStatus
 from efface.client import Chunk, Record, Target, pack_vector
 from efface.client.encoding import encode
 
@@ -92,3 +94,10 @@ def test_a_librarys_value_is_sent_as_the_plain_one_that_a_filter_would_name(valu
 def test_a_value_that_json_has_no_type_for_is_refused(value):
     with pytest.raises((TypeError, ValueError), match="`took` holds"):
         encode({"meta": {"took": value}})
+
+
+def test_a_write_gets_no_status_that_the_client_of_an_earlier_release_would_fail_on():
+    assert set(typing.get_args(WriteStatus)) == {
+        *("stored", "erased", "has_erased_subject", "conflict", "unordered", "too_many_subjects", "unrelated"),
+        *("stale", "unknown", "too_large", "unknown_parent", "stale_parent", "cycle", "unavailable"),
+    }

@@ -118,7 +118,7 @@ async def test_an_event_from_before_the_removals_that_a_record_has_forgotten_is_
         )
     before = await shop.ask("get_record", id="t")
     [late] = (await shop.put(patch(5, meta={"state": "closed"}))).results
-    assert late.status == "too_late" and "revision" in late.message
+    assert (late.status, late.reason) == ("unordered", "too_late") and "revision" in late.message
     assert await shop.ask("get_record", id="t") == before
     await shop.store(patch(19, meta={"state": "closed"}))
 

@@ -319,9 +319,11 @@ def test_after_going_back_the_record_is_absent_until_it_is_sent_again(is_remote,
             await shop.restore(snapshot)
         is_kept = way == "give-up" and is_remote
         assert (await shop.text(name), await shop.found(CARD)) == ("clean" if is_kept else None, [])
-        for revision, status in (1, "stale"), (2, "awaits_redaction"), (None, "awaits_redaction"):
+        awaited = "unordered", "awaits_redaction"
+        for revision, refusal in (1, ("stale", "before_lost_redaction")), (2, awaited), (None, awaited):
             result = await result_of(shop, replace(first_version(name), revision=revision))
-            assert (result.status, bool(result.message)) == (("stale", False) if is_kept else (status, True))
+            assert (result.status, result.reason or None) == (("stale", None) if is_kept else refusal)
+            assert bool(result.message) != is_kept
         assert await redact(shop, name) == erasure
         await shop.certificate(await shop.erase("wrong"))
         await shop.serve()

@@ -52,7 +52,7 @@ def test_an_import_names_the_rows_that_a_lost_redaction_keeps_out_and_can_send_i
     rows += ["history,card,1", "history,clean,2", "plain,card,1"]
     (file := tmp_path / "in.csv").write_text("id,text,revision,subjects\n" + "".join(f"{row},ann\n" for row in rows))
     sources = ["--snapshots", old / "snapshots", "--bundle", old / "recovery/bundle", "--key", old / "recovery.key"]
-    with restored(tmp_path / "new", *sources) as group, Client(group.client_toml) as client:
+    with restored(tmp_path / "new", *sources, says="--resend-redactions") as group, Client(group.client_toml) as client:
 
         def bad_lines(*options):
             arguments = ["import", "acme", str(file), "--json", "--config", str(group.client_toml), *options]

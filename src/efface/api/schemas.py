@@ -273,15 +273,17 @@ WriteStatus = Literal[
     "too_many_subjects",
     "unrelated",
     "stale",
-    "awaits_redaction",
     "unknown",
     "too_large",
-    "too_late",
     "unknown_parent",
     "stale_parent",
     "cycle",
     "unavailable",
 ]
+
+
+# Clients refuse a status that they do not know, so a new kind of refusal is a reason beside one that they do.
+WriteReason = Literal["awaits_redaction", "before_lost_redaction", "incomparable", "too_late"]
 
 
 class WriteResult(Reply):
@@ -299,6 +301,7 @@ class WriteResult(Reply):
     doubt: Literal["unanswered", "replaced"] | UnsetType = UNSET
     key: Annotated[str, Meta(description="Of a stored record, in a tenant that has a custodian.")] | UnsetType = UNSET
     message: Annotated[str, Meta(description="Why nothing was stored, if the sender must act.")] | UnsetType = UNSET
+    reason: Annotated[WriteReason, Meta(description="Tells kinds of `unordered` and `stale`.")] | UnsetType = UNSET
 
 
 Errors = Annotated[bool, Meta(description="Whether any result has another status than `stored`.")]

@@ -21,6 +21,7 @@ from efface.cli.keys import publish_changes, publish_key, rotate_keys
 from efface.cli.options import confirm, connected, yes_option
 from efface.cli.output import counted, printable, remark, say
 from efface.cli.recover import recover
+from efface.cli.uploading import RESEND_REDACTIONS
 from efface.client import Client, PartlyRefused
 from efface.client.access import read_config
 from efface.cluster.etcd import history
@@ -125,6 +126,8 @@ def give_up(folder: Path, shard: int, key: Path | None, yes: bool) -> None:
         say("Send their writes again.")
     for tenant in given.tenants:
         say(f"  {printable(tenant)}")
+    if not given.has_copies:
+        say(RESEND_REDACTIONS)
     if given.has_copies:
         say("Look at `efface status` once it serves: it warns if the snapshot or a copy proves damaged.")
     elif given.snapshot:

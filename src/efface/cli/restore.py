@@ -17,6 +17,7 @@ from efface.cli.cluster import split_settings
 from efface.cli.data_folders import read_folders, surviving_log
 from efface.cli.exits import Exit, Stop, reading_input
 from efface.cli.output import counted, say
+from efface.cli.uploading import RESEND_REDACTIONS
 from efface.cluster.control import commands as c
 from efface.cluster.control.snapshots import describe_loss
 from efface.proof.documents import rfc3339
@@ -130,6 +131,9 @@ def restore(
         elif not done.survey.folders:
             taken_ms = done.survey.remains.state.snapshots.by_id[done.survey.snapshot].at_ms
             say(f"What cannot be brought back: writes since {rfc3339(taken_ms)}. Send them again.")
+        tenants = done.survey.remains.state.tenants.values()
+        if any(each.redacted_at for each in tenants) and not _loses_no_write(done.survey):
+            say(RESEND_REDACTIONS)
         if lease_s := done.survey.remains.state.leases.longest_s:
             say(
                 "Unless the old nodes ran on the same machine as a new one and have stopped, erasures hide at once and"

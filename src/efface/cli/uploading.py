@@ -13,6 +13,10 @@ from efface.importing.sheet import BadFile
 
 # So many bad rows with no good one mean that the options are wrong, not the rows.
 HOPELESS_AFTER = 100
+RESEND_REDACTIONS = (
+    "A record whose redacted version is lost stays absent, since its source may still have the old text."
+    " Send its redaction again, as by `efface import --resend-redactions` if the source has made it."
+)
 PROBLEMS = {
     "unrelated": "the stored record with its id has another text and none of its people, so it was left as it is;"
     " give this source's rows other ids, or pass --reassign if it is the same ticket",

@@ -9,7 +9,6 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from efface.api import limits
-from efface.api.explanations import LOST_REDACTION
 from efface.api.schemas import LEFT_OUT, Record, WriteResult
 from efface.client import Chunk, Client, HasErasedSubject, NotRedacted, PartlyRefused, Refused
 from efface.client.encoding import batches, batches_by_id
@@ -208,7 +207,7 @@ def _cut(rows: Batch, most: int) -> tuple[Batch, Batch]:
 def _outcome(line: int, record: Record, result: WriteResult) -> Outcome:
     if record.redact and is_too_late(result):
         return Outcome(line, "not_redacted")
-    if result.status == "stale" and result.message:
-        return Outcome(line, "before_lost_redaction" if result.message == LOST_REDACTION else "incomparable")
+    if result.reason:
+        return Outcome(line, result.reason)
     status = "deleted" if record.deleted and result.status == "stored" else result.status
     return Outcome(line, status, result.erasure if record.redact else None)

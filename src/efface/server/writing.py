@@ -11,7 +11,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from efface.api import schemas as s
-from efface.api.explanations import INCOMPARABLE, LOST_REDACTION, TOO_LATE, UNORDERED
+from efface.api.explanations import REASONS, UNORDERED
 from efface.api.limits import JOB_INPUT_BYTES
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.items import Chunk
@@ -46,7 +46,6 @@ Outcome = calls.Outcome | tuple[Literal["replaced"], None]
 UNANSWERED: Outcome = "unavailable", None
 REPLACED: Outcome = "replaced", None  # fenced, and perhaps because an earlier try of this write was stored
 _ERASED: Outcome = "erased", None
-_MESSAGES = {"unordered": UNORDERED, "awaits_redaction": LOST_REDACTION, "too_late": TOO_LATE}
 _MAY_BE_OWN_DOING = ("replaced", "conflict", "erased")  # a try in an earlier term may have been stored all the same
 
 
@@ -387,7 +386,8 @@ class Writing(Erasing):
 
 def _unless_unordered(reply: s.WriteResults) -> s.WriteResults:
     """A caller that checks only the HTTP status must not take a dropped update or deletion for a stored one."""
-    unordered = [at for at, each in enumerate(reply.results) if each.status == "unordered"] if reply.errors else []
+    refused = enumerate(reply.results if reply.errors else ())
+    unordered = [at for at, each in refused if each.status == "unordered" and not each.reason]
     if unordered and not any(each.status in ("stored", "unavailable") or each.erasure for each in reply.results):
         raise Refused(409, "unordered", f"item {unordered[0]}: {UNORDERED}")
     return reply
@@ -441,16 +441,15 @@ def _results(
 
 def _result(name: str, outcome: Outcome) -> s.WriteResult:
     status, version = outcome
-    if status == "before_lost_redaction":
-        return s.WriteResult(name, "stale", message=LOST_REDACTION)
-    if status == "incomparable":
-        return s.WriteResult(name, "stale", version, message=INCOMPARABLE)
+    if status in ("awaits_redaction", "before_lost_redaction", "incomparable", "too_late"):
+        shown, message = REASONS[status]
+        return s.WriteResult(name, shown, version, message=message, reason=status)
+    if status == "unordered":
+        return s.WriteResult(name, status, version, message=UNORDERED)
     if status == "fenced":
         return s.WriteResult(name, "unavailable")
     if status == "replaced":
         return s.WriteResult(name, "unavailable", doubt="replaced")
     if status == "unavailable" or status == "merged":
         return s.WriteResult(name, "unavailable", version, doubt="unanswered")
-    return s.WriteResult(
-        name, "stale" if status == "not_redacted" else status, version, message=_MESSAGES.get(status, UNSET)
-    )
+    return s.WriteResult(name, "stale" if status == "not_redacted" else status, version)

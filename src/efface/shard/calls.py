@@ -4,7 +4,7 @@ from typing import Generic, Literal
 
 from msgspec import Struct
 
-from efface.api.schemas import WriteStatus
+from efface.api.schemas import WriteReason, WriteStatus
 from efface.base.items import Chunk, Item
 from efface.base.net.rpc import Call, Reply
 from efface.base.room import Room
@@ -113,7 +113,7 @@ class Weigh(Call[Weights]):
 
 # `fenced`: the item has changed since the call's `seen`. `merged`: the record is to be erased with its subject.
 # `not_redacted`: stale, and no repeat of a redaction that has its revision.
-_Status = Literal[WriteStatus, "fenced", "merged", "not_redacted", "before_lost_redaction", "incomparable"]
+_Status = Literal[WriteStatus, WriteReason, "fenced", "merged", "not_redacted"]
 Outcome = tuple[_Status, int | None]  # and the version
 FENCED: Outcome = ("fenced", None)
 
