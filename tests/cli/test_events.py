@@ -106,6 +106,7 @@ def test_the_deletions_of_common_exports_need_no_option(name, living, gone):
         *(("trashed", False, True), ("delete_after", "9999-12-31", "2026-03-02"), ("state", "open", "Removed")),
         *(("op", "u", "d"), ("eventName", "MODIFY", "REMOVE"), ("type", "ticket.created", "ticket.soft_deleted")),
         *(("_fivetran_active", True, False), ("requester.is_deleted", False, True), ("status", "new", "trash")),
+        *(("workflow_state", "active", "auto_deleted"), ("tags", "vip", "soft-deleted")),
     ],
 )
 def test_any_other_sign_of_a_deletion_makes_a_bad_row_whose_advice_works(name, living, gone):
@@ -122,10 +123,17 @@ def test_any_other_sign_of_a_deletion_makes_a_bad_row_whose_advice_works(name, l
     [
         *(("title", "My account was deleted"), ("can_delete", True), ("grade", "D"), ("model", 7), ("tags", "delete")),
         *(("Nombre del cliente", "Ana"), ("stato_del_ticket", "aperto"), ("allowDelete", True), ("delete_url", "/1")),
+        *(("tags", "account_deleted"), ("reason", "item_removed")),
     ],
 )
 def test_other_columns_say_nothing_of_deletions(name, value):
     assert [record.deleted for record in in_both_formats(name, value)] == [False, False]
+
+
+@pytest.mark.parametrize("nobody", ["-1", "[deleted]", "Deleted User"])
+def test_a_deletion_counts_though_its_source_has_scrubbed_its_person(nobody):
+    gone, problem = read(f"id,subjects,text,status\n1,{nobody},SCRUBBED,deleted\n2,{nobody},x,open\n")
+    assert gone == Record("1", deleted=True) and repr(nobody) in problem
 
 
 def test_a_nested_sign_deletes_only_if_it_is_the_tickets_own():

@@ -22,6 +22,7 @@ _MISSING = (
     r"|missing value|no (value|data|e-?mail)|not (set|available|found|provided)|deleted user|anonymous"
     r"|(?<=[(<\[])(blank|empty|missing|deleted|removed|redacted|filtered|hidden|circular|blob)"
 )
+_STANDS_FOR_NOBODY = "stands for a missing value, not for an id; fill it in or leave it empty"
 # What programs write when they are asked for the text of a list or an object.
 _LOST = (
     r"\[object \w+\]|(?-i:Array|Object|(System|Microsoft)(\.[A-Z_]\w*)+([`+\[].*)?)"
@@ -43,7 +44,7 @@ _DAMAGE = [
     (r"""'\d+|'[-+=@\t\r].*|=".*\"""", "still has a spreadsheet's mark for text around it; take that off"),
     (
         rf"[(<\[]?({_MISSING})[)>\]]?|\\n|[-\u2013\u2014?*._]+|true|false|-1|0{{8}}(-0{{4}}){{3}}-0{{12}}|0{{24}}",
-        "stands for a missing value, not for an id; fill it in or leave it empty",
+        _STANDS_FOR_NOBODY,
     ),
     (
         rf"{_LOST}|{_TEMPLATE}|[-+]?(inf(inity)?|1\.#(qnan|ind|inf))|{_OVERFLOW}|{_NO_DATE}",
@@ -90,6 +91,10 @@ _LIST_BEFORE_NAME = re.compile(r"[;|\t\r\n]|[\d_].*,")
 _KEPT_WHOLE = r'"[^"]*"(?=\s*<)|@[^\s@<>(),;|]+\s*\([^()]*\)'
 _MAY_BE_A_NAME = re.compile(r"(?:[^\W\d_]|[ .'\u2019-])+")
 _UNQUOTED_MAILBOX = re.compile(r'[^"<]*<.*>', re.S)
+
+
+def stands_for_nobody(name: str) -> bool:
+    return (damage(name) or "").endswith(_STANDS_FOR_NOBODY)
 
 
 def damage(name: str) -> str | None:

@@ -31,8 +31,10 @@ _OF_DELETION = re.compile(
 )
 _OF_EVENTS = re.compile(r".*\b(op|operation|action|type|event|change|event name|method)")
 _OF_OPERATIONS = re.compile(r".*\b(op|operation|action)")
-_KIND = r"(?:\S*[._:/-]|(?:soft|hard|permanently|ticket) ?)?"  # as in `ticket.soft_deleted`
-_STATE = re.compile(rf"{_KIND}({_DONE}|trash)", re.IGNORECASE)
+_OF_STATES = re.compile(r".*\b(status|state|stage|lifecycle|visibility)\b.*")
+# Elsewhere than in a state or an event, a value such as the tag `account_deleted` tells of something else.
+_VALUE = re.compile(rf"((soft|hard|permanently|ticket|record|row|is)[ ._:/-]?)*({_DONE}|trash)", re.IGNORECASE)
+_STATE = re.compile(rf"(\S*[._:/-])?{_VALUE.pattern}", re.IGNORECASE)
 _EVENT = re.compile(rf"\S*({_DONE}|delete|deletion|remove|destroy)|{_STATE.pattern}", re.IGNORECASE)
 _VALUE_CHARS = 60
 
@@ -59,7 +61,7 @@ def _column(name: str) -> _Column:
         words == _STATUS,
         words == _ACTIVE,
         bool(_OF_DELETION.match(words)),
-        _EVENT if _OF_EVENTS.fullmatch(words) else _STATE,
+        _EVENT if _OF_EVENTS.fullmatch(words) else _STATE if _OF_STATES.fullmatch(words) else _VALUE,
         bool(_OF_OPERATIONS.fullmatch(words)),
     )
 

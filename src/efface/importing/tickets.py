@@ -363,7 +363,8 @@ def _event(
         values = {name: value for name, value in values.items() if name not in unchanged}
     people = _texts(values, layout.subjects)
     named = [cell for cell in people if layout.literal_ids or cell not in _NULLS]
-    if _deletes(values, unread, layout):
+    if _deletes(values, unread, layout):  # it needs no people, and a source may have scrubbed them
+        named = [cell for cell in named if layout.literal_ids or not ids.stands_for_nobody(cell)]
         deletion = {"id": record_id, "subjects": _people(named, layout), "revision": revision, "deleted": True}
         return msgspec.convert(deletion | {"redact": redact}, Record)
     has_text = not (values.keys().isdisjoint(layout.text) and unchanged.isdisjoint(layout.text))
