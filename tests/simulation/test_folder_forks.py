@@ -14,6 +14,13 @@ from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_following import deletion, note, told
 
 
+@pytest.fixture(autouse=True)
+def _without_carbons():
+    """They would bring the lost writes back before the folders could."""
+    with losing_writes():
+        yield
+
+
 async def lose(shop, *writes):
     """Returns what restores the cluster from the folders that have them and from the later ones."""
     await shop.store(record("kept", "other"))
@@ -44,7 +51,6 @@ async def test_a_registration_hides_neither_a_lost_record_nor_what_was_made_of_i
     assert not await shop.found("secret made") and not remains_on_disks(shop, "secret")
 
 
-@losing_writes()
 @simulated(nodes=7)
 async def test_a_lost_write_outranks_later_events_only_if_they_have_lower_revisions(shop):
     names = ["late", "newer", "unordered", "deleted", "patched"]
@@ -124,7 +130,6 @@ async def test_folders_bring_back_an_artifact_that_was_posted_again_after_its_de
     assert await shop.text("note") == "again"
 
 
-@losing_writes()
 @pytest.mark.parametrize("added", [[], ["bob"]])
 @simulated(nodes=7)
 async def test_a_patch_after_a_give_up_hides_no_lost_edit_that_had_no_revision(shop, added):
@@ -136,7 +141,6 @@ async def test_a_patch_after_a_give_up_hides_no_lost_edit_that_had_no_revision(s
     assert (await shop.ask("get_record", id="r")).meta == {"state": "closed"}
 
 
-@losing_writes()
 @pytest.mark.parametrize("overflows", [False, True])
 @simulated(nodes=7)
 async def test_nor_does_a_patch_of_very_many_keys(shop, overflows):
