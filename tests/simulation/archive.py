@@ -146,7 +146,7 @@ async def words_in_snapshots(world: "World", unshown: bool = False, with_carbons
         found.update(words_in(msgspec.msgpack.encode(items_in_carbons(world, bundle))))
     if not state.snapshots.marker or HEAD not in bundle.objects:
         return found
-    credentials = Credentials(config.cluster_secret, config.audit_key, config.cluster_signing_key)
+    credentials = Credentials.of(config)
     site = Site(content, bundle, config.cluster_id, credentials, config.recovery_public_key, False, _at_once)
     archive = await Archive.open(site, _secret(world), world.inherited_secret, create=False)
     for shard, manifest in archive.catalog.manifests.items():

@@ -6,6 +6,7 @@ import random
 from collections.abc import AsyncIterator, Callable
 from typing import TYPE_CHECKING, Any
 
+from efface.base.config import audit_key
 from efface.base.config.settings import NodeConfig
 from efface.base.counters import SharedCounters
 from efface.base.environment import Environment, Reboot
@@ -212,6 +213,9 @@ class Machine:
     def _open_store(self, place: str) -> Any:
         return Mounted(lambda: self.mounts.get(place) or self.world.stores[place])
 
+    def _seal_audit_key(self) -> None:
+        self.config = audit_key.sealed_in(self.config)
+
     def _wall_ms(self) -> int:
         return EPOCH_MS + self.skew_ms + int(self.world.loop.now_s * 1000)
 
@@ -244,7 +248,7 @@ class Machine:
                 store = self.etcd.client(self.name)
                 await roles.run_log(env, store, self.disk_is_current, lambda _: None, self._open_store)
             case "coordinator":
-                await roles.run_coordinator(env, self._open_store)
+                await roles.run_coordinator(env, self._seal_audit_key, self._open_store)
             case "store":
                 await roles.run_store(env, IndexHeap(arena, slot, env.disk.run), self._watched_cipher, self._open_store)
             case "serve":

@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from efface.api.schemas import NewNode
-from efface.base.config import authority
+from efface.base.config import authority, layout
 from efface.base.config.settings import Admission, Authority, Member, NodeConfig, Settings
 from efface.base.config.voters import voter_count
 from efface.base.digests import Digests
@@ -143,6 +143,8 @@ class World:
     def add_machine(self, member: Member) -> Machine:
         self.random.randbytes(32)  # so that a seed draws the schedule that it always drew
         config = msgspec.structs.replace(self.config, me=member, node_signing_key=seed_of(member))
+        if member not in config.founders:
+            config = layout.for_newcomer(config)
         self.machines[member.name] = Machine(self, config)
         if not self.shape.shares_bundle:
             place = config.settings.bundle_path

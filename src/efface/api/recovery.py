@@ -31,6 +31,7 @@ class SealedKey(Reply):
     """`sealed` is the snapshots' key, in hex, encrypted to the recovery key. It is null while enough shares are up."""
 
     sealed: str | None
+    audit_key: str | None = None  # likewise
 
 
 class OpenedKey(Request):

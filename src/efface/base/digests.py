@@ -2,7 +2,10 @@
 
 import hashlib
 from collections.abc import Iterator
+from functools import cached_property
 from typing import Literal
+
+from efface.base.errors import Unavailable
 
 DIGEST_BYTES = 16
 WRITE_DIGEST_BYTES = 6
@@ -16,7 +19,21 @@ class Digests:
     """Maps ids to 16-byte digests under the cluster's audit key."""
 
     def __init__(self, key: bytes) -> None:
-        self._keyed = hashlib.blake2b(key=key, digest_size=DIGEST_BYTES, person=b"efface-id-v1")
+        """With an empty key it makes no digest until it is unlocked."""
+        self._key = key
+
+    @property
+    def is_locked(self) -> bool:
+        return not self._key
+
+    def unlock(self, key: bytes) -> None:
+        self._key = key
+
+    @cached_property
+    def _keyed(self) -> hashlib.blake2b:
+        if self.is_locked:
+            raise Unavailable("this node has yet to get the audit key from the other nodes")
+        return hashlib.blake2b(key=self._key, digest_size=DIGEST_BYTES, person=b"efface-id-v1")
 
     def tenant(self, name: str) -> bytes:
         return self._digest(b"tenant\0" + name.encode())

@@ -86,8 +86,7 @@ class Bundle:
 
     @classmethod
     def of(cls, config: NodeConfig, store: ObjectStore) -> "Bundle":
-        credentials = Credentials(config.cluster_secret, config.audit_key, config.cluster_signing_key)
-        return cls(store, config.cluster_id, credentials, config.recovery_public_key)
+        return cls(store, config.cluster_id, Credentials.of(config), config.recovery_public_key)
 
     @classmethod
     async def unlock(cls, store: ObjectStore, operator_key: X25519PrivateKey) -> "Bundle | None":

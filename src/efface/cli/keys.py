@@ -1,4 +1,4 @@
-"""`efface cluster rotate-keys` and `publish-key`, and the cluster.pub that goes with a running cluster's keys."""
+"""`efface cluster rotate-keys`, `publish-key` and `unlock`, and the cluster.pub that goes with a cluster's keys."""
 
 from pathlib import Path
 
@@ -60,6 +60,16 @@ def publish_key(folder: Path) -> None:
     with connected(folder) as client:
         publish(client, folder, key)
     say(f"Give auditors the new {folder / trust.FILE}.")
+
+
+@click.command()
+@folder_argument
+@click.option("--key", type=click.Path(path_type=Path), help="recovery.key, if it is not in DIR.")
+def unlock(folder: Path, key: Path | None) -> None:
+    """Give the nodes the keys of which too few shares are left. The recovery key never leaves this machine."""
+    key = key or folder / "recovery.key"
+    with connected(folder) as client:
+        say(f"{key} has opened the missing keys." if client.unlock_snapshots(key) else "The nodes lack no key.")
 
 
 def publish(client: Client, folder: Path, key: Ed25519PrivateKey) -> None:

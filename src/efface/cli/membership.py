@@ -13,11 +13,12 @@ import click
 from efface.api import schemas as s
 from efface.base.config import layout
 from efface.base.config.authority import public_key_of
+from efface.base.config.overwriting import destroy_key
 from efface.base.config.places import DOES_NOT_JOIN
-from efface.base.config.settings import NODE_FILE, ConfigError, Member, destroy_key, load, parse_member
+from efface.base.config.settings import NODE_FILE, ConfigError, Member, load, parse_member
 from efface.base.errors import Refused, Unavailable
 from efface.cli.cluster import cluster, folder_argument
-from efface.cli.keys import publish_changes, publish_key, rotate_keys
+from efface.cli.keys import publish_changes, publish_key, rotate_keys, unlock
 from efface.cli.options import confirm, connected, yes_option
 from efface.cli.output import counted, printable, remark, say
 from efface.cli.recover import recover
@@ -35,6 +36,7 @@ wait_option = click.option("--wait", is_flag=True, help="Show progress until eve
 
 cluster.add_command(rotate_keys)
 cluster.add_command(publish_key)
+cluster.add_command(unlock)
 cluster.add_command(recover)
 
 
@@ -315,8 +317,8 @@ def _bring_up_to_date(client: Client, folder: Path) -> None:
 
 def _destroy_copy_of_key(folder: Path, public_key: bytes) -> None:
     try:
-        if public_key_of((config := load(folder)).node_signing_key) == public_key:
-            destroy_key(config)
+        if public_key_of(load(folder).node_signing_key) == public_key:
+            destroy_key(folder)
     except (OSError, ConfigError) as error:
         remark(f"{folder} is a removed node's, and may still sign: {error}. Destroy that folder.")
 

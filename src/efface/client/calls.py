@@ -633,15 +633,13 @@ class AsyncClient(OutsideCalls):
         return await self._session.call(b"POST", path, schemas.GivenUp)
 
     async def unlock_snapshots(self, key: str | Path) -> bool:
-        """If too few shares of the snapshots' key are up, opens it with the file recovery.key, and returns True."""
-        from efface.base.config import recovery_key  # loads the cryptography library, which no other call needs
+        """Opens those of the cluster's keys of which too few shares are up with the file recovery.key, if any."""
+        from efface.base.config import unlocking  # loads the cryptography library, which no other call needs
 
-        if sealed := (await self._get(path := "/v1/cluster/snapshots-key", recovery.SealedKey)).sealed:
-            opened = recovery_key.unseal(
-                recovery_key.read(Path(key)), bytes.fromhex(sealed), recovery_key.SNAPSHOTS_KEY
-            )
+        sealed = await self._get(path := "/v1/cluster/snapshots-key", recovery.SealedKey)
+        for opened in (keys := unlocking.open_keys(Path(key), sealed.sealed, sealed.audit_key)):
             await self._session.call(b"PUT", path, dict, msgspec.json.encode(recovery.OpenedKey(opened.hex())))
-        return bool(sealed)
+        return bool(keys)
 
     async def remove_node(self, name: str) -> None:
         """Begins to move a node's replicas away. It is then revoked, and stops."""

@@ -25,6 +25,7 @@ from efface.cluster.control.state import ClusterState
 from efface.cluster.control.store import ControlStore
 from efface.cluster.etcd.calls import DiskRecovered
 from efface.cluster.keys import lease
+from efface.cluster.keys.common_keys import CommonKeys, fetch_audit_key
 from efface.cluster.keys.data_key import DataKeyHolder, GetDataKey
 from efface.cluster.keys.keeper import Keeper
 from efface.cluster.keys.replica_keys import DataKey
@@ -93,6 +94,7 @@ async def run_log(
 
 async def run_coordinator(
     env: Environment,
+    seal_audit_key: Callable[[], None],
     open_store: Callable[[str], ObjectStore] = places.open_store,
     on_removed: Callable[[], None] = lambda: None,
 ) -> None:
@@ -107,6 +109,7 @@ async def run_coordinator(
     health = Health(follower)
     keeper = Keeper(follower, lambda: health.leader)
     vault = Vault(follower, lambda: health.leads)
+    common_keys = CommonKeys(follower, vault, seal_audit_key)
     overseer, lost = Overseer(follower, health, ledger, vault), LostShards(follower, health, ledger, vault)
     inquiries = StatusQueries(
         follower, ledger, signer, health.is_away, lost.has, lambda node: node in health.saying(UNSEEN)
@@ -153,6 +156,7 @@ async def run_coordinator(
         await together(
             keeper.run(),
             hold_key_until_removed(),
+            see_through(env, "keying", common_keys.keep_audit_key),
             keep_up(
                 env,
                 dealing=vault.run,
@@ -178,6 +182,7 @@ async def run_store(
     make_cipher: Callable[[bytes | None], Cipher] = Cipher,
     open_store: Callable[[str], ObjectStore] = places.open_store,
 ) -> None:
+    await fetch_audit_key(env)
     key = await _data_key(env)
     follower = await StateFollower.open(env)
 
@@ -248,7 +253,8 @@ async def run_serve(
     service.kept_its_log = await insist(lambda: env.net.call(Address(env.node, "log"), KeptItsLog(), 5.0))
 
     probing = [keep_up(env, probing=Probe(service).run)] if env.me.slot == 0 else []
-    following = asyncio.ensure_future(together(follower.run(), service.run(), chunks.fetch_keys(), *probing))
+    keys = chunks.fetch_keys(), fetch_audit_key(env)
+    following = asyncio.ensure_future(together(follower.run(), service.run(), *keys, *probing))
     try:
         async with listen(service) as gauges:
             _report(env, service.gauges, gauges)

@@ -196,7 +196,7 @@ class LostShards:
         state, snapshot = self._state, self._state.snapshots.by_id.get(source)
         held = {key: tenant for key, tenant in state.tenants.items() if number in tenant.shards}
         names = {key: self._env.sealer.open_name(tenant.sealed_name) for key, tenant in held.items() if not tenant.gone}
-        names.pop(self._env.digests.tenant(PROBE_TENANT), None)
+        names = {key: name for key, name in names.items() if name != PROBE_TENANT}
         return s.GivenUp(
             shard=number,
             snapshot=source or None,

@@ -69,7 +69,8 @@ class Noting(Front):
 
     def _add_to_tally(self, grant: s.Grant, route: str, tenant: str, targets: int, refusal: str) -> Line:
         """A tenant is named only if it exists or is the token's own: any other text in a path might be anything."""
-        named = grant.tenant or (tenant if tenant and self.tenant_key(tenant) in self.state.tenants else "")
+        exists = tenant and not self.digests.is_locked and self.tenant_key(tenant) in self.state.tenants
+        named = grant.tenant or (tenant if exists else "")
         line = grant.id, route, named, refusal
         is_search = route == SEARCH and not refusal
         if line not in self._tallies and self._lines[is_search] >= TALLIES_A_NOTE:

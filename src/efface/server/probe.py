@@ -30,8 +30,11 @@ ASKS_A_CANARY = 40
 class Probe:
     def __init__(self, service: NodeService) -> None:
         self._service, self._env = service, service.env
-        self._tenant = service.tenant_key(TENANT)
         self._seen: list[str] = []
+
+    @property
+    def _tenant(self) -> bytes:
+        return self._service.tenant_key(TENANT)
 
     async def run(self) -> NoReturn:
         asks = ASKS_A_CANARY - 8  # the first canary comes two minutes after a start

@@ -129,12 +129,12 @@ class Searcher:
     def search_many(self, searches: Sequence[A], at: ReadIndex, answer: Answers[A]) -> list[A]:
         taken, left, key_of, living, new = [], [], self._front.tenant_key, self._front.living, self._new
         for asked in searches:
-            if tenant := living(key := key_of(asked.tenant)):
-                try:
+            try:
+                if tenant := living(key := key_of(asked.tenant)):
                     taken.append(new(key, tenant, asked.request, at, asked, answer))
                     continue
-                except (Refused, Unavailable):
-                    pass
+            except (Refused, Unavailable):
+                pass
             left.append(asked)
         self._queue.add(taken)
         return left

@@ -103,7 +103,7 @@ class NodeService(
         if self._stopping or not self._caught_up or not self.state.usable(me) or me in self.env.notices.slow:
             return False
         is_loaded = self._serves_trusted_replicas() and not self.state.snapshots.restoring
-        return is_loaded and self._round_succeeded_within(3 * READY_ROUND_S)
+        return is_loaded and not self.digests.is_locked and self._round_succeeded_within(3 * READY_ROUND_S)
 
     async def metrics(self) -> str:
         return metrics.render(await metrics.collect(self.env))

@@ -16,6 +16,7 @@ from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
 from efface.cluster.control.placement import REPLICAS
 from efface.cluster.control.snapshots import Snapshot, describe_loss
+from efface.cluster.keys.common_keys import GetSealedAuditKey, TakeCommonKey
 from efface.proof.documents import rfc3339
 from efface.server.front import Front, not_found
 from efface.snapshots.unlocking import GetSealedKey, TakeKey
@@ -98,10 +99,13 @@ class Snapshotting(Front):
         return {name: str(checked[name]) for name in given if request.abandon or checked[name] != present[name]}
 
     async def sealed_key(self) -> recovery.SealedKey:
-        return recovery.SealedKey((await self.ask_coordinator(GetSealedKey(self.state.position))).hex() or None)
+        snapshots_key = await self.ask_coordinator(GetSealedKey(self.state.position))
+        audit_key = await self.ask_coordinator(GetSealedAuditKey())
+        return recovery.SealedKey(snapshots_key.hex() or None, audit_key.hex() or None)
 
     async def take_key(self, request: recovery.OpenedKey) -> s.Empty:
-        await self.ask_coordinator(TakeKey(self.state.position, bytes.fromhex(request.key)))
+        if not await self.ask_coordinator(TakeCommonKey(key := bytes.fromhex(request.key))):
+            await self.ask_coordinator(TakeKey(self.state.position, key))
         return s.Empty()
 
     async def get_operation(self, operation: str) -> s.Operation:

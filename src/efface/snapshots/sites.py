@@ -176,7 +176,7 @@ class Sites:
             self._open_store(settings.snapshot_dir),
             self._open_store(settings.bundle_path),
             config.cluster_id,
-            Credentials(config.cluster_secret, config.audit_key, config.cluster_signing_key),
+            Credentials.of(config),
             config.recovery_public_key,
             not settings.encrypt,
             self._env.disk.run,

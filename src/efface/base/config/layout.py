@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from efface.base import resources
-from efface.base.config import authority, pki, places, trust
+from efface.base.config import audit_key, authority, pki, places, trust
 from efface.base.config.files import write_file
 from efface.base.config.settings import (
     MAX_SHARDS,
@@ -41,8 +41,17 @@ class Credentials(msgspec.Struct, array_like=True, frozen=True):
     """What digests, sealed names and certificates depend on, and so what a restored cluster must inherit."""
 
     cluster_secret: bytes
-    audit_key: bytes
+    audit_key: bytes  # empty if the node that wrote them had only the sealed form
     signing_key: bytes = b""  # only of a cluster that an earlier release founded
+    sealed_audit_key: bytes = b""
+
+    @classmethod
+    def of(cls, config: NodeConfig) -> "Credentials":
+        return cls(config.cluster_secret, config.audit_key, config.cluster_signing_key, config.sealed.audit_key)
+
+    def opened(self, recovery_key: X25519PrivateKey) -> "Credentials":
+        key = self.audit_key or audit_key.unseal(self.sealed_audit_key, recovery_key)
+        return Credentials(self.cluster_secret, key, self.signing_key)
 
     def __repr__(self) -> str:
         return "Credentials()"
@@ -156,7 +165,12 @@ def add_node(root: Path, address: str, control: Sequence[Member] = (), staying: 
             authority=authority.describe(key, template.recovery_public_key),
             admissions=authority.endorse(key, template.cluster_id, {member.name: seed}, size),
         )
-    return _write_node(template.folder.parent, template, member, seed)
+    return _write_node(template.folder.parent, for_newcomer(template), member, seed)
+
+
+def for_newcomer(config: NodeConfig) -> NodeConfig:
+    """A node that is added gets the audit key from the keepers, if the cluster has any."""
+    return audit_key.sealed_in(config) if config.settings.encrypt else config
 
 
 def mark_removed(root: Path, is_removed: Mapping[str, bool]) -> set[str]:

@@ -16,6 +16,7 @@ from efface.base.config.files import write_file
 from efface.base.errors import Explained
 
 FORMAT = 1
+SECRETS_FORMAT = 2
 NODE_FILE = "node.toml"
 SECRETS_FILE = "secrets.toml"
 
@@ -146,6 +147,12 @@ class Authority(Struct, frozen=True):
     was_shared: bool = False  # a restore inherited it from an earlier release, whose nodes all held it
 
 
+class Sealed(Struct, frozen=True):
+    """What only the recovery key opens."""
+
+    audit_key: bytes = b""  # see audit_key.py. It counts only once the key itself is gone
+
+
 class NodeConfig(Struct, frozen=True, kw_only=True):
     cluster_id: str
     me: Member
@@ -156,13 +163,14 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     folder: Path
     data: Path
     cluster_secret: bytes
-    audit_key: bytes
+    audit_key: bytes  # empty once the keepers have it (cluster/keys/common_keys.py)
     admin_token_hash: bytes  # SHA-256 of the token's text
     cluster_signing_key: bytes  # Ed25519 seed; only an earlier release gave nodes one, and a rotation makes it void
     node_signing_key: bytes  # Ed25519 seed
     recovery_public_key: bytes  # X25519
     authority: Authority | None = None  # as it was when the folder was written; the log has the last word
     admissions: dict[str, Admission] = {}  # of this node, and of those that it founds the cluster with
+    sealed: Sealed = Sealed()
     written_places: dict[str, str] = {}  # as in the file, where a relative one moves with the cluster's folder
 
     @property
@@ -205,11 +213,13 @@ def load(folder: Path, data: Path | None = None) -> NodeConfig:
     if not os.path.exists(folder / NODE_FILE):
         raise ConfigError(f"{folder} has no {NODE_FILE}: give a node's folder, such as DIR/n1 after `efface init DIR`")
     places = {"folder": str(folder), "data": os.path.abspath(data or folder / "data")}
-    fields = _read(folder / NODE_FILE) | _read(folder / SECRETS_FILE) | places
+    fields = _read(folder / NODE_FILE, FORMAT) | _read(folder / SECRETS_FILE, SECRETS_FORMAT) | places
     if isinstance(written_settings := fields.get("settings"), dict):
         fields["settings"] = {key: value for key, value in written_settings.items() if key not in RETIRED}
     config = _convert(fields, NodeConfig, f"{folder}: ")
-    if fields.get("checksum", _checksum(config)) != _checksum(config):
+    if fields.get("checksum", checksum(config)) != checksum(config) or not (
+        config.audit_key or config.sealed.audit_key
+    ):
         raise ConfigError(f"{folder / SECRETS_FILE} is damaged: put back a copy, or replace this node")
     absolute = {key: os.path.abspath(folder / path) for key, path in config.settings.paths().items()}
     paths = {key: path if key in PLACE_KEYS else Path(path) for key, path in absolute.items()}
@@ -225,21 +235,12 @@ def save(config: NodeConfig) -> None:
     for key, path in config.settings.paths().items():
         if path.is_relative_to(config.folder.parent):
             settings[key] = os.path.relpath(path, config.folder)
-    fields |= {"settings": settings, "checksum": _checksum(config)}
+    fields |= {"settings": settings, "checksum": checksum(config)}
     endorsed = ("authority", "admissions") if config.authority else ()
-    for name, keys in ((SECRETS_FILE, (*_SECRET_KEYS, "checksum", *endorsed)), (NODE_FILE, _PUBLIC_KEYS)):
-        content = msgspec.toml.encode({"format": FORMAT} | {key: fields[key] for key in keys})
+    secret_keys = (*_SECRET_KEYS, "checksum", *endorsed, *(() if config.audit_key else ("sealed",)))
+    for name, keys, version in ((SECRETS_FILE, secret_keys, SECRETS_FORMAT), (NODE_FILE, _PUBLIC_KEYS, FORMAT)):
+        content = msgspec.toml.encode({"format": version} | {key: fields[key] for key in keys})
         write_file(config.folder / name, content, secret=name == SECRETS_FILE)
-
-
-def destroy_key(config: NodeConfig) -> None:
-    """Overwrites a removed node's own key where it lies, so that its folder can sign nothing. The rest still loads."""
-    keyless = msgspec.structs.replace(config, node_signing_key=bytes(len(config.node_signing_key)))
-    keys = [msgspec.to_builtins(each.node_signing_key) for each in (config, keyless)]
-    with open(config.folder / SECRETS_FILE, "r+b", buffering=0) as file:
-        text = file.readall().decode().replace(*keys)
-        os.pwrite(file.fileno(), text.replace(_checksum(config), _checksum(keyless)).encode(), 0)
-        os.fsync(file.fileno())
 
 
 def parse_settings(given: Mapping[str, Any]) -> Settings:
@@ -290,23 +291,24 @@ def _address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
         return None
 
 
-def _checksum(config: NodeConfig) -> str:
+def checksum(config: NodeConfig) -> str:
     """Under a changed audit key a node would digest every id differently, and its erasures would match nothing."""
     endorsed = (
         msgspec.msgpack.encode((config.authority, config.admissions), order="sorted") if config.authority else b""
     )
-    return hashlib.sha256(b"".join(getattr(config, key) for key in _SECRET_KEYS) + endorsed).hexdigest()[:16]
+    sealed = b"" if config.audit_key else config.sealed.audit_key
+    return hashlib.sha256(b"".join(getattr(config, key) for key in _SECRET_KEYS) + endorsed + sealed).hexdigest()[:16]
 
 
-def _read(path: Path) -> dict[str, Any]:
+def _read(path: Path, newest: int) -> dict[str, Any]:
     try:
         fields: dict[str, Any] = msgspec.toml.decode(path.read_bytes())
     except OSError as error:
         raise ConfigError(f"cannot read {path}: {error.strerror}") from error
     except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise ConfigError(f"{path} is not valid TOML: {error}") from error
-    if (found := fields.pop("format", None)) != FORMAT:
-        raise ConfigError(f"{path} has format {found}, and this release reads format {FORMAT}")
+    if (found := fields.pop("format", None)) not in range(1, newest + 1):
+        raise ConfigError(f"{path} has format {found}, and this release reads format {newest}")
     return fields
 
 

@@ -67,6 +67,14 @@ class Node(Struct):
         return f"node/{self.member.name}/{self.kept.get(shard, self.incarnation)}/{shard}"
 
 
+AUDIT_KEY = "common/audit"
+
+
+def is_common(secret: str) -> bool:
+    """Whether every node uses it."""
+    return secret.startswith("common/")
+
+
 def owner_of(secret: str) -> str:
     """The same for all of one node's secrets."""
     return "/".join(secret.split("/")[:2])

@@ -14,7 +14,7 @@ from efface.cluster.bundling.calls import Keep
 from efface.cluster.control import commands as c
 from efface.cluster.control.callers import RequireAdmitted
 from efface.cluster.control.follower import StateFollower
-from efface.cluster.control.model import Carried, Obsolete, owner_of
+from efface.cluster.control.model import Carried, Obsolete, is_common, owner_of
 
 FORMAT = 1
 FOLDER = "keys"
@@ -135,7 +135,7 @@ class Keeper:
         share = self._read(call.hash.hex())
         if share is None or (share.secret in self._state.dealings and not self._state.living(share.secret)):
             raise Unavailable(f"{self._env.node} does not hold that share")
-        if node and not self._has_use_for(node, share.secret):
+        if node and not is_common(share.secret) and not self._has_use_for(node, share.secret):
             raise Unavailable(f"{node} has no use for that key")
         return share
 

@@ -32,7 +32,10 @@ class Remains:
     def __init__(self, content: ObjectStore, bundle: ObjectStore, operator_key: X25519PrivateKey, head: Head) -> None:
         self.secret = head.secret(operator_key)
         self.catalog, self._head = head.catalog(self.secret), head
-        public_key, credentials = operator_key.public_key().public_bytes_raw(), self.catalog.credentials
+        public_key, credentials = (
+            operator_key.public_key().public_bytes_raw(),
+            self.catalog.credentials.opened(operator_key),
+        )
         self.site = Site(content, bundle, head.cluster, credentials, public_key, False, asyncio.to_thread)
         self.log = Bundle(bundle, head.cluster, credentials, public_key)
         self._holder = self.log  # of the tail: the old place, if a move was cut off just after it had marked that one
