@@ -26,9 +26,16 @@ def listed_urls(cluster):
 
 
 def made_up(*configs):
-    """A certificate for an erasure that never was, signed with the keys in these nodes' folders."""
+    """A certificate for an erasure that never was, signed with all the keys that these nodes had while they ran."""
     signers = [
-        Signer(one.cluster_id, one.me.name, one.node_signing_key, lambda one=one: one.admissions[one.me.name], bytes)
+        Signer(
+            one.cluster_id,
+            one.me.name,
+            one.node_signing_key,
+            lambda one=one: one.admissions[one.me.name],
+            bytes,
+            lambda one=one: one.certificate_secret,
+        )
         for one in configs
     ]
     completion = Completion(configs[0].cluster_id, bytes(16), "subject", 9, 1, 2, None, [], {}, [], UNSET, UNSET)

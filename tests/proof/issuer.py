@@ -37,7 +37,8 @@ class Issuer:
         admission = authority.endorse(self.operator_key, "cluster-1", {node: seed}, self._nodes)[node]
         if self._shared:
             admission = shared_admission("cluster-1", self._seed, seed)
-        return Signer("cluster-1", node, seed, lambda: admission, lambda _: link)
+        secret = authority.certificate_secret(self.operator_key)
+        return Signer("cluster-1", node, seed, lambda: admission, lambda _: link, lambda: secret)
 
     def verified(self, name: str, shards: list[int], kind: str = "node", position: int = POSITION + 2) -> Custodian:
         receipt = self.signer(name).receipt(

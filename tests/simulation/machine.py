@@ -6,6 +6,8 @@ import random
 from collections.abc import AsyncIterator, Callable
 from typing import TYPE_CHECKING, Any
 
+from msgspec.structs import replace
+
 from efface.base.config import audit_key
 from efface.base.config.settings import NodeConfig
 from efface.base.counters import SharedCounters
@@ -213,7 +215,10 @@ class Machine:
     def _open_store(self, place: str) -> Any:
         return Mounted(lambda: self.mounts.get(place) or self.world.stores[place])
 
-    def _seal_audit_key(self) -> None:
+    def drop_certificate_secret(self) -> None:
+        self.config = replace(self.config, certificate_secret=b"")
+
+    def seal_audit_key(self) -> None:
         self.config = audit_key.sealed_in(self.config)
 
     def _wall_ms(self) -> int:
@@ -248,7 +253,7 @@ class Machine:
                 store = self.etcd.client(self.name)
                 await roles.run_log(env, store, self.disk_is_current, lambda _: None, self._open_store)
             case "coordinator":
-                await roles.run_coordinator(env, self._seal_audit_key, self._open_store)
+                await roles.run_coordinator(env, self, self._open_store)
             case "store":
                 await roles.run_store(env, IndexHeap(arena, slot, env.disk.run), self._watched_cipher, self._open_store)
             case "serve":

@@ -32,9 +32,9 @@ def restart(shop, *names):
         shop.world.machines[name].start()
 
 
-def lose_shares(shop, *names):
+def lose_shares(shop, *names, secret=AUDIT_KEY):
     for name in names:
-        for share in shop.world.etcd.state.dealings[AUDIT_KEY].share_hashes:
+        for share in shop.world.etcd.state.dealings[secret].share_hashes:
             shop.world.machines[name].disk.shred_file(f"{FOLDER}/{share.hex()}")
 
 
@@ -44,6 +44,7 @@ async def erases_the_ticket(shop):
 
 @simulated(nodes=5, evict_after_s=5.0)
 async def test_a_revoked_disk_does_not_tell_which_record_an_erased_person_was_in(shop):
+    """Every log pairs the two digests, and has those of the records that were reached. No folder can make one."""
     await shop.store(record("ticket", "text", who="ben", revision=1))
     await shop.store(record("ticket", "text", who="ada", revision=2))
     await asyncio.sleep(30)  # until the entry is synced, and so outlasts a power cut

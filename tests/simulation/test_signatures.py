@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from efface.base.config.authority import certificate_secret
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import insist
@@ -86,7 +87,8 @@ async def test_a_receipt_for_an_absent_node_by_another_completes_nothing(clients
 
         async def forge():
             clean = [Clean(0, service.state.position)]
-            receipt = signer_of(service.follower).receipt("n3", "node", state.nodes["n3"].incarnation, clean, 1)
+            signer = signer_of(service.follower, lambda: certificate_secret(world.signing_key))
+            receipt = signer.receipt("n3", "node", state.nodes["n3"].incarnation, clean, 1)
             await service.follower.propose(c.Receipted(receipt, state.nodes["n3"].boot, {}))
 
         forging = world.loop.start(process, forge())

@@ -129,7 +129,8 @@ class World:
         return old
 
     def _endorse(self, cluster_id: str, members: list[Member], nodes: int) -> dict[str, Admission]:
-        return authority.endorse(self.signing_key, cluster_id, {one.name: seed_of(one) for one in members}, nodes)
+        seeds = {one.name: seed_of(one) for one in members}
+        return authority.endorse(self.signing_key, cluster_id, seeds, nodes, has_keepers=self.shape.encrypt)
 
     def new_node(self, member: Member, replaces: str = "") -> NewNode:
         """The request that admits it."""
@@ -143,6 +144,8 @@ class World:
     def add_machine(self, member: Member) -> Machine:
         self.random.randbytes(32)  # so that a seed draws the schedule that it always drew
         config = msgspec.structs.replace(self.config, me=member, node_signing_key=seed_of(member))
+        if self.shape.encrypt:
+            config = msgspec.structs.replace(config, certificate_secret=authority.certificate_secret(self.signing_key))
         if member not in config.founders:
             config = layout.for_newcomer(config)
         self.machines[member.name] = Machine(self, config)

@@ -32,6 +32,7 @@ class SealedKey(Reply):
 
     sealed: str | None
     audit_key: str | None = None  # likewise
+    signing_key: str | None = None  # likewise, while the certificate secret that follows from it is missing
 
 
 class OpenedKey(Request):

@@ -1222,6 +1222,7 @@ class NewKeys(Request):
     authority: Authority
     admissions: dict[str, Admission]
     serials: dict[str, Annotated[bytes, Meta(max_length=20)]] = {}  # of the nodes' TLS certificates
+    certificate_secret: Annotated[bytes, Meta(max_length=32)] = b""  # if the admissions have keys for certificates
 
     def __post_init__(self) -> None:
         if not all(0 < int.from_bytes(serial) < 1 << 159 for serial in self.serials.values()):

@@ -37,8 +37,9 @@ def rotate_keys(folder: Path) -> None:
         earlier = _earlier_keys(known, key, template)
         described = authority.describe(key, template.recovery_public_key, earlier)
         seeds = {config.me.name: config.node_signing_key for config in members}
-        admissions = authority.endorse(key, known.cluster, seeds, len(members))
-        client.rotate_keys(s.NewKeys(described, admissions, serials))
+        admissions = authority.endorse(key, known.cluster, seeds, len(members), has_keepers=template.settings.encrypt)
+        secret = authority.certificate_secret(key) if template.settings.encrypt else b""
+        client.rotate_keys(s.NewKeys(described, admissions, serials, secret))
         publish(client, folder, key)
     (folder / DRAFT_FILE).replace(folder / authority.KEY_FILE)
     sync_folder(folder)

@@ -13,8 +13,8 @@ import click
 from efface.api import schemas as s
 from efface.base.config import layout
 from efface.base.config.authority import public_key_of
-from efface.base.config.overwriting import destroy_key
 from efface.base.config.places import DOES_NOT_JOIN
+from efface.base.config.secrets_file import SecretsFile
 from efface.base.config.settings import NODE_FILE, ConfigError, Member, load, parse_member
 from efface.base.errors import Refused, Unavailable
 from efface.cli.cluster import cluster, folder_argument
@@ -318,7 +318,7 @@ def _bring_up_to_date(client: Client, folder: Path) -> None:
 def _destroy_copy_of_key(folder: Path, public_key: bytes) -> None:
     try:
         if public_key_of(load(folder).node_signing_key) == public_key:
-            destroy_key(folder)
+            SecretsFile(folder).destroy_keys()
     except (OSError, ConfigError) as error:
         remark(f"{folder} is a removed node's, and may still sign: {error}. Destroy that folder.")
 

@@ -637,7 +637,7 @@ class AsyncClient(OutsideCalls):
         from efface.base.config import unlocking  # loads the cryptography library, which no other call needs
 
         sealed = await self._get(path := "/v1/cluster/snapshots-key", recovery.SealedKey)
-        for opened in (keys := unlocking.open_keys(Path(key), sealed.sealed, sealed.audit_key)):
+        for opened in (keys := unlocking.open_keys(Path(key), sealed.sealed, sealed.audit_key, sealed.signing_key)):
             await self._session.call(b"PUT", path, dict, msgspec.json.encode(recovery.OpenedKey(opened.hex())))
         return bool(keys)
 

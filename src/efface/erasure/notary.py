@@ -103,7 +103,7 @@ class Notary:
 
     def _counts(self, signed: Signed) -> bool:
         admission = self._state.admissions.members.get(str(signed.node))
-        is_endorsed = admission is not None and signed.endorsement == admission.endorsement.hex()
+        is_endorsed = admission is not None and signed.endorsement == admission.for_certificates.endorsement.hex()
         return is_endorsed and signed.node not in self._unfit()
 
     async def _first_to_sign(self, call: Call[S], agrees: Callable[[S], bool]) -> S:

@@ -1,4 +1,6 @@
-"""A coordinator's signer: its node's own key, under the endorsement that the log holds for it."""
+"""A coordinator's signer: its node's key for certificates, under the endorsement that the log holds for it."""
+
+from collections.abc import Callable
 
 from efface.base.config.settings import Admission
 from efface.base.errors import Unavailable
@@ -7,7 +9,7 @@ from efface.cluster.control.follower import StateFollower
 from efface.proof.receipt import Signer, shared_admission
 
 
-def signer_of(follower: StateFollower) -> Signer:
+def signer_of(follower: StateFollower, secret: Callable[[], bytes]) -> Signer:
     env, config = follower.env, follower.env.config
     entries = local_log.LocalLog(env.open_database(local_log.DATABASE))
     shared = config.cluster_signing_key and shared_admission(
@@ -25,4 +27,4 @@ def signer_of(follower: StateFollower) -> Signer:
             return found
         raise Unavailable("this node lacks part of the log")
 
-    return Signer(config.cluster_id, env.node, config.node_signing_key, admission, link)
+    return Signer(config.cluster_id, env.node, config.node_signing_key, admission, link, secret)

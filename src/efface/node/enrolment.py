@@ -6,7 +6,7 @@ import os
 import signal
 from functools import partial
 
-from efface.base.config.overwriting import destroy_key
+from efface.base.config.secrets_file import SecretsFile
 from efface.base.config.settings import ConfigError, NodeConfig
 from efface.base.disk import Disk, RealDisk
 from efface.base.errors import Unavailable
@@ -79,7 +79,7 @@ async def leave_once_withdrawn(network: TcpNetwork, config: NodeConfig) -> None:
 def leave(config: NodeConfig) -> None:
     """An auditor's cluster.pub from before the removal would go on taking this node's signature."""
     try:
-        destroy_key(config.folder)
+        SecretsFile(config.folder).destroy_keys()
     except (OSError, ConfigError) as error:
         log.error("cannot destroy this node's own key, which can still sign: %s. Destroy that file", error)
     log.warning(REMOVED)

@@ -8,8 +8,8 @@ import time
 from collections.abc import AsyncIterator, Callable
 from functools import partial
 
-from efface.base.config import overwriting
 from efface.base.config.pki import expiry, public_context
+from efface.base.config.secrets_file import SecretsFile
 from efface.base.counters import SharedCounters
 from efface.base.disk import RealDisk
 from efface.base.environment import Environment, Reboot
@@ -99,8 +99,9 @@ async def _run_role(context: Context, env: Environment) -> None:
 
             await roles.run_log(env, store, context.disk_is_current, follow_control)
         case "coordinator":
-            sealing = partial(overwriting.seal_audit_key, env.config.folder)
-            await roles.run_coordinator(env, sealing, on_removed=lambda: enrolment.leave(env.config))
+            await roles.run_coordinator(
+                env, SecretsFile(env.config.folder), on_removed=lambda: enrolment.leave(env.config)
+            )
         case "store":
             index = IndexHeap(context.arena_fd, slot, env.disk.run)
             await together(roles.run_store(env, index), trim_after_growth(env.disk, index.heap.trim))

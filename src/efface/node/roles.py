@@ -25,7 +25,7 @@ from efface.cluster.control.state import ClusterState
 from efface.cluster.control.store import ControlStore
 from efface.cluster.etcd.calls import DiskRecovered
 from efface.cluster.keys import lease
-from efface.cluster.keys.common_keys import CommonKeys, fetch_audit_key
+from efface.cluster.keys.common_keys import CommonKeys, Folder, fetch_audit_key
 from efface.cluster.keys.data_key import DataKeyHolder, GetDataKey
 from efface.cluster.keys.keeper import Keeper
 from efface.cluster.keys.replica_keys import DataKey
@@ -94,7 +94,7 @@ async def run_log(
 
 async def run_coordinator(
     env: Environment,
-    seal_audit_key: Callable[[], None],
+    folder: Folder,
     open_store: Callable[[str], ObjectStore] = places.open_store,
     on_removed: Callable[[], None] = lambda: None,
 ) -> None:
@@ -105,11 +105,11 @@ async def run_coordinator(
     follower = StateFollower(env, ClusterState.decode(saved[0]) if saved else ClusterState())
     ledger = Ledger(follower.state, msgspec.msgpack.decode(saved[1], type=Tally) if saved else Tally(), erasures)
     follower.on_command.append(ledger.apply)
-    signer = signer_of(follower)
     health = Health(follower)
     keeper = Keeper(follower, lambda: health.leader)
     vault = Vault(follower, lambda: health.leads)
-    common_keys = CommonKeys(follower, vault, seal_audit_key)
+    common_keys = CommonKeys(follower, vault, folder)
+    signer = signer_of(follower, common_keys.certificate_secret)
     overseer, lost = Overseer(follower, health, ledger, vault), LostShards(follower, health, ledger, vault)
     inquiries = StatusQueries(
         follower, ledger, signer, health.is_away, lost.has, lambda node: node in health.saying(UNSEEN)
@@ -156,7 +156,7 @@ async def run_coordinator(
         await together(
             keeper.run(),
             hold_key_until_removed(),
-            see_through(env, "keying", common_keys.keep_audit_key),
+            see_through(env, "keying", common_keys.run),
             keep_up(
                 env,
                 dealing=vault.run,

@@ -1,13 +1,14 @@
 """A custodian's signed word that its shards are clean through a position of the log."""
 
 from collections.abc import Callable, Sequence
+from functools import lru_cache
 from typing import TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
-from efface.base.config.authority import is_signature, public_key_of
+from efface.base.config.authority import certificate_seed, is_signature, public_key_of
 from efface.base.config.settings import Admission
 from efface.proof.custody import Clean
 from efface.proof.documents import Endorsement, Signed, SignedReceipt, canonical, own_canonical, rfc3339, signed_part
@@ -64,14 +65,27 @@ def shared_admission(cluster_id: str, cluster_signing_key: bytes, node_signing_k
 class Signer:
     """Signs with one node's key, and attaches the endorsement that `admission` gives at the time.
 
-    `link` gives the hash of the control log's entry at a position.
+    `link` gives the hash of the control log's entry at a position. `secret` gives the certificate secret, which a
+    node needs if its admission has a key for certificates.
     """
 
     def __init__(
-        self, cluster_id: str, node: str, seed: bytes, admission: Callable[[], Admission], link: Callable[[int], bytes]
+        self,
+        cluster_id: str,
+        node: str,
+        seed: bytes,
+        admission: Callable[[], Admission],
+        link: Callable[[int], bytes],
+        secret: Callable[[], bytes] = bytes,
     ) -> None:
         self.cluster, self._node, self._admission, self._link = cluster_id, node, admission, link
-        self._key = Ed25519PrivateKey.from_private_bytes(seed)
+        self._seed, self._secret = seed, secret
+        self._key_of = lru_cache(1)(Ed25519PrivateKey.from_private_bytes)
+
+    def _credentials(self) -> tuple[Ed25519PrivateKey, Admission]:
+        admission = self._admission()
+        seed = certificate_seed(self._secret(), self._seed) if admission.certificate_key else self._seed
+        return self._key_of(seed), admission.for_certificates
 
     def receipt(
         self,
@@ -85,16 +99,16 @@ class Signer:
         """For the shards that were found clean, and no further than all of them were, or than `through`."""
         position, shards = min(each.position for each in clean), sorted({each.shard for each in clean})
         position = position if through is None else min(position, through)
-        admission = self._admission()
+        key, admission = self._credentials()
         unsigned = Receipt(
             self.cluster, custodian, kind, incarnation, position, shards, at_ms,
             admission.public_key, admission.endorsement, b"", self._node, admission.signatures, self._link(position),
         )  # fmt: skip
-        return replace(unsigned, signature=self._key.sign(signed_part(unsigned.document())))
+        return replace(unsigned, signature=key.sign(signed_part(unsigned.document())))
 
     def sign(self, kind: type[S], **fields: object) -> S:
         """Makes a document of this kind from its own fields."""
-        admission = self._admission()
+        key, admission = self._credentials()
         unsigned = kind(
             cluster=self.cluster,
             public_key=admission.public_key.hex(),
@@ -104,4 +118,4 @@ class Signer:
             signatures=admission.signatures or UNSET,
             **fields,
         )
-        return replace(unsigned, signature=self._key.sign(signed_part(unsigned, own_canonical)).hex())
+        return replace(unsigned, signature=key.sign(signed_part(unsigned, own_canonical)).hex())

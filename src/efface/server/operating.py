@@ -1,7 +1,7 @@
 """The cluster's members and its health."""
 
 from efface.api import schemas as s
-from efface.base.config.authority import is_endorsed, public_key_of
+from efface.base.config.authority import is_certificate_secret, is_endorsed, public_key_of
 from efface.base.config.settings import Admission, Member
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
@@ -11,6 +11,7 @@ from efface.cluster.control import joining, signers
 from efface.cluster.control.keyring import MOST_KEEPERS, threshold_of
 from efface.cluster.control.placement import REPLICAS
 from efface.cluster.control.snapshots import CUSTODIAN
+from efface.cluster.keys.common_keys import DealCertificateSecret
 from efface.cluster.keys.keeper import KEEPER_S, MissingShares
 from efface.cluster.recovery import OUTSET_S, Recover
 from efface.erasure.calls import GetHeads
@@ -95,6 +96,11 @@ class Operating(Front):
                 self._check_endorsed(key, name, given)
             if given and given.public_key != keys.get(name, given.public_key):
                 raise Refused(409, "another_key", f"{name} has another key; to change a node's key, replace the node")
+        if any(one.certificate_key for one in request.admissions.values()):
+            own = request.admissions.get(self.env.node)
+            if not (own and is_certificate_secret(self.env.config, own, request.certificate_secret)):
+                raise Refused(400, "invalid_request", "certificate_secret does not give the keys for certificates")
+            await self.ask_coordinator(DealCertificateSecret(key, request.certificate_secret))
         entrust = c.Entrust(known.operator_key, request.authority, request.admissions, request.serials, grant.id)
         await self.decide(entrust)
         if known.operator_key != key:

@@ -16,7 +16,7 @@ from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
 from efface.cluster.control.placement import REPLICAS
 from efface.cluster.control.snapshots import Snapshot, describe_loss
-from efface.cluster.keys.common_keys import GetSealedAuditKey, TakeCommonKey
+from efface.cluster.keys.common_keys import GetSealedCommonKeys, TakeCommonKey
 from efface.proof.documents import rfc3339
 from efface.server.front import Front, not_found
 from efface.snapshots.unlocking import GetSealedKey, TakeKey
@@ -100,8 +100,8 @@ class Snapshotting(Front):
 
     async def sealed_key(self) -> recovery.SealedKey:
         snapshots_key = await self.ask_coordinator(GetSealedKey(self.state.position))
-        audit_key = await self.ask_coordinator(GetSealedAuditKey())
-        return recovery.SealedKey(snapshots_key.hex() or None, audit_key.hex() or None)
+        common_keys = await self.ask_coordinator(GetSealedCommonKeys())
+        return recovery.SealedKey(*(sealed.hex() or None for sealed in (snapshots_key, *common_keys)))
 
     async def take_key(self, request: recovery.OpenedKey) -> s.Empty:
         if not await self.ask_coordinator(TakeCommonKey(key := bytes.fromhex(request.key))):

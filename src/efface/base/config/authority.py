@@ -1,5 +1,11 @@
-"""The operator's signing key. No node holds it: it endorses each node's own key, for that node's name alone."""
+"""The operator's signing key. No node holds it: it endorses each node's own key, for that node's name alone.
 
+It also endorses each node's key for certificates. That key is made from the node's own key and the certificate secret,
+which only the keepers have (cluster/keys/common_keys.py). So a node's folder cannot sign a certificate, and no member
+can sign for another. The secret follows from the signing key, so the operator keeps no further file.
+"""
+
+import hmac
 from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
@@ -9,8 +15,9 @@ from cryptography.exceptions import InvalidSignature, InvalidTag, UnsupportedAlg
 from cryptography.hazmat.primitives import hpke, serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from msgspec.structs import replace
 
-from efface.base.config.settings import Admission, Authority, ConfigError
+from efface.base.config.settings import Admission, Authority, ConfigError, NodeConfig
 
 KEY_FILE = "signing.key"
 
@@ -30,24 +37,47 @@ def is_signature(public_key: bytes, signature: bytes, message: bytes) -> bool:
     return True
 
 
-def endorse(key: Ed25519PrivateKey, cluster: str, seeds: Mapping[str, bytes], nodes: int) -> dict[str, Admission]:
-    """Admissions for the named nodes' own keys, in a cluster of so many."""
+def certificate_secret(key: Ed25519PrivateKey) -> bytes:
+    return hmac.digest(key.private_bytes_raw(), b"efface-certificate-secret-1", "sha256")
+
+
+def certificate_seed(secret: bytes, node_seed: bytes) -> bytes:
+    return hmac.digest(secret, b"efface-certificate-key-1" + node_seed, "sha256")
+
+
+def is_certificate_secret(config: NodeConfig, admission: Admission, secret: bytes) -> bool:
+    return public_key_of(certificate_seed(secret, config.node_signing_key)) == admission.certificate_key
+
+
+def endorse(
+    key: Ed25519PrivateKey, cluster: str, seeds: Mapping[str, bytes], nodes: int, *, has_keepers: bool = True
+) -> dict[str, Admission]:
+    """Admissions for the named nodes' own keys, in a cluster of so many. With no keepers, those keys certify too."""
     signatures = 2 if nodes >= 3 else 1  # which any majority can give
-    public_keys = {node: public_key_of(seed) for node, seed in seeds.items()}
-    return {
-        node: Admission(public_key, signatures, key.sign(_endorsed(cluster, node, public_key, signatures)))
-        for node, public_key in public_keys.items()
-    }
+
+    def signed(node: str, admission: Admission) -> Admission:
+        return replace(admission, endorsement=key.sign(_endorsed(cluster, node, admission)))
+
+    def admit(node: str, seed: bytes) -> Admission:
+        if not has_keepers:
+            return signed(node, Admission(public_key_of(seed), signatures, b""))
+        public_key = public_key_of(certificate_seed(certificate_secret(key), seed))
+        endorsement = signed(node, Admission(public_key, signatures, b"")).endorsement
+        return signed(node, Admission(public_key_of(seed), signatures, b"", public_key, endorsement))
+
+    return {node: admit(node, seed) for node, seed in seeds.items()}
 
 
 def is_endorsed(operator_key: bytes, cluster: str, node: str, admission: Admission) -> bool:
-    message = _endorsed(cluster, node, admission.public_key, admission.signatures)
-    return is_signature(operator_key, admission.endorsement, message)
+    both = {admission, admission.for_certificates}
+    return all(is_signature(operator_key, one.endorsement, _endorsed(cluster, node, one)) for one in both)
 
 
-def _endorsed(cluster: str, node: str, public_key: bytes, signatures: int) -> bytes:
-    fields = {"format": "efface-endorsement-2", "cluster": cluster, "node": node, "public_key": public_key.hex()}
-    return rfc8785.dumps({**fields, "signatures": signatures})
+def _endorsed(cluster: str, node: str, admission: Admission) -> bytes:
+    """No verifier takes the endorsement of an own key that has a key for certificates beside it."""
+    form = "efface-admission-1" if admission.certificate_key else "efface-endorsement-2"
+    fields = {"format": form, "cluster": cluster, "node": node, "public_key": admission.public_key.hex()}
+    return rfc8785.dumps({**fields, "signatures": admission.signatures})
 
 
 def describe(key: Ed25519PrivateKey, recovery_public_key: bytes, earlier_keys: tuple[bytes, ...] = ()) -> Authority:
@@ -74,11 +104,14 @@ def inherit(lost: Authority | None, shared_seed: bytes, recovery_key: X25519Priv
         return Heritage(Ed25519PrivateKey.generate(), earlier)
     if lost is None:
         return Heritage(Ed25519PrivateKey.from_private_bytes(shared_seed), was_shared=True)
+    return Heritage(unseal(lost.sealed_key, recovery_key), lost.earlier_keys, lost.was_shared)
+
+
+def unseal(sealed_key: bytes, recovery_key: X25519PrivateKey) -> Ed25519PrivateKey:
     try:
-        seed = SUITE.decrypt(lost.sealed_key, recovery_key, _SEALED)
+        return Ed25519PrivateKey.from_private_bytes(SUITE.decrypt(sealed_key, recovery_key, _SEALED))
     except InvalidTag:
         raise ConfigError("the cluster's signing key was sealed to another recovery key") from None
-    return Heritage(Ed25519PrivateKey.from_private_bytes(seed), lost.earlier_keys, lost.was_shared)
 
 
 def read_key(path: Path) -> Ed25519PrivateKey:

@@ -121,7 +121,8 @@ def init_cluster(
         node_signing_key=b"",
         recovery_public_key=recovery_public_key,
         authority=msgspec.structs.replace(described, was_shared=was_shared),
-        admissions=authority.endorse(signing_key, cluster_id, seeds, len(members)),
+        admissions=authority.endorse(signing_key, cluster_id, seeds, len(members), has_keepers=chosen.encrypt),
+        certificate_secret=authority.certificate_secret(signing_key) if chosen.encrypt else b"",
     )
     root.mkdir(parents=True, exist_ok=True)
     pki.create_authority(root, template.cluster_id)
@@ -156,14 +157,15 @@ def add_node(root: Path, address: str, control: Sequence[Member] = (), staying: 
     _check_ports([*(node.me for node in nodes), member])
     if not template.settings.tls and not member.is_loopback and all(one.is_loopback for one in known):
         raise ConfigError(f"this cluster runs on loopback without TLS, so a node at {member.host} cannot join it")
-    seed = secrets.token_bytes(32)
+    seed, encrypt = secrets.token_bytes(32), template.settings.encrypt
     if template.authority or (root / authority.KEY_FILE).exists():
         key, size = authority.read_key(root / authority.KEY_FILE), 1 + (len(nodes) if staying is None else staying)
         template = msgspec.structs.replace(
             template,
             cluster_signing_key=b"",
             authority=authority.describe(key, template.recovery_public_key),
-            admissions=authority.endorse(key, template.cluster_id, {member.name: seed}, size),
+            admissions=authority.endorse(key, template.cluster_id, {member.name: seed}, size, has_keepers=encrypt),
+            certificate_secret=authority.certificate_secret(key) if encrypt else b"",  # an older cluster may lack it
         )
     return _write_node(template.folder.parent, for_newcomer(template), member, seed)
 

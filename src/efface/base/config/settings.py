@@ -130,12 +130,20 @@ class Member(Struct, frozen=True):
         return f"{'https' if tls else 'http'}://{host}:{self.port + offset}"
 
 
-class Admission(Struct, frozen=True):
-    """A node's own key, and the operator's endorsement of it."""
+class Admission(Struct, frozen=True, omit_defaults=True):
+    """A node's own key, its key for certificates, and the operator's endorsements of them."""
 
     public_key: bytes  # Ed25519
     signatures: int  # how many nodes must sign a certificate that this one signs
     endorsement: bytes
+    certificate_key: bytes = b""  # Ed25519. With encrypt=false, or from an earlier release, the own key serves for both
+    certificate_endorsement: bytes = b""
+
+    @property
+    def for_certificates(self) -> "Admission":
+        if not self.certificate_key:
+            return self
+        return Admission(self.certificate_key, self.signatures, self.certificate_endorsement)
 
 
 class Authority(Struct, frozen=True):
@@ -170,6 +178,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     recovery_public_key: bytes  # X25519
     authority: Authority | None = None  # as it was when the folder was written; the log has the last word
     admissions: dict[str, Admission] = {}  # of this node, and of those that it founds the cluster with
+    certificate_secret: bytes = b""  # see authority.py. It too is empty once the keepers have it
     sealed: Sealed = Sealed()
     written_places: dict[str, str] = {}  # as in the file, where a relative one moves with the cluster's folder
 
@@ -205,6 +214,7 @@ _SECRET_KEYS = (
     "cluster_signing_key",
     "node_signing_key",
     "recovery_public_key",
+    "certificate_secret",
 )
 
 

@@ -39,7 +39,9 @@ class Admissions(Struct):
             return False
         receipt, members = command.receipt, self.members
         signers = [receipt.custodian] if receipt.kind == "node" or receipt.custodian in self.by_node else members
-        is_theirs = any(name in members and members[name].public_key == receipt.public_key for name in signers)
+        is_theirs = receipt.public_key in (
+            members[name].for_certificates.public_key for name in signers if name in members
+        )
         return not (is_theirs and receipt.is_signed())
 
     def apply(self, command: c.Command, nodes: Mapping[str, Node]) -> None:

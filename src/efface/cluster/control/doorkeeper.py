@@ -14,6 +14,10 @@ SHARED_KEY = (
     "the cluster's signing key is one that every node has held, so a removed node's folder can sign certificates"
     " and open ports; run `efface cluster rotate-keys DIR`"
 )
+OWN_KEYS_CERTIFY = (
+    "some nodes sign certificates with the key in their folders, so two dead machines' disks could sign one;"
+    " run `efface cluster rotate-keys DIR`"
+)
 
 
 class Doorkeeper:
@@ -64,7 +68,9 @@ class Doorkeeper:
     def _warn(self) -> None:
         authority, notices = self._state.admissions.authority, self._env.notices
         members = [node.member for node in self._state.nodes.values() if node.state != "removed"]
+        own_keys_certify = not all(one.certificate_key for one in self._state.admissions.members.values())
         for name, text in (
+            ("own_keys_certify", OWN_KEYS_CERTIFY if own_keys_certify and self._env.settings.encrypt else ""),
             ("shared_signing_key", SHARED_KEY if authority is None or authority.was_shared else ""),
             ("unencrypted_traffic", "; ".join(unencrypted(self._env.settings, members))),
         ):

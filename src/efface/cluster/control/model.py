@@ -70,6 +70,10 @@ class Node(Struct):
 AUDIT_KEY = "common/audit"
 
 
+def certificate_secret_of(operator_key: bytes) -> str:
+    return f"common/certificates-{operator_key[:8].hex()}"
+
+
 def is_common(secret: str) -> bool:
     """Whether every node uses it."""
     return secret.startswith("common/")

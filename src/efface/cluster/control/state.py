@@ -28,7 +28,16 @@ from efface.cluster.control.admissions import CHANGES
 from efface.cluster.control.fields import StateFields
 from efface.cluster.control.holders import Event
 from efface.cluster.control.links import Links
-from efface.cluster.control.model import Node, Reembedding, Shard, Tenant, Token, is_last_admin, without
+from efface.cluster.control.model import (
+    Node,
+    Reembedding,
+    Shard,
+    Tenant,
+    Token,
+    certificate_secret_of,
+    is_last_admin,
+    without,
+)
 from efface.cluster.control.outside import READS_ALL_SINCE
 from efface.cluster.control.placement import REPLICAS, first_placement
 from efface.cluster.control.snapshots import CUSTODIAN
@@ -242,7 +251,10 @@ class ClusterState(StateFields):
         if isinstance(command, c.SeedSettings | c.ChangeSettings):
             self.leases.settings_change(self.settings.values, self.position)
         if isinstance(command, CHANGES):
+            operator_key = self.admissions.operator_key
             self.admissions.apply(command, self.nodes)
+            if self.admissions.operator_key != operator_key and self.dealt_at(certificate_secret_of(operator_key)):
+                self.destroy(certificate_secret_of(operator_key))
         if isinstance(command, c.Erase | c.RemoveToken) and self.bundle.decided_at:
             self.bundle.irrevocable_at = self.position
         if isinstance(command, c.Found | c.Restored | c.Restarted | c.Retire | c.Revoke):

@@ -8,16 +8,19 @@ shares are lost, and `recovery.key` gives it back if none has it.
 import asyncio
 from collections.abc import Callable
 from functools import partial
+from typing import NoReturn, Protocol
 
 from efface.base.config.audit_key import is_audit_key
-from efface.base.config.settings import SECRETS_FILE, ConfigError
+from efface.base.config.authority import is_certificate_secret
+from efface.base.config.settings import SECRETS_FILE, Admission, ConfigError
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Call
-from efface.base.tasks import attempt, insist, now_s
+from efface.base.tasks import TaskGroup, attempt, insist, now_s, together
 from efface.cluster.bundling.calls import Keep
+from efface.cluster.control.admissions import Admissions
 from efface.cluster.control.follower import StateFollower
-from efface.cluster.control.model import AUDIT_KEY
+from efface.cluster.control.model import AUDIT_KEY, certificate_secret_of
 from efface.cluster.keys.keeper import SYNC_S
 from efface.cluster.keys.vault import TURN_S, Vault
 
@@ -30,8 +33,8 @@ class GetAuditKey(Call[bytes]):
     own_node_only = True
 
 
-class GetSealedAuditKey(Call[bytes]):
-    """The reply is empty if this node has the key."""
+class GetSealedCommonKeys(Call[tuple[bytes, bytes]]):
+    """The audit key and the operator's signing key. Each is empty unless this node lacks what it gives."""
 
     own_node_only = True
 
@@ -42,6 +45,23 @@ class TakeCommonKey(Call[bool]):
     own_node_only = True
 
     key: bytes
+
+
+class DealCertificateSecret(Call[None]):
+    """Before the log goes over to a new signing key. The caller has checked the secret."""
+
+    own_node_only = True
+
+    operator_key: bytes
+    secret: bytes
+
+
+class Folder(Protocol):
+    """The node's secrets.toml."""
+
+    def seal_audit_key(self) -> None: ...
+
+    def drop_certificate_secret(self) -> None: ...
 
 
 async def fetch_audit_key(env: Environment) -> None:
@@ -63,8 +83,11 @@ class CommonKey:
         if is_right := bool(key) and self._is_key(key):
             self.key = key
             self._vault.hold(self.name, key)
-            self._env.notices.clear(f"lacks_{self.name}")
+            self.clear_notices()
         return is_right
+
+    def clear_notices(self) -> None:
+        self._env.notices.clear(self.name)
 
     def require(self) -> bytes:
         if not self.key:
@@ -76,7 +99,7 @@ class CommonKey:
         while not (self.key or self.take(await attempt(self._vault.open(self.name)) or b"")):
             if now_s() > began_s + PATIENCE_S:
                 self._env.notices.problem(
-                    f"lacks_{self.name}",
+                    self.name,
                     f"it lacks {self._label}, since too few nodes give their shares. Start them, or run"
                     " `efface cluster unlock` if their shares are lost",
                 )
@@ -92,24 +115,23 @@ class CommonKey:
         await attempt(self._follower.changed.until(lambda: self.name in state.dealings, turn_s, "it is not dealt"))
         await self._vault.adopt(self.name, self.key)
 
-    async def leave_folder(self, overwrite: Callable[[], None]) -> None:
-        """Overwrites the key in this node's folder, once any majority of the nodes can give it back."""
+    async def overwrite(self, in_folder: Callable[[], None]) -> None:
         env = self._env
-        await insist(self._require_kept, 1.0)
         while True:
             try:
-                await env.disk.run(overwrite)
+                await env.disk.run(in_folder)
             except (OSError, ConfigError) as error:
                 env.notices.warning(
-                    f"keeps_{self.name}",
+                    self.name,
                     f"its folder still holds {self._label}: {error}. Let the node write to {SECRETS_FILE}",
                 )
                 await asyncio.sleep(OVERWRITE_AGAIN_S)
             else:
-                env.notices.clear(f"keeps_{self.name}")
+                self.clear_notices()
                 return
 
-    async def _require_kept(self) -> None:
+    async def require_kept(self) -> None:
+        """Waits until any majority of the nodes can give the key back."""
         follower, state = self._follower, self._state
         await follower.wait_until(self._is_shared_out)
         position = state.position
@@ -127,23 +149,87 @@ class CommonKey:
 
 
 class CommonKeys:
-    """Those of one coordinator."""
+    """Those of one coordinator: the audit key, and the certificate secret of the operator's present key."""
 
-    def __init__(self, follower: StateFollower, vault: Vault, seal_audit_key: Callable[[], None]) -> None:
-        self._env = env = follower.env
+    def __init__(self, follower: StateFollower, vault: Vault, folder: Folder) -> None:
+        self._follower, self._env, self._vault, self._folder = follower, (env := follower.env), vault, folder
         self._audit = CommonKey(follower, vault, AUDIT_KEY, "the audit key", partial(is_audit_key, env.config))
-        self._seal_audit_key = seal_audit_key
         self._audit.take(env.config.audit_key)
+        self._secrets: dict[bytes, CommonKey] = {}  # by the operator's key
         env.net.handle(GetAuditKey, lambda _: self._audit.require())
-        env.net.handle(GetSealedAuditKey, lambda _: b"" if self._audit.key else env.config.sealed.audit_key)
-        env.net.handle(TakeCommonKey, lambda call: self._audit.take(call.key))
+        env.net.handle(GetSealedCommonKeys, self._sealed)
+        env.net.handle(TakeCommonKey, lambda call: self._audit.take(call.key) or self._secret.take(call.key))
+        env.net.handle(DealCertificateSecret, self._deal_next)
 
-    async def keep_audit_key(self) -> None:
+    def certificate_secret(self) -> bytes:
+        return self._secret.require()
+
+    @property
+    def _admissions(self) -> Admissions:
+        return self._follower.state.admissions
+
+    @property
+    def _own_admission(self) -> Admission | None:
+        """If it has a key for certificates."""
+        admission = self._admissions.by_node.get(self._env.node)
+        return admission if admission and admission.certificate_key else None
+
+    @property
+    def _secret(self) -> CommonKey:
+        if (operator_key := self._admissions.operator_key) not in self._secrets:
+            name = certificate_secret_of(operator_key)
+            self._secrets[operator_key] = CommonKey(
+                self._follower, self._vault, name, "the certificate secret", self._is_secret
+            )
+        return self._secrets[operator_key]
+
+    def _is_secret(self, key: bytes) -> bool:
+        return (admission := self._own_admission) is not None and is_certificate_secret(
+            self._env.config, admission, key
+        )
+
+    def _sealed(self, _: GetSealedCommonKeys) -> tuple[bytes, bytes]:
+        authority = self._admissions.authority if self._own_admission and not self._secret.key else None
+        return b"" if self._audit.key else self._env.config.sealed.audit_key, authority.sealed_key if authority else b""
+
+    async def _deal_next(self, call: DealCertificateSecret) -> None:
+        await self._vault.adopt(name := certificate_secret_of(call.operator_key), call.secret)
+        if await self._vault.open(name) != call.secret:
+            raise Unavailable("the keepers have another certificate secret for this signing key")
+        self._vault.hold(name, call.secret)
+
+    async def run(self) -> None:
+        if self._env.settings.encrypt:
+            await together(self._keep_audit_key(), self._keep_secrets())
+
+    async def _keep_audit_key(self) -> None:
         env, audit = self._env, self._audit
-        if not env.settings.encrypt:
-            return
         await audit.gather()
         env.digests.unlock(audit.key)
         await insist(audit.deal)
         if env.config.audit_key:
-            await audit.leave_folder(self._seal_audit_key)
+            await insist(audit.require_kept, 1.0)
+            await audit.overwrite(self._folder.seal_audit_key)
+
+    async def _keep_secrets(self) -> NoReturn:
+        while True:
+            await self._follower.wait_until(lambda: self._own_admission)
+            secret = self._secret
+            async with TaskGroup() as group:
+                keeping = group.start(self._keep_secret(secret))
+                await self._follower.wait_until(partial(self._is_replaced, secret))
+                keeping.cancel()
+            secret.clear_notices()
+
+    def _is_replaced(self, secret: CommonKey) -> bool:
+        return secret is not self._secret
+
+    async def _keep_secret(self, secret: CommonKey) -> None:
+        """The folder's secret is of no use if the operator has changed the signing key since it was written."""
+        is_in_folder = secret.take(in_folder := self._env.config.certificate_secret)
+        await secret.gather()
+        await insist(secret.deal)
+        if is_in_folder:
+            await insist(secret.require_kept, 1.0)
+        if in_folder:
+            await secret.overwrite(self._folder.drop_certificate_secret)
