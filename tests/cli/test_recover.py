@@ -16,4 +16,4 @@ def test_the_former_voters_still_serving_is_no_success(monkeypatch, notice):
     monkeypatch.setattr(recover.time, "sleep", lambda _: None)
     views = iter([view("n1", f"n2: {notice}"), view("n2")])
     client = SimpleNamespace(cluster=lambda: next(views), settings=dict)
-    assert recover._await_voters(client, 1) == ["n2"]
+    assert recover._await_voters(client, 1, lambda _: None) == ["n2"]

@@ -104,6 +104,28 @@ async def test_a_node_that_missed_a_removal_and_reaches_no_peer_takes_no_token_f
         await ask_as(shop.clients, TOKEN, "cluster", node="n5")
 
 
+@simulated(nodes=5, **OUTSIDE_ETCD)
+async def test_a_node_that_was_frozen_during_a_removal_takes_no_entry_from_the_removed_node(shop):
+    await forge_the_past_of_n5(shop, shop.world.machines["n5"].freeze)
+    for node in "n1", "n2", "n3":
+        shop.world.machines[node].kill()
+    shop.world.machines["n5"].thaw()
+    assert not await within(20, lambda: ADDED.token_hash in log_of(shop.world, "n5").state.tokens)
+
+
+@simulated(nodes=5, **OUTSIDE_ETCD)
+async def test_a_node_that_was_cut_off_during_a_removal_takes_no_entry_from_the_removed_node(shop):
+    """It reaches etcd again, and still no peer."""
+
+    def cut():
+        shop.cut(*(("n5", node) for node in ("n1", "n2", "n3", "n4")))
+        shop.world.machines["n5"].freeze()
+
+    await forge_the_past_of_n5(shop, cut)
+    shop.world.machines["n5"].thaw()
+    assert not await within(20, lambda: ADDED.token_hash in log_of(shop.world, "n5").state.tokens)
+
+
 @simulated(**OUTSIDE_ETCD)
 async def test_no_node_gives_its_log_up_for_a_tip_that_no_signed_entry_bears_out(shop):
     await shop.store(record("a", "text", who="ada"))

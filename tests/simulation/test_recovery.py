@@ -6,9 +6,12 @@ from functools import partial
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from efface.api import schemas as s
+from efface.api.recovery import NO_TOKEN, NewChallenge, RecoverStore
 from efface.base.config import voters
+from efface.base.config.recovery_key import open_proof
 from efface.base.errors import Refused, Unavailable
 from efface.base.items import Kind
 from efface.base.tasks import attempt, insist
@@ -18,13 +21,15 @@ from efface.cluster.control import commands as c
 from efface.cluster.recovery import SECEDED
 from tests.fakes.control_store import MemoryControlStore
 from tests.simulation import inspection
-from tests.simulation.bundling import do_without
+from tests.simulation.archive import SlowStore
+from tests.simulation.bundling import bundle_away, do_without
 from tests.simulation.etcd import OUTSIDE
 from tests.simulation.faults import Faults
 from tests.simulation.restoring import destroy, restore_and_wait, take_snapshot
 from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, leave_for_good, scenario, write
 from tests.simulation.schedule import simulate
 from tests.simulation.settling import unwhole
+from tests.simulation.test_tokens import ask_as, refusal
 from tests.simulation.world import Shape
 
 LOST = ("n1", "n2")  # of three voters, among seven nodes
@@ -44,8 +49,20 @@ async def history(clients):
     return kept, erasure
 
 
+async def begin(world, node):
+    """As the command does, it shows the recovery key if that is asked for."""
+    try:
+        return await world.ask("recover", node=node)
+    except Refused as refusal:
+        if refusal.code != "needs_recovery_key":
+            raise
+    challenge = await world.ask("challenge", request=NewChallenge(NO_TOKEN.hex()), node=node)
+    proof = open_proof(world.recovery_key, bytes.fromhex(challenge.sealed), NO_TOKEN, node)
+    return await world.ask("recover", request=RecoverStore(proof.hex()), node=node)
+
+
 async def recover(clients, node="n7"):
-    begun = await insist(partial(clients.world.ask, "recover", node=node))
+    begun = await insist(partial(begin, clients.world, node))
     while True:  # a call that meets the node's restart gets no answer
         with contextlib.suppress(Unavailable, TimeoutError):
             await asyncio.wait_for(clients.world.ask("get_settings", node=node), 1)
@@ -93,6 +110,32 @@ def test_the_rest_go_on_with_every_erasure_and_certificate(come_back):
             machine.start()
 
     run()
+
+
+@scenario(**SHAPE)
+async def test_a_revoked_token_begins_no_recovery_on_an_abandoned_bundle(clients):
+    """The nodes that are cut off see that bundle, and an empty mount point in place of the snapshots."""
+    world, settings = clients.world, clients.world.config.settings
+    token = await clients.read("create_token", request=s.NewToken("admin"))
+    await insist(partial(ask_as, clients, token, "whoami", node="n7"))
+    for name in world.machines.keys() - OLD_SIDE:
+        world.machines[name].mounts[settings.snapshot_dir] = SlowStore(settings.snapshot_dir, world.random)
+    world.stores["/new"] = SlowStore("/new", world.random)
+    with Faults(clients).cut(apart(OLD_SIDE)), bundle_away(world, *OLD_SIDE):
+        await world.ask("move_snapshots", request=s.Places(None, "/new", abandon=True), node="n1")
+        await world.until(lambda: world.etcd.state.snapshots.moving, 60)
+        await insist(partial(world.ask, "revoke_token", id=token.id, node="n1"))
+        for request in RecoverStore(), RecoverStore("00" * 32):
+            assert await refusal(ask_as(clients, token, "recover", request=request, node="n7")) == "needs_recovery_key"
+
+
+@scenario(**SHAPE)
+async def test_a_recovery_needs_no_key_if_the_note_beside_the_snapshots_can_be_read(clients):
+    await take_snapshot(clients)
+    await history(clients)
+    for name in LOST:
+        leave_for_good(clients, clients.world.machines[name])
+    assert (await insist(partial(clients.world.ask, "recover", node="n7"))).missing == list(LOST)
 
 
 @pytest.mark.parametrize("sees_bundle", [True, False])
@@ -217,9 +260,9 @@ async def test_cut_off_nodes_give_up_no_record_for_a_move_that_a_recovery_would_
 async def test_it_is_refused_while_the_store_works_or_too_few_nodes_are_up(clients):
     world, faults = clients.world, Faults(clients)
     with pytest.raises(Refused, match="nothing to recover"):
-        await world.ask("recover", node="n7")
+        await begin(world, "n7")
     with faults.cut(apart(("n5", "n6", "n7"))), pytest.raises(Refused, match="only 3 of the 7 nodes"):
-        await world.ask("recover", node="n7")
+        await begin(world, "n7")
     await asyncio.wait_for(write(clients), 10)
 
 
@@ -227,7 +270,7 @@ async def test_it_is_refused_while_the_store_works_or_too_few_nodes_are_up(clien
 async def test_it_is_refused_while_an_outside_etcd_works_for_other_nodes(clients):
     with Faults(clients).cut(lambda sender, to: (sender.node, to) == ("n1", OUTSIDE)):
         with pytest.raises(Refused, match="nothing to recover"):
-            await clients.world.ask("recover", node="n1")
+            await begin(clients.world, "n1")
         await clients.erase(await write(clients), "n2")
 
 
@@ -238,7 +281,7 @@ async def test_no_node_leaves_an_outside_etcd_that_is_away(clients):
         patch.object(MemoryControlStore, "read", side_effect=Unavailable("no answer")),
         pytest.raises(Unavailable, match="cannot reach the etcd"),
     ):
-        await clients.world.ask("recover", node="n1")
+        await begin(clients.world, "n1")
     await clients.wait_complete(await insist(partial(clients.erase, await write(clients))))
     assert not clients.world.etcd.state.era.number
 
@@ -248,7 +291,7 @@ async def test_it_is_run_again_when_its_node_dies_after_the_claim(clients):
     world, (kept, _) = clients.world, await history(clients)
     for name in LOST:
         leave_for_good(clients, world.machines[name])
-    await insist(partial(world.ask, "recover", node="n7"))
+    await insist(partial(begin, world, "n7"))
     await asyncio.sleep(5)
     async with Faults(clients).down(world.machines["n7"]):
         assert "recover` again" in " ".join((await world.ask("cluster", node="n6")).problems)
@@ -261,7 +304,9 @@ def test_it_is_run_again_when_its_node_dies_with_entries_that_only_the_bundle_ha
     @scenario(**SHAPE | {"evict_after_s": 60.0})
     async def run(clients):
         world, (kept, proved), doomed = clients.world, await history(clients), await write(clients, 0)
-        others = [world.machines[name] for name in ("n3", "n4", "n5", "n6")]
+        others, lone = [world.machines[name] for name in ("n3", "n4", "n5", "n6")], world.machines["n7"]
+        # Alone in its era it gets no shares, so it can take an erasure only if its folder still has the audit key.
+        lone.config, lone.seal_audit_key = replace(lone.config, audit_key=world.config.audit_key), lambda: None
         async with contextlib.AsyncExitStack() as outage:
             for name in LOST:
                 await outage.enter_async_context(Faults(clients).down(world.machines[name]))
@@ -288,7 +333,7 @@ def test_two_at_once_make_one_history(gap_s):
         world, (kept, _) = clients.world, await history(clients)
         for name in LOST:
             leave_for_good(clients, world.machines[name])
-        world.spawn(attempt(world.ask("recover", node="n6")))
+        world.spawn(attempt(begin(world, "n6")))
         await asyncio.sleep(gap_s)
         await asyncio.wait_for(recover(clients), 40)
         assert await insist(partial(clients.get_record, kept, "n6"))
@@ -303,7 +348,7 @@ def test_it_never_takes_the_bundle_back_from_a_restore():
             leave_for_good(clients, world.machines[name])
         await succession.claim(Bundle.of(world.config, world.stores[world.config.settings.bundle_path]))
         with pytest.raises(Unavailable, match="taken over"):
-            await world.ask("recover", node="n7")
+            await begin(world, "n7")
 
     outcome = simulate(0, script, Shape(**SHAPE))
     assert not outcome.failure, outcome.failure
@@ -341,7 +386,7 @@ async def damage_the_note_of_secession(flipped_to, clients):
     world, (kept, _) = clients.world, await history(clients)
     for name in LOST:
         leave_for_good(clients, world.machines[name])
-    await insist(partial(world.ask, "recover", node="n7"))
+    await insist(partial(begin, world, "n7"))
     async with Faults(clients).down(world.machines["n6"]):
         disk = world.machines["n6"].disk
         disk.write_file(SECEDED, flipped_to + disk.read_file(SECEDED)[1:])

@@ -8,6 +8,8 @@ from efface.api.schemas import Label, Reply, Request
 
 Hex32 = Annotated[str, Meta(pattern="^[0-9a-f]{64}$", max_length=64)]
 
+NO_TOKEN = bytes(32)  # in place of a hash, for a proof that admits no token
+
 
 class NewChallenge(Request):
     """`token_hash` is the SHA-256 of a token that the caller has made up."""
@@ -25,6 +27,12 @@ class Challenge(Reply):
 class RecoverToken(NewChallenge):
     node: Label
     proof: Hex32
+
+
+class RecoverStore(Request):
+    """`proof` answers this node's challenge for the `token_hash` of 64 zeros. It is needed only if it is asked for."""
+
+    proof: Hex32 | None = None
 
 
 class SealedKey(Reply):

@@ -2,6 +2,8 @@
 
 import contextlib
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import click
@@ -23,21 +25,25 @@ POLL_S = 0.5
 PATIENCE_S = 600.0
 NOTICES_S = 4.0  # longer than a node's notices take to show
 
+Ask = Callable[[Client], s.Recovering]
+
 
 @click.command()
 @folder_argument
+@click.option("--key", type=click.Path(path_type=Path), help="recovery.key, if it is asked for and is not in DIR.")
 @yes_option
-def recover(folder: Path, yes: bool) -> None:
+def recover(folder: Path, key: Path | None, yes: bool) -> None:
     """Make the control store anew, when a majority of the voters is gone and a majority of all nodes is running.
 
     It keeps every erasure and certificate, and revokes no node. If it is interrupted, run it again.
     """
     if not yes:
         confirm("Leave the present voters for good, and make a new control store from the nodes that are up?")
-    url, begun = _begin(folder)
+    ask = partial(_ask, folder, key or folder / "recovery.key")
+    url, begun = _begin(folder, ask)
     say(f"Recovering from {', '.join(begun.present)}.")
     with connected(folder, retry_s=0, urls=[url]) as client:
-        voters = _await_voters(client, voter_count(len(begun.present)))
+        voters = _await_voters(client, voter_count(len(begun.present)), ask)
     say(f"The control store is back, with the voters {', '.join(voters)}.")
     if begun.missing:
         say(
@@ -47,14 +53,25 @@ def recover(folder: Path, yes: bool) -> None:
         )
 
 
-def _begin(folder: Path) -> tuple[str, s.Recovering]:
+def _ask(folder: Path, key: Path, client: Client) -> s.Recovering:
+    try:
+        return client.recover()
+    except Refused as refusal:
+        if refusal.code != "needs_recovery_key":
+            raise
+        if not key.exists():
+            raise Refused(409, refusal.code, f"{refusal.message} with --key, since {key} is missing") from None
+    return client.recover(key, [node.me.name for node in layout.load_nodes(folder)])
+
+
+def _begin(folder: Path, ask: Ask) -> tuple[str, s.Recovering]:
     """Asks one node after another, since a node that answers may be on the smaller side of a partition."""
     stops: list[Stop] = []
     for url in read_config(folder / layout.CLIENT_FILE).urls:
         try:
             with connected(folder, retry_s=0, urls=[url]) as client:
                 client.cluster()  # a node that is frozen fails this much sooner
-                return url, client.recover()
+                return url, ask(client)
         except Stop as stop:
             if isinstance(stop.__cause__, Refused) and stop.__cause__.code != "too_few_nodes":
                 raise
@@ -62,7 +79,7 @@ def _begin(folder: Path) -> tuple[str, s.Recovering]:
     raise max(stops, key=lambda stop: (isinstance(stop.__cause__, Refused), "bundle" in str(stop.__cause__)))
 
 
-def _await_voters(client: Client, count: int) -> list[str]:
+def _await_voters(client: Client, count: int, ask: Ask) -> list[str]:
     """A new store has one voter at first, and is left only once it could lose some."""
     deadline, told, stalled = time.monotonic() + PATIENCE_S, "", 0
     time.sleep(NOTICES_S)
@@ -79,7 +96,7 @@ def _await_voters(client: Client, count: int) -> list[str]:
         if stalled * POLL_S >= NOTICES_S:  # the node has restarted, and forgotten what it was asked
             stalled = 0
             with contextlib.suppress(Refused, Unavailable):
-                client.recover()
+                ask(client)
         voters = [node.name for node in now.nodes if node.control]
         if MAKING in problems or WAITING in problems or not _serves(client):
             line = "Waiting until the former voters have stopped serving."

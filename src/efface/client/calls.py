@@ -649,9 +649,14 @@ class AsyncClient(OutsideCalls):
         """Begins to replace the key of a node's replicas. They are copied anew, and the old key is destroyed."""
         await self._session.call(b"POST", f"/v1/cluster/nodes/{segment(name)}/rotate-data-key", dict, b"{}")
 
-    async def recover(self) -> schemas.Recovering:
-        """Begins to make a lost control store anew. It is refused while the store works."""
-        return await self._session.call(b"POST", "/v1/cluster/recover", schemas.Recovering, b"{}")
+    async def recover(self, key: StrPath | None = None, nodes: Sequence[str] = ()) -> schemas.Recovering:
+        """Begins to make a lost control store anew. It is refused while the store works.
+
+        After the refusal `needs_recovery_key`, give `key` and `nodes` as to `recover_token`, and ask only one node.
+        """
+        proof = (await self._answer_challenge(key, nodes, recovery.NO_TOKEN))[2].hex() if key else None
+        body = msgspec.json.encode(recovery.RecoverStore(proof)) if proof else b"{}"
+        return await self._session.call(b"POST", "/v1/cluster/recover", schemas.Recovering, body)
 
     async def create_snapshot(self, *, wait: bool = True) -> schemas.Snapshot:
         """Takes a snapshot. With `wait`, the state of the one returned is `ready` or `failed`."""
@@ -701,12 +706,27 @@ class AsyncClient(OutsideCalls):
 
         `nodes` are the names of the cluster's nodes. It answers no other's challenge, which a drill may have passed on.
         """
+        token = f"efface-{secrets.token_urlsafe(32)}"
+        token_hash = hashlib.sha256(token.encode()).digest()
+        session, node, proof = await self._answer_challenge(key, nodes, token_hash)
+        path = with_query("/v1/recovery/token", token_hash=token_hash.hex(), node=node, proof=proof.hex())
+        for _ in range(RECOVERY_TRIES):
+            try:
+                return schemas.IssuedToken((await session.call(b"POST", path, schemas.Grant)).id, token)
+            except Refused as refusal:
+                if refusal.code != "other_node":
+                    raise
+        raise Unavailable(f"{node} made the challenge, and does not answer now")
+
+    async def _answer_challenge(
+        self, key: StrPath, nodes: Sequence[str], token_hash: bytes
+    ) -> tuple[Session, str, bytes]:
+        """Returns a session that sends no token, the node that made the challenge, and the proof."""
         from efface.base.config import recovery_key  # loads the cryptography library, which no other call needs
 
         if isinstance(nodes, str) or not nodes:
             raise ValueError('`nodes` must list the names of the nodes, such as ["n1", "n2", "n3"]')
-        private_key, token = recovery_key.read(Path(key)), f"efface-{secrets.token_urlsafe(32)}"
-        token_hash = hashlib.sha256(token.encode()).digest()
+        private_key = recovery_key.read(Path(key))
         # Whoever got the hash could pass for a node once the token is in force.
         session = self._session.without_token(node_proof.secret_of(private_key.public_key().public_bytes_raw()))
         try:
@@ -717,14 +737,7 @@ class AsyncClient(OutsideCalls):
         if challenge.node not in nodes:
             raise ConfigError(f"the challenge is from {challenge.node!r}, which is not one of {', '.join(nodes)}")
         proof = recovery_key.open_proof(private_key, bytes.fromhex(challenge.sealed), token_hash, challenge.node)
-        path = with_query("/v1/recovery/token", token_hash=token_hash.hex(), node=challenge.node, proof=proof.hex())
-        for _ in range(RECOVERY_TRIES):
-            try:
-                return schemas.IssuedToken((await session.call(b"POST", path, schemas.Grant)).id, token)
-            except Refused as refusal:
-                if refusal.code != "other_node":
-                    raise
-        raise Unavailable(f"{challenge.node} made the challenge, and does not answer now")
+        return session, challenge.node, proof
 
     async def tokens(self) -> list[schemas.Grant]:
         """The id, role and tenant of every token in force."""

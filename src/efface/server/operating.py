@@ -1,11 +1,17 @@
 """The cluster's members and its health."""
 
+import hmac
+
+from efface.api import recovery
 from efface.api import schemas as s
+from efface.base.config import recovery_key
 from efface.base.config.authority import is_certificate_secret, is_endorsed, public_key_of
 from efface.base.config.settings import Admission, Member
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
+from efface.base.read_index import ReadIndex
 from efface.base.tasks import attempt_all
+from efface.cluster.bundling.revocations import MayBeAbandoned
 from efface.cluster.control import commands as c
 from efface.cluster.control import joining, signers
 from efface.cluster.control.keyring import MOST_KEEPERS, threshold_of
@@ -18,6 +24,11 @@ from efface.erasure.calls import GetHeads
 from efface.placement.lost import GiveUpShard
 from efface.placement.overseer import GetCluster
 from efface.server.front import Front, not_found, number_in
+
+NEEDS_KEY = (
+    "this node reaches neither the voters nor a note in the snapshots' place, so it cannot tell whether the token has"
+    " been revoked. Give the cluster's recovery.key"
+)
 
 
 class Operating(Front):
@@ -146,8 +157,14 @@ class Operating(Front):
             raise Refused(409, "rotation_under_way", "another node's key is being rotated; try again after that")
         return s.Empty()
 
-    async def recover(self) -> s.Recovering:
-        outset = await self.env.net.call(Address(self.env.node, "log"), Recover(), OUTSET_S)
+    async def recover(self, request: recovery.RecoverStore, at: ReadIndex | None) -> s.Recovering:
+        """With no round, the token was judged by a bundle, which may be one that the cluster has abandoned."""
+        net, log = self.env.net, Address(self.env.node, "log")
+        expected = recovery_key.proof_for(self.env.boot_secret, recovery.NO_TOKEN)
+        has_key = hmac.compare_digest(bytes.fromhex(request.proof or ""), expected)
+        if not (at or has_key) and await net.call(log, MayBeAbandoned(), KEEPER_S):
+            raise Refused(409, "needs_recovery_key", NEEDS_KEY)
+        outset = await net.call(log, Recover(), OUTSET_S)
         if outset.refusal:
             raise Refused(409, *outset.refusal)
         return s.Recovering(outset.present, outset.missing, outset.has_bundle)

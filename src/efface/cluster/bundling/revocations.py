@@ -37,6 +37,12 @@ class IsRevoked(Call[bool]):
     token_id: str
 
 
+class MayBeAbandoned(Call[bool]):
+    """Whether the last look could read no note in the snapshots' place, and so took the bundle's word alone."""
+
+    own_node_only = True
+
+
 class AllMembers(Call[list[Member]]):
     """Present and former ones, with those that only the bundle knows."""
 
@@ -52,8 +58,10 @@ class Revocations:
         self._read: tuple[str, int] = ("", 0)  # a bundle's origin, and how far it has been read
         self._asked = self._answered = 0  # counts of questions
         self._is_known, self._known_at_s = False, -math.inf
+        self._has_note = False
         self._changed = Signal()
         env.net.handle(IsRevoked, self._answer)
+        env.net.handle(MayBeAbandoned, lambda _: log.state.bundle.shared and not self._has_note)
         env.net.handle(AllMembers, self._all_members)
 
     async def run(self) -> None:
@@ -95,6 +103,7 @@ class Revocations:
 
     async def _look(self) -> bool:
         known, noted = self._log.state.bundle, await self._noted_position()
+        self._has_note = bool(noted)
         try:
             async with asyncio.timeout(LOOK_S):
                 first = Bundle.of(self._env.config, self._open_store(self._env.settings.bundle_path))
@@ -110,7 +119,7 @@ class Revocations:
         return tail.position >= noted
 
     async def _noted_position(self) -> int:
-        """How far the snapshots' place says that the log has come. A recovery must not need that place."""
+        """How far the snapshots' place says that the log has come. The status must not need that place."""
         env, position = self._env, 0
         with contextlib.suppress(ArchiveError, TimeoutError):
             async with asyncio.timeout(NOTES_S):

@@ -18,7 +18,7 @@ from efface.base.environment import Environment, Reboot
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, caller
 from efface.base.tasks import Signal, attempt, attempt_all, every, insist, now_s, together
-from efface.cluster.control import calls, local_log, rescue
+from efface.cluster.control import calls, freshness, local_log, rescue
 from efface.cluster.control import commands as c
 from efface.cluster.control.admissions import Admissions, entrusting
 from efface.cluster.control.ballots import Acceptor, Poll, Proposer
@@ -84,6 +84,7 @@ class Log:
         self.tip = self.local_log.tip()
         self._index_all_reached()
         self.grown, self.feed = Signal(), Feed(env, self.state, self.local_log)
+        self._freshness = freshness.LogFreshness(env, self.state, self.local_log, self.reach)
         self._known_head = 0
         self._behind = Signal()
         self._proposals = Proposals(self._is_over, lambda node: node in self.state.admissions.withdrawn)
@@ -110,6 +111,7 @@ class Log:
             lambda call: self._for_caller(self.feed.page(call.after)) if caller.get() else self.feed.follow(call),
         )
         net.handle(calls.Beyond, self._beyond)
+        net.handle(freshness.GetTip, lambda _: self.tip if self._remembers else None)
         net.handle(Poll, self._acceptor.answer)
         net.handle(calls.Chase, self._chase_for)
         net.handle(calls.Propose, lambda call: self.propose(call.commands, deadline_s=call.deadline_s, term=call.term))
@@ -118,6 +120,7 @@ class Log:
         net.handle(calls.Durable, lambda _: self._durable)
         await together(
             self._watch(),
+            self._keep_fresh(),
             self._catch_up(),
             self._append_queued(),
             self.appenders.watch(),
@@ -197,15 +200,24 @@ class Log:
 
     @property
     def _follows_store(self) -> bool:
-        """Until its start is logged, this node may not know who has been withdrawn. So it asks its peers first."""
-        return self.booted or not self._is_store_outside or not self._peers()
+        """A node that is starting or out of touch may not know who has been withdrawn. So it asks its peers."""
+        return not self._is_store_outside or (self.booted and self._freshness.is_fresh) or not self._peers()
+
+    async def _keep_fresh(self) -> None:
+        if self._is_store_outside:
+            while not self.booted:
+                await self.grown.wait(PEER_S)
+            await every(freshness.ROUND_S, self._freshness.renew)
 
     async def _watch(self) -> None:
-        while not self._follows_store:
-            if not await self._fetch_some():
-                await self.grown.wait(PEER_S)
         while True:
+            if not self._follows_store:
+                if not await self._fetch_some():
+                    await self.grown.wait(PEER_S)
+                continue
             entries = await attempt(self._store.wait(self.tip.position, 2.0))
+            if not self._follows_store:  # it may have been frozen meanwhile
+                continue
             before = self.tip
             stuck = not self.take(raw for _, raw in entries or ()) and any(
                 p > before.position for p, _ in entries or ()
@@ -257,7 +269,7 @@ class Log:
     async def _fetch_some(self) -> bool:
         self._turn += 1
         peers, helpful, self._helpful = self._peers(), self._helpful, None
-        sources = [self._read_store()] if self._follows_store else []
+        sources = [self._follow_store()] if self._follows_store else []
         sources += [self._read_peer(helpful or peers[self._turn % len(peers)])] if peers else []
         before = self.tip
         fetches = [asyncio.ensure_future(attempt(source)) for source in sources]
@@ -272,6 +284,10 @@ class Log:
 
     async def _read_store(self) -> list[bytes]:
         return [raw for _, raw in await self._store.read(self.tip.position)]
+
+    async def _follow_store(self) -> list[bytes]:
+        page = await self._read_store()
+        return page if self._follows_store else []
 
     async def _read_peer(self, node: str) -> list[bytes]:
         page = await self._env.net.call(Address(node, "log"), calls.Follow(self.tip.position, 0), PEER_S)
