@@ -11,9 +11,10 @@ from msgspec.structs import replace
 from efface.api import schemas as s
 from efface.api.recovery import NO_TOKEN, NewChallenge, RecoverStore
 from efface.base.config import voters
-from efface.base.config.recovery_key import open_proof
+from efface.base.config.recovery_key import open_proof, proof_for
 from efface.base.errors import Refused, Unavailable
 from efface.base.items import Kind
+from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
 from efface.bundle import succession
 from efface.bundle.tail import Bundle
@@ -50,14 +51,8 @@ async def history(clients):
 
 
 async def begin(world, node):
-    """As the command does, it shows the recovery key if that is asked for."""
-    try:
-        return await world.ask("recover", node=node)
-    except Refused as refusal:
-        if refusal.code != "needs_recovery_key":
-            raise
-    challenge = await world.ask("challenge", request=NewChallenge(NO_TOKEN.hex()), node=node)
-    proof = open_proof(world.recovery_key, bytes.fromhex(challenge.sealed), NO_TOKEN, node)
+    """With the proof that the recovery key opens, since most of these clusters have no snapshots, and so no note."""
+    proof = proof_for(world.machines[node].envs[Address(node, "serve")].boot_secret, NO_TOKEN)
     return await world.ask("recover", request=RecoverStore(proof.hex()), node=node)
 
 
@@ -127,6 +122,18 @@ async def test_a_revoked_token_begins_no_recovery_on_an_abandoned_bundle(clients
         await insist(partial(world.ask, "revoke_token", id=token.id, node="n1"))
         for request in RecoverStore(), RecoverStore("00" * 32):
             assert await refusal(ask_as(clients, token, "recover", request=request, node="n7")) == "needs_recovery_key"
+
+
+@scenario(**SHAPE)
+async def test_with_no_note_beside_the_snapshots_a_recovery_takes_the_recovery_key(clients):
+    world = clients.world
+    await history(clients)
+    for name in LOST:
+        leave_for_good(clients, world.machines[name])
+    assert await refusal(insist(partial(world.ask, "recover", node="n7"))) == "needs_recovery_key"
+    challenge = await world.ask("challenge", request=NewChallenge(NO_TOKEN.hex()), node="n7")
+    proof = open_proof(world.recovery_key, bytes.fromhex(challenge.sealed), NO_TOKEN, "n7")
+    assert (await world.ask("recover", request=RecoverStore(proof.hex()), node="n7")).missing == list(LOST)
 
 
 @scenario(**SHAPE)

@@ -25,7 +25,7 @@ from efface.cluster.keys.keeper import SYNC_S
 from efface.cluster.keys.vault import TURN_S, Vault
 
 RETRY_S = 0.1
-PATIENCE_S = 10.0  # before a missing key is reported
+PATIENCE_S = 10.0  # before a missing key is reported, or one is dealt without a node that has never started
 OVERWRITE_AGAIN_S = 60.0
 
 
@@ -110,10 +110,15 @@ class CommonKey:
         state, me = self._state, self._env.node
         if self.name in state.dealings:
             return
+        # Voters that are starting get into the log only while it is quiet, and the key can wait for them.
+        await attempt(self._follower.changed.until(self._have_all_started, PATIENCE_S, "a node has yet to start"))
         ahead = [name for name in state.members if name < me]
         turn_s = TURN_S * (len(ahead) - len(await self._vault.silent(ahead)))
         await attempt(self._follower.changed.until(lambda: self.name in state.dealings, turn_s, "it is not dealt"))
         await self._vault.adopt(self.name, self.key)
+
+    def _have_all_started(self) -> bool:
+        return all(self._state.nodes[name].boot for name in self._state.members)
 
     async def overwrite(self, in_folder: Callable[[], None]) -> None:
         env = self._env

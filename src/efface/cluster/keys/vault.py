@@ -18,7 +18,7 @@ from efface.base.tasks import attempt, attempt_all, every, now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.keyring import threshold_of
-from efface.cluster.control.model import Carried, Dealing, majority
+from efface.cluster.control.model import Carried, Dealing, is_common, majority
 from efface.cluster.keys.keeper import FORMAT, KEEPER_S, GetShare, KeepShare, MissingShares, Share
 
 KEY_BYTES = 32
@@ -206,9 +206,11 @@ class Vault:
         present = await self._present() if unsettled else ()
         due = [(name, state.dealt_at(name)) for name in unsettled if self._would_gain(name, present, keepers)]
         self._due_s = {each: self._due_s.get(each, now) for each in due}
-        for (name, follows), since_s in self._due_s.items():
+        for (name, follows), since_s in sorted(self._due_s.items(), key=lambda each: is_common(each[0][0])):
+            # Every node uses a common key, so the keepers take turns at that, after their other keys.
+            ahead = (*present, self._env.node).index(self._env.node) if is_common(name) else 0
             others_deal = name in state.open_dealings and follows != self._opened.get(name)
-            if now >= since_s + TURN_S or (name in self._own and not others_deal):
+            if now >= since_s + TURN_S * (1 + ahead) or (name in self._own and not (others_deal or ahead)):
                 key = self._own.get(name) or self._spare.get(name) or await attempt(self.open(name))
                 if key and state.dealt_at(name) == follows:
                     await self._deal(name, key, present, is_new=False)
