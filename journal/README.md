@@ -45,6 +45,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [An outside etcd that is restored cannot fork the log](outside-etcd.md)
 - [Who votes](voters.md)
 - [Keys that a majority can destroy](keys.md)
+- [Keys that no folder keeps](common-keys.md)
 - [Making the control store anew](recovery.md)
 - [Where settings live](settings.md)
 - [What a restore cannot check](restore-on-trust.md)

@@ -297,6 +297,6 @@ bundle away and failed subjects with `encrypt=false` hold. These do not:
 | Former nodes sign | A key file with no date could still need `--trust-old-key`. [It now does](bugs/former_nodes_sign_under_old_key_file.md), from a year after 0.2.0. |
 | Old blocks under a living key | The scheduled rotation is unfinished, and has not failed. |
 
-A third found that the argument for a captured member holds. That for [the pairs in the control log](bugs/open/revoked_disk_pairs_person_and_record.md)
+A third found that the argument for a captured member holds. That for [the pairs in the control log](bugs/revoked_disk_pairs_person_and_record.md)
 holds only for the entries that exist. It proposed a blinding key, wrapped under each data key and sealed to `recovery.key`.
-`experiments/record_key.patch` builds a simpler form of that for new clusters. It works on real nodes, and is unfinished.
+In the end [the audit key left the folders](common-keys.md), which serves existing clusters too.

@@ -33,5 +33,9 @@ would make `cluster recover` need it, and would not help if both places were aba
 others were dead. Only the operator's signature would do, at the price in the table. A cluster that has
 no bundle yet judges the token by the node's own log.
 
+**A recovery now needs more.** It is the one call of the three that changes anything. If the round has failed and no note can be read beside the
+snapshots, it needs a proof from `recovery.key` (`test_a_revoked_token_begins_no_recovery_on_an_abandoned_bundle`). A cluster with no snapshots has no note,
+so it always needs the key then. The refusal comes before the slow look at the control store: after it, two tries took over 20 s. Status and metrics stay as they were.
+
 **Found later,** by a model tester: the node took the word of any bundle that it could read. A founder that starts before the shared
 storage is mounted leaves an empty one under the mount point, and that one knows of no revocation. The bundle must now have the cluster's origin.

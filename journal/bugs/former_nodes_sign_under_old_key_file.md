@@ -37,3 +37,6 @@ Test: `test_a_removed_nodes_folders_lose_the_key_with_which_it_signed`, on real 
 **Tried, and failed: a majority signs** ([the patch](../../experiments/majority_signs.patch)). Two former nodes of five then forge nothing. But the number is in each
 node's endorsement, so five nodes that have shrunk to three need all three, and give no certificate with one down. New endorsements need `signing.key`, without
 which a node must be removable. Weaker ones that were made beforehand would lie in the former nodes' folders too.
+
+**Fixed for a dead machine too.** Each node now certifies with [a key that its folder does not have](../common-keys.md). The test is
+`test_what_two_former_nodes_of_five_sign_does_not_verify_under_an_earlier_key_file`. A cluster of an earlier release gets such keys from `rotate-keys`.

@@ -24,5 +24,7 @@ ones first, it takes the forged one. In the simulation it then gave its status t
 **Fixed for a node that starts.** When its peers give it nothing, it takes from etcd only entries that the recovery bundle has too. The test is
 `test_a_node_that_missed_a_removal_and_reaches_no_peer_takes_no_token_from_the_removed_node`. If the peers lack those entries and the bundle's copy is damaged, it waits.
 
-**Open for a node that runs.** Its watch takes each entry before the bundle has it, so the same check cannot serve. It would need a voter's word for each entry, which was not tried.
-The expected failure is `test_a_node_that_was_frozen_during_a_removal_takes_no_entry_from_the_removed_node`.
+**Fixed for a node that runs.** Its watch takes each entry before the bundle has it, so the same check cannot serve. Once a second the log process
+asks the voters where their logs end, and it believes etcd only for 5 s after it had all that a majority had (`cluster/control/freshness.py`).
+Otherwise it takes entries from its peers. The serving processes' freshness rounds would not do, since they show only what was announced.
+The test is `test_a_node_that_was_frozen_during_a_removal_takes_no_entry_from_the_removed_node`. So a removed node has at most 5 s more in which to do what it could as a member.
