@@ -104,10 +104,10 @@ async def test_a_snapshot_waits_until_a_new_record_is_committed(shop):
     await shop.store(record("first", "text"))
     sync, mended = Replica.sync, asyncio.Event()
 
-    async def sync_but_on_the_primary(replica, touched):
+    async def sync_but_on_the_primary(replica, *arguments):
         if replica.env.node == replica.shard.primary:
             await mended.wait()
-        await sync(replica, touched)
+        await sync(replica, *arguments)
 
     stays = mock.patch.object(Primary, "_relief", return_value=None)  # a successor would commit it
     with stays, mock.patch.object(Replica, "sync", sync_but_on_the_primary):
