@@ -140,3 +140,12 @@ def test_a_cluster_that_has_lost_the_snapshots_key_takes_snapshots_again_once_th
         client.move_snapshots(str(tmp_path / "new"), abandon=True)
         assert client.create_snapshot().state == "ready"
         assert ("snapshots", "verified") in outcomes_of_an_erasure(cluster)
+
+
+def test_a_node_that_cannot_check_the_token_wants_the_recovery_key_before_it_counts_the_nodes(tmp_path):
+    with LocalCluster(tmp_path / "c", shards=1, **SMALL) as cluster, Client(cluster.client_toml) as client:
+        client.put_records("a", [record(1)])
+        cluster.stop(1, 2)
+        key = (cluster.folder / "recovery.key").rename(tmp_path / "offline.key")
+        assert "with --key" in command(cluster, "recover", "--yes", exit_code=1)
+        assert "only 1 of the 3 nodes" in command(cluster, "recover", "--yes", "--key", str(key), exit_code=1)

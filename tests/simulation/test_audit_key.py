@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import errno
 
 import pytest
+from msgspec.structs import replace
 
 from efface.api.recovery import OpenedKey
 from efface.base.config import audit_key
@@ -129,3 +131,22 @@ async def test_the_recovery_key_gives_back_a_key_that_no_node_has(shop):
     await shop.settle()
     restart(shop, "n1", "n2", "n3")
     assert await erases_the_ticket(shop)
+
+
+@simulated()
+async def test_a_folder_that_cannot_be_written_is_reported_and_its_node_serves(shop):
+    def refuse():
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    async def is_reported():
+        return any("still holds the audit key" in warning for warning in (await shop.ask("cluster")).warnings)
+
+    await stored_and_sealed(shop)
+    machine = shop.world.machines["n3"]
+    machine.config, machine.seal_audit_key = replace(machine.config, audit_key=shop.world.config.audit_key), refuse
+    restart(shop, "n3")
+    assert await within(30, is_reported) and await shop.through("n3").has_text("ticket", "text")
+    del machine.seal_audit_key
+    machine.kill()
+    machine.start()
+    assert await within(30, lambda: not holders(shop))

@@ -5,7 +5,9 @@ import pytest
 from efface import Client
 from efface.base.config import layout
 from efface.cli import keys
+from tests.cluster.test_common_keys import await_overwrite, files_with
 from tests.cluster.test_identity import verified
+from tests.cluster.test_operators_folder import made_up as made_up_by
 from tests.proof.issuer import Issuer
 from tests.snapshots.living import erase, until
 from tests.snapshots.test_restore import efface
@@ -49,3 +51,27 @@ def test_rotation_voids_the_shared_key_and_keeps_every_certificate(tmp_path, rel
             group.start(node)
         group.wait_healthy()
         assert " and n" in verified(tmp_path, erase(client, tmp_path, "spread", "u3")[0], key).output
+
+
+def test_the_folders_of_the_last_release_lose_the_audit_key_and_then_stop_signing(tmp_path):
+    answers, key = sample.unpack("a36fbb64", tmp_path), tmp_path / "cluster.pub"
+    with sample.running(tmp_path) as group, Client(group.client_toml) as client:
+
+        def asks_for_rotation():
+            return any("rotate-keys" in warning for warning in client.cluster().warnings)
+
+        await_overwrite(group)
+        until(asks_for_rotation)
+        assert verified(tmp_path, made_up_by(*group.configs[:2]), key).exit_code == 0
+        assert efface("cluster", "rotate-keys", tmp_path).exit_code == 0
+        until(lambda: not asks_for_rotation())
+        group.stop()
+        assert not files_with(group, group.configs[0].audit_key)
+        for node in range(3):
+            group.start(node)
+        group.wait_healthy()
+
+        assert "not endorsed" in verified(tmp_path, made_up_by(*group.configs[:2]), key).output
+        for old in answers["accounts"]["certificates"].values():
+            assert verified(tmp_path, client.certificate(old["erasure"]), key).exit_code == 0
+        assert verified(tmp_path, erase(client, tmp_path, "plain", "u3")[0], key).exit_code == 0
