@@ -20,7 +20,7 @@ http {{
     access_log {folder}/log;
     client_body_temp_path {folder}/body; proxy_temp_path {folder}/proxy;
     fastcgi_temp_path {folder}/fastcgi; uwsgi_temp_path {folder}/uwsgi; scgi_temp_path {folder}/scgi;
-    server {{ listen 127.0.0.1:{port}; location / {{ proxy_pass http://{node}{slash}; {directives} }} }}
+    server {{ listen 127.0.0.1:{port}; location / {{ proxy_pass {url}{slash}; {directives} }} }}
 }}
 """
 _HAPROXY = """
@@ -55,7 +55,8 @@ def proxy(kind: str, node_url: str, folder: Path, directives: str = "") -> Itera
         pytest.skip(f"this test needs {name}")
     port, marker = reserve_block()
     config, log = folder / "config", folder / "log"
-    fields = {"folder": folder, "port": port, "node": node_url.removeprefix("http://"), "slash": "/" * (kind != name)}
+    fields = {"folder": folder, "port": port, "slash": "/" * (kind != name)}
+    fields |= {"url": node_url, "node": node_url.partition("://")[2]}
     config.write_text((_NGINX if name == "nginx" else _HAPROXY).format(**fields, directives=directives))
     options = ["-e", folder / "errors", "-c", config] if name == "nginx" else ["-db", "-f", config]
     with marker, log.open("ab") as output, subprocess.Popen([program, *options], stdout=output) as process:

@@ -98,3 +98,16 @@ def test_another_redaction_is_no_repeat_once_a_later_one_has_followed(client, te
     with pytest.raises(NotRedacted):
         client.put_records(tenant, [first | other])
     assert client.put_records(tenant, [first])[0].erasure == made.erasure
+
+
+def test_no_reply_confirms_a_guess_at_a_word_that_a_later_redaction_has_removed(client, tenant):
+    """So a true repeat is refused like a wrong guess, once the record has a word that both lack."""
+
+    def redaction(text, revision):
+        return {"id": "t", "subjects": ["ada"], "chunks": [{"text": text}], "revision": revision, "redact": True}
+
+    client.put_records(tenant, [redaction("card # pin 77", 2), redaction("card # pin # thanks", 3)])
+    for guess in "77", "88":
+        with pytest.raises(NotRedacted):
+            client.put_records(tenant, [redaction(f"card # pin {guess}", 2)])
+    assert [chunk.text for chunk in client.get_record(tenant, "t").chunks] == ["card # pin # thanks"]

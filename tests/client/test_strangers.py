@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import socket
+import ssl
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -12,8 +13,9 @@ import pytest
 
 from efface.api import node_proof
 from efface.base.config.settings import ConfigError
-from efface.client import Record, Refused, Unavailable
+from efface.client import Client, Record, Refused, Unavailable
 from efface.node.local import LocalCluster
+from tests.proxies import proxy
 
 NO_SUCH_PATH = 404, {"error": {"code": "no_such_path", "message": "no endpoint has this path"}}
 STARTING = 503, {"error": {"code": "unavailable", "message": "this node is starting"}}
@@ -34,7 +36,7 @@ def nodes(tmp_path_factory):
 
 
 @contextlib.contextmanager
-def listener(nodes, port, lie=None, version="HTTP/1.1", later=None):
+def listener(nodes, port, lie=None, version="HTTP/1.1", later=None, tls=None):
     """It relays to n1, but answers a challenge with `lie` and the rest with `later`. Gives its URL and calls."""
 
     class Handler(BaseHTTPRequestHandler):
@@ -58,6 +60,8 @@ def listener(nodes, port, lie=None, version="HTTP/1.1", later=None):
 
     calls = []
     with ThreadingHTTPServer(("127.0.0.1", port), Handler) as server:
+        if tls:
+            server.socket = tls.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         try:
             yield f"http://127.0.0.1:{server.server_port}", calls
@@ -132,3 +136,22 @@ def test_what_answers_as_an_earlier_release_is_believed_only_if_the_same_user_ru
         with pytest.raises(Unavailable, match="upgrade it first"):
             connect(urls=[url], token=nodes.token, retry_s=0).cluster()
     assert set(calls) == {(node_proof.PATH, None, b"")}
+
+
+@pytest.mark.parametrize("verifies", [False, True])
+def test_with_tls_only_a_proxy_that_verifies_the_node_keeps_its_token_from_another_program(tmp_path, verifies):
+    LocalCluster(tmp_path / "other", 1, tls=True).close()
+    others = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    others.load_cert_chain(tmp_path / "other/n1/node.pem", tmp_path / "other/n1/node.key")
+    verifying = f"proxy_ssl_verify on; proxy_ssl_name localhost; proxy_ssl_trusted_certificate {tmp_path}/own/ca.pem;"
+    with (
+        LocalCluster(tmp_path / "own", 1, tls=True) as own,
+        proxy("nginx", own.urls[0], tmp_path, verifying * verifies) as front,
+        Client(urls=[front.url], token=own.token, retry_s=1) as client,
+    ):
+        client.cluster()
+        own.stop(0)
+        stranger = listener(own, own.configs[0].me.port, NO_SUCH_PATH, later=NO_SUCH_PATH, tls=others)
+        with stranger as (_, calls), pytest.raises((Refused, Unavailable)):
+            client.cluster()
+    assert any(token for _, token, _ in calls) != verifies

@@ -54,6 +54,16 @@ async def test_recall_holds_for_tiny_new_topics_among_loose_clusters(node, seed,
     assert node.recall(vectors, queries) >= 0.95
 
 
+async def test_recall_holds_for_the_tenant_where_its_rarest_topics_get_less_and_more_candidates_make_up_for_that(node):
+    rng = np.random.default_rng(29)  # the only seed in sixty that leaves those topics under 0.95
+    topics = rng.normal(size=(16, 64))
+    new, queries = (unit(rng.choice(topics, count) + 0.7 * rng.normal(size=(count, 64))) for count in (200, 200))
+    await node.load(numbered(vectors := np.vstack([clustered(rng, 16_000, 64, noise=1.5), new])))
+    assert node.recall(vectors, np.vstack([clustered(rng, 200, 64, noise=1.5), queries])) >= 0.95
+    assert node.recall(vectors, queries) >= 0.94
+    assert node.recall(vectors, queries, candidates=200) >= 0.95
+
+
 @pytest.mark.parametrize("seed", [0, 1, 2, 3])
 @pytest.mark.parametrize("dim", [20, 32])
 async def test_recall_holds_for_a_small_third_kind_of_vector(node, seed, dim):

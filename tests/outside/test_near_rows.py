@@ -9,6 +9,7 @@ from efface.cli.main import main
 from efface.client import Client, HasNearIds
 from efface.outside import Fields, Purger
 from efface.outside.memory import MemoryStore
+from tests.cluster.traffic import wait_for
 from tests.outside.journeys import Operator
 
 
@@ -52,3 +53,12 @@ def test_the_command_fails_and_names_the_spelling(operator, cluster):
     arguments = "erase", operator.name, "Ann", "--yes", "--wait", "--config", str(cluster.client_toml)
     result = CliRunner().invoke(main, arguments, env={"EFFACE_TOKEN": None})
     assert result.exit_code == 1 and "have since come up: ann" in result.output
+
+
+def test_a_caller_who_does_not_wait_erases_the_exact_id_and_can_ask_for_near_ones_later(operator, rows):
+    client, [erasure] = operator.client, operator.client.erase(operator.name, "Ann").ids
+    operator.purging.start()
+    wait_for(lambda: client.erasure(erasure).state == "complete", "the erasure to complete")
+    assert (list(rows), client.near(operator.name, "Ann")) == (["row"], [["ann"]])
+    client.erase(operator.name, "ann").wait()
+    assert not rows

@@ -1,11 +1,13 @@
-"""What the audit trail says of repeated look-ups after a process is killed."""
+"""What the audit trail says after a kill or a power cut, and of what a member does unasked."""
 
 import asyncio
+import hashlib
 
 import pytest
 
 from efface.api import schemas as s
 from efface.base.net.rpc import Address
+from efface.cluster.control import commands as c
 from efface.server import noting
 from efface.server.draft_notes import FOLDER, DraftNote
 from efface.server.noting import FLOOD
@@ -85,3 +87,26 @@ async def test_the_audit_trail_counts_a_flood_of_look_ups_though_its_process_is_
     lines = [one.detail for one in (await shop.ask("audit", s.Period())).entries if one.action == "look_up"]
     assert sum(int(line.split()[-4]) for line in lines) == calls
     await reach("the files to go", lambda: not machine.disk.listdir(FOLDER))
+
+
+@simulated(nodes=1)
+async def test_a_power_cut_in_a_flood_leaves_every_earlier_look_up_and_a_line_that_says_at_least(shop):
+    await shop.store(record("r", "text", who="ada"))
+    for _ in range(calls := FLOOD + 10):
+        await shop.ask("preview", s.Preview([s.Target("ada")]))
+    shop.world.machines["n1"].kill(power=True)
+    shop.world.machines["n1"].start()
+    lines = [one.detail for one in (await shop.ask("audit", s.Period(limit=1000))).entries if one.action == "look_up"]
+    assert FLOOD <= sum(int(line.split()[-4]) for line in lines) <= calls
+    assert any("at least" in line for line in lines)
+
+
+@simulated()
+async def test_a_token_that_a_member_makes_unasked_is_listed_and_in_the_trail_and_can_be_revoked(shop):
+    process, service = shop.world.machines["n3"].services[0]
+    command = c.AddToken("tok-unasked", digest := hashlib.sha256(b"unasked").digest(), "admin", None, "admin")
+    await shop.world.loop.start(process, service.follower.propose(command))
+    assert command.id in [token.id for token in (await shop.ask("list_tokens")).tokens]
+    assert f"{command.id}, role admin" in [one.detail for one in (await shop.ask("audit", s.Period())).entries]
+    await shop.ask("revoke_token", id=command.id)
+    assert digest not in shop.world.etcd.state.tokens

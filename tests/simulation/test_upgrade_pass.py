@@ -338,6 +338,14 @@ async def test_that_holds_though_a_node_of_the_bare_majority_once_changed_its_di
     assert await erasure_takes_record_after_unvouched_start(shop, 2 + was_trusted) == was_trusted
 
 
+@pytest.mark.parametrize("had_changed_disk", [False, True])
+@founded_by(2, encrypt=False)
+async def test_a_start_on_the_operators_word_counts_where_the_log_shows_no_change_of_disk(shop, had_changed_disk):
+    if had_changed_disk:
+        await change_disk(shop, "n3")
+    assert await erasure_takes_record_after_unvouched_start(shop, 2 + had_changed_disk)
+
+
 @pytest.mark.parametrize("was_trusted", [False, True])
 @founded_by(2)
 async def test_that_holds_though_the_log_lacks_the_stamp_of_a_node_that_is_away(shop, was_trusted):

@@ -14,7 +14,7 @@ from tests.set_up import need
 from tests.simulation.earlier import start_this_release
 from tests.simulation.folders import remains_on_disks
 from tests.simulation.plain import record, summary
-from tests.simulation.scripted import simulated
+from tests.simulation.scripted import reach, simulated
 from tests.simulation.words import make_word
 
 WHO = make_word("t", 1)
@@ -75,3 +75,18 @@ async def test_the_upgrade_spares_the_meta_of_a_bystanders_first_build(shop, mon
     await erase_and_build_as_then(shop, replace(summary("digest", ["his"]), meta={"team": "a"}), meta=b'{"team":"a"}')
     await upgrade(shop, monkeypatch)
     assert (await shop.ask("get_artifact", id="digest")).meta == {"team": "a"}
+
+
+@simulated(nodes=1)
+async def test_the_upgrade_takes_the_meta_of_a_rebuild_and_a_new_post_takes_that_of_a_first_build(shop, monkeypatch):
+    async def meta_of(name):
+        return (await reach("the artifact", lambda: shop.once("get_artifact", id=name))).meta
+
+    posts = summary("rebuilt", ["hers", "his"], "text"), summary("unbuilt", ["hers", "his"])
+    quoting = (replace(post, meta={"quote": "secret"}) for post in posts)
+    await erase_and_build_as_then(shop, *quoting, meta=b'{"quote":"secret"}')
+    need(await meta_of("rebuilt"), "the earlier release to keep `meta`")
+    await upgrade(shop, monkeypatch)
+    assert not await meta_of("rebuilt")
+    await shop.store(summary("unbuilt", ["his"], "kept"))
+    assert not await meta_of("unbuilt")
