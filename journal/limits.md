@@ -300,3 +300,42 @@ bundle away and failed subjects with `encrypt=false` hold. These do not:
 A third found that the argument for a captured member holds. That for [the pairs in the control log](bugs/revoked_disk_pairs_person_and_record.md)
 holds only for the entries that exist. It proposed a blinding key, wrapped under each data key and sealed to `recovery.key`.
 In the end [the audit key left the folders](common-keys.md), which serves existing clusters too.
+
+## A last review
+
+Before 0.4.0, a reviewer (a model) that wrote none of the arguments attacked those that were left. For each it asked whether a refusal, a wait or a
+small record elsewhere would end the harm under default settings. The attacks were reasoned from the code, except where a test or a number is given.
+A limit's test now asserts what does hold.
+
+### What fell
+
+| Argument | Why it fails | Outcome |
+| --- | --- | --- |
+| A bare number in an artifact's name may be a week's | That is true of short numbers and years alone. | [Fixed](artifact-names.md#ids-that-are-numbers) from four digits up. |
+| Serbian needs guessed accents | They found 0.1% more forms. | [Removed](accents-and-stems.md#turkish-and-serbian). |
+| A machine whose clocks stood still sees just what a sound cluster sees in an outage | That holds only while the bundle cannot be read at all. The node gives up after 250 ms, and a machine that has just thawed must reconnect first. Its caller's clock has also run on, and could tell it so. | Still an open bug. A longer look for requests that cannot show themselves to be recent would leave only a bundle that is away, or a caller that was frozen too. |
+
+### What stands
+
+| Limit | Attacks, and why each fails | Test of what holds |
+| --- | --- | --- |
+| A restore from two abandoned places | A mark inside `recovery.key` misses the key's older copies, which are the ones kept safe. Refusing an old tail, or asking at every restore, also stops each ordinary loss, whose inputs are the same. Refusing to abandon both places leaves a cluster that can never erase again. | `test_places_that_were_abandoned_while_away_and_old_folders_need_the_operators_word`, `test_abandoned_places_that_come_back_to_a_living_cluster_restore_nothing` |
+| A give-up before the snapshot that carbons need | Refusing writes meanwhile saves none of those that are exposed, since they are older. Keeping carbons over two snapshots is a fifth copy, and the same case returns with one more fault. The snapshot begins unasked. | `test_a_give_up_says_that_writes_are_lost_if_their_snapshot_has_yet_to_be_taken` |
+| A deleted record returns from folders | The small record elsewhere exists already, as the bundle's fact. This is the case in which that is lost too. | |
+| A memory image is resumed twice | A value that is drawn before the image is taken is in both copies. One that is drawn later could show the twin only after both had answered, and only where they share a bundle. | |
+| The audit trail loses a count | A sync before each reply would cover the power cut and not the lost disk, and a slow disk would then stall searches. A peer's memory is lost in the same power cut. An allowance that is logged ahead shows calls that were never made. A sync each second would shorten the window and end nothing. | `test_a_power_cut_in_a_flood_leaves_every_earlier_look_up_and_a_line_that_says_at_least` |
+| `profile/17` keeps its name | A list of words such as `week` would serve one language. The share of her records among the parents tells nothing either: an artifact that is only hers goes already, and a quiet week has two tickets. | `test_no_name_that_outlives_a_rebuild_stands_for_her` |
+| Bystanders' `meta` goes | Keeping the values that do not occur in her records would keep a paraphrase, such as a label that a model gave her ticket. | |
+| An unkeyed row spells her otherwise | The erasure's reply must not wait for a purger. Holding only that erasure needs her near forms, which the cluster does not keep. It would also hold the true certificate of `ab3x` for a row of `aB3x`, until a caller returned who has chosen not to wait. A stored record of a near id holds no erasure either. | `test_a_caller_who_does_not_wait_erases_the_exact_id_and_can_ask_for_near_ones_later` |
+| A backup of the bundle opens erased carbons | Any key that a restore needs besides the recovery key must outlast the cluster, and is then backed up too. | |
+| Freed memory and old blocks | A rotation on a schedule bounds the time and does not end it. It copies every replica each time, and [its patch](bugs/erased_text_stays_in_old_blocks.md) is unfinished. | |
+| A late event after `deleted_keep_s` | One watermark of forgotten revisions would refuse every new record at revision 1, and any backfill. A filter of fixed size would come to refuse new ids. A key and a revision for each deletion grow for ever, and refuse a source that uses an id again, whose request is the same. Whoever wants that has `redact`, or a longer setting. | `test_a_marker_goes_after_its_time_and_its_id_is_then_new_but_for_its_versions` |
+| A repeated redaction is refused | The best attack keeps a digest of only those of its words that the record still has, which confirms no guess. But let `pin 77` be redacted to `pin # thanks`. A redaction `pin 88` at the old revision has the same such digest, and may be meant to remove `thanks`, so it must be refused. Any rule that takes `pin 77` and refuses `pin 88` tells the pin. | `test_no_reply_confirms_a_guess_at_a_word_that_a_later_redaction_has_removed` |
+| Recall for the rarest topics | In the one bad seed it is 0.946, at 7,500 of 16,200 rows a search, and 0.976 for queries drawn from the tenant's own vectors. Scanning all rows whenever half would be scanned gives 0.946, and whenever a third would, 0.948 at 10,000 rows. So the misses are in queries that look easy. | `test_recall_holds_for_the_tenant_where_its_rarest_topics_get_less_and_more_candidates_make_up_for_that` |
+| Turkish finds unrelated words | [Four other rules were measured](accents-and-stems.md#turkish-and-serbian). Each keeps false hits, or loses more true ones. | `test_each_form_finds_each_other_with_or_without_accents_and_in_either_case` |
+| A roll-up before the first embedder | A longer wait only moves the case, and delays every tenant that never embeds. Hiding the early build hides theirs for good. The worker sees that the vector is missing, and may fail the job, which comes back with the vector. | `test_a_build_that_lacked_a_parents_vector_is_done_again` |
+| Plain loopback behind a proxy | TLS by default would break the manual's programs and not help: with TLS on, a real nginx with default settings still gave the token to a stranger's certificate. A process that holds the port can be stopped too. Only a caller that verifies is safe. | `test_with_tls_only_a_proxy_that_verifies_the_node_keeps_its_token_from_another_program` |
+| A captured member | [Signed tokens were tried](bugs/any_member_gets_key_shares.md). A member that can search holds the text, so no rule for the log keeps that from it. | `test_a_token_that_a_member_makes_unasked_is_listed_and_in_the_trail_and_can_be_revoked` |
+| `meta` before a first build under 0.2.0 | Doubting all first builds was tried, and destroys data that cannot be recomputed. A list of doubtful artifacts would be all first builds with `meta`, and no reader could tell which quote her, since her text is gone. | `test_the_upgrade_takes_the_meta_of_a_rebuild_and_a_new_post_takes_that_of_a_first_build` |
+| Failed subjects under 1d888f0 | Asking the operator would stop all erasures until somebody recalled an old command, and a wrong answer would make a certificate false. The client did ask to add her, and could not know that its write had failed. | `test_a_start_on_the_operators_word_counts_where_the_log_shows_no_change_of_disk` |
+| A worker replaces a text that 0.2.0 posted | That post kept only the sum of its records' versions, which cannot say which of them changed. The upgrade could fill the versions in where the sum still matches, but not in the older snapshots. That was not built, since the recipe allows the rebuild and its result is right. | |

@@ -25,4 +25,4 @@ change of disk that the log shows for certain, and takes the missing stamps from
 
 **Left.** With `encrypt=false`, or under the first release, a change of disk was logged just like the leaving of a fork, which makes no stamp leap. Counting
 it could take a start on the operator's word for a sound one, and an erasure would then miss a record. So such a node's starts count as before, as do those of a node
-whose stamp leapt twice in one change. `tests/known_bugs/test_upgraded_subjects.py` shows it. After a true `--trust-disk` nothing can tell a failed write from a lost one.
+whose stamp leapt twice in one change. That is [a limit](../limits.md#a-last-review). After a true `--trust-disk` nothing can tell a failed write from a lost one.

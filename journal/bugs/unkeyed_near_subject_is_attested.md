@@ -16,7 +16,7 @@ erasure, but a near id may be another person, and [such a hold has no cure](open
 **Tried and failed.** [A patch](../../experiments/held_lookalikes.patch) made such a row a fault, and the known bug's test passed. But then each
 new row of a living `aB3x` stopped all of its tenant's erasures, long after `ab3x` had her certificate. The patch has that test.
 
-**Not tried.** A hold of only that erasure, and only while it is open, which the caller would end by repeating it.
+**Not tried.** A hold of only that erasure, and only while it is open, which the caller would end by repeating it. [A later review](../limits.md#a-last-review) rejects it.
 
 **Test.** `test_an_id_that_is_erased_in_a_case_that_the_table_ignores_is_a_fault`, `tests/outside/test_near_rows.py`.
 
