@@ -217,3 +217,14 @@ def test_an_id_that_is_only_in_unread_rows_is_not_called_mistyped(efface, client
     until(lambda: purger.run_once() and client.find_erasures(tenant, "ann")[0].state == "complete")
     assert list(rows) == ["bob"]
     client.retire_custodian(tenant)
+
+
+def test_a_person_above_the_header_who_may_be_in_unread_rows_is_no_title(efface, client, tenant, tmp_path):
+    client.put_records(tenant, [Record("of bob", subjects=["bob"])])
+    client.put_custodian(tenant, [tenant])
+    options = "--list", str(path := tmp_path / "sorted.csv"), "--dry-run"
+    path.write_text("ann@example.org\nsubject\nbob\n")
+    assert "may be an id in an unread store" in efface("erase", tenant, *options, code=Exit.BAD_INPUT)
+    path.write_text("Requests of March\nsubject\nbob\n")
+    assert "Read as a title" in efface("erase", tenant, *options)
+    client.retire_custodian(tenant, abandon=True)

@@ -165,7 +165,7 @@ def _read(
 
     with open_text(path, encoding) as file:
         listed = read_list(file, column, tenant, quotes)
-        listed.settle(known)
+        listed.settle(known, lambda: bool(client.survey(tenant, target(listed.entries[0].id)).unread_stores))
     if listed.title_lines:
         remark(f"Read as a title, not as ids: line {', '.join(map(str, listed.title_lines))}.")
     return listed

@@ -16,6 +16,8 @@ from efface.importing.sheet import SECOND_HEADER, BadFile, MissingHeading, Quote
 
 PROBLEMS_SHOWN = 20
 _ODD = re.compile(r"""[\s"]|^['=]""")  # a sentence, or a formula
+_ODD_AND_UNKNOWN = "matches nothing and does not look like one id; correct or delete the row"
+_ODD_AND_UNREAD = "does not look like one id; correct the row, or if an unread store has it, erase it as an argument"
 
 
 class Entry(NamedTuple):
@@ -38,14 +40,16 @@ class ErasureList:
     doubts: list[Doubt] = field(default_factory=list)
     like_headers: list[Entry] = field(default_factory=list)  # rows that are a header, unless their id is known
     title_lines: list[int] = field(default_factory=list)
+    title_ids: list[Doubt] = field(default_factory=list)  # cells above the header that an unread store may have as ids
 
-    def settle(self, known: Callable[[Sequence[str]], Sequence[bool]]) -> None:
+    def settle(
+        self, known: Callable[[Sequence[str]], Sequence[bool]], has_unread_rows: Callable[[], bool] = lambda: False
+    ) -> None:
         """`known` tells, for each id, whether the cluster holds or has erased something under it."""
-        odd = {
-            entry: f"{entry.id!r} matches nothing and does not look like one id; correct or delete the row"
-            for entry in self.entries
-            if _is_odd(entry.id)
-        } | dict.fromkeys(self.like_headers, SECOND_HEADER)
+        odd_entries = [entry for entry in self.entries if _is_odd(entry.id)]
+        is_unread = bool(odd_entries or self.title_ids) and has_unread_rows()
+        why = _ODD_AND_UNREAD if is_unread else _ODD_AND_UNKNOWN
+        odd = {entry: f"{entry.id!r} {why}" for entry in odd_entries} | dict.fromkeys(self.like_headers, SECOND_HEADER)
         doubts = [doubt for doubt in self.doubts if 0 < len(doubt.id.encode()) <= limits.ID_BYTES]
         problems = [
             (doubt.line, doubt.reason)
@@ -56,6 +60,8 @@ class ErasureList:
             for entry, found in zip(odd, known([entry.id for entry in odd]), strict=True)
             if not found
         ]
+        if is_unread and not problems:
+            problems = [(doubt.line, doubt.reason) for doubt in self.title_ids]
         _refuse(sorted(problems))
 
 
@@ -71,10 +77,10 @@ def read_list(lines: Iterable[str], column: str | None, tenant: str, quotes: Quo
     found = ErasureList(title_lines=[row.line for row in sheet.title])
     for row in sheet.title:
         for name in {cell.strip() for cell in row.cells[index : index + 1] + row.cells[:1]}:
-            reason = (
-                f"{name!r} is a known id, but above the header; move it below line {sheet.header.line} or delete it"
-            )
-            found.doubts.append(Doubt(row.line, name, reason))
+            place = f"but above the header; move it below line {sheet.header.line} or delete it"
+            found.doubts.append(Doubt(row.line, name, f"{name!r} is a known id, {place}"))
+            if name in map(str.strip, row.cells[index : index + 1]) and not (_bad_id(name) or _is_odd(name)):
+                found.title_ids.append(Doubt(row.line, name, f"{name!r} may be an id in an unread store, {place}"))
     problems: list[tuple[int, str]] = []
     entries: dict[str, Entry] = {}
     for row in sheet.rows(max([index, *tenant_columns])):
