@@ -17,6 +17,7 @@ it, or names it in the certificate. `Store.expunge` does the first two, and `Sto
 
 A name stays for ever, and an index may be called `export-ada@example.org`. A plain hash would confirm guesses. So the node masks long
 numbers and withholds any name with other than a few characters, before the log has it. It cannot tell that `ada_lovelace` is a person.
+An export of her documents is the likeliest index to have such a name, so an index without efface's `_meta` goes by its uuid.
 
 A former index is named and not purged, though it carries the purger's claim. An operator may have taken it out of the alias because it is
 another tenant's, and a deletion there cannot be undone. A custodian of its own purges it. A closed index that is still in the store holds
@@ -32,12 +33,27 @@ Each step of `opensearch_segments.py` answers something in OpenSearch's source.
   to 0, and waits for a moment with no merge both before and after its own. It then checks that each segment that had deletions is gone.
 - Under segment replication a replica goes on with its old segments until it has copied the new ones.
 - A scroll or a point in time keeps its segments. The statistics count them and do not say how old they are, so the purger waits for zero.
+  Points in time that overlap never reach it, which cost five minutes a round and a name in the certificate. They can be listed, so only
+  the earlier ones are waited for. Scrolls cannot.
 
 `max_num_segments=1` needs no setting, but rewrites segments with no deletions too. Merging only for the purger's own deletions would miss the
 earlier versions of her documents, and those that the application deleted. Nothing says whose a deleted document was.
 
 **Cost.** With 200 documents, a test that adds the store and erases one person takes 32 s, nearly all of it the wait for a lease. A round that finds no deleted
-documents waits for nothing. The merges of a large index were not timed.
+documents waits for nothing.
+
+**No way around the lease was found,** by a tester (a model) that read the source and tried OpenSearch 3.5.
+
+| Idea | Result |
+| --- | --- |
+| Set `index.soft_deletes.retention_lease.sync_interval` | The server refuses it as unknown. Only that timer renews the leases of a started shard, also of one with no replica, and no REST call reaches them. |
+| Merge at once if the document is older than the leases | Her fields' terms go. But the deletion's own tombstone is retained, and a facet on `_id` still listed her address. |
+| Flush three times under an `async` translog | Taken. The global checkpoint then moves at once, and the first renewal is enough. |
+
+**A busy index is rewritten whole.** With 200,000 documents (64 MB) and about 100 updates a second, each of three rounds merged 65 MB in 5 s on
+a shared machine. So an index of a few hundred MB would be merged without a pause under a trickle of erasures. A long `--every` was the
+advice, but it delays the deletions too. A running purger now rests for nine times as long as the rewrite took, and goes on deleting meanwhile.
+An erasure waits for at most one rewrite, one rest and its own rewrite.
 
 ## Valkey
 

@@ -120,6 +120,32 @@ def test_a_reader_is_waited_for_and_named_if_it_stays(db, store, monkeypatch, ki
     assert (store.expunge(), end.call_count) == ([], 1)
 
 
+def test_points_in_time_that_overlap_are_waited_for_only_if_they_are_earlier(db, store, monkeypatch):
+    def overlap(_):
+        opened.append(db.create_pit(index="tickets", params={"keep_alive": "10m"})["pit_id"])
+        if len(opened) > 3:
+            db.delete_pit(body={"pit_id": [opened[-4]]})
+
+    overlap(opened := [])
+    monkeypatch.setattr(opensearch_segments, "time", mock.Mock(monotonic=lambda: 10 * len(opened), sleep=overlap))
+    assert (store.expunge(), len(opened)) == ([], 5)
+    db.delete_all_pits()
+
+
+def test_an_async_translog_costs_no_second_renewal_of_the_leases(server, db, monkeypatch):
+    monkeypatch.setattr(opensearch_segments, "PATIENCE_S", 45)
+    settings = {"translog.durability": "async", "translog.sync_interval": "1h"}
+    db.indices.create(index="async", body={"settings": ALONE | settings})
+    db.bulk(index="async", body=[line for name in "ab" for line in ({"index": {"_id": name}}, entry(name))])
+    db.indices.refresh(index="async")
+    db.delete(index="async", id="a")
+    with closing(OpenSearchIndex(server.url, "async", FIELDS)) as store:
+        store.settle()
+        assert store.expunge() == [] and store.rewriting_s() > 0
+    facet = {"ids": {"terms": {"field": "ticket.keyword", "min_doc_count": 0}}}
+    assert len(db.search(index="async", body={"aggs": facet})["aggregations"]["ids"]["buckets"]) == 1
+
+
 def test_an_index_that_has_left_the_alias_is_named_until_it_is_gone(db, store):
     assert store.other_copies() == []
     reindex(db, "v2")
@@ -165,7 +191,8 @@ def test_clones_and_reindexed_copies_are_named_and_other_indexes_are_not(db, sto
         "mappings": {"properties": {"ticket": {"type": "keyword"}}},
     }
     db.indices.create(index="unread", body=unplaced, params={"wait_for_active_shards": 0})
-    assert labels(store.other_copies()) == ["index clone", "index export", "index unread", "index unswept"]
+    uuids = [db.indices.get(index=name)[name]["settings"]["index"]["uuid"] for name in ("export", "unread", "unswept")]
+    assert [copy.name for copy in store.other_copies()] == ["clone", *uuids]
 
 
 def test_a_repository_is_named_unless_it_has_only_other_indexes(server, db, store):

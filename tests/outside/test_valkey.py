@@ -327,6 +327,28 @@ def test_the_files_of_a_server_are_rewritten_or_named(withheld):
         assert sum(b"secret" in path.read_bytes() for path in files) == len(withheld)
 
 
+def test_a_snapshot_from_before_a_restart_is_rewritten_too():
+    with servers.valkey_server("--appendonly", "yes", "--save", "3600 1") as server, rigs.cache_rig(server) as rig:
+        rig.put({"a": entry("secret")})
+        with valkey.Valkey.from_url(server.url) as db:
+            db.save()
+        server.process.kill()
+        server.process.start()
+        (store := rig.open(FIELDS)).delete([row for rows in store.pages() for row in rows])
+        store.settle()
+        assert store.expunge() == [] and store.rewriting_s() > 0
+        assert b"secret" not in (server.folder / "dump.rdb").read_bytes()
+
+
+@pytest.mark.parametrize("settings", [("--rename-command", "BGREWRITEAOF", ""), ()])
+def test_a_file_that_the_server_refuses_to_rewrite_is_named(settings):
+    with servers.valkey_server("--appendonly", "yes", *settings) as server, rigs.cache_rig(server) as rig:
+        (store := rig.open(FIELDS)).settle()
+        (server.folder / "appendonlydir").rename(server.folder / "moved")
+        (server.folder / "appendonlydir").touch()
+        assert [copy.label for copy in store.expunge()] == ["append-only file"]
+
+
 def test_a_search_index_over_the_prefix_is_named():
     """The test's server has no search module, so these are replies in the form of the module's manual."""
     prefixes = {b"all": [], b"wider": [b"x:", b"a"], b"narrower": [b"a:1"], b"apart": [b"b:"]}

@@ -1,9 +1,13 @@
 """The other copies that a purger names reach the certificates that rest on its receipt, and no others."""
 
+import asyncio
+
 import msgspec
 
 from efface.api import limits
+from efface.api.schemas import Record
 from efface.outside import OtherCopy
+from efface.outside.purger import REWRITING_REST
 from efface.proof.documents import Certificate
 from tests.simulation.scripted import simulated
 from tests.simulation.test_outside_stores import adopted, purged
@@ -26,3 +30,23 @@ async def test_a_certificate_lists_the_copies_that_were_there_at_its_receipt(sho
     assert await copies_after_erasing(shop, app, "bob", []) == []
     many = [OtherCopy("index", "a" * length) for length in range(limits.OTHER_COPIES + 1)]
     assert await copies_after_erasing(shop, app, "cy", many) == ["store: index *"]
+
+
+@simulated()
+async def test_a_trickle_of_erasures_shares_rewrites_and_deletes_each_row_at_once(shop):
+    app, clock, rewrites = await adopted(shop), asyncio.get_running_loop().time, []
+    app.store.expunge, app.store.rewriting_s = lambda: rewrites.append(clock()) or [], lambda: 5
+    erasures = []
+    for who in map(str, range(6)):
+        assert await app.publish(who, Record(f"of {who}", subjects=[who]))
+        erasures.append(await shop.erase(who))
+        began_s = clock()
+        while who in app.rows:
+            await app.purger.run_once(may_rest=True)
+            await asyncio.sleep(0.1)
+        assert clock() < began_s + 5
+    assert len(rewrites) == 1 and (await shop.once("get_erasure", id=erasures[-1])).state != "complete"
+    while (await shop.once("get_erasure", id=erasures[-1])).state != "complete":
+        await app.purger.run_once(may_rest=True)
+        await asyncio.sleep(1)
+    assert len(rewrites) == 2 and rewrites[1] >= rewrites[0] + REWRITING_REST * 5

@@ -22,7 +22,7 @@ from efface.outside.opensearch_claims import claims_on, meta_of, meta_with
 from efface.outside.opensearch_copies import Copies, all_indexes
 from efface.outside.opensearch_dates import DATE_TYPES, as_revision
 from efface.outside.opensearch_fences import remove_fences, write_fenced
-from efface.outside.opensearch_segments import expunge
+from efface.outside.opensearch_segments import expunge, syncs_later
 from efface.outside.rows import Fields, Row
 from efface.outside.store import Page, RowError, Store, StoreError, failing_as
 
@@ -101,6 +101,7 @@ class OpenSearchIndex(Store):
         self._caseless: dict[str, list[str]] = {}  # by index, the fields of records and subjects that ignore case
         self._worded: dict[str, list[str]] = {}  # by index, the fields in which a number is found as it is spelled
         self._revisions: dict[str, dict[str, Any]] = {}  # by index, the mapping of the revision's field
+        self._rewriting_s = 0.0
 
     def _address_of(self, index: str) -> str:
         return repr([*map(self._db.transport.hosts[0].get, ("host", "port", "url_prefix")), index])
@@ -351,14 +352,17 @@ class OpenSearchIndex(Store):
 
     @_failing
     def settle(self) -> None:
-        settings = (about["settings"] for about in self._indexes().values())
-        if any(each.get("index.translog.durability", "request").lower() != "request" for each in settings):
+        if any(syncs_later(about["settings"]) for about in self._indexes().values()):
             _whole(self._db.indices.flush(index=self._index))
         _whole(self._db.indices.refresh(index=self._index))
 
     @_failing
     def expunge(self) -> list[OtherCopy]:
-        return list(expunge(self._db, self._indexes()))
+        left, self._rewriting_s = expunge(self._db, self._indexes())
+        return left
+
+    def rewriting_s(self) -> float:
+        return self._rewriting_s
 
     @_failing
     def other_copies(self) -> list[OtherCopy]:

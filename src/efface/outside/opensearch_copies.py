@@ -9,7 +9,7 @@ from typing import Any
 from opensearchpy import NotFoundError, OpenSearch, TransportError
 
 from efface.api.outside import OtherCopy
-from efface.outside.opensearch_claims import claims_on, names_in_mapping
+from efface.outside.opensearch_claims import claims_on, meta_of, names_in_mapping
 from efface.outside.opensearch_segments import is_withheld
 from efface.outside.rows import Fields, Row
 from efface.outside.store import StoreError
@@ -58,8 +58,10 @@ class Copies:
                 is_copy = self._name in names or (is_alike and not names)
             else:
                 is_copy = (self._name in names or is_alike) and self._holds_copies(index, names)
-            if is_copy:
+            if is_copy and (names or "efface" in meta_of(about)):  # it was a store, or is a clone of one
                 yield OtherCopy("index", index)
+            elif is_copy:  # an export of one person's documents may well be named after her
+                yield OtherCopy("index with the uuid", about["settings"]["index.uuid"])
             elif self._name not in names:
                 self._unrelated.add(index)
 

@@ -22,27 +22,39 @@ PATIENCE_S = 300.0  # for each step. What is left after it is named in the certi
 QUIET_S = 60.0  # the log says nothing of a shorter wait
 LOOK_S = 0.5
 MERGE_S = 24 * 3600
+CHECKPOINT_STEPS = 3  # a replica syncs the deletions, learns the new global checkpoint, and syncs that
 _THRESHOLD = "index.merge.policy.expunge_deletes_allowed"  # a merge leaves a segment with a lower share of deletions
 
 _Replica = tuple[str, str, str]  # its index, its shard's number and its node. A primary is one too
 
 
-def expunge(db: OpenSearch, indexes: dict[str, Any]) -> Iterator[OtherCopy]:
-    """The indexes come with their flat settings. It yields whatever can still return a document that is deleted."""
+def expunge(db: OpenSearch, indexes: dict[str, Any]) -> tuple[list[OtherCopy], float]:
+    """Returns whatever can still return a deleted document, and the seconds that the merges took.
+
+    The indexes come with their flat settings.
+    """
+    left, merging_s = list[OtherCopy](), 0.0
     for batch in batches(sorted(indexes)):
         shards = _Shards(db, {index: indexes[index]["settings"] for index in batch})
         try:
-            yield from shards.expunge()
+            left += shards.expunge()
         except TransportError as error:
             if not is_withheld(error):
                 raise
             log.warning("OpenSearch: deleted documents cannot be merged away: %s", error)
-            yield from (OtherCopy("deleted terms in index", index) for index in batch)
+            left += (OtherCopy("deleted terms in index", index) for index in batch)
+        merging_s += shards.merging_s
+    return left, merging_s
 
 
 def is_withheld(error: TransportError) -> bool:
     """Whether the user's rights or an index's block forbid the request."""
     return error.status_code in (401, 403) or error.error == "cluster_block_exception"
+
+
+def syncs_later(settings: dict[str, Any]) -> bool:
+    """Whether an index acknowledges writes before its translog is on disk."""
+    return bool(settings.get("index.translog.durability", "request").lower() != "request")
 
 
 def batches(indexes: list[str]) -> Iterator[list[str]]:
@@ -59,6 +71,7 @@ def batches(indexes: list[str]) -> Iterator[list[str]]:
 class _Shards:
     def __init__(self, db: OpenSearch, settings: dict[str, dict[str, Any]]) -> None:
         self._db, self._settings, self._indexes = db, settings, list(settings)
+        self.merging_s = 0.0
 
     def expunge(self) -> Iterator[OtherCopy]:
         placed, left = self._placement(), set[str]()
@@ -69,7 +82,7 @@ class _Shards:
         left |= self._await_replicas()
         left |= {replica[0] for replica, _ in marred & self._segments().keys()}
         yield from (OtherCopy("deleted terms in index", index) for index in sorted(left))
-        readers = self._await("scrolls and points in time end", set(self._indexes), _has_no_readers)
+        readers = self._await_readers()
         yield from (OtherCopy("scroll or point in time of index", index) for index in sorted(readers))
         followed = {index for (index, _, _), stats in self._stats().items() if _has_follower(stats)}
         yield from (OtherCopy("follower of index", index) for index in sorted(followed))
@@ -91,7 +104,9 @@ class _Shards:
             return indexes
         busy = self._await("earlier merges end", ready, _has_no_merges)
         params = {"only_expunge_deletes": "true", "request_timeout": MERGE_S}
+        began_s = time.monotonic()
         _require_all(self._db.indices.forcemerge(index=sorted(ready), params=params))
+        self.merging_s = time.monotonic() - began_s
         busy |= self._await("merges end", ready, _has_no_merges)
         _require_all(self._db.indices.flush(index=sorted(ready)))
         _require_all(self._db.indices.refresh(index=sorted(ready)))
@@ -123,6 +138,9 @@ class _Shards:
                 self._db.indices.flush(index=index, params={"force": "true"})  # only a commit shows what is retained
             return False
 
+        # A lease follows the global checkpoint. Each of these takes that a step, where an `async` translog would wait.
+        for index in [index for index in indexes if syncs_later(self._settings[index])] * CHECKPOINT_STEPS:
+            self._db.indices.flush(index=index, params={"force": "true"})
         return self._await("the shards release their deleted documents", indexes, has_released)
 
     def _copies_segments(self, index: str) -> bool:
@@ -148,6 +166,31 @@ class _Shards:
             if self._copies_segments(replica[0])
             for name in _searched(about).keys() - current.get(replica[:2], {})
         }
+
+    def _await_readers(self) -> set[str]:
+        """Points in time may overlap for ever, but the cluster lists them, and later ones see no deleted document."""
+        done, earlier = set[_Replica](), None
+        for look, _ in enumerate(_looks("scrolls and points in time end")):
+            if look:  # one that was being opened at the first look is listed by now
+                earlier = self._points_in_time(earlier)
+            stats = {replica: its["search"] for replica, its in self._stats().items()}
+            for replica, its in stats.items():
+                if not its["scroll_current"] and (earlier == set() or not its.get("point_in_time_current")):
+                    done.add(replica)
+            if stats.keys() <= done:
+                break
+        return {index for index, _, _ in stats.keys() - done}
+
+    def _points_in_time(self, among: set[str] | None) -> set[str] | None:
+        """The ids of those that are still open, in any index. None stands for all that there are."""
+        try:
+            reply = self._db.get_all_pits()
+        except TransportError:  # the user may lack the right, and the statistics still tell when there are none
+            return among
+        if reply.get("failures"):
+            return among
+        listed = {each["pit_id"] for each in reply.get("pits", ())}
+        return listed if among is None else among & listed
 
     def _await(self, what: str, indexes: set[str], holds: Callable[[_Replica, dict[str, Any]], bool]) -> set[str]:
         """Until it has held once for each replica of the indexes. Returns the indexes for which it has not."""
@@ -196,10 +239,6 @@ def _searched(about: dict[str, Any]) -> dict[str, int]:
 
 def _has_no_merges(_: _Replica, stats: dict[str, Any]) -> bool:
     return not stats["merges"]["current"]
-
-
-def _has_no_readers(_: _Replica, stats: dict[str, Any]) -> bool:
-    return not (stats["search"]["scroll_current"] or stats["search"].get("point_in_time_current"))
 
 
 def _has_follower(stats: dict[str, Any]) -> bool:

@@ -33,6 +33,7 @@ FIRST_RECHECK_S, RECHECK_GROWTH = 4.0, 4
 POLL_S = 1.0
 MARKS_S, MARKS_REST = 5.0, 100  # the least pause between looks for marked rows, and that as a multiple of the last look
 LONGEST_PAUSE_S = 30.0
+REWRITING_REST = 9  # the least pause between two rewrites of a store's files, as a multiple of the first
 STANDING_S = 5.0  # a long read asks so often whether the cluster has lost data
 REPLIES_A_ROUND = 50  # of tasks, which share one read
 RECEIPTS_A_CALL = 1000
@@ -67,22 +68,24 @@ class AsyncPurger:
         self.threads: Executor | None = None
         self._epoch = ""  # the store's, at the last check
         self._check_at_s, self._between_checks_s = -math.inf, CHECK_S
-        self._reconnect_at_s = self._marks_at_s = -math.inf
+        self._reconnect_at_s = self._marks_at_s = self._expunge_at_s = -math.inf
         self._tried: set[str | None] = set()  # the tokens of the last round
 
-    async def run_once(self, *, check: bool = False, retry: bool = True) -> Report:
+    async def run_once(self, *, check: bool = False, retry: bool = True, may_rest: bool = False) -> Report:
         """Does all that is owed now. With `check`, it sweeps all tenants' rows even if that is not due.
 
         Without `retry`, tasks that the last round could not confirm are no reason to read the store again.
+        With `may_rest`, a round soon after a rewrite of the store's files deletes rows, and leaves receipts for later.
         """
         store, work = self._store, await self._work()
+        is_resting = may_rest and self._clock() < self._expunge_at_s and bool(work.tasks or work.sweep)
         if work.store not in ("", store.fingerprint):
             raise WrongStore(
                 f"the custodian {self._name} stands for another store, or other fields, than this purger was given. If"
                 f" the purger is right, run `efface custodian add` again, or set its `store` to {store.fingerprint!r}"
             )
         tokens = {None, work.sweep, *(task.token for task in work.tasks)}
-        has_work = bool(tokens.difference([None], () if retry else self._tried))
+        has_work = bool(tokens.difference([None], () if retry and not is_resting else self._tried))
         if has_work or self._clock() >= self._reconnect_at_s:
             self._reconnect_at_s = self._clock() + LONGEST_PAUSE_S
             store.reconnect()
@@ -109,10 +112,15 @@ class AsyncPurger:
         reading = self._reading(custodian, work, is_whole=is_due or bool(work.sweep))
         is_barred = await self._bar(work.tasks) and not store.can_be_bypassed
         await self._sweep(reading, work)
-        serial = self._settle(reading, work, epoch, serial, is_awaited=bool(work.sweep and custodian.erasures))
+        serial = self._raise_serial(work, epoch, serial)
+        if not is_resting:
+            self._settle(reading, work, is_awaited=bool(work.sweep and custodian.erasures))
+        store.reconnect()
+        self._note_unless_gone_back(epoch, serial)
         self._epoch = epoch
         self._plan_check(reading, may_gain_rows=bool(work.tasks) and not is_barred)
-        await self._confirm(reading, work, serial)
+        if not is_resting:
+            await self._confirm(reading, work, serial)
         self._tried = tokens
         return reading.report
 
@@ -180,24 +188,30 @@ class AsyncPurger:
 
         await reading.sweep(after_page, require_standing)
 
-    def _settle(self, reading: Reading, work: Work, epoch: str, serial: int, *, is_awaited: bool) -> int:
-        """Returns the new serial. It rises after the deletions, so every backup that lacks them has a lower one.
-
-        A sweep `is_awaited` if an erasure is open, since one from before the custodian has no task.
-        """
+    def _raise_serial(self, work: Work, epoch: str, serial: int) -> int:
+        """Returns the new serial. It rises after the deletions, so every backup that lacks them has a lower one."""
         note = self._note_unless_gone_back(epoch, serial)
         serial = note.serials[self._name] = max(note.serials.get(self._name, 0), work.serial) + 1
         self._store.save_note(msgspec.json.encode(note).decode())
+        return serial
+
+    def _settle(self, reading: Reading, work: Work, *, is_awaited: bool) -> None:
+        """A sweep `is_awaited` if an erasure is open, since one from before the custodian has no task."""
         if work.tasks or work.sweep or reading.report.deleted:
             self._store.settle()
             if is_awaited or not all(reading.remaining(task.tenant) for task in work.tasks):
                 reading.report.copies += self._store.expunge()
+                self._plan_rest()
             reading.look_again()
         if work.tasks or work.sweep:
             reading.report.copies += self._store.other_copies()
-        self._store.reconnect()
-        self._note_unless_gone_back(epoch, serial)
-        return serial
+
+    def _plan_rest(self) -> None:
+        """Without a rest, a trickle of erasures would have a large store rewritten without end."""
+        rest_s = REWRITING_REST * self._store.rewriting_s()
+        self._expunge_at_s = self._clock() + rest_s
+        if rest_s > LONGEST_PAUSE_S:
+            log.warning("The store has rewritten its files. For %d s, rows are deleted and receipts wait.", rest_s)
 
     def _note(self) -> _Note:
         try:
@@ -277,12 +291,12 @@ class Purger:
         self._threads = store.threads
         self._purger = AsyncPurger(client.calls, name, store, physical=physical, progress=progress)
 
-    def run_once(self, *, check: bool = False, retry: bool = True) -> Report:
+    def run_once(self, *, check: bool = False, retry: bool = True, may_rest: bool = False) -> Report:
         """See `AsyncPurger.run_once`. Raises StoreError, Unavailable or Refused, and is then safe to call again."""
         threads = ThreadPoolExecutor(self._threads)
         self._purger.threads = threads if self._threads > 1 else None
         try:
-            return finish(self._purger.run_once(check=check, retry=retry))
+            return finish(self._purger.run_once(check=check, retry=retry, may_rest=may_rest))
         finally:
             threads.shutdown(cancel_futures=True)
 
@@ -303,7 +317,8 @@ class Purger:
         while not stop.wait(pause_s):
             longer_s = max(poll_s, min(2 * backoff_s, LONGEST_PAUSE_S))
             try:
-                on_round(report := self.run_once(check=check, retry=(retry := time.monotonic() >= retry_at_s)))
+                retry = time.monotonic() >= retry_at_s
+                on_round(report := self.run_once(check=check, retry=retry, may_rest=True))
             except WrongStore:
                 raise
             except (StoreError, Unavailable) as failure:

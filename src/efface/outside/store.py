@@ -198,6 +198,10 @@ class Store(ABC):
         """
         return ()
 
+    def rewriting_s(self) -> float:
+        """How long the last `expunge` had the server rewrite files. A running purger rests for a multiple of that."""
+        return 0.0
+
     def other_copies(self) -> Iterable[OtherCopy]:
         """What else, by the server's word, may still hold or return rows that were deleted here.
 

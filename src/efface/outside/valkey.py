@@ -150,6 +150,7 @@ class ValkeyCache(Store):
         self._database = list(map(named.get, ("path", "host", "port", "db")))
         self.address, self.cache_kind = self._address_of(prefix), f"Valkey's database {named['db']}"
         self._replicas = Replicas(self._db)
+        self._saving_s = 0.0  # since the last `settle` began
         self._own_put = f"{_PUT_WITHOUT_INFO} -- {[named['db'], prefix]!a}"
         self._own_put_id = hashlib.sha1(self._own_put.encode(), usedforsecurity=False).hexdigest()
 
@@ -374,7 +375,7 @@ class ValkeyCache(Store):
     @_failing
     def settle(self) -> None:
         """A failover takes a replica. A start loads the append-only file, or without that any snapshot."""
-        about, wait_ms = self._db.info(), 500 * TIMEOUT_S
+        about, wait_ms, self._saving_s = self._db.info(), 500 * TIMEOUT_S, 0.0
         save = self._needed_save(about)
         with self._db.pipeline(transaction=False) as pipeline:  # each wait is for its own connection's last write
             pipeline.eval(_SAVE_NOTE, 1, self._note).wait(about["connected_slaves"], wait_ms)
@@ -390,22 +391,33 @@ class ValkeyCache(Store):
 
     def _save(self, command: str) -> bool:
         self._await_saves()  # one that is under way may have begun before the deletions
+        began_s = time.monotonic()
         self._db.execute_command(command)
-        return bool(self._await_saves()[_SAVES[command]] == "ok")
+        is_saved = self._await_saves()[_SAVES[command]] == "ok"
+        self._saving_s += time.monotonic() - began_s
+        return bool(is_saved)
+
+    def _rewrites(self, command: str) -> bool:
+        """A server may refuse although the user has the right, as when it is too large to fork."""
+        try:
+            return bool(self._db.eval(_MAY_CALL, 0, command)) and self._save(command)
+        except valkey.ResponseError:
+            if any(map(self._db.info("persistence").get, _SAVING)):  # another save was quicker, so try again
+                raise
+            return False
+
+    def rewriting_s(self) -> float:
+        return self._saving_s
 
     @_failing
     def expunge(self) -> list[OtherCopy]:
         """An append-only file keeps each deleted entry until its next rewrite, and so does a snapshot beside it."""
         about = self._db.info()
         files = {"BGREWRITEAOF": "append-only file"} if about["aof_enabled"] else {}
-        if about["aof_enabled"] and about.get("rdb_saves"):
+        if about["aof_enabled"] and (about.get("rdb_saves") or self._setting("save")):  # a restart resets that count
             files["BGSAVE"] = "snapshot file"
         files.pop(self._needed_save(about) or "", None)  # `settle` has written that one
-        return [
-            OtherCopy(file)
-            for command, file in files.items()
-            if not (self._db.eval(_MAY_CALL, 0, command) and self._save(command))
-        ]
+        return [OtherCopy(file) for command, file in files.items() if not self._rewrites(command)]
 
     @_failing
     def other_copies(self) -> list[OtherCopy]:
@@ -416,8 +428,7 @@ class ValkeyCache(Store):
         """The command without which a deletion would not last. It raises if that is not to be had."""
         save = None
         if about["aof_enabled"]:
-            with suppress(valkey.ResponseError):  # managed servers have no CONFIG
-                save = "BGREWRITEAOF" if self._db.config_get("appendfsync").get("appendfsync") == "no" else None
+            save = "BGREWRITEAOF" if self._setting("appendfsync") == "no" else None
         elif about.get("rdb_saves", 1) or about.get("rdb_last_load_keys_loaded", 1):  # an old server counts neither
             save = "BGSAVE"
         if save and not self._db.eval(_MAY_CALL, 0, save):
@@ -426,6 +437,11 @@ class ValkeyCache(Store):
                 " `appendonly yes` and `appendfsync everysec`"
             )
         return save
+
+    def _setting(self, name: str) -> str | None:
+        with suppress(valkey.ResponseError):  # managed servers have no CONFIG
+            return str(self._db.config_get(name).get(name, ""))
+        return None
 
     def _await_saves(self) -> Any:
         deadline_s = time.monotonic() + SAVE_S
