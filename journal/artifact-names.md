@@ -26,7 +26,11 @@ Up to 0.3.0 a bare number never counted, since `week/17` need not mean customer 
 `profile/360012345678` outlived its person in the most ordinary set-up, if it had a parent that was not hers.
 
 The lineage already rules out nearly all chance matches: `topic/4417` must have been made from a record of user 4417. That is likely only where
-few artifacts share all people, as weeks, days and years do. So a number now counts from four digits up, unless it begins with a year from 1900 to 2099.
+few artifacts share all people, as weeks, days and years do. So a number now counts from four digits up, unless it is a year from 1900 to 2099, alone or before a mark, as in `2026-05`.
 A chance match costs an artifact that can be posted again, as it does for `topic/billing`. The cleaning of what 0.2.0 rebuilt has no lineage
 to ask, and still passes over numbers. The tests are `test_no_name_that_outlives_a_rebuild_stands_for_her` and
 `test_the_lineage_shows_a_namesake_whom_the_post_did_not_store`.
+
+**A wrong guess.** A tester (a model) found two more names that many people share. A nightly summary's id ends in the number of its first record,
+so `nightly/0/1001` went with user 1001, and nobody posts a nightly summary again. And the recipe `summary-1024` cost every shared summary
+of user 1024. A bare number now counts in neither. The tests are `test_the_number_in_a_nightly_summarys_id_is_nobodys` and a case of the first test above.

@@ -7,7 +7,7 @@ and kept its name.
 
 **Cause.** No part of a name counted as an id unless it had a letter.
 
-**Fix.** [A number of four digits or more counts too](../artifact-names.md#ids-that-are-numbers), unless it begins with a year.
+**Fix.** [A number of four digits or more counts too](../artifact-names.md#ids-that-are-numbers), unless it is a year, or stands in a recipe or a nightly summary's id.
 
 **Test.** `test_no_name_that_outlives_a_rebuild_stands_for_her`
 

@@ -110,6 +110,7 @@ async def test_a_new_id_may_not_hold_an_erased_address_but_may_hold_a_longer_one
         ("201744", {"kind": "user:201744"}, True),
         ("12-345-678", {"id": "notes on 12-345-678"}, True),
         ("4417", {"id": "profile/44170"}, False),
+        ("1024", {"recipe": "summary-1024"}, False),
         ("17", {"id": "week/17"}, False),
         ("365", {"id": "day/365"}, False),
         ("2026", {"id": "month/2026-05"}, False),

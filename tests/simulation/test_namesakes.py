@@ -37,6 +37,34 @@ async def test_the_erasure_of_a_stranger_whom_a_name_matches_costs_no_artifact(s
     assert await shop.text(name) == "kept"
 
 
+@pytest.mark.parametrize("cut", [{"subject": "4417"}, {"record": "4417"}])
+@pytest.mark.parametrize("is_from_earlier_release", [False, True])
+@simulated(nodes=1)
+async def test_a_ticket_with_her_number_stays_unless_it_was_made_from_her_record(shop, cut, is_from_earlier_release):
+    await shop.store(record("hers", "secret", who="4417"), record("4417", "first"), record("his", "kept"))
+    with patch.object(Namesakes, "of", (lambda *_: []) if is_from_earlier_release else Namesakes.of):
+        await shop.store(summary("ticket/4417", ["4417", "his"], "text"))
+    snapshot = await shop.snapshot()
+    await shop.certificate(await (shop.erase("4417") if "subject" in cut else shop.erase(**cut)))
+    for _ in "before the restore", "after it":
+        await shop.serve()
+        assert await shop.text("ticket/4417") == ("text" if "subject" in cut else "kept")
+        await shop.restore(snapshot)
+
+
+@simulated(nodes=1)
+async def test_the_number_in_a_nightly_summarys_id_is_nobodys(shop):
+    await shop.store(*(record(f"old {number}", "old", who="bob") for number in range(1000)))
+    await shop.ask("condense")
+    await shop.store(record("hers", "secret", who="1001"), record("his", "kept"))
+    await shop.ask("condense")
+    await shop.serve()
+    assert await shop.text(name := "nightly/0/1001") == "secret + kept"
+    await erase(shop, "1001", lost=[])
+    await shop.serve()
+    assert await shop.text(name) == "kept"
+
+
 @pytest.mark.parametrize(("who", "owner"), [("cus-1", "cus-1-2"), ("ada@example.com", "mary.ada@example.com")])
 @simulated(nodes=1)
 async def test_a_part_of_another_persons_id_is_not_hers(shop, who, owner):

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from efface.base.items import Body, Head, artifact_detail, encode_detail, names_of, namesakes_of
+from efface.base.nightly_ids import is_nightly
 from efface.base.spellings import lower_case
 from efface.engine.catalog import Catalog
 from efface.engine.traces import Traces
@@ -61,10 +62,12 @@ class Namesakes:
         return bool(erased) and any(person in erased for person in self._among(head, body, guesses))
 
     def _guesses(self, body: Body) -> dict[bytes, list[_Part]]:
-        """By digest. A short number or a year may be a part of a date, which thousands of people share."""
+        """By digest. A bare number is nobody's in a name that many people share: a date, a recipe or a nightly id."""
         found: dict[bytes, list[_Part]] = {}
+        may_hold_number = (body.label,) if is_nightly(body.id) else (body.id, body.label)
         for part in {_Part(body.id, 0, len(body.id))}.union(*map(_possible_ids, names_of(body))):
-            if _LETTER.search(text := part.name[part.start : part.end].strip()) or _LONG_NUMBER.match(text):
+            text = part.name[part.start : part.end].strip()
+            if _LETTER.search(text) or (part.name in may_hold_number and _LONG_NUMBER.match(text)):
                 for spelling in {text, lower_case(text)}:
                     found.setdefault(self._traces.digest(spelling), []).append(part)
         return found

@@ -9,10 +9,10 @@ from enum import Enum, auto
 
 from efface.api.schemas import WriteStatus
 from efface.base.items import Head, Kind, artifact_detail
+from efface.base.nightly_ids import is_nightly
 from efface.engine.catalog import Catalog
 from efface.engine.lineage.sources import parent_numbers
 from efface.engine.slice import Slice
-from efface.shard.spread.homes import is_nightly
 from efface.shard.writes.updates import body_of
 
 

@@ -18,6 +18,7 @@ import numpy as np
 from efface.api.limits import PROBE_TENANT
 from efface.base.errors import Refused, Unavailable
 from efface.base.items import Head, Item, Kind
+from efface.base.nightly_ids import NIGHTLY, nightly_id
 from efface.base.tasks import now_s, paced
 from efface.cluster.control import commands as c
 from efface.engine.catalog import RECHECKED_KEY, SUMMARISED, WATERMARK_KEY
@@ -30,7 +31,6 @@ from efface.shard.jobs.watermarks import raise_watermark, watermark_of
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import ask_primary
 from efface.shard.spread.citers import ask_each, citers
-from efface.shard.spread.homes import NIGHTLY, nightly_id
 from efface.shard.writes.updates import with_detail
 
 RECORDS_A_SUMMARY = 200
