@@ -89,8 +89,13 @@ async def test_the_audit_trail_counts_a_flood_of_look_ups_though_its_process_is_
     await reach("the files to go", lambda: not machine.disk.listdir(FOLDER))
 
 
+@pytest.mark.parametrize("loses_draft", [False, True])  # the cut may spare an unsynced sector
 @simulated(nodes=1)
-async def test_a_power_cut_in_a_flood_leaves_every_earlier_look_up_and_a_line_that_says_at_least(shop):
+async def test_a_power_cut_in_a_flood_leaves_every_earlier_look_up_and_a_line_that_says_at_least(
+    shop, monkeypatch, loses_draft
+):
+    if loses_draft:
+        monkeypatch.setattr(DraftNote, "keep", lambda *_: None)
     await shop.store(record("r", "text", who="ada"))
     for _ in range(calls := FLOOD + 10):
         await shop.ask("preview", s.Preview([s.Target("ada")]))

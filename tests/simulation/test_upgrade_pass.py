@@ -348,6 +348,11 @@ async def test_a_start_on_the_operators_word_counts_where_the_log_shows_no_chang
     assert await erasure_takes_record_after_unvouched_start(shop, 2 + had_changed_disk)
 
 
+@founded_by(2, encrypt=False)
+async def test_a_failed_subject_takes_no_record_without_encryption_if_no_disk_has_changed(shop):
+    assert not await erasure_takes_record_after_unvouched_start(shop, leaps=1)
+
+
 @pytest.mark.parametrize("was_trusted", [False, True])
 @founded_by(2)
 async def test_that_holds_though_the_log_lacks_the_stamp_of_a_node_that_is_away(shop, was_trusted):

@@ -88,5 +88,6 @@ async def test_the_upgrade_takes_the_meta_of_a_rebuild_and_a_new_post_takes_that
     need(await meta_of("rebuilt"), "the earlier release to keep `meta`")
     await upgrade(shop, monkeypatch)
     assert not await meta_of("rebuilt")
+    need(await meta_of("unbuilt"), "the upgrade to leave the `meta` of a first build")
     await shop.store(summary("unbuilt", ["his"], "kept"))
     assert not await meta_of("unbuilt")
