@@ -11,7 +11,7 @@ given any. Since settings change, the tail's last writer also looks every 30 s, 
 | Versioning | A periodic look alone leaves a gap before a receipt. | One request for each shard's purge, after its last write. The founding asks too. |
 | Object lock, replication | Asking for each costs two more requests a purge. | Both need versioning, so they are read only to give the right advice once that is found. |
 | A lifecycle rule that is added later | Refusing snapshots then would leave a cluster with no new backup, for a loss that is weeks away. | A warning. A lost marker is written again if the leader's heartbeat is there, and lost files count as damage. |
-| A rule that may not be read | The rights that 0.3.0 asked for do not cover it, so a refusal would stop those clusters. | The bucket is used as before. The manual names the right. |
+| A rule that may not be read | The rights that 0.3.0 asked for do not cover it, so a refusal would stop those clusters. | The bucket is used as before. But a `HEAD` of the anchor needs no further right, and its `x-amz-expiration` names a rule that will delete it. |
 
 ## The reserve
 

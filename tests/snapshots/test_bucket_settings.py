@@ -6,7 +6,7 @@ import contextlib
 import hashlib
 import json
 import secrets
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 from xml.etree import ElementTree
 
 import aiohttp
@@ -16,9 +16,10 @@ from aiohttp.test_utils import TestServer
 
 from efface.bundle.stores import s3
 from efface.bundle.stores.lifecycle import harmful_rule
-from efface.bundle.stores.objects import BALLAST, ArchiveError, Full, Unfit
+from efface.bundle.stores.objects import ANCHOR, BALLAST, ArchiveError, Full, Unfit
 from efface.bundle.stores.proxies import proxy_for
 from efface.bundle.stores.s3 import BucketStore
+from efface.bundle.stores.versions import Bucket
 from tests.snapshots.servers import SERVERS, bucket_of, running
 from tests.snapshots.test_buckets import Server, new_bucket
 
@@ -62,8 +63,12 @@ def test_only_a_rule_that_takes_our_objects_away_is_harmful(configuration, prefi
     assert harm in found and bool(found) == bool(harm)
 
 
-async def test_a_rule_is_found_when_it_is_added(minio):
+@pytest.mark.parametrize("may_read_rules", [True, False])
+async def test_a_rule_is_found_when_it_is_added(minio, may_read_rules, monkeypatch):
     bucket, store = await new_bucket(minio)
+    if not may_read_rules:
+        monkeypatch.setattr(Bucket, "setting", AsyncMock(return_value=None))
+        await store.put(ANCHOR, b"anchor")
     await store.require_no_expiry()
     body = rules(under("a/")).encode()
     digest = {"content-md5": base64.b64encode(hashlib.md5(body).digest()).decode()}
@@ -124,6 +129,20 @@ async def test_every_call_goes_through_the_proxy(minio):
         assert await store.get("absent") is None
         await store.require_no_history("")
     assert asked == ["/efface/a/absent", "/efface?versioning="]
+
+
+async def test_a_proxys_refusal_does_not_show_its_password():
+    async def refuse(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"HTTP/1.1 407 Refused\r\n\r\n")
+        writer.close()
+
+    async with await asyncio.start_server(refuse, "127.0.0.1") as proxy:
+        address = f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
+        bucket = Bucket(f"https://{address}", "efface", "region", "key", "secret", "", f"http://me:hidden@{address}")
+        with pytest.raises(ArchiveError, match="407") as failure:
+            await bucket.versioning()
+    assert "hidden" not in str(failure.value)
 
 
 async def eventually(look) -> None:

@@ -3,6 +3,9 @@
 No object is too old to be needed: a snapshot reuses earlier ones' files, and markers are written once.
 """
 
+import re
+from collections.abc import Mapping
+from urllib.parse import unquote
 from xml.etree.ElementTree import Element
 
 _UNREADABLE_CLASSES = {"GLACIER", "DEEP_ARCHIVE"}  # an object there must be recalled before it can be read
@@ -19,6 +22,12 @@ def harmful_rule(configuration: Element, prefix: str) -> str:
         if rule.findtext("{*}Status") == "Enabled" and _reaches(rule, prefix) and (harm := _harm(rule)):
             return f"the lifecycle rule {rule.findtext('{*}ID', '')!r}, which {harm}"
     return ""
+
+
+def announced_rule(headers: Mapping[str, str]) -> str:
+    """Describes the rule that will delete an object, if the answer to a read of that object names one."""
+    found = re.search(r'rule-id="([^"]*)"', headers.get("x-amz-expiration", ""))
+    return f"the lifecycle rule {unquote(found[1])!r}, which deletes old objects" if found else ""
 
 
 def _reaches(rule: Element, prefix: str) -> bool:

@@ -22,7 +22,7 @@ from xml.etree.ElementTree import ParseError
 
 from obstore.exceptions import BaseError
 
-from efface.bundle.stores.lifecycle import harmful_rule
+from efface.bundle.stores.lifecycle import announced_rule, harmful_rule
 from efface.bundle.stores.objects import (
     ANCHOR,
     BALLAST,
@@ -233,8 +233,14 @@ class BucketStore:
         return "suspend its versioning, and delete them"
 
     async def require_no_expiry(self) -> None:
-        rules = await self._bucket.setting("lifecycle")
-        if rules is not None and (rule := harmful_rule(rules, self._prefix and f"{self._prefix}/")):
+        """A user who may not read the rules is still told which one will delete an object."""
+        prefix = self._prefix and f"{self._prefix}/"
+        if (rules := await self._bucket.setting("lifecycle")) is not None:
+            rule = harmful_rule(rules, prefix)
+        else:
+            with self._translated():
+                rule = announced_rule((await self._bucket.send("HEAD", prefix + ANCHOR, {})).headers)
+        if rule:
             raise Unfit(
                 f"{self.place} has {rule}. Old objects stay in use, and efface deletes its own once they are not."
                 " Remove the rule, or keep it off this prefix"

@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import hmac
 import io
+import re
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -21,6 +22,8 @@ from efface.bundle.stores.objects import ArchiveError, Unfit
 
 TIMEOUT_S = 30.0
 SKEWED_S = 600.0  # S3 refuses a request whose time is 15 minutes off
+
+_CREDENTIALS = re.compile(r"(?<=://)[^/]*@")  # a proxy's refusal quotes its URL
 
 
 class Answer(NamedTuple):
@@ -125,7 +128,7 @@ class Bucket:
                         self.ahead_s = parsedate_to_datetime(response.headers.get("Date", "")).timestamp() - time.time()
                     answer = Answer(response.status, response.headers, await response.read())
             except (aiohttp.ClientError, TimeoutError) as error:
-                raise OSError(str(error) or "it does not answer") from error
+                raise OSError(_CREDENTIALS.sub("", str(error)) or "it does not answer") from error
             if answer.status != 403 or abs(self.ahead_s - assumed_s) < SKEWED_S:
                 break
         return answer
