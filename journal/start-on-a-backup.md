@@ -21,5 +21,15 @@ and `cluster recover` ask too. A node that has run on needs no examination, and 
 **Not built.** If only the bundle is a copy, the nodes' folders may be the originals, and the word needless. To know that, each folder would need
 its own object that changes with every erasure and records its times. A log that is ahead of the tail does not show it, since two backups can differ in age.
 
-**What it cannot see** is what a restore cannot: a rollback of the whole volume or machine, and changed objects alone that are put back with new times within 16
-minutes. A backup of both places that was taken in the middle of a move's switch is finished as a move, which rewrites its tail.
+**What a tester (a model) found.**
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| `rsync -r`, `rsync -rc`, `rsync --inplace` without `-t`, and `git checkout`, within 16 minutes of the backup | They put back only the changed files, with new times, so the anchor stays and the tail looks like a late write. | Each swap of the tail touches an empty folder, which those tools leave alone. A tail is a copy if that folder was touched after the tail's recorded time, and before the tail was modified. The folder of drafts was tried first, since it costs nothing. It missed one backup in six, which held a stopped node's draft. |
+| `cluster recover` on a copy at another path | It did not read the original, and its claim then made the copy look like one. | It examines the bundle as a start does. |
+| The original had moved since the backup | Its old place holds no log. | The moves are followed. |
+| A backup from the middle of a move | The start finished the move first, which rewrites the tail. | The incoming tail is examined first, and its mark passes to the finished one. |
+| The word during an upgrade | It was logged only after the node's start had raised the version. | The log takes the command from any node of this release. |
+
+**What it cannot see** is what a restore cannot: a rollback of the whole volume or machine, and a bucket's changed objects alone that are put back within 16
+minutes, since S3 may take a request that late. A tail of 0.2.0 does not say where it was written, so its copy counts as one at another path.

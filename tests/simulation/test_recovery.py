@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from functools import partial
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -16,14 +16,15 @@ from efface.base.errors import Refused, Unavailable
 from efface.base.items import Kind
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
-from efface.bundle import succession
-from efface.bundle.tail import Bundle
+from efface.bundle import backups, succession
+from efface.bundle.tail import TAIL, Bundle
+from efface.cluster.bundling import provenance
 from efface.cluster.control import commands as c
 from efface.cluster.recovery import SECEDED
 from tests.fakes.control_store import MemoryControlStore
 from tests.simulation import inspection
 from tests.simulation.archive import SlowStore
-from tests.simulation.bundling import bundle_away, do_without
+from tests.simulation.bundling import bundle_away, bundle_store, copy_of_bundle, do_without
 from tests.simulation.etcd import OUTSIDE
 from tests.simulation.faults import Faults
 from tests.simulation.restoring import destroy, restore_and_wait, take_snapshot
@@ -401,3 +402,30 @@ async def damage_the_note_of_secession(flipped_to, clients):
     assert "recover` again" in " ".join((await world.ask("cluster", node="n6")).problems)
     assert await insist(partial(clients.get_record, kept, "n6"))
     assert not any(world.machines[name].disk.read_file(SECEDED) for name in ("n6", "n7"))
+
+
+@pytest.mark.parametrize("is_in_place", [True, False])
+def test_no_recovery_makes_a_backup_look_like_the_original(is_in_place):
+    @scenario(**SHAPE)
+    async def run(clients):
+        world, _ = clients.world, await history(clients)
+        store, copy = bundle_store(world), await copy_of_bundle(world).require()
+        for machine in world.machines.values():
+            machine.kill(power=True)
+        tail = store.objects[TAIL]
+        with (
+            patch.object(backups, "tail_if_copied", AsyncMock(return_value=copy)),
+            patch.object(backups, "is_in_place", AsyncMock(return_value=is_in_place)),
+            patch.object(provenance, "_original_has_erasure", AsyncMock(return_value=True)),
+        ):
+            for name in world.machines.keys() - set(LOST):
+                world.machines[name].start()
+            await asyncio.sleep(10)
+            with pytest.raises(Unavailable, match="trust-backup"):
+                await world.ask("recover", node="n7")
+            await asyncio.sleep(30)
+            assert store.objects[TAIL] == tail
+        for name in LOST:
+            world.machines[name].start()
+
+    run()

@@ -6,14 +6,16 @@ from unittest.mock import patch
 import pytest
 
 from efface.base.tasks import attempt
+from efface.base.versions import SPOKEN, Versions
 from efface.bundle import backups
 from efface.bundle.facts import binder_of, open_binder
 from efface.bundle.stores.objects import Times
 from efface.bundle.tail import TAIL, Bundle
+from efface.cluster.control import commands as c
 from efface.proof.documents import RESTORE
 from efface.shard.facts import upkeep
 from tests.set_up import need
-from tests.simulation.bundling import Backup, bundle_away, copy_of_bundle, running_on
+from tests.simulation.bundling import Backup, bundle_away, bundled, copy_of_bundle, running_on
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_bundle import restart_all
@@ -76,6 +78,22 @@ async def test_a_copy_needs_the_word_which_certificates_list_and_which_covers_no
     await restart_all(shop.clients)
     assert not await serves(shop)
     assert await backups.trust(Bundle.of(shop.world.config, shop.bundle)) and await serves(shop)
+
+
+@patch("tests.simulation.machine.SPOKEN", Versions(5, 5))
+@simulated()
+async def test_during_an_upgrade_too_the_word_is_logged_before_any_start(shop):
+    need(shop.world.etcd.state.version < c.BundleAdopted.since, "a cluster of an earlier version")
+    stop_all(shop)
+    put_back(shop.bundle, shop.bundle.objects)
+    need(await backups.trust(Bundle.of(shop.world.config, shop.bundle)), "a copy")
+    before = len(await bundled(shop.world, c.BundleAdopted | c.Restarted))
+    for machine in shop.world.machines.values():
+        machine.speaks = SPOKEN
+    await restart_all(shop.clients)
+    await shop.store(record("b", "text"))
+    assert await is_doubted(shop)
+    assert isinstance((await bundled(shop.world, c.BundleAdopted | c.Restarted))[before], c.BundleAdopted)
 
 
 @simulated()

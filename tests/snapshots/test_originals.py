@@ -6,19 +6,23 @@ import secrets
 import shutil
 import subprocess
 import time
-from unittest.mock import AsyncMock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from msgspec.structs import replace
 
 from efface.base.birth_times import birth_ns
 from efface.base.config.layout import Credentials
-from efface.bundle import backups, originals
+from efface.bundle import backups, originals, succession
 from efface.bundle.stores import folder
 from efface.bundle.stores.folder import FolderStore
 from efface.bundle.stores.objects import ANCHOR
+from efface.bundle.stores.places import open_store
 from efface.bundle.stores.s3 import BucketStore
 from efface.bundle.tail import LATEST, TAIL, Bundle, Tail
+from efface.cluster.bundling.provenance import examine
+from efface.cluster.control import commands as c
 from tests.set_up import need
 from tests.skips import may_not
 from tests.snapshots.servers import SERVERS
@@ -113,6 +117,11 @@ async def test_a_backup_that_is_put_back_is_no_original_until_nodes_write_to_it(
         ("cp -al bundle old", "rm -r bundle && mv old bundle"),
         ("tar cf old bundle", "tar xf old"),
         ("tar cf old bundle", "rm -r bundle && tar xmf old"),
+        # Only what has changed comes back, with new times, as from `rsync -r` or `git checkout`.
+        ("cp -a bundle old", "cp old/tail bundle"),
+        ("cp -a bundle old", "rm bundle/tail && cp old/tail bundle"),
+        ("cp -a bundle old", "cp old/tail bundle && rm -r bundle/swaps"),
+        ("touch bundle/swaps/draft && cp -a bundle old", "cp old/tail bundle && mv old/swaps/draft bundle/swaps"),
     ],
 )
 async def test_no_node_starts_on_a_backup_in_the_originals_place_without_the_word(place, back_up, put_back):
@@ -120,6 +129,7 @@ async def test_no_node_starts_on_a_backup_in_the_originals_place_without_the_wor
     await asyncio.to_thread(subprocess.check_call, back_up, shell=True, cwd=place.path.parent)
     await place.write()
     assert await backups.copy_from_elsewhere(bundle, 0) is None
+    await let_its_clock_pass(FolderStore(place.path.parent), time.time_ns())
     await asyncio.to_thread(subprocess.check_call, put_back, shell=True, cwd=place.path.parent)
     with pytest.raises(backups.PutBack, match="trust-backup"):
         await backups.copy_from_elsewhere(bundle, 0)
@@ -141,6 +151,40 @@ async def test_nodes_start_on_an_original_that_is_renamed_given_away_or_has_new_
 async def test_a_copy_in_another_place_is_noticed_at_a_start_and_not_refused(place, tmp_path, copy):
     store = FolderStore(shutil.copytree(place.path, tmp_path / "elsewhere", copy_function=copy))
     assert await backups.copy_from_elsewhere(bundle_in(store), 0)
+
+
+async def test_nodes_start_on_a_file_system_that_keeps_no_times_of_folders(place):
+    os.utime(place.path / "swaps/tail-swapped", (1, 1))
+    assert await backups.copy_from_elsewhere(bundle_in(FolderStore(place.path)), 0) is None
+
+
+async def test_a_copy_elsewhere_is_refused_if_the_original_has_moved_on_with_an_erasure(place, tmp_path):
+    copy = bundle_in(FolderStore(shutil.copytree(place.path, tmp_path / "elsewhere")))
+    original, moved = bundle_in(FolderStore(place.path)), bundle_in(FolderStore(tmp_path / "moved"))
+    await succession.move(original, moved.store)
+    await moved.swap(replace(await moved.require(), position=1, entries=[b"entry"]))
+    with (
+        patch.object(c, "decode", lambda _: Mock(commands=[Mock(c.Erase)])),
+        pytest.raises(backups.PutBack, match="lacks erasures"),
+    ):
+        await examine(copy, open_store, 0)
+
+
+async def test_a_backup_from_the_middle_of_a_move_needs_the_word_which_outlasts_the_move(place, tmp_path):
+    source, target = bundle_in(FolderStore(place.path)), FolderStore(place.path.with_name("new"))
+    with patch.object(succession, "finish_move", AsyncMock()):
+        await succession.move(source, target)
+    await let_its_clock_pass(target, (await target.times(TAIL)).modified_ns)
+    backup = shutil.copytree(place.path.parent, tmp_path / "backup")
+    shutil.rmtree(place.path.parent)
+    shutil.copytree(backup, place.path.parent)
+    bundle, _ = await succession.follow_moves(source, open_store, only_reads=True)
+    with pytest.raises(backups.PutBack):
+        await examine(bundle, open_store, 0)
+    assert await backups.trust(bundle)
+    await examine(bundle, open_store, 0)
+    _, tail = await succession.follow_moves(source, open_store)
+    assert tail and tail.adoption and tail.is_trusted_copy and not tail.moved_to
 
 
 async def test_a_start_heeds_a_note_that_is_ahead_only_if_the_tail_and_its_own_log_are_older(place):

@@ -1,7 +1,8 @@
 """Tells a bundle from a copy of it: the original's tail is the very object that was written, where it was written.
 
 A copy is a later write, also when it is put back in the original's place. If it keeps the times of what it copies, its
-tail was made after it was modified. If it does not, they differ from the times that the tail has recorded.
+tail was made after it was modified. If it does not, they differ from the times that the tail has recorded, or the
+tail was modified after its folder last saw a swap.
 A tail that is put back alone is behind the note of its successors.
 """
 
@@ -47,7 +48,8 @@ async def tail_if_copied(bundle: Bundle, position: int) -> Tail | None:
     is_new_folder = not _has_same_inodes(then, now) and times.place_made_ns > times.modified_ns  # of hard links
     is_clone = tail.writer and not _has_same_name(then, now) and not _is_same(then, now)
     has_new_anchor = then.anchored_ns and now.anchored_ns not in (0, then.anchored_ns)  # a lost one may have expired
-    return tail if is_new_folder or is_clone or has_new_anchor else None
+    lacks_swaps = len(now.inodes) < len(then.inodes)  # some backups leave empty folders out
+    return tail if is_new_folder or is_clone or has_new_anchor or lacks_swaps else None
 
 
 async def is_in_place(bundle: Bundle, tail: Tail) -> bool:
@@ -62,8 +64,11 @@ async def _read(bundle: Bundle) -> tuple[Times, Tail | None, Tail | None]:
 
 
 def _is_later_write(tail: Tail | None, times: Times) -> bool:
+    """A file system that keeps no times of folders shows no swap after `at_ns`."""
+    if times.made_ns > times.modified_ns:
+        return True
     at_ns = tail.home.at_ns if tail and tail.home else 0
-    return times.made_ns > times.modified_ns or bool(at_ns and times.modified_ns > at_ns + LANDS_WITHIN_NS)
+    return bool(at_ns) and (at_ns < times.swapped_ns < times.modified_ns or times.modified_ns > at_ns + LANDS_WITHIN_NS)
 
 
 async def _latest(bundle: Bundle) -> Tail | None:

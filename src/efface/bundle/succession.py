@@ -172,7 +172,8 @@ async def prepare_move(bundle: Bundle, target: ObjectStore) -> Tail:
             if tail.parts == (tail := await bundle.require()).parts:  # else the nodes have merged some meanwhile
                 raise
         else:
-            await copy.swap(replace(tail, moved_to=bundle.store.place, is_incoming=True, tag=old.tag if old else None))
+            incoming = replace(tail, moved_to=bundle.store.place, is_incoming=True, adoption="")
+            await copy.swap(replace(incoming, tag=old.tag if old else None))
             break
     return tail
 
@@ -206,6 +207,9 @@ async def finish_move(source: Bundle, copy: Bundle, incoming: Tail) -> bool:
     """Adds what came between the copy and the mark, and lets the copy count. False if the source is not marked."""
     if tail := await last_tail(source, copy, incoming):
         await _copy_parts(source, tail, copy, await _copied_parts(copy, incoming))
+        if incoming.adoption:  # it came from a backup that was taken during the move
+            is_trusted = tail.is_trusted_copy or incoming.is_trusted_copy
+            tail = replace(tail, adoption=incoming.adoption, is_trusted_copy=is_trusted)
         with contextlib.suppress(Conflict):
             await copy.swap(replace(tail, moved_to="", recovers=None, tag=incoming.tag))
     return tail is not None
@@ -223,12 +227,17 @@ async def _copy_parts(source: Bundle, tail: Tail, copy: Bundle, copied: set[str]
             copied.add(part.name)
 
 
-async def follow_moves(bundle: Bundle, open_store: Callable[[str], ObjectStore]) -> tuple[Bundle, Tail | None]:
+async def follow_moves(
+    bundle: Bundle, open_store: Callable[[str], ObjectStore], only_reads: bool = False
+) -> tuple[Bundle, Tail | None]:
+    """It finishes a move whose old place is marked. With `only_reads`, it gives that move's incoming tail instead."""
     for _ in range(_MOVES_FOLLOWED):
         if (tail := await bundle.read()) is None or not tail.moved_to:
             return bundle, tail
         other = bundle.at(open_store(tail.moved_to))
-        if not await finish_move(other, bundle, tail):
+        if only_reads and await last_tail(other, bundle, tail):
+            return bundle, tail
+        if only_reads or not await finish_move(other, bundle, tail):
             bundle = other
     raise ArchiveError(f"the recovery bundle has moved in a circle through {bundle.store.place}")
 

@@ -175,7 +175,7 @@ async def _trust_backup(config: NodeConfig, place: str) -> None:
     from efface.cluster.control import commands as c
 
     first = Bundle.of(config, open_store(place if "://" in place else os.path.abspath(place)))
-    bundle = (await follow_moves(first, open_store))[0]
+    bundle = (await follow_moves(first, open_store, only_reads=True))[0]
     tail, place = await bundle.require(), bundle.store.place
     times_ms = [c.decode(page[-1]).at_ms async for page in bundle.pages(tail, max(tail.position - 1, 0))]
     if not await backups.trust(bundle):

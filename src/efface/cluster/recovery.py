@@ -27,9 +27,9 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Call
 from efface.base.tasks import attempt, attempt_all, every, now_s, together
 from efface.bundle import succession
-from efface.bundle.backups import copy_from_elsewhere
 from efface.bundle.stores.objects import ObjectStore
 from efface.bundle.tail import Bundle, Tail
+from efface.cluster.bundling.provenance import examine
 from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Follow
 from efface.cluster.control.log import Log
@@ -244,12 +244,14 @@ class Recovery:
         try:
             async with asyncio.timeout(BUNDLE_S):
                 first = Bundle.of(self._env.config, self._open_store(place))
-                bundle, tail = await succession.follow_moves(first, self._open_store)
+                bundle, tail = await succession.follow_moves(first, self._open_store, only_reads=True)
         except TimeoutError:
             raise Unavailable(f"the recovery bundle at {place} does not answer") from None
         if tail is None or tail.origin != self._state.bundle.origin:
             raise Unavailable(f"the recovery bundle is missing from {bundle.store.place}")
-        await copy_from_elsewhere(bundle, self._log.tip.position)  # the claim would make a backup look original
+        await examine(bundle, self._open_store, self._log.tip.position)  # the claim would make a backup look original
+        bundle = (await succession.follow_moves(bundle, self._open_store))[0]
+        tail = await bundle.require()
         state, entries = self._state, list[bytes]()
         if tail.generation > state.bundle.generation and tail.recovers is not None:
             state, entries = await self._read_on(bundle, tail)

@@ -43,6 +43,7 @@ PUBLISHED_WITHIN_NS = 30 * 10**9  # from the writing of a draft to its renaming
 _FULL = (errno.ENOSPC, errno.EDQUOT)
 _READ_TRIES: dict[int | None, int] = {errno.ESTALE: 8, errno.ENOENT: 2}
 _TWINNED, _TWIN = "tail", "tail-time"  # the object whose age a restore asks for
+_SWAPPED = "swaps/tail-swapped"  # an empty folder that is touched once a draft of that object is written
 _WRITER = "efface-writer-"  # and its turn
 _DRAFT = re.compile(r"([0-9a-f]{16}-)?[0-9a-f]{16}|taken-[0-9]+")
 
@@ -71,9 +72,24 @@ class FolderStore:
     async def times(self, name: str) -> Times:
         def look(file: BinaryIO) -> Times:  # the name may pass to a newer file at any time
             found, born_ns = os.fstat(file.fileno()), birth_ns(Path(f"/proc/self/fd/{file.fileno()}"))
-            return Times(found.st_mtime_ns, born_ns or self._made_since_ns(found), birth_ns(self._root))
+            made_ns = born_ns or self._made_since_ns(found)
+            return Times(found.st_mtime_ns, made_ns, birth_ns(self._root), self._swapped_ns())
 
         return await self._run(lambda: _with_file(self._root / name, look))
+
+    def _swapped_ns(self) -> int:
+        """Opening the folder makes an NFS client ask for its time."""
+        with contextlib.suppress(OSError), os.scandir(mark := self._root / _SWAPPED):
+            return mark.stat().st_mtime_ns
+        return 0
+
+    def _mark_swap(self) -> None:
+        """A tool that puts files back with new times leaves an empty folder alone. It need not outlast a power cut."""
+        with contextlib.suppress(OSError):
+            try:
+                os.utime(self._root / _SWAPPED)
+            except FileNotFoundError:
+                self._make_folder(self._root / _SWAPPED)
 
     def _made_since_ns(self, found: os.stat_result) -> int:
         """With no birth time, the inode's last change stands in. A later `chown` then looks like a copy."""
@@ -192,8 +208,10 @@ class FolderStore:
                         (drafts / rival).unlink(missing_ok=True)
                 if not _has_tag(path, tag):
                     raise Conflict(self.place)
-                if name == _TWINNED and not birth_ns(self._root):
-                    self._leave_twin(draft)
+                if name == _TWINNED:
+                    self._mark_swap()
+                    if not birth_ns(self._root):
+                        self._leave_twin(draft)
                 with contextlib.suppress(FileNotFoundError):
                     return self._publish(draft, path)
             time.sleep(random.uniform(0, PAUSE_S * 2**tried))

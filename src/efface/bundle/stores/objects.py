@@ -58,6 +58,7 @@ class Times(NamedTuple):
     modified_ns: int = 0  # which a copy may keep
     made_ns: int = 0  # which no copy can keep. It was made then or later
     place_made_ns: int = 0  # the same of the whole place
+    swapped_ns: int = 0  # in a folder, when a swap of the tail last had its draft written
 
 
 class ObjectStore(Protocol):

@@ -4,14 +4,17 @@ Until then it neither serves nor writes the tail, which would make a copy look l
 on does rewrite it, and so lets the others start.
 """
 
+import asyncio
 import contextlib
+from collections.abc import Callable
 from typing import NoReturn
 
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.tasks import Signal, insist
 from efface.bundle import backups
-from efface.bundle.stores.objects import Conflict
+from efface.bundle.stores.objects import Conflict, ObjectStore
+from efface.bundle.succession import follow_moves
 from efface.bundle.tail import Bundle, Tail
 from efface.cluster.bundling.site import Contradicted, Site
 from efface.cluster.control import commands as c
@@ -19,6 +22,8 @@ from efface.cluster.control.log import Log
 
 FIND_S, EXAMINE_S, ORIGINAL_S = 3.0, 60.0, 10.0
 COPIED = "bundle_copied"
+
+OpenStore = Callable[[str], ObjectStore]
 
 
 class Provenance:
@@ -36,33 +41,15 @@ class Provenance:
         if self._is_known:
             return
         async with self._site.within(FIND_S):
-            bundle, tail = await self._site.find()
+            bundle, tail = await self._site.find(only_reads=True)
         if tail is None:
             return
         try:
             async with self._site.within(EXAMINE_S):
-                while copy := await backups.copy_from_elsewhere(bundle, self._log.tip.position):
-                    await self._require_no_later_original(bundle, copy)
-                    with contextlib.suppress(Conflict):
-                        await backups.adopt(bundle, copy, is_trusted=False)
-                        break
+                await examine(bundle, self._site.open_store, self._log.tip.position)
         except backups.PutBack as refusal:
             raise Contradicted(str(refusal)) from None
         self._is_known = True
-
-    async def _require_no_later_original(self, bundle: Bundle, copy: Tail) -> None:
-        """If the original can still be read, it may show what the copy and this node's log both lack."""
-        if not copy.home:
-            return
-        known, lacks_erasure = max(copy.position, self._log.tip.position), False
-        with contextlib.suppress(Unavailable):
-            async with self._site.within(ORIGINAL_S):
-                original = bundle.at(self._site.open_store(copy.home.place))
-                if (tail := await original.read()) and tail.origin == copy.origin:
-                    async for page in original.pages(tail, known):
-                        lacks_erasure |= any(isinstance(one, c.Erase) for raw in page for one in c.decode(raw).commands)
-        if lacks_erasure:
-            raise backups.PutBack(bundle, f"is a copy that lacks erasures of the original in {copy.home.place}")
 
     def see(self, tail: Tail) -> None:
         if tail.adoption not in ("", self._state.bundle.adoption):
@@ -75,14 +62,37 @@ class Provenance:
             )
 
     async def run(self) -> NoReturn:
-        """A cluster that is being upgraded can log an adoption only once its version has risen."""
+        """The bundle may come into sight only after the node has started."""
         while True:
             await (self._log.grown if self._adopted else self._seen).wait(60)
             if self._site.booted:
                 await self.log_adoption()
 
     async def log_adoption(self) -> None:
-        if (command := self._adopted) and self._state.version >= command.since:
+        if command := self._adopted:
             if command.adoption != self._state.bundle.adoption:
                 await self._log.reach(await insist(lambda: self._log.propose([command])))
             self._adopted = None
+
+
+async def examine(bundle: Bundle, open_store: OpenStore, position: int) -> None:
+    """Raises PutBack for a copy that needs the word, and adopts any other. The caller's log has come to `position`."""
+    while copy := await backups.copy_from_elsewhere(bundle, position):
+        if copy.home and await _original_has_erasure(bundle, open_store, copy, max(copy.position, position)):
+            raise backups.PutBack(bundle, f"is a copy that lacks erasures of the original in {copy.home.place}")
+        with contextlib.suppress(Conflict):
+            await backups.adopt(bundle, copy, is_trusted=False)
+            break
+
+
+async def _original_has_erasure(bundle: Bundle, open_store: OpenStore, copy: Tail, after: int) -> bool:
+    """False if the original cannot be read."""
+    assert copy.home
+    with contextlib.suppress(Unavailable, TimeoutError):
+        async with asyncio.timeout(ORIGINAL_S):
+            original, tail = await follow_moves(bundle.at(open_store(copy.home.place)), open_store, only_reads=True)
+            if tail and tail.origin == copy.origin:
+                async for page in original.pages(tail, after):
+                    if any(isinstance(one, c.Erase) for raw in page for one in c.decode(raw).commands):
+                        return True
+    return False

@@ -40,9 +40,9 @@ class Site:
         except TimeoutError:
             raise ArchiveError(f"{place or self._env.settings.bundle_path} does not answer") from None
 
-    async def find(self) -> tuple[Bundle, Tail | None]:
+    async def find(self, only_reads: bool = False) -> tuple[Bundle, Tail | None]:
         first = Bundle.of(self._env.config, self.open_store(self._env.settings.bundle_path))
-        bundle, tail = await follow_moves(first, self.open_store)
+        bundle, tail = await follow_moves(first, self.open_store, only_reads)
         self.generation = max(self.generation, tail.generation if tail else 0)
         self.require_owner()
         return bundle, tail
