@@ -48,6 +48,7 @@ documents waits for nothing.
 | --- | --- |
 | Set `index.soft_deletes.retention_lease.sync_interval` | The server refuses it as unknown. Only that timer renews the leases of a started shard, also of one with no replica, and no REST call reaches them. |
 | Merge at once if the document is older than the leases | Her fields' terms go. But the deletion's own tombstone is retained, and a facet on `_id` still listed her address. |
+| Also force the tombstone's segment into a merge, which drops the terms of `_id` | Not tried. The purger would have to prove that every newer operation is a living document or its own deletion, which fails on any busy index. A slip would be a false proof, and the gain is 30 s. |
 | Flush three times under an `async` translog | Taken. The global checkpoint then moves at once, and the first renewal is enough. |
 
 **A busy index is rewritten whole.** With 200,000 documents (64 MB) and about 100 updates a second, each of three rounds merged 65 MB in 5 s on
