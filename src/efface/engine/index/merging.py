@@ -30,8 +30,8 @@ def statistics_wanted(parts: Sequence[Gathered], query: Query) -> Statistics | N
     In a collapsed search, those statistics have also chosen the chunk that stands for each record.
     """
     nodes, deep = [matches for part in parts for matches in part.matches], max(query.k, query.candidates)
-    if query.only_count:
-        return _summed(nodes)
+    if query.only_count:  # A tenant with no records has no statistics, and may get its first before the next round.
+        return _summed(nodes) if nodes else None
     if query.statistics or len(nodes) < 2:
         return None
     if query.collapse and any(matches.hits for matches in nodes):
@@ -98,8 +98,7 @@ def _score_together(nodes: Sequence[Matches], query: Query) -> tuple[Ranking, fl
 def _summed(nodes: Sequence[Matches]) -> Statistics:
     all_ = [matches.statistics for matches in nodes]
     rows_by_term = list(map(sum, zip(*[each.rows_by_term for each in all_], strict=True)))
-    joins = all_[0].joins if all_ else b""
-    return Statistics(sum(each.rows for each in all_), sum(each.words for each in all_), rows_by_term, joins)
+    return Statistics(sum(each.rows for each in all_), sum(each.words for each in all_), rows_by_term, all_[0].joins)
 
 
 def _scores(statistics: Statistics, counts: bytes) -> tuple[Array, list[float], float]:
