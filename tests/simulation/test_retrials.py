@@ -114,3 +114,11 @@ async def test_an_erased_input_is_not_offered_again(shop):
     await set_aside(shop)
     await shop.erase("ann")
     assert not await work(shop, 2 * FIRST_S) and await backlog(shop) == (0, 0)
+
+
+@simulated(nodes=1)
+async def test_a_chunk_is_offered_again_though_an_edit_has_changed_its_place(shop):
+    await set_aside(shop)
+    await shop.store(record("r", "a new first line", "hard", who="ann", embedded=False))
+    await work(shop, 3 * FIRST_S, fails=None)
+    assert await backlog(shop) == (0, 0)

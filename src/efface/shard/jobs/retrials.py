@@ -54,9 +54,10 @@ def _due(jobs: Jobs, tenant: bytes, key: bytes) -> list[int]:
 def _reopened(jobs: Jobs, slice_: Slice, item: Item) -> Item | None:
     """With one input at a time queued again."""
     job = slice_.tenant, item.head.key
-    for place in _due(jobs, *job) if job[1] in slice_.catalog.set_aside else ():
-        verdict = jobs.failures.verdicts[job].pop(place)
-        if place in _places_aside(item):
-            jobs.failures.reopen(job, verdict)
-            return states.taken_back(item, place)
-    return None
+    if job[1] not in slice_.catalog.set_aside or not (due := _due(jobs, *job)):
+        return None
+    if due[0] not in _places_aside(item):  # An edit may have moved the chunk, so the record is reviewed again.
+        jobs.failures.forget_verdicts(job)
+        return None
+    jobs.failures.reopen(job, jobs.failures.verdicts[job].pop(due[0]))
+    return states.taken_back(item, due[0])
