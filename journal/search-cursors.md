@@ -19,6 +19,7 @@ gate, the cache and the merge of a spread tenant are untouched, and a search tha
 - A hit is named by its record and chunk, or by its record alone if the search is collapsed. An edit therefore does not bring it back.
 - Each name is eight bytes of a digest under the audit key and the search, and the whole is sealed. A holder could test a guess at a
   record only by storing one of that id and seeing it left out, and an erased record's id cannot be stored again.
+  An artifact's id can, so a holder who knows the whole search and may write can test a guess at the id of an erased artifact that was served.
 - The cursor is tied to its search, since another search would silently lose the hits that the two share. The price is that
   a holder who may also search the tenant can test a guess at the whole search, as with the cursor of a scan by subject.
 
