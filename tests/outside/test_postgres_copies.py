@@ -60,6 +60,12 @@ def named(store):
     return {f"{copy.kind} {copy.name}".strip() for copy in (*store.expunge(), *store.other_copies())}
 
 
+def files_of(server, db):
+    db.execute("CHECKPOINT")
+    [(oid,)] = db.execute("SELECT oid FROM pg_database WHERE datname = current_database()")
+    return b"".join(path.read_bytes() for path in (server.folder / "base" / str(oid)).iterdir())
+
+
 def delete_first(store):
     return store.delete(store.page(None).rows[:1])
 
@@ -92,6 +98,16 @@ COPYING = {
     + trigger("PERFORM put(OLD.body)"),
     "deferred": trigger(KEEP, "AFTER DELETE ON chunks INITIALLY DEFERRED FOR EACH ROW", kind="CONSTRAINT TRIGGER"),
     "cascade": CHILD.format("CASCADE") + trigger(KEEP, "AFTER DELETE ON child FOR EACH ROW"),
+    "from a child": CHILD.format("CASCADE")
+    + trigger("INSERT INTO log SELECT said FROM child WHERE name = OLD.name", "BEFORE DELETE ON chunks FOR EACH ROW"),
+    "second in a list": trigger(
+        "INSERT INTO log SELECT body FROM now(), chunks WHERE name = OLD.name", "BEFORE DELETE ON chunks FOR EACH ROW"
+    ),
+    "through a view": "CREATE VIEW whole AS TABLE chunks;"
+    + trigger("INSERT INTO log SELECT body FROM whole WHERE name = OLD.name", "BEFORE DELETE ON chunks FOR EACH ROW"),
+    "namesake": "CREATE SCHEMA audit; CREATE VIEW audit.chunks AS TABLE log;"
+    + trigger("INSERT INTO audit.chunks VALUES (to_jsonb(OLD))"),
+    "comment": trigger("INSERT INTO /* the history */ log VALUES (OLD.body)"),
     "rule": "CREATE RULE own AS ON DELETE TO chunks DO ALSO INSERT INTO log VALUES (OLD.body)",
 }
 
@@ -288,10 +304,16 @@ def test_a_prepared_write_is_waited_for(db, store, monkeypatch):
 def test_a_rewrite_covers_the_tables_to_which_deletions_cascade(server, db, store):
     db.execute(CHILD.format("CASCADE"))
     assert delete_first(store) and store.reclaim()
-    db.execute("CHECKPOINT")
-    [(oid,)] = db.execute("SELECT oid FROM pg_database WHERE datname = current_database()")
-    stored = b"".join(path.read_bytes() for path in (server.folder / "base" / str(oid)).iterdir())
-    assert b"a secret" not in stored and b"b secret" in stored
+    assert b"a secret" not in (stored := files_of(server, db)) and b"b secret" in stored
+
+
+def test_a_rewrite_covers_the_history_into_which_the_trials_wrote(server, database, db, store):
+    db.execute("CREATE TABLE past (LIKE chunks INCLUDING ALL)")
+    db.execute(trigger("INSERT INTO past (name, body) VALUES (OLD.name, OLD.body)"))
+    with closing(postgres.PostgresTable(database[0], "past", FIELDS)) as past:
+        past.prepare()
+    assert delete_first(store) and not named(store) and store.reclaim()
+    assert b"a secret" not in files_of(server, db)
 
 
 def test_a_standby_is_waited_for_or_named(monkeypatch):

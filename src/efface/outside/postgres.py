@@ -20,7 +20,7 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from psycopg.sql import SQL, Composable, Identifier
 
 from efface.api.outside import OtherCopy
-from efface.outside.postgres_copies import Followers, lasting_copies, require_safe_set_up
+from efface.outside.postgres_copies import Followers, lasting_copies, require_safe_set_up, unnamed_histories
 from efface.outside.postgres_files import LOOK_S, resample, rewrite
 from efface.outside.postgres_history import copiers, delete_without_copies
 from efface.outside.postgres_table import KIN, SAVE, TO_PRIMARY, TREE, Table, describe
@@ -354,7 +354,7 @@ class PostgresTable(Store):
                 return False
             self._table.run(f"SET lock_timeout = '{WAIT_S}s'; SET statement_timeout = 0")
             try:
-                return rewrite(self._table, WAIT_S)
+                return all(rewrite(each, WAIT_S) for each in (*unnamed_histories(self._table), self._table))
             except (psycopg.errors.LockNotAvailable, psycopg.errors.DiskFull, psycopg.errors.QueryCanceled):
                 return False
             finally:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from efface.api.outside import OtherCopy
 from efface.outside.postgres_history import copiers
-from efface.outside.postgres_table import KIN, REACH, SAVE, SOURCES, Table, function_name
+from efface.outside.postgres_table import KIN, REACH, READERS, SAVE, SOURCES, Table, function_name
 from efface.outside.postgres_triggers import additions
 from efface.outside.store import StoreError
 
@@ -15,13 +15,8 @@ SELECT DISTINCT pubname FROM pg_publication_tables JOIN pg_namespace n ON nspnam
 JOIN pg_class c ON (relnamespace, relname) = (n.oid, tablename) WHERE c.oid IN {}
 """
 _DEPENDENTS = f"""
-WITH RECURSIVE readers(part) AS (
-    {SOURCES} UNION SELECT ev_class FROM readers
-    JOIN pg_depend ON (refclassid, refobjid, classid) = ('pg_class'::regclass, part, 'pg_rewrite'::regclass)
-    JOIN pg_rewrite r ON r.oid = objid AND ev_type = '1'
-)
 SELECT 'materialized view', oid::regclass::text FROM pg_class
-WHERE oid IN (TABLE readers) AND relkind = 'm' AND relispopulated
+WHERE oid IN {READERS} AND relkind = 'm' AND relispopulated
 UNION SELECT 'publication', pubname FROM ({_PUBLICATIONS.format(SOURCES)}) publications
 UNION SELECT 'replication slot', slot_name FROM pg_replication_slots
 WHERE datoid = {_THIS_DATABASE} AND plugin <> 'pgoutput'
@@ -49,13 +44,13 @@ WITH own AS (
     WHERE relkind IN ('r', 'p', 'f') AND relpersistence <> 't' AND NOT relispartition AND c.oid NOT IN {SOURCES}
     AND (relname = ANY ($3) OR $2 = ANY (its.columns) OR its.columns @> own.columns)
 )
-SELECT relname, oid::regclass::text, relkind <> 'r' OR pg_relation_size(oid) > 0, ARRAY(
+SELECT oid, relname, oid::regclass::text, relkind <> 'r' OR pg_relation_size(oid) > 0, ARRAY(
     SELECT proname::text FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_class c ON c.oid = tgrelid
     WHERE tgrelid = others.oid AND pronamespace = relnamespace
-), EXISTS (SELECT FROM pg_attribute WHERE attrelid = others.oid AND attname = $2) FROM others ORDER BY 2
+), EXISTS (SELECT FROM pg_attribute WHERE attrelid = others.oid AND attname = $2) FROM others ORDER BY 3
 """
 # Each transaction of another session that holds a snapshot, with the oldest transaction that this cannot see.
-_READERS = f"""
+_SNAPSHOTS = f"""
 SELECT virtualxid || ' ' || backend_xmin FROM pg_stat_activity JOIN pg_locks USING (pid)
 WHERE datid = {_THIS_DATABASE} AND pid <> pg_backend_pid() AND usesysid IS NOT NULL AND backend_xmin IS NOT NULL
 AND virtualxid = virtualtransaction AND coalesce(backend_type, '') <> 'walsender' AND coalesce(query, '') !~* '^\\s*vacuum'
@@ -87,6 +82,7 @@ _TARGETS_NOTE = "efface targets: "
 
 
 class _LikeTable(NamedTuple):
+    oid: int
     name: str
     spelled: str  # as in SQL
     may_have_rows: bool
@@ -118,16 +114,23 @@ def lasting_copies(table: Table) -> Iterator[OtherCopy]:
     yield from (OtherCopy(kind, name) for kind, name in table.run(_DEPENDENTS, table.oid))
 
 
+def unnamed_histories(table: Table) -> list[Table]:
+    """The tables whose files may keep what the trials of a deletion wrote, and that no certificate names."""
+    targets = {target for each in copiers(table) if each.may_copy_deletions for target in each.targets}
+    found = _like_tables(table, targets) if targets else []
+    return [table._replace(oid=each.oid) for each in found if each.name in targets and each.has_custodian]
+
+
 class Followers:
     """The transactions and standbys that may still see the rows that were deleted before this was made."""
 
     def __init__(self, table: Table) -> None:
-        self._readers = set(table.run(_READERS))
+        self._readers = set(table.run(_SNAPSHOTS))
         self._position = table.ask(_POSITION)
         self.may_catch_up = True
 
     def left(self, table: Table) -> list[OtherCopy]:
-        self._readers &= set(table.run(_READERS))
+        self._readers &= set(table.run(_SNAPSHOTS))
         standbys = table.run(_STANDBYS, self._position).fetchall()
         self.may_catch_up = bool(self._readers) or any(is_watched for _, is_watched in standbys)
         readers = [OtherCopy("open transaction")] * bool(self._readers)

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import psycopg
 from psycopg.sql import SQL, Identifier
 
-from efface.outside.postgres_table import REACH, SOURCES, Table
+from efface.outside.postgres_table import REACH, READERS, SOURCES, Table
 from efface.outside.postgres_triggers import REFUSAL
 from efface.outside.rows import Row
 from efface.outside.store import RowError
@@ -41,10 +41,12 @@ SELECT CASE
 END FROM pg_proc p JOIN pg_language l ON l.oid = prolang
 WHERE p.oid = $1 OR (lower(proname) = ANY ($2) AND provolatile = 'v' AND pronamespace <> 'pg_catalog'::regnamespace)
 """
+_READERS = f"SELECT relname FROM pg_class WHERE oid IN {READERS}"
 _INSERTED = "SELECT sum(n_tup_ins) FILTER (WHERE current_setting('track_counts')::bool) FROM pg_stat_xact_user_tables"
 
 _NAME = r'(?:"[^"]+"|\w+)'
-_TARGET = rf"(?:only\s+)?(?:{_NAME}\.)*({_NAME})"
+_TARGET = rf"(?:only\s+)?(?:({_NAME})\.)*({_NAME})"  # its schema and its name
+_COMMENTS = re.compile(r"('[^']*')|--[^\n]*|/\*.*?\*/", re.S)  # or a string, in which no comment begins
 _WRITES = re.compile(
     rf"\b(?:insert|merge)\s+into\s+{_TARGET}|\bupdate\s+{_TARGET}(?:\s+as)?(?:\s+(?!set\b)\w+)?\s+set\b", re.I
 )
@@ -72,20 +74,23 @@ class Copier(NamedTuple):
 
 def copiers(table: Table) -> list[Copier]:
     """One that reads only keys and revisions copies nothing, as when it keeps a count or announces an id."""
-    found, fields = [], table.fields
-    for kind, name, schema, own, mode, on_delete, definition, function, keys in table.run(_HOOKS, table.oid).fetchall():
+    found, fields, hooks = [], table.fields, table.run(_HOOKS, table.oid).fetchall()
+    readers = {name for (name,) in table.run(_READERS, table.oid)} if hooks else set()
+    for kind, name, schema, own, mode, on_delete, definition, function, keys in hooks:
         if kind == "rule":
             rule = table.ask("SELECT pg_get_ruledef($1::oid)", function)
             definition, _, action = rule.partition(" DO ")
             source, is_whole = _with_calls(table, 0, action)
         else:
             source, is_whole = _with_calls(table, function)
+        source = _COMMENTS.sub(r"\1 ", source)
         harmless = {*keys, fields.record, fields.tenant_field, fields.revision, fields.keys} - set(fields.subjects)
         is_opaque = not is_whole or bool(_DYNAMIC.search(source))
         columns = (column for returned, column, assigned in _ROW.findall(source) if not (returned or assigned))
         reads_row = any(_unquoted(column) not in harmless for column in columns)
-        reads_table = " REFERENCING " in definition or _reads(source, {own, table.name})
-        targets = frozenset(_unquoted("".join(each)) for each in _WRITES.findall(source)) - {own}
+        reads_table = " REFERENCING " in definition or _reads(source, readers)
+        written = {(_unquoted(a + c) or schema, _unquoted(b + d)) for a, b, c, d in _WRITES.findall(source)}
+        targets = frozenset(target for _, target in written - {(schema, own)})
         has_other_targets = is_opaque or bool(_SENDS.search(source))
         if (targets or has_other_targets) and (is_opaque or reads_row or reads_table):
             on_delete = on_delete and DELETING not in f"{definition} {source}"
@@ -106,8 +111,8 @@ def _with_calls(table: Table, function: int, source: str = "") -> tuple[str, boo
 
 
 def _reads(source: str, tables: Iterable[str]) -> bool:
-    read = re.findall(rf"\b(?:from|join|using|table)\s+{_TARGET}", source, re.I)
-    return not set(map(_unquoted, read)).isdisjoint(tables)
+    read = re.findall(rf"(?:\b(?:from|join|using|table)\s|,)[\s(]*(?={_TARGET})", source, re.I)
+    return not {_unquoted(name) for _, name in read}.isdisjoint(tables)
 
 
 def _unquoted(name: str) -> str:

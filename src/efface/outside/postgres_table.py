@@ -29,6 +29,14 @@ WITH RECURSIVE reach(part) AS (
 SOURCES = f"""(
 WITH RECURSIVE above(part) AS ({REACH} UNION SELECT inhparent FROM pg_inherits, above WHERE inhrelid = part) TABLE above
 )"""
+# Those, and the views on them.
+READERS = f"""(
+WITH RECURSIVE readers(part) AS (
+    {SOURCES} UNION SELECT ev_class FROM readers
+    JOIN pg_depend ON (refclassid, refobjid, classid) = ('pg_class'::regclass, part, 'pg_rewrite'::regclass)
+    JOIN pg_rewrite r ON r.oid = objid AND ev_type = '1'
+) TABLE readers
+)"""
 SAVE = "INSERT INTO {{notes}} VALUES ({}) ON CONFLICT (name) DO UPDATE SET note = excluded.note"
 
 # The types whose JSON is the id that an application would send, and how to get that for the others.
