@@ -434,20 +434,21 @@ def test_a_document_that_was_read_with_an_empty_list_of_keys_is_not_deleted_once
 
 
 @pytest.mark.parametrize(
-    ("mapping", "value", "is_read"),
+    ("mapping", "value", "revision"),
     [
-        ({"type": "date"}, 1772532000000, True),
-        ({"type": "date"}, "1772532000000", True),
-        ({"type": "date"}, "2026-03-03T11:00:00+01:00", True),
-        ({"type": "date_nanos"}, "2026-03-03T10:00:00.000000001Z", True),
-        ({"type": "date", "format": "epoch_second"}, 1772532000, True),
-        ({"type": "date", "format": "yyyyMMddHHmm||epoch_millis"}, "202603031000", False),
-        ({"type": "date"}, "2026", False),
+        ({"type": "date"}, 1772532000000, 1772532000000),
+        ({"type": "date"}, "1772532000000", 1772532000000),
+        ({"type": "date"}, "2026-03-03T11:00:00+01:00", 1772532000000000),
+        ({"type": "date_nanos"}, "2026-03-03T10:00:00.000000001Z", 1772532000000000),
+        ({"type": "date", "format": "epoch_second"}, 1772532000, 1772532000),
+        ({"type": "date", "format": "epoch_second"}, "1772532000.5", 1772532000500000),
+        ({"type": "date", "format": "yyyyMMddHHmm||epoch_millis"}, "202603031000", None),
+        ({"type": "date"}, "2026", None),
     ],
 )
-def test_a_date_is_read_as_its_microseconds_or_is_in_doubt(server, rig, mapping, value, is_read):
+def test_a_date_is_read_as_a_time_since_1970_or_is_in_doubt(server, rig, mapping, value, revision):
     with OpenSearch(server.url) as db:
         db.indices.put_mapping(index=rigs.INDEX, body={"properties": {"updated": mapping}})
     rig.put({"a": entry("a") | {"updated": value}})
     [[row], *_] = filter(None, rig.open(replace(FIELDS, revision="updated")).pages())
-    assert (row.sources[0]["revision"] == 1772532000 * 10**6) == (not row.doubt) == is_read
+    assert (None if row.doubt else row.sources[0]["revision"]) == revision

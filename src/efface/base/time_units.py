@@ -17,6 +17,12 @@ def unit_of(number: float) -> str | None:
     return next((unit for unit, size in UNIX_UNITS.items() if _UNIX_YEARS[0] <= number / size < _UNIX_YEARS[1]), None)
 
 
+def precision_of(time: int) -> int:
+    """The longest step, of at most a second, to which it may have been cut off or rounded. It is in the time's unit."""
+    second = UNIX_UNITS.get(unit_of(time) or "", 1)
+    return max(step for step in UNIX_UNITS.values() if step <= second and time % step == 0)
+
+
 def may_differ_in_unit(lower: int, higher: int) -> bool:
     """Whether the higher looks like a time, and the lower is too small to be one in that unit. Zero has no unit."""
     return 0 < lower * _UNITS_APART < higher and higher >= _UNIX_YEARS[0] and unit_of(higher) is not None

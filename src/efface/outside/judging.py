@@ -22,6 +22,7 @@ from efface.api.schemas import Id, Record, Version, WriteResult, check_size
 from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Refused, Unavailable
 from efface.base.row_keys import is_key, record_of, stem_of
+from efface.base.time_units import precision_of
 from efface.client import AsyncClient
 from efface.outside.rows import Row
 
@@ -119,6 +120,11 @@ def _as_microseconds(revision: int) -> int | None:
     return next(((revision + 1) * unit - 1 for unit in (10**6, 10**3) if 10**15 <= revision * unit < 4 * 10**15), None)
 
 
+def _just_before(revision: int | None) -> int | None:
+    """A store may have rounded a time up, as PostgreSQL does."""
+    return revision - precision_of(revision) // 2 - 1 if revision else None
+
+
 def _group_of(record: Record) -> Hashable:
     return record.id, record.revision, record.patch, record.row_key
 
@@ -212,7 +218,8 @@ class Judge:
     async def _in_another_unit(self, results: dict[_Keyed, WriteResult | str]) -> set[_Keyed]:
         """The sources that may lose to a deletion or a redaction only since that counts time in a finer unit.
 
-        Such an event also outranks a hundred times the row's revision, and does not outrank it in microseconds.
+        The cluster converts a row's time unless its record's revisions are in several units. Such an event also
+        outranks a hundred times the row's revision, and does not outrank it in microseconds.
         """
         outranked = [
             (source, source.revision, microseconds)
@@ -254,7 +261,7 @@ class Judge:
         """A row gives a retired key up only if it is newer than the redaction, so that one revision less would pass."""
         verdicts = await self._gate(key for row, keys, _ in rekeyed for key in row.keys if key not in keys)
         probes = [
-            (row.id, replace(record, revision=record.revision - 1 if record.revision else None))
+            (row.id, replace(record, revision=_just_before(record.revision)))
             for row, _, fresh in rekeyed
             if "erased" in map(verdicts.get, row.keys)
             for record in fresh

@@ -14,12 +14,15 @@ _LEAST_DIGITS = 10  # a shorter number may be taken for a year
 
 
 def as_revision(value: Any, field: dict[str, Any]) -> Any:
-    """A number becomes microseconds since 1970. If it may mean something else, it becomes text that is no revision."""
+    """A whole number of some unit since 1970 stays, since the cluster may be sent the same, and converts it otherwise.
+
+    One with a fraction becomes microseconds. If it may mean something else, it becomes text that is no revision.
+    """
     if field.get("type") not in DATE_TYPES or not _NUMBER.fullmatch(text := str(value)):
         return value
     for name in field.get("format", _DEFAULT_FORMAT).split("||"):
         if _OF_DIGITS.fullmatch(name):
             break
         if name in _MICROSECONDS_IN and len(text.partition(".")[0]) >= _LEAST_DIGITS:
-            return int(Decimal(text) * _MICROSECONDS_IN[name])
+            return int(Decimal(text) * _MICROSECONDS_IN[name]) if "." in text else int(text)
     return f"{text} (in a date field)"

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from efface.api import ids
 from efface.api.revisions import read_revision
+from efface.base.row_keys import is_key
 
 _OR_LITERAL = ". If it is meant, run `efface custodian add` again with --literal-ids"
 
@@ -74,22 +75,21 @@ class Fields(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
             subjects = [each for name in self.subjects for each in _listed(values.get(name))]
             revision = values.get(self.revision or "")
             sources = [{"id": values.get(self.record or ""), "subjects": subjects, "revision": revision}]
-        doubts = list[str]()
+        doubts, keys = list[str](), list(map(str, _listed(values.get(self.keys))))
         if type(sources) is list:
-            sources = [self._source(each, doubts) for each in sources]
+            sources = [self._source(each, doubts, keys) for each in sources]
         tenant = self.tenant or _text(values.get(self.tenant_field or ""))
-        keys = list(map(str, _listed(values.get(self.keys))))
         blind = [each for name in caseless for each in _listed(values.get(name)) if type(each) is str]
         if self.subject_separator:
-            blind += [person for each in blind for person in self._people(each, [])]
+            blind += [person for each in blind for person in self._people(each, [], keys)]
         doubt = doubts[0] if doubts else ""
         return Row(id_, stamp, tenant if isinstance(tenant, str) else None, sources, keys, tuple(blind), version, doubt)
 
-    def _source(self, source: Any, doubts: list[str]) -> Any:
+    def _source(self, source: Any, doubts: list[str], keys: list[str]) -> Any:
         """A source of another shape is left as it is, for the sweep to report."""
         if not (type(source) is dict and "id" in source and type(source.get("subjects")) is list):
             return source
-        people = [person for each in source["subjects"] for person in self._people(_text(each), doubts)]
+        people = [person for each in source["subjects"] for person in self._people(_text(each), doubts, keys)]
         source = source | {"id": (record := _text(source["id"])), "subjects": people}
         if type(record) is str and not self.literal_ids and (problem := ids.damage(record)):
             doubts.append(problem + _OR_LITERAL)
@@ -101,10 +101,13 @@ class Fields(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
                 source["revision"] = revision
         return source
 
-    def _people(self, value: Any, doubts: list[str]) -> list[Any]:
+    def _people(self, value: Any, doubts: list[str], keys: list[str]) -> list[Any]:
+        """A word such as `anonymous` hides nobody in a row with keys, since those lead to its record's people."""
         try:
             return ids.people_in(value, self.subject_separator, self.literal_ids) if type(value) is str else [value]
         except ValueError as error:
+            if ids.stands_for_nobody(value) and any(map(is_key, keys)):
+                return [value]
             doubts.append(str(error) + _OR_LITERAL * ("--subject-separator" not in str(error)))
             return []
 

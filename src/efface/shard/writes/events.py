@@ -134,7 +134,8 @@ def apply(
             return "not_redacted", _with_subjects(record, event, at)
     if LIFE not in record.values and _needs_life(stored, event, at):
         return "unknown", record
-    if event.is_registration and event.revision is not None and at < record.deleted and not record.is_undeleted:
+    is_dated_row = event.is_registration and event.revision is not None
+    if is_dated_row and not record.is_undeleted and _precedes(at, record.deleted):
         return "unknown", record
     if event.is_registration:
         if not event.subjects.keys() <= record.subjects.keys():
@@ -192,9 +193,11 @@ def _stamp(record: Record, event: Event, floor: Floor | None) -> Stamp:
 def _is_barred(event: Event, at: Stamp, floor: Floor) -> bool:
     if event.revision is None:
         return not event.is_expiry
-    if event.is_registration:
-        return at < Stamp(floor.revision, Rank.WRITE)
-    return at < (redacted := Stamp(floor.revision, Rank.REDACTION)) or _is_earlier_in_time(at, redacted)
+    return _precedes(at, Stamp(floor.revision, Rank.WRITE if event.is_registration else Rank.REDACTION))
+
+
+def _precedes(at: Stamp, other: Stamp) -> bool:
+    return at < other or _is_earlier_in_time(at, other)
 
 
 def _is_earlier_in_time(at: Stamp, other: Stamp) -> bool:

@@ -21,6 +21,7 @@ from efface.shard.writes.events import CHUNKS, LIFE, Event, Record, Verdict, app
 from efface.shard.writes.fence import Fence, without_content
 from efface.shard.writes.given_parts import with_parts
 from efface.shard.writes.pending import first_half
+from efface.shard.writes.row_times import as_recorded
 from efface.shard.writes.updates import Reviser, body_of, with_detail, with_write_size, writes_of
 from efface.shard.writes.working_copy import WorkingCopy
 
@@ -206,6 +207,8 @@ class Plan:
             return "stored", known.version
         copy, id_digest = self._copy(sent.item, known), self._id_digest(head.key)
         life = lives.life_of(terms.row_key, head.key)
+        if terms.register:
+            event = as_recorded(event, copy.record, copy.floor, life, is_swept=terms.row_key is not None)
         before = copy.record and lives.with_lost_undeletion(copy.record, event.revision, life)
         verdict, after = apply(before, event, lives.floor_for(copy.floor, event.revision, life), self._has_outside_rows)
         # A registration can undo no write, so the fence lets it pass.
