@@ -6,8 +6,13 @@ Found by a tester (a model), with the script `date_revision_deletes_newer_docume
 
 **Cause.** OpenSearch's milliseconds were compared with an import's microseconds.
 
-**Fix.** The sweep reads revisions as an import does, and takes a number's unit from the date field's format. It reads `_source`, since the field's own
-value is cut to milliseconds. A plain number has no unit. So if it can be a time in seconds or milliseconds, and loses, the cluster is asked twice more.
-If the event also beats a hundred times that number, and does not beat it in microseconds, the row is a fault and stays.
+**What failed.** The first fix had the purger turn every date into microseconds. For a program that sends the cluster milliseconds, as 0.3.0 allowed, a
+document from before a redaction then got the new key and was shown, and every later deletion of its record was refused. It also still deleted a row whose
+time had been cut to seconds, for the very redaction that the row followed.
 
-**Tests.** `test_a_date_is_read_as_its_microseconds_or_is_in_doubt` and `test_a_row_is_not_deleted_for_counting_time_in_a_coarser_unit`.
+**Fix.** Only the shard knows a record's unit, so it converts a registration's time (`shard/writes/row_times.py`), and a whole number in a date field stays
+as it is. A swept time that may have been cut off from a redaction's ties with it. A row with the retired key is then a fault, also if its time was rounded
+up. A row with no key passes, as at any tie. Making that a fault was rejected, since each redacted record would stop a first sweep. If a record's revisions
+are in several units, nothing is converted, and a row that loses only for its unit is a fault and stays.
+
+**Tests.** `test_a_date_is_read_as_a_time_since_1970_or_is_in_doubt`, and `tests/simulation/test_doubtful_rows.py`.

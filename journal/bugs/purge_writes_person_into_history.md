@@ -8,4 +8,7 @@ Found by a tester (a model), with the script `purge_writes_person_into_history`.
 
 **Fix.** Its deletions leave such triggers out, and its receipts [name what else holds the rows](../postgres-copies.md).
 
+**What the first fix missed.** It took `audit.chunks` for `chunks` itself, and did not see a trigger that read the row through a child, a view or a list of
+tables, or had a comment before its target. Those still copied her, and were not named. Its trials also left her bytes in a history that had a custodian.
+
 **Tests.** `tests/outside/test_postgres_copies.py`.
