@@ -28,7 +28,7 @@ its own object that changes with every erasure and records its times. A log that
 | `rsync -r`, `rsync -rc`, `rsync --inplace` without `-t`, and `git checkout`, within 16 minutes of the backup | They put back only the changed files, with new times, so the anchor stays and the tail looks like a late write. | Each swap of the tail touches an empty folder, which those tools leave alone. A tail is a copy if that folder was touched after the tail's recorded time, and before the tail was modified. The folder of drafts was tried first, since it costs nothing. It missed one backup in six, which held a stopped node's draft. |
 | `cluster recover` on a copy at another path | It did not read the original, and its claim then made the copy look like one. | It examines the bundle as a start does. |
 | The original had moved since the backup | Its old place holds no log. | The moves are followed. |
-| A backup from the middle of a move | The start finished the move first, which rewrites the tail. | The incoming tail is examined first, and its mark passes to the finished one. |
+| A backup from the middle of a move | The start finished the move first, which rewrites the tail. | The incoming tail is examined first, and its mark passes to the finished one. No look at stamps or revocations finishes a move. |
 | The word during an upgrade | It was logged only after the node's start had raised the version. | The log takes the command from any node of this release. |
 
 **What it cannot see** is what a restore cannot: a rollback of the whole volume or machine, and a bucket's changed objects alone that are put back within 16

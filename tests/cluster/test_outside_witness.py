@@ -1,14 +1,19 @@
 """The recovery bundle as the witness of real nodes whose power, volumes or folders all fail at once."""
 
+import asyncio
 import shutil
 import signal
 import time
+from unittest.mock import AsyncMock, patch
 
 import pytest
 from click.testing import CliRunner
 
 from efface import Client
 from efface.base.errors import Unavailable
+from efface.bundle import succession
+from efface.bundle.stores.folder import FolderStore
+from efface.bundle.tail import Bundle
 from efface.cli.main import main
 from efface.cluster.etcd.notes import memory_path
 from efface.node.local import LocalCluster, NodeGroup
@@ -62,6 +67,17 @@ def test_a_backup_of_the_whole_folder_needs_the_word_wherever_it_is_known_to_be_
         cluster.wait_healthy()
         listed = client.certificate(client.erase("acme", "gone").wait(60)[0].id)["custodians"]
         assert ("restore", "abandoned") in {(each["kind"], each["outcome"]) for each in listed}
+
+
+def test_no_process_finishes_the_move_in_a_backup_that_was_taken_during_one(tmp_path):
+    folder = tmp_path / "cluster"
+    with LocalCluster(folder, **QUICK) as cluster:
+        cut_power(cluster)
+        bundle = Bundle.of(cluster.configs[0], FolderStore(folder / "recovery/bundle"))
+        with patch.object(succession, "finish_move", AsyncMock()):
+            asyncio.run(succession.move(bundle, FolderStore(folder / "new")))
+        shutil.copytree(folder.rename(tmp_path / "backup"), folder)
+        is_refused(cluster, b"efface cluster trust-backup")
 
 
 def test_empty_and_old_folders_are_refused_and_a_bare_majority_starts(tmp_path):

@@ -5,7 +5,10 @@ import base64
 import contextlib
 import hashlib
 import json
+import os
 import secrets
+import subprocess
+import sys
 from unittest.mock import AsyncMock, patch
 from xml.etree import ElementTree
 
@@ -143,6 +146,17 @@ async def test_a_proxys_refusal_does_not_show_its_password():
         with pytest.raises(ArchiveError, match="407") as failure:
             await bucket.versioning()
     assert "hidden" not in str(failure.value)
+
+
+def test_a_command_that_ends_right_after_its_last_call_is_not_aborted(minio):
+    """On one core, the library's thread is most often still at work when the call has returned."""
+    program = (
+        "import asyncio, os; from efface.bundle.stores.s3 import BucketStore;"
+        "os.sched_setaffinity(0, [min(os.sched_getaffinity(0))]);"
+        "asyncio.run(BucketStore('s3://efface/a', os.environ).get('absent'))"
+    )
+    commands = [subprocess.Popen([sys.executable, "-c", program], env=os.environ | minio) for _ in range(12)]
+    assert {command.wait() for command in commands} == {0}
 
 
 async def eventually(look) -> None:

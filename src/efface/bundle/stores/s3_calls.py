@@ -4,9 +4,12 @@ So while the two clocks are far apart, the same calls are signed here instead. T
 """
 
 import asyncio
+import atexit
+import time
 from collections.abc import Awaitable, Callable, Mapping
 from datetime import datetime, timedelta
 from email.utils import parsedate_to_datetime
+from functools import cache
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 from xml.etree import ElementTree
 
@@ -22,6 +25,7 @@ T = TypeVar("T")
 
 CALL_S = 120.0
 PARALLEL_WRITES = 16
+LINGER_S = 0.1
 
 
 class Listed(NamedTuple):
@@ -30,8 +34,18 @@ class Listed(NamedTuple):
     modified: datetime
 
 
+@cache
+def _linger_at_exit() -> None:
+    """obstore's thread needs the interpreter for a moment after it has handed over a result, or aborts the process.
+
+    The library has no call that waits for that thread.
+    """
+    atexit.register(time.sleep, LINGER_S)
+
+
 class _Library:
     def __init__(self, bucket: Bucket, prefix: str) -> None:
+        _linger_at_exit()
         options: ClientConfig = {"proxy_url": bucket.proxy} if bucket.proxy else {}
         options |= {"allow_http": bucket.endpoint.startswith("http://"), "timeout": timedelta(seconds=CALL_S)}
         self._s3 = S3Store(

@@ -107,8 +107,8 @@ class Revocations:
         try:
             async with asyncio.timeout(LOOK_S):
                 first = Bundle.of(self._env.config, self._open_store(self._env.settings.bundle_path))
-                bundle, tail = await follow_moves(first, self._open_store)
-                if tail is None or tail.origin != known.origin:
+                bundle, tail = await follow_moves(first, self._open_store, only_reads=True)
+                if tail is None or tail.origin != known.origin or tail.is_incoming:
                     return not known.shared
                 after = max(known.holds, self._read[1] if self._read[0] == tail.origin else 0)
                 async for page in bundle.pages(tail, after):

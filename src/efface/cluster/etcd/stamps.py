@@ -185,7 +185,8 @@ class Stamper:
         place = self._notes.bundle_moved_to or self._config.settings.bundle_path
         with contextlib.suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(LOOK_S):
-                tail = (await follow_moves(Bundle.of(self._config, open_store(place)), open_store))[1]
+                first = Bundle.of(self._config, open_store(place))
+                tail = (await follow_moves(first, open_store, only_reads=True))[1]
             if tail and tail.position:
                 return tail.stamps.get(self._me, 0)
         return None
