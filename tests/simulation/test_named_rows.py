@@ -5,8 +5,9 @@ import asyncio
 import pytest
 
 from efface.base.errors import Refused
+from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
-from tests.simulation.test_outside_stores import adopted, source
+from tests.simulation.test_outside_stores import adopted, go_back, source, sweep
 
 
 async def shown(app):
@@ -68,3 +69,30 @@ async def test_each_key_is_judged_by_its_own_people_over_shards_tenants_and_call
     assert await asyncio.gather(*asking) == expected
     with pytest.raises((Refused, ValueError), match="one list for each key"):
         await app.client.call(b"POST", "/v1/tenants/one/gate", dict, b'{"keys": ["a", "b"], "subjects": [["p"]]}')
+
+
+@simulated(shards=3)
+async def test_a_records_people_outlast_a_restore_a_redaction_a_spread_and_failovers(shop):
+    app, crowd = await adopted(shop), [f"p{at}" for at in range(40)]
+    await shop.put(*(record(f"r{at}", "text " * 200) for at in range(40)))
+    await app.publish("early", source("a", "bob"))
+    snapshot = await shop.snapshot()
+    app.rows["early"]["sources"][0]["subjects"] = ["bob", "cy"]
+    await app.purger.run_once(check=True)
+    await go_back(shop, snapshot)
+    await sweep(app)
+    for person in crowd:
+        await app.publish("crowd", source("c", person))
+    app.rows["crowd"]["sources"][0]["subjects"] = crowd
+    await shop.put(record("d", "more", who="dee", revision=1))
+    [redacted] = (await shop.put(record("d", "less", who="eve", revision=2, redact=True))).results
+    for person in "dee", "eve":
+        app.write(f"{person}'s", [source("d", person, 2)], [redacted.key])
+    await shop.spread(3)
+    for machine in shop.world.machines.values():
+        assert await shown(app) == {"early", "crowd", "eve's"}
+        machine.kill(power=False)
+        machine.start()
+        await shop.settle()
+    await shop.erase("p39")
+    assert await shown(app) == {"early", "eve's"}
