@@ -31,6 +31,7 @@ class Life:
         self.erased: set[str] = set()
         self.summaries: dict[str, list[str]] = {}
         self.snapshots: dict[str, set[str]] = {}  # oldest first
+        self.base = ""
         self.has_lost_nodes = False
 
     def some(self, among, most):
@@ -59,7 +60,8 @@ class Life:
         await self.shop.spread(min(len(self.shop.shards) + 1, SHAPE["shards"]))
 
     async def snapshot(self):
-        self.snapshots[await self.shop.snapshot()] = set(self.living)
+        self.base = await self.shop.snapshot()
+        self.snapshots[self.base] = set(self.living)
 
     async def move(self):
         operation = await reach("a move to begin", lambda: move(self.shop.world))
@@ -67,10 +69,13 @@ class Life:
         adopt_places(self.shop.world)
 
     async def restore(self):
+        """The bundle has the writes since the snapshot that was last taken or restored."""
         name = self.random.choice(list(self.snapshots))
-        await self.shop.restore(name)
-        await self.shop.settle()
-        self.living, self.has_lost_nodes = self.snapshots[name] - self.erased, False
+        with losing_writes() if self.loses_writes else contextlib.nullcontext():
+            await self.shop.restore(name)
+            await self.shop.settle()
+        since = self.living if name == self.base and not self.loses_writes else set()
+        self.living, self.base, self.has_lost_nodes = (self.snapshots[name] | since) - self.erased, name, False
 
     async def give_up(self):
         """The shard gets back what the newest snapshot has. After a restore, that may be more than it had."""

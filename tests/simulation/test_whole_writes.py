@@ -155,8 +155,8 @@ def test_no_loss_gives_a_record_the_person_of_a_write_that_had_no_effect(loss, n
 @simulated()
 async def test_no_write_of_the_record_is_acknowledged_until_the_bundle_has_its_new_subject(shop):
     both = s.Record("r", ["ann", "bob"], [s.Chunk("secret")])
-    await shop.store(record("r", "plain", who="ann"), s.Record("old", ["cat"]))
-    await shop.store(s.Record("old", ["cat", "dan"]))
+    await shop.store(record("r", "plain", who="ann"), record("old", "first", who="cat"))
+    await shop.store(s.Record("old", ["cat", "dan"], [s.Chunk("first")]))
     with bundle_away(shop):
         assert not await shop.is_stored(both)
         results = (await shop.put(both, s.Record("old", ["cat", "dan"], [s.Chunk("edited")]))).results
