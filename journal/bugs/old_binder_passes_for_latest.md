@@ -14,6 +14,7 @@ has a gap, as a lost one does: a new primary saves the facts again, a give-up wa
 | --- | --- |
 | Count only deletions | An old binder also lacks first subjects, and from seven nodes up whole writes. |
 | Write the count beside the binder, not after it | A crash between the two would look like an old binder. |
+| Write two whole binders side by side | It saves the wait, but doubles the bytes, and a new primary would have to fence both. It was not built. |
 | Write the count after the reply | The last write before a crash would stay uncovered. |
 
 **Tests.** tests/simulation/test_old_binders.py.

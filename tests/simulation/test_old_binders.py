@@ -11,6 +11,7 @@ from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
 from tests.simulation.test_facts import restored, sheets_of
 from tests.simulation.test_following import deletion
+from tests.simulation.test_starts_on_backups import is_doubted
 
 
 @pytest.mark.parametrize("write", [deletion("a"), record("new", "text")], ids=["deletion", "first subject"])
@@ -23,6 +24,10 @@ async def test_a_binder_that_is_put_back_alone_does_not_pass_for_the_latest(shop
     shop.bundle.objects.update(old)
     with pytest.raises(ConfigError, match=f"{binder_of(0)} is an old copy"):
         await shop.restore(taken)
+    shop.world.trusts_backups = True
+    await shop.restore(taken)
+    await shop.settle()
+    assert await is_doubted(shop)
 
 
 @simulated(nodes=7)

@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import astuple, replace
 
 from efface.base.config.settings import ConfigError
-from efface.bundle import carbons
+from efface.bundle import backups, carbons
 from efface.bundle.facts import (
     Binder,
     Did,
@@ -26,10 +26,13 @@ from efface.cluster.control import commands as c
 from tests.set_up import need
 from tests.simulation import restoring
 from tests.simulation.archive import items_in_carbons
+from tests.simulation.bundling import Backup, running_on
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
+from tests.simulation.test_bundle import restart_all
 from tests.simulation.test_facts import binders_of, facts_of, fill_a_sheet, restored
 from tests.simulation.test_following import deletion
+from tests.simulation.test_starts_on_backups import put_back, stop_all
 
 FIELDS_OF_0_3_0 = 12
 HOW = ["unsigned", "under another key", "with the primary's public key"]
@@ -183,3 +186,40 @@ async def test_a_restore_needs_the_operators_word_for_a_sheet_that_is_sealed_ane
         shop.bundle.objects[sheet_of(0, key)] = seal_sheet(key, {})
     with pytest.raises(ConfigError, match="has lost facts"):
         await shop.restore(taken)
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+@simulated()
+async def test_old_folders_serve_no_record_whose_deletion_a_later_primary_has_signed(shop, fails_over):
+    await shop.store(record("a", "secret"))
+    await asyncio.sleep(20)
+    backup = Backup(shop.world)
+    if fails_over:
+        await shop.fail_over(0)
+    await shop.store(deletion("a"))
+    with running_on(shop.world, backup):
+        assert not await within(40, lambda: shop.once("get_record", id="a"))
+        assert any(fact.did is Did.DELETE for fact in facts_of(shop))
+
+
+@simulated(nodes=7)
+async def test_a_give_up_lacks_nothing_after_a_bundle_is_put_back_whose_binder_is_under_a_dropped_key(shop):
+    await shop.store(record("a", "secret"), record("b", "first"))
+    await shop.snapshot()
+    objects, signer = dict(shop.bundle.objects), binder_in(shop).signer
+    await shop.store(deletion("a"))
+    for text in "second", "third":
+        await shop.fail_over(0)
+        await shop.store(record("b", text))
+    need(signer not in shop.world.etcd.state.bundle.signers[0], "a key that the log has dropped")
+    await shop.settle()
+    stop_all(shop)
+    put_back(shop.bundle, objects)
+    need(await backups.trust(Bundle.of(shop.world.config, shop.bundle)), "a copy")
+    await restart_all(shop.clients)
+    await shop.store(record("c", "text"))
+    await asyncio.sleep(30)
+    lose_the_shard(shop)
+    await shop.give_up_first_shard()
+    assert await within(60, lambda: shop.has_text("b", "third"))
+    assert not await shop.found("secret")

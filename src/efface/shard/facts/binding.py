@@ -58,6 +58,7 @@ class Binding:
         self._shard, self._term, self._mark = replica.number, replica.shard.term, secrets.token_bytes(8)
         self._key = Ed25519PrivateKey.from_private_bytes(new_key())
         self._signer = self._key.public_key().public_bytes_raw()
+        self._is_key_bundled = True  # false from the proposal of its key until the bundle has that
         self.held = Binder()  # as it has last written it
         self.is_sure = False  # that the bundle has no other, unless somebody has put an old one there
         self._tag: str | None = None
@@ -116,9 +117,14 @@ class Binding:
         return self._state.version >= c.BinderKey.since and (self._signer not in signers or ANY_KEY in signers)
 
     async def _log_key(self, found: Binder) -> None:
+        """The bundle has the key before any binder under it. Old folders would otherwise take that one for damaged."""
         if self._lacks_key:
-            position = await self.propose(c.BinderKey(self._shard, self._signer, found.signer))
-            await self._replica.follower.published(position)
+            self._is_key_bundled = False
+            await self.propose(c.BinderKey(self._shard, self._signer, found.signer))
+        if not self._is_key_bundled:
+            await self._replica.follower.published(position := self._state.position)
+            await self._replica.follower.bundled(position)
+            self._is_key_bundled = True
 
     async def hash_old_sheets(self) -> None:
         """Those that 0.3.0 has listed, as they are now."""
