@@ -21,3 +21,14 @@ before the snapshots' purge, the roll-up stays set aside, with no content, until
 **An erasure after the restore** took both in the same way, if it came before the parent was posted again. The door now leaves such a parent
 a vacant outline with no name in place of its stub (`last_stub`), unless its name was the erased person's, which bars the post too.
 The test is `test_a_roll_up_awaits_a_lost_post_though_its_former_record_is_erased_after_the_restore`.
+
+**Three siblings** were found by another tester (a model). Their tests are in tests/simulation/test_replaced_parents.py.
+
+| What happened | Fix |
+| --- | --- |
+| The replaced parent was itself a roll-up, whose former parents were erased. The door kept its outline, so the replay did not note its lost post, and then removed it with its children. | The replay notes the lost post on such an outline too. |
+| A preview called the children lost, though they stay set aside. | The preview and the certificate's count ask the door's own rule (`awaited_post`). |
+| Earlier snapshots kept the erased parent's name, since their purge took the vacant outline for one that will be rebuilt. | The purge takes every row of an artifact whose outline has no name. |
+
+**What is left.** That purge also takes the vacant outline from a snapshot, and a snapshot that shares the parent's row with an earlier one never has it.
+So a second restore before the parent is posted again may remove the roll-up, which its client must then post again too.

@@ -7,6 +7,7 @@ import pytest
 from efface.api import schemas as s
 from efface.snapshots.erase.purge import _Search
 from tests.set_up import need
+from tests.simulation.archive import words_in_snapshots
 from tests.simulation.bundling import Backup
 from tests.simulation.folders import but, remains_on_disks, restore_folders
 from tests.simulation.plain import record, summary
@@ -15,6 +16,7 @@ from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_facts import restored
 from tests.simulation.test_folder_forks import lose
 from tests.simulation.test_following import deletion, note
+from tests.simulation.words import make_word
 
 REFRESH_S = 4
 DAYS = {"monday": "a", "tuesday": "b"}
@@ -231,3 +233,63 @@ async def test_old_folders_keep_a_roll_up_of_a_replaced_parent_whose_former_reco
     await restore_folders(shop, backup)
     assert not await shop.found("canary") and not remains_on_disks(shop, "canary")
     assert await month_after(shop, *posts) == "new monday + new tuesday"
+
+
+@pytest.mark.parametrize("was_deleted", [False, True])
+@pytest.mark.parametrize("erased_before", [["a", "b"], ["a"], []], ids=["both", "one", "neither"])
+@pytest.mark.parametrize("source", ["a snapshot", "folders"])
+@simulated()
+async def test_a_roll_up_awaits_a_replaced_roll_up_whose_former_parents_are_erased(
+    shop, source, erased_before, was_deleted
+):
+    await post_month(shop)
+    await shop.store(posted("friday", "c", "friday"), posted("other", "c", "other"))
+    await over(shop, "month", "week", "other")
+    taken, backup = await shop.snapshot(), Backup(shop.world)
+    if was_deleted:
+        await shop.store(s.Artifact("week", deleted=True))
+    await over(shop, "week", "friday")
+    await shop.store(s.Artifact("other", deleted=True))
+    for parent in erased_before:
+        await shop.certificate(await shop.erase(f"of {parent}"))
+    await shop.work(10 * REFRESH_S)
+    need(await shop.text("month"), "a roll-up that lives until the loss")
+    await (restored(shop, taken) if source == "a snapshot" else restore_folders(shop, backup))
+    for parent in DAYS.values():
+        await shop.certificate(await shop.erase(f"of {parent}"))
+    await shop.work(2 * REFRESH_S)
+    assert not remains_on_disks(shop, "canary")
+    await over(shop, "week", "friday")
+    await shop.work(2 * REFRESH_S)
+    assert await shop.text("month") == "canary"
+
+
+@pytest.mark.parametrize("has_recipe", [True, False])
+@simulated(nodes=1)
+async def test_a_preview_calls_no_roll_up_lost_that_will_await_a_lost_post(shop, has_recipe):
+    await post_month(shop, has_recipe)
+    taken = await shop.snapshot()
+    await replace_days(shop, "nothing", has_recipe=has_recipe)
+    await restored(shop, taken)
+    targets = [s.Target(f"of {parent}") for parent in DAYS.values()]
+    assert (await shop.ask("preview", s.Preview(targets))).lost_artifacts == list(DAYS)
+    for erasure in (await shop.ask("erase", s.Erase(targets))).erasures:
+        assert (await shop.certificate(erasure.id))["removed"]["summaries_rebuilt"] == 2
+    await shop.work(2 * REFRESH_S)
+    assert await shop.set_aside() == {"week", "month"}
+
+
+@pytest.mark.parametrize("has_recipe", [True, False])
+@simulated()
+async def test_no_snapshot_keeps_the_name_of_an_erased_artifact_that_awaits_a_lost_post(shop, has_recipe):
+    await shop.ask("put_settings", s.Settings(refresh_after_s=REFRESH_S))
+    await shop.store(record("a", "first"), record("c", "third"))
+    await shop.store(posted(name := make_word("t", 1), "a", "canary", has_recipe))
+    await over(shop, "month", name)
+    taken = await shop.snapshot()
+    await shop.store(post := posted(name, "c", "new", has_recipe))
+    await restored(shop, taken)
+    await shop.snapshot()
+    await shop.certificate(await shop.erase("of a"))
+    assert not remains_on_disks(shop, name) and name not in await words_in_snapshots(shop.world, unshown=True)
+    assert await month_after(shop, post) == "new"

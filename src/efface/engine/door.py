@@ -231,14 +231,17 @@ def artifact_stub(inside: Surroundings, item: Item, is_awaited: Callable[[bytes]
 
 
 def last_stub(inside: Surroundings, item: Item) -> Item:
-    """A head with no body, unless a lost post may come again for its children. Its name may bar that post."""
-    head, body = item.head, item.body
-    superseded_at = artifact_detail(body.detail).superseded_at if body else 0
-    outline = (
-        vacant_outline(superseded_at) if body and superseded_at and not inside.names_erased_person(head, body) else None
-    )
+    """A head with no body, unless a lost post may come again for its children."""
+    head, post = item.head, awaited_post(inside, item)
     sources = for_stub(head.sources, is_erased=inside.lineage.judge(head).is_dead)
-    return Item(replace(head, sources=sources, job="", purged=True), outline)
+    return Item(replace(head, sources=sources, job="", purged=True), vacant_outline(post) if post else None)
+
+
+def awaited_post(inside: Surroundings, artifact: Item) -> int:
+    """The seqno of its lost post, or 0 if it has none or its name bars that. Until then it stays a parent."""
+    body = artifact.body
+    superseded_at = artifact_detail(body.detail).superseded_at if body else 0
+    return superseded_at if body and superseded_at and not inside.names_erased_person(artifact.head, body) else 0
 
 
 def can_rebuild(inside: Surroundings, artifact: Item, has_future: Callable[[bytes], bool]) -> bool:

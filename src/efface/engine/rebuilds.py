@@ -10,7 +10,7 @@ import numpy as np
 from efface.base.items import Item, Kind, artifact_detail
 from efface.base.tasks import paced, paced_by
 from efface.engine.catalog import Catalog
-from efface.engine.door import Surroundings, can_rebuild
+from efface.engine.door import Surroundings, awaited_post, can_rebuild
 from efface.engine.heads import DELETED
 from efface.engine.lineage.encoding import Numbers
 from efface.engine.lineage.sources import parent_numbers
@@ -65,11 +65,11 @@ async def coming_back(slice_: Slice, artifacts: set[bytes], find_undeleted: Find
 
     Raises Unavailable if the slice closes meanwhile.
     """
-    catalog, verdicts = slice_.catalog, dict[bytes, bool]()
+    catalog, returning, gone = slice_.catalog, set[bytes](), set[bytes]()
     survivors = Survivors(catalog, slice_, find_undeleted)
 
     def has_future(parent: bytes) -> bool:
-        return verdicts[parent] if parent in verdicts else catalog.has_future(parent)
+        return parent not in gone and catalog.has_future(parent)
 
     def weight_of(key: bytes) -> int:
         return max(STEP_BYTES // STEP_ITEMS, slice_.stored_bytes(key))
@@ -81,5 +81,8 @@ async def coming_back(slice_: Slice, artifacts: set[bytes], find_undeleted: Find
         items = list(map(slice_.stored, keys))
         kept = await survivors.in_each(list(map(parent_numbers, items)))
         for key, item, keeps_record in zip(keys, items, kept, strict=True):
-            verdicts[key] = catalog.alive(key) is not None or will_rebuild(slice_, item, has_future, keeps_record)
-    return set(filter(verdicts.get, artifacts))
+            if catalog.alive(key) is not None or will_rebuild(slice_, item, has_future, keeps_record):
+                returning.add(key)
+            elif not awaited_post(slice_, item):
+                gone.add(key)
+    return returning & artifacts

@@ -11,7 +11,7 @@ from efface.base.items import Body, Head
 from efface.base.tasks import paced, paced_by
 from efface.cluster.control.redactions import Redaction
 from efface.engine.catalog import Catalog, DeadNumbers
-from efface.engine.door import can_rebuild
+from efface.engine.door import awaited_post, can_rebuild
 from efface.engine.lineage.edges import Edges, with_descendants
 from efface.engine.lineage.encoding import Numbers, decode
 from efface.engine.lineage.sources import Ref, key_of, parent_numbers, unpack
@@ -96,10 +96,11 @@ async def lost_with(view: View, targets: set[bytes], find_undeleted: FindUndelet
         kept = await survivors.in_each(list(map(parent_numbers, artifacts)))
         for artifact, keeps_record in zip(artifacts, kept, strict=True):
             if not will_rebuild(afterwards, artifact, afterwards.has_future, keeps_record):
-                afterwards.gone.add(artifact.head.key)
+                if not awaited_post(afterwards, artifact):
+                    afterwards.gone.add(artifact.head.key)
                 if not catalog.is_dead(artifact.head) or can_rebuild(now, artifact, now.has_future):
                     lost.add(artifact.head.key)
-                else:  # an earlier erasure has taken it, and it only awaits its purge
+                elif not awaited_post(now, artifact):  # an earlier erasure has taken it, and it only awaits its purge
                     now.gone.add(artifact.head.key)
     return Lost(lost, await _with_surviving_ancestor(view, lost, survivors))
 

@@ -125,11 +125,18 @@ def _lives_on(view: View, stub: Head) -> bool:
     return not stub.seqno or (stub.deleted and view.shard != view.context.state.tenants[view.tenant].shards[0])
 
 
+def _is_gone(view: View, head: Head) -> bool:
+    """One that only awaits a lost post for its children's sake has no name left, so no snapshot may keep that."""
+    if head.key in view.catalog.vacant and (outline := view.outline(head.key)) and outline.body:
+        return not outline.body.id
+    return head.purged and not view.catalog.has_future(head.key)
+
+
 async def _list_gone_artifacts(view: View, call: calls.ListGoneArtifacts) -> calls.GoneArtifacts:
     catalog, gone = view.catalog, dict[bytes, int]()
     end = _page_end(call.first_bucket, len(catalog.artifact_keys))
     async for keys in paced(list(catalog.artifact_keys), SCAN_HEADS):
         page = [key for key in keys if call.first_bucket <= bucket_of(key) < end]
         heads = (head for head in map(catalog.heads.get, page) if head and not _lives_on(view, head))
-        gone |= {head.key: head.seqno for head in heads if head.purged and not catalog.has_future(head.key)}
+        gone |= {head.key: head.seqno for head in heads if _is_gone(view, head)}
     return calls.GoneArtifacts(b"".join(gone), end % BUCKETS, list(gone.values()))

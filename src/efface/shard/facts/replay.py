@@ -59,8 +59,8 @@ async def _remove_orphans(primary: Primary, tenant: bytes) -> None:
     async for keys in paced(catalog.parents_first(filter(catalog.parents.__contains__, catalog.recipes)), KEYS_A_STEP):
         for key in keys if not primary.state.tenants[tenant].gone else ():
             slice_ = primary.slice(tenant)
-            if not slice_.catalog.alive(key) and not (stub := artifact_stub(slice_, slice_.stored(key))).body:
-                primary.adopt(tenant, [Item(replace(stub.head, seqno=stub.head.seqno + 1), None)])
+            if not slice_.catalog.alive(key) and not (stub := artifact_stub(slice_, slice_.stored(key))).head.job:
+                primary.adopt(tenant, [Item(replace(stub.head, seqno=stub.head.seqno + 1), stub.body)])
 
 
 def _numbered(slice_: Slice, item: Item, seqno: int, fact: Fact) -> Item:
@@ -125,8 +125,8 @@ def _place(fact: Fact) -> tuple[int, ...]:
 
 def _items(primary: Primary, slice_: Slice, facts: list[Fact]) -> list[Item]:
     first, last = facts[0], facts[-1]
-    if last.did is Did.REPLACE_ARTIFACT and (superseded := _superseded(primary, slice_, last.key, last.order[0])):
-        return [superseded] if first is last and slice_.catalog.alive(last.key) else vacated(slice_, superseded)
+    if last.did is Did.REPLACE_ARTIFACT and (items := _superseded(primary, slice_, last, first is not last)):
+        return items
     if first.did is Did.REPLACE_ARTIFACT:
         return []
     if first.did is Did.DELETE_ARTIFACT:
@@ -147,14 +147,19 @@ def _items(primary: Primary, slice_: Slice, facts: list[Fact]) -> list[Item]:
     return [lost_record(last.key, last.subjects, last.had_text)] if last.subjects and not is_known else []
 
 
-def _superseded(primary: Primary, slice_: Slice, key: bytes, seqno: int) -> Item | None:
-    """Of one that is deleted or erased only a place among its children's parents stays. None if it needs none."""
+def _superseded(primary: Primary, slice_: Slice, post: Fact, was_deleted: bool) -> list[Item]:
+    """Of one that is deleted or erased for good only a place among its children's parents stays, if it has any."""
+    key, seqno, catalog = post.key, post.order[0], slice_.catalog
     artifact = slice_.stored(key)
-    if not (slice_.catalog.alive(key) or key in slice_.catalog.recipes) and key in slice_.catalog.children:
-        is_erased = slice_.lineage.judge(artifact.head).is_dead or not artifact.head.deleted
-        sources = next_sources(primary, slice_, key) if is_erased else artifact.head.sources
-        return Item(replace(artifact.head, sources=sources, purged=False, deleted=False), vacant_outline(seqno))
-    return None if slice_.catalog.is_dead(artifact.head) else with_detail(artifact, superseded_at=seqno)
+    if catalog.alive(key) or (key in catalog.recipes and not was_deleted):
+        marked = with_detail(artifact, superseded_at=seqno)
+        return vacated(slice_, marked) if was_deleted else [marked]
+    if key not in catalog.children:
+        return []
+    is_erased = slice_.lineage.judge(artifact.head).is_dead or not artifact.head.deleted
+    sources = next_sources(primary, slice_, key) if is_erased else artifact.head.sources
+    head = replace(artifact.head, sources=sources, purged=False, deleted=False)
+    return vacated(slice_, Item(head, vacant_outline(seqno)))
 
 
 def _marked_if_undone(first: Fact, last: Fact, item: Item) -> Item:

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from efface.base.items import Head, Item, Kind, outline_of
+from efface.base.items import Head, Item, Kind, artifact_detail, outline_of
 from efface.base.job_states import Job, State, with_job
 from efface.base.tasks import paced
 from efface.engine.door import last_stub
@@ -41,7 +41,7 @@ def deletion_of(primary: Primary, slice_: Slice, artifact: bytes) -> list[Item]:
 def vacated(slice_: Slice, artifact: Item) -> list[Item]:
     """As `deletion_of`, but its children keep it as a parent."""
     outline = Item(replace(artifact.head, chunks=0), outline_of(body_of(artifact)))
-    job = Job(State.BUILD_ASIDE if artifact.head.key in slice_.catalog.recipes else State.NONE)
+    job = Job(State.BUILD_ASIDE if artifact_detail(body_of(artifact).detail).recipe else State.NONE)
     vacant = with_job(with_detail(outline, is_vacant=True), job)
     return [*states.children_to_refresh(slice_, artifact.head.key, is_posted=False), vacant]
 
