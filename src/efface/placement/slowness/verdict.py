@@ -37,6 +37,7 @@ WELL_S = 4.0  # for so long, and for its probation, a slow node must pass every 
 WELL_RETEST_S = 1.0
 JUST_STALLED_S = 1.0
 PEERS_TEST_S = 5.0
+PEERS_RETEST_S = 1.0  # on the link, which holds up their answers if it is lossy
 PEERS_BELIEVED_S = 10.0  # by a node that is slow already, so that it does not keep its peers busy
 
 
@@ -103,16 +104,26 @@ class Slowness:
                 rest_s = LEAST_REST_S
 
     async def _keeps_standing_out(self, resource: Resource, first_s: float) -> bool:
-        last_s = first_s
+        last_s, usual = first_s, None
         lasting_s = 0.0 if resource is self._link and self._link.was_down else LASTING_S  # an outage has lasted already
         while last_s <= first_s + lasting_s:
             await asyncio.sleep(RETEST_S)
             last_s = now_s()
-            own, usual = await attempt_all([self._test(resource), self._test_peers(resource)])
+            own, usual = await attempt_all([self._test(resource), self._retest_peers(resource, usual)])
             if not (own and usual and _stands_out(resource, own, usual)):
                 return False
         # A stopped node asks its peers late, so they may have taken their tests after the end of what stopped them all.
         return resource is not self._cores or await self._fails_alone(resource)
+
+    async def _retest_peers(self, resource: Resource, previous: Result | None) -> Result:
+        """A link that has just stood out is held against the peers' previous result if it delays their next."""
+        if previous is None or resource is not self._link:
+            return await self._test_peers(resource)
+        try:
+            async with asyncio.timeout(PEERS_RETEST_S):
+                return await self._test_peers(resource)
+        except TimeoutError:
+            return previous
 
     async def _fails_alone(self, resource: Resource) -> bool:
         own = await attempt(self._test(resource))
