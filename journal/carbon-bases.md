@@ -24,9 +24,9 @@ snapshot. Any other builds on the first snapshot that begins afterwards. From th
 | --- | --- | --- |
 | Who begins the snapshot? | The snapshots' leader | Each primary did, once a minute, with no back-off and only if there was one already. |
 | Does it count as a scheduled one? | No. It is *interim*, and goes once a later one is whole | During an import, seven snapshots by size would push out a week's dailies. |
-| The first write? | It waits up to 10 s for the archive to open | Carbons with no archive, which no certificate would list if the bundle were abandoned. Waiting for good, since only the bundle may stop writes. |
+| The first write? | Its carbon needs only the snapshots' key, whose name stands in for the marker. An abandoned bundle is then listed under the move's name | At first, writes waited 10 s for the archive, and then went on without carbons: a give-up lost them. Refusing them would let the snapshots' place stop writes. |
 | A first snapshot that fails? | The archive stays open while there are carbons | Closing it dropped them. |
-| Growth? | Carbons begin when the seventh node is added, and the cluster is not healthy until the snapshot is whole | Keeping that node `added`: the commands take that state to mean that it has never run. |
+| Growth? | Carbons begin when the seventh node is added. It logs its first start only once they have begun and their snapshot is whole | At first it joined at once, and status only said that large shards were exposed. |
 | A dip to six? | Carbons go on until the next snapshot | Keeping the old ones and making no more. A purge must make new ones anyway. |
 | The carbons of 0.3.0? | They stay, and get a new snapshot | Their `builds_on` may be a wrong 0. |
 
@@ -38,8 +38,8 @@ binder still serves its facts and its carbon. Jobs' results now wait for the bun
 A new primary copies what earlier terms have left before it lets any replica show that. It skips this if its own replica was serving and held nothing back,
 so reads outlast a failover while the bundle is away. After a restart of the primary, that replica answers only once the bundle does.
 
-There is one exception. A carbon is listed only once its changes are committed, a commit waits for a silent replica, and the last but one is dropped only when a
-spare is trusted. So that spare waits for no carbon, and may show a change early. Losing that change takes five disks.
+A carbon is listed only once its changes are committed, a commit waits for a silent replica, and the last but one is dropped only when a
+spare is trusted. So that spare cannot wait for carbons. At first it showed such a change early. Now it is trusted first, and answers readers only once they are listed.
 
 ## A restore
 
@@ -50,9 +50,12 @@ seal all items again to the new key. The restored cluster makes carbons until it
 A carbon is now listed only once the bundle has the log entries that its items rely on: their tenant's ranges, model and erasures.
 
 A restore from folders takes the carbons too, unless a loss may have forked the folders. That merge gives records new numbers, which the carbons' artifacts would not cite.
+It also gives a record that has changed its shard a seqno above every carbon's, so at first the folders' old version won, with no warning. Such a record
+is now compared by its version.
 
 ## Wrong guesses
 
 - The interim snapshot was first kept until a later automatic one. With the schedule off, it then kept every marker of a deletion from being forgotten.
+  So did the last interim one, which is now replaced after `deleted_keep_s`.
 - One test of two eras failed once clusters had a snapshot from the start. It fails under 0.3.0 too if it takes one: both nodes of the old side have then
   forked from the new log, and their shard waits for its third node. That is listed among the known issues.

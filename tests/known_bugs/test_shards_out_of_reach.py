@@ -1,10 +1,13 @@
 """A majority of the nodes is up, and none of them has a shard's last writes."""
 
 import asyncio
+from unittest.mock import patch
 
 from tests.known_bugs.marks import known_bug
+from tests.simulation.faults import Faults
 from tests.simulation.plain import record
-from tests.simulation.scripted import simulated, within
+from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.test_recovery import LOST, apart
 
 
 @known_bug("lost_shard_holds_erasures")
@@ -34,3 +37,15 @@ async def test_a_shard_whose_only_whole_copy_is_gone_serves_again_with_no_operat
     shop.lose("n3")
     await shop.erase("nobody")  # the other two are a working majority
     assert await within(60, lambda: shop.once("get_record", id="late")), (await shop.ask("cluster")).problems
+
+
+@known_bug("forked_replicas_await_the_third")
+@patch("efface.base.config.voters.MOST_VOTERS", 3)
+@simulated(nodes=7, voters=3)
+async def test_a_shard_serves_without_its_third_node_after_the_other_two_have_left_a_fork(shop):
+    await shop.store(record("a", "text"))
+    with Faults(shop.clients).cut(apart(LOST)):  # these two voters log the first snapshot, and the rest do not hear
+        await reach("a new era", lambda: shop.world.machines["n4"].era.number)
+        await reach("a start in it", lambda: not {"n4", "n5"} <= set(shop.world.etcd.state.awaited))
+        shop.lose("n3")
+    assert await within(300, lambda: shop.once("get_record", id="a"), 5)

@@ -41,7 +41,7 @@ def losing_writes() -> Any:
 
 
 def without_interim_snapshots() -> Any:
-    """Decorates a test that needs seven nodes and no snapshot but its own. Carbons then begin with its first."""
+    """Decorates a test that needs seven nodes and no snapshot but its own."""
     return patch("efface.cluster.control.carbons.need_snapshot", lambda _: False)
 
 

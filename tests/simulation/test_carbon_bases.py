@@ -3,17 +3,21 @@
 import asyncio
 import contextlib
 from dataclasses import replace
+from functools import partial
 from unittest.mock import AsyncMock, patch
 
 import pytest
 
 from efface.api import schemas as s
 from efface.base.errors import Refused
+from efface.base.tasks import attempt
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control.carbons import need_snapshot
+from efface.placement import plan
 from efface.shard.facts import carbons
 from efface.shard.facts.upkeep import TIDY_S
 from efface.snapshots.election import Election, NotShared
+from efface.snapshots.take import schedule
 from efface.snapshots.take.taking import Taking
 from tests.set_up import need
 from tests.simulation.archive_faults import impaired, move_to
@@ -26,6 +30,7 @@ from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_carbons import begin, copied
 from tests.simulation.test_facts import binders_of, restored
 from tests.simulation.test_following import deletion, note
+from tests.simulation.test_markers import KEEP_S, is_forgotten
 
 
 def no_shard_is_small():
@@ -34,6 +39,25 @@ def no_shard_is_small():
 
 def snapshots_hang():
     return patch.multiple(Taking, has_step=lambda *_: False, step=AsyncMock())
+
+
+def no_snapshot_begins():
+    return patch.object(Election, "prove_shared", AsyncMock(side_effect=NotShared("n2 cannot see it")))
+
+
+def listing_no_carbons(shop):
+    swap = shop.bundle.swap
+
+    async def swap_no_facts(name: str, *rest) -> str:
+        if name.startswith("facts/") and not name.endswith("binder"):
+            raise ArchiveError("it does not answer")
+        return await swap(name, *rest)
+
+    return patch.object(shop.bundle, "swap", swap_no_facts)
+
+
+def has_failed_snapshot(shop) -> bool:
+    return any(one.state == "failed" for one in shop.world.etcd.state.snapshots.by_id.values())
 
 
 async def give_up(shop) -> s.GivenUp:
@@ -91,37 +115,87 @@ async def test_a_write_before_the_first_snapshot_outlasts_the_disks_of_three_nod
         assert await within(60, lambda: shop.has_text("a", "text"))
 
 
+@pytest.mark.parametrize("encrypt", [True, False])
+def test_writes_outlast_three_disks_though_no_snapshot_can_begin(encrypt):
+    @simulated(nodes=7, encrypt=encrypt)
+    async def script(shop):
+        with no_snapshot_begins():
+            await shop.store(record("a", "text"), record("hers", CARD, who="ada"))
+            await shop.certificate(await shop.erase("ada"))
+            assert CARD.encode() not in copied(shop)
+            assert (await give_up(shop)).has_copies
+            assert await within(60, lambda: shop.has_text("a", "text"))
+
+    script()
+
+
+@pytest.mark.parametrize("abandon", [False, True])
 @simulated(nodes=7)
-async def test_writes_go_on_with_a_warning_if_no_snapshot_can_begin_and_get_carbons_once_one_can(shop):
-    with patch.object(Election, "prove_shared", AsyncMock(side_effect=NotShared("n2 cannot see it"))):
-        await shop.store(record("a", "text"))
-        assert await within(10, lambda: says(shop, "only on their shards' three disks"))
-    assert await within(120, lambda: b"text" in copied(shop))
+async def test_carbons_with_no_snapshots_move_with_the_bundle_or_are_listed_as_abandoned(shop, abandon):
+    with no_snapshot_begins():
+        await shop.store(record("a", "text"), record("hers", CARD, who="ada"))
+        await reach("the snapshot to fail", lambda: has_failed_snapshot(shop), 0.1)
+    with patch.object(schedule, "interim", lambda *_: []):
+        with contextlib.ExitStack() as mounts:
+            for machine in shop.world.machines.values() if abandon else ():
+                mounts.enter_context(impaired(machine, shop.bundle.place))
+            await move_to(shop.world, s.Places(None, "/new", abandon=abandon))
+        await shop.certificate(erasure := await shop.erase("ada"))
+        assert (CARD.encode() in copied(shop)) == abandon
+        assert bool((await shop.ask("get_erasure", id=erasure)).abandoned) == abandon
+        assert (await give_up(shop)).has_copies
+        assert await within(60, lambda: shop.has_text("a", "text"))
+
+
+@simulated(nodes=7)
+async def test_a_restore_brings_back_carbons_that_began_before_the_first_snapshot(shop):
+    await begin(shop)
+    await shop.store(record("late", "text"))
+    need(binders_of(shop)[0][1].archive != shop.world.etcd.state.snapshots.marker, "a binder that is yet to be tidied")
+    await restored(shop, None)
+    assert await shop.found("text") == ["early", "late"]
 
 
 @simulated(nodes=7)
 async def test_carbons_outlast_a_first_snapshot_that_fails(shop):
     with patch.object(Taking, "_save", AsyncMock(side_effect=ArchiveError("it is full"))):
         await shop.store(record("a", "text"))
-        await reach("the snapshot to fail", lambda: shop.world.etcd.state.snapshots.has_just_failed, 0.1)
+        await reach("the snapshot to fail", lambda: has_failed_snapshot(shop), 0.1)
         assert not await within(10, lambda: b"text" not in copied(shop), 0.1)
 
 
 @pytest.mark.parametrize("is_small", [True, False])
-@simulated(nodes=6)
-async def test_writes_from_before_the_seventh_node_outlast_three_disks_once_the_cluster_is_healthy(shop, is_small):
-    await begin(shop)
-    await shop.store(record("late", "text"))
-    with contextlib.nullcontext() if is_small else no_shard_is_small():
-        with snapshots_hang():
-            (await shop.admit()).start()
-            await reach("the seventh node", lambda: shop.world.etcd.state.size == 7)
-            assert bool(await within(10, lambda: says(shop, "until the next snapshot"))) != is_small
-        while await says(shop, "until the next snapshot"):
-            await asyncio.sleep(1)
-    await shop.settle()
-    await lose_and_give_up(shop)
-    assert await shop.found("text") == ["early", "late"]
+@pytest.mark.parametrize("nodes", [5, 6])
+def test_the_seventh_node_joins_only_once_three_disks_can_be_lost(is_small, nodes):
+    @simulated(nodes=nodes)
+    async def script(shop):
+        await begin(shop)
+        await shop.store(record("late", "text"))
+        with contextlib.nullcontext() if is_small else no_shard_is_small():
+            with snapshots_hang():
+                for machine in [await shop.admit() for _ in range(nodes, 7)]:
+                    machine.start()
+                assert bool(await within(30, lambda: shop.world.etcd.state.size == 7, 0.01)) == is_small
+                assert is_small or (shop.world.etcd.state.size == 6 and await says(shop, "n7 joins once"))
+            await reach("the seventh node", lambda: shop.world.etcd.state.size == 7, 0.01)
+        assert not need_snapshot(shop.world.etcd.state) and shop.world.etcd.state.snapshots.carbon_bases
+        await shop.settle()
+        await reach("seven voters", lambda: not plan.changes(shop.world.etcd.state))
+        await asyncio.sleep(20)  # for etcd to follow
+        assert (await give_up(shop)).has_copies
+        await reach("the shard to serve", lambda: shop.has_text("early", "text"))
+        assert await shop.found("text") == ["early", "late"]
+
+    script()
+
+
+@simulated(nodes=7, deleted_keep_s=KEEP_S)
+async def test_an_interim_snapshot_keeps_no_marker_for_good(shop):
+    await shop.store(record("a", "text"))
+    await reach("an interim snapshot", lambda: shop.world.etcd.state.snapshots.newest_whole)
+    await shop.store(deletion("a"))
+    assert await within(300, lambda: is_forgotten(shop, "a"))
+    assert len(shop.world.etcd.state.snapshots.kept) == 1
 
 
 @simulated(nodes=7)
@@ -139,10 +213,11 @@ async def test_a_cluster_that_has_shrunk_makes_carbons_until_its_next_snapshot(s
 
 @simulated(nodes=7)
 async def test_a_give_up_says_that_writes_are_lost_if_their_snapshot_has_yet_to_be_taken(shop):
+    await begin(shop)
+    shop.archive.objects.clear()
     with no_shard_is_small(), snapshots_hang():
-        with patch.object(Election, "prove_shared", AsyncMock(side_effect=NotShared("n2 cannot see it"))):
-            await shop.store(record("a", "text"))
-        await reach("carbons to begin", lambda: shop.world.etcd.state.snapshots.carbon_bases)
+        await move_to(shop.world, s.Places("/new", abandon=True))
+        await reach("carbons to begin", lambda: shop.world.etcd.state.snapshots.least_base)
         assert not (await give_up(shop)).has_copies
         assert await within(60, lambda: says(shop, "has lost copies of writes"))
 
@@ -169,14 +244,7 @@ async def test_no_reader_is_shown_a_change_that_the_bundle_lacks(shop, fault):
     await shop.snapshot()
     machines, shard = shop.world.machines, shop.shards[0]
     stopped = {"none": [], "a failover": [shard.primary], "a restart of all three": list(shard.members)}[fault]
-    swap = shop.bundle.swap
-
-    async def swap_no_facts(name: str, *rest) -> str:
-        if name.startswith("facts/") and not name.endswith("binder"):
-            raise ArchiveError("it does not answer")
-        return await swap(name, *rest)
-
-    with patch.object(shop.bundle, "swap", swap_no_facts):
+    with listing_no_carbons(shop):
         changes = record("new", "second"), record("edited", "second"), deletion("deleted")
         assert not any(await asyncio.gather(*map(shop.is_stored, changes)))
         for name in stopped:
@@ -190,6 +258,23 @@ async def test_no_reader_is_shown_a_change_that_the_bundle_lacks(shop, fault):
     need(await shop.found("second") == ["edited", "new"], "all the changes to be shown")
     await lose_and_give_up(shop)
     assert await shop.found("second") == ["edited", "new"] and not await shop.text("deleted")
+
+
+@simulated(nodes=7)
+async def test_a_spare_that_replaces_a_silent_replica_shows_no_change_that_the_bundle_lacks(shop):
+    async def is_shown() -> bool:
+        found = [await attempt(shop.through(node).once("get_record", id="a")) for node in shop.shards[0].trusted]
+        return any(one and one.chunks[0].text == "second" for one in found)
+
+    await shop.store(record("a", "first"))
+    await shop.snapshot()
+    backups = set(shop.shards[0].trusted) - {shop.shards[0].primary}
+    with listing_no_carbons(shop):
+        shop.lose(*backups)
+        assert not await shop.is_stored(record("a", "second"))
+        await reach("spares to be trusted", lambda: backups.isdisjoint(shop.shards[0].trusted))
+        assert not await within(20, is_shown)
+    assert await within(30, is_shown)
 
 
 @simulated(nodes=7)
@@ -252,6 +337,27 @@ async def test_a_restore_from_folders_brings_back_the_writes_since_they_were_cop
     await restore_folders(shop, backup, without=without)
     assert await shop.found("text") == ["late", "made"] and await shop.text("early") == "edited"
     assert not await shop.found(CARD)
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+@simulated(nodes=7, shards=3)
+async def test_a_restore_from_folders_keeps_the_edits_of_records_that_have_moved_since(shop, has_ended):
+    await shop.ask("put_tenant", s.TenantSettings(1))
+    names = [f"r{number:02}" for number in range(30)]
+    await shop.store(*(record(name, "text", who=f"of {name}") for name in names))
+    await shop.store(note("old", "made", *names[:10]))
+    await shop.snapshot()
+    backup = Backup(shop.world)
+    await shop.store(*(record(name, "text edited", who=f"of {name}") for name in names[10:]))
+    await (shop.spread(3) if has_ended else shop.ask("put_tenant", s.TenantSettings(3)))
+    await shop.store(note("new", "made", *names[:-1]))
+    await shop.erase("of r29")
+    for restore in partial(restore_folders, shop, backup), partial(restored, shop, None):
+        await restore()
+        assert await shop.found("text") == names[:-1] and await shop.found("edited") == names[10:-1]
+        assert await shop.found("made") == ["new", "old"]
+    await shop.certificate(await shop.erase("of r01"))
+    assert not await shop.found("made")
 
 
 @simulated()

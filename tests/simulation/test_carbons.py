@@ -350,11 +350,11 @@ async def test_carbons_leave_the_room_that_erasures_need(shop):
 @without_interim_snapshots()
 @simulated(nodes=7)
 async def test_a_majority_takes_writes_though_one_of_its_nodes_missed_the_first_snapshot(shop):
-    await shop.store(record("a", "text"))
-    machines, holders = shop.world.machines, list(shop.shards[0].holders)
+    machines, holders = shop.world.machines, list(shop.world.etcd.state.shards[0].holders)
     absent = next(name for name in shop.world.etcd.state.control if name not in holders)
-    machines[absent].kill()
+    machines[absent].kill()  # before the first write, for which the snapshots' key is dealt
     await asyncio.sleep(5)
+    await shop.store(record("a", "text"))
     await shop.snapshot()
     for machine in machines.values():
         machine.kill()

@@ -1,6 +1,7 @@
 """Giving a shard up keeps all that the snapshot and the copies on living nodes have, and brings nobody back."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
@@ -105,6 +106,7 @@ async def test_an_old_copy_brings_back_no_record_that_has_moved_to_another_shard
     assert await found(world, "t") == sorted(names)
 
 
+@patch("efface.cluster.control.carbons.are_wanted", lambda _: False)
 @bare(shards=1, evict_after_s=60.0)
 async def test_a_repeat_after_the_refill_still_says_what_was_lost(clients):
     world = clients.world

@@ -14,7 +14,7 @@ from tests.simulation.bundling import Backup
 from tests.simulation.engine_faults import put_back, shards_of
 from tests.simulation.plain import record
 from tests.simulation.scenarios import NEVER_S, delay, is_a
-from tests.simulation.scripted import reach, simulated, within, without_interim_snapshots
+from tests.simulation.scripted import losing_writes, reach, simulated, within, without_interim_snapshots
 from tests.simulation.test_unfilled_holders import hold_copies
 
 WITH_ADA = s.Record("ticket", ["ada"], [s.Chunk("word")])
@@ -195,6 +195,7 @@ async def test_old_replicas_are_compared_with_a_dropped_third_disk(shop, third):
     assert await shop.found("word") == ["early", "late", "ticket"]
 
 
+@losing_writes()
 @without_interim_snapshots()
 @pytest.mark.parametrize("revoked", ["spare", "replica"])
 @simulated(nodes=7, evict_after_s=3600.0)

@@ -63,10 +63,10 @@ async def test_of_two_nodes_a_snapshot_has_no_artifact_without_its_uncommitted_s
 @without_interim_snapshots()
 @simulated(nodes=7, evict_after_s=5.0)
 async def test_a_shard_that_is_given_up_serves_with_few_shares_though_every_voter_has_restarted(shop):
-    await shop.store(record("r", "text"))
-    doomed = shop.shards[0].holders
+    doomed = shop.world.etcd.state.shards[0].holders
     *others, away = (machine for name, machine in shop.world.machines.items() if name not in doomed)
-    away.kill()
+    away.kill()  # before the first write, for which the snapshots' key is dealt
+    await shop.store(record("r", "text"))
     await shop.snapshot()
     shop.lose(*doomed)
     for machine in others:

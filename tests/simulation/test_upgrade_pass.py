@@ -26,7 +26,7 @@ from tests.simulation.bundling import Backup
 from tests.simulation.earlier import founded_by, start_this_release, upgrade
 from tests.simulation.folders import restore_folders
 from tests.simulation.plain import record
-from tests.simulation.scripted import losing_writes, reach, simulated, within
+from tests.simulation.scripted import losing_writes, reach, simulated, within, without_interim_snapshots
 from tests.simulation.test_given_up_moves import NAMES, give_up, held_by
 from tests.simulation.test_stray_records import rebuild_as_an_earlier_release
 from tests.simulation.words import make_word
@@ -189,6 +189,7 @@ async def test_an_erasure_reaches_the_moved_records_that_an_earlier_release_has_
     assert await shop.found("canary") == sorted(held_by(shop, 0) + held_by(shop, 1))
 
 
+@without_interim_snapshots()  # which that release did not take
 @losing_writes()
 @founded_by(2, nodes=9, shards=3, evict_after_s=5.0)
 async def test_the_snapshots_lose_such_records_of_a_person_who_was_erased_before_the_upgrade(shop):

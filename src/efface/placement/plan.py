@@ -4,6 +4,7 @@ from collections.abc import Collection, Sequence
 
 from efface.base.config.voters import voter_count
 from efface.cluster.control import commands as c
+from efface.cluster.control.carbons import kept_waiting
 from efface.cluster.control.cells import cell_of
 from efface.cluster.control.model import Node, Shard
 from efface.cluster.control.placement import REPLICAS, Pool, ranked
@@ -196,9 +197,11 @@ def changes(state: ClusterState, away: Collection[str] = ()) -> list[str]:
                 found.setdefault(f"taking off {name}", []).append(number)
             elif coming or len(shard.trusted) > state.min_disks:  # a slow node's spare stays, which is no change
                 found.setdefault(f"{name} stands in for {', '.join(lacking)}", []).append(number)
-    told = _with_shards(found)
+    told, waiting = _with_shards(found), kept_waiting(state)
     for name, node in state.nodes.items():
-        if not node.started and not node.leaving:
+        if name in waiting:
+            told.append(f"{name} joins once it is started, and a snapshot is ready for it")
+        elif not node.started and not node.leaving:
             told.append(f"waiting for {name} to start")
         elif node.state == "leaving" or (node.leaving and not is_shut_out(state, name, away)):
             told.append(f"removing {name}")

@@ -82,6 +82,7 @@ class CaughtUp(FromPrimary[None]):
     """The member has been compared, and holds all that the primary does."""
 
     ticket: int  # the last that it has synced
+    may_show: bool  # if not, the bundle lacks some of that, and the member answers no reader until the next such call
 
 
 class Probe(ToShard[None]):

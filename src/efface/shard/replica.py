@@ -468,10 +468,11 @@ class Replica:
     async def caught_up(self, call: calls.CaughtUp) -> None:
         await self.follow(call)
         await self.sync({}, (call.term, call.ticket))
-        await self.show((call.term, 0))
+        if call.may_show:
+            await self.show((call.term, 0))
         self._check_link(call)
+        self.is_caught_up = call.may_show
         self.note_compared()
-        self.note_caught_up()
 
     async def fetch(self, call: calls.Fetch) -> list[Item]:
         await self.follow(call)

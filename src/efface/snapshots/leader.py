@@ -114,7 +114,8 @@ class SnapshotLeader:
         self._outlook.update(self._founded_ms)
         since_s = self._since_scheduled.seconds(snapshots.last_scheduled_ms or self._founded_ms, env.wall_ms())
         due = schedule.due(snapshots, env.settings, since_s, env.wall_ms(), self._founded_ms)
-        if not due and carbons.need_snapshot(self._state):
+        is_stale = schedule.keeps_markers(snapshots, env.settings, env.wall_ms())
+        if not due and (is_stale or carbons.need_snapshot(self._state)):
             due = schedule.interim(snapshots, env.wall_ms())
         looks_out = snapshots.abandoned or snapshots.bundle_abandonments or self._late_sheets.watched
         if env.node not in self._state.usable_voters or not (due or self._has_duties or looks_out):

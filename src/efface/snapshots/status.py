@@ -44,15 +44,15 @@ class Outlook:
 
     def _lacks_base(self) -> bool:
         snapshots = self._snapshots
-        is_behind = snapshots.newest_current < snapshots.least_base if snapshots.marker else snapshots.has_just_failed
-        return is_behind and carbons.is_large(self._state) and carbons.need_snapshot(self._state)
+        is_behind = snapshots.newest_current < snapshots.least_base
+        return is_behind and self._state.size >= carbons.LEAST_NODES and carbons.need_snapshot(self._state)
 
     def _problems(self) -> dict[str, str]:
         election, has_archive = self._election, self._snapshots.marker
         return {
             "snapshots_unwritable": election.unwritable and f"cannot lead the snapshots: {election.unwritable}",
             "snapshots_unseen": election.blindness if has_archive and election.unseen else "",
-            "snapshot_awaited": UNCOPIED if has_archive and self._lacks_base() else "",
+            "snapshot_awaited": UNCOPIED if self._lacks_base() else "",
             "snapshot_repair": (
                 "the newest snapshot is damaged, and has yet to be replaced"
                 if schedule.needs_repair(self._snapshots)
@@ -69,7 +69,6 @@ class Outlook:
         return {
             "snapshots_unshared": "" if snapshots.marker else unshared,
             "snapshots_out_of_sight": election.blindness if snapshots.marker and not election.unseen else "",
-            "snapshot_lacking": UNCOPIED if not snapshots.marker and self._lacks_base() else "",
             "snapshot_failed": failure and f"the last snapshot failed: {failure}",
             "snapshots_damaged": damaged and f"damaged snapshots: {damaged}; see `efface snapshot list`",
             "refill_damaged": "; ".join(self._fallbacks()),

@@ -20,6 +20,7 @@ from efface.cluster.bundling import calls
 from efface.cluster.bundling.site import Site
 from efface.cluster.control import commands as c
 from efface.cluster.control.bundle import sharers
+from efface.cluster.control.carbons import kept_waiting
 from efface.cluster.control.log import Log
 from efface.cluster.control.model import majority
 
@@ -71,6 +72,8 @@ class Sharing:
     async def _may_join(self) -> bool:
         env, state, known = self._env, self._state, self._state.bundle
         if (node := state.nodes.get(env.node)) is None:
+            return False
+        if env.node in kept_waiting(state):
             return False
         if node.started or (state.size >= MOST_VOTERS and node.replaces not in state.control):  # it gets no vote
             return True

@@ -1,5 +1,6 @@
 """When the shards copy their writes to the bundle (shard/facts/carbons.py), and which snapshot those copies need."""
 
+from efface.cluster.control.commands import CarbonsBegun
 from efface.cluster.control.fields import StateFields
 
 LEAST_NODES = 7  # of which a minority can hold all three disks of a write
@@ -9,8 +10,27 @@ def is_large(state: StateFields) -> bool:
     """Nodes that have yet to start count too, so that the carbons begin before the seventh does."""
     if state.size >= LEAST_NODES or len(state.nodes) < LEAST_NODES:
         return state.size >= LEAST_NODES
-    added = sum(not (node.started or node.leaving or node.replaces) for node in state.nodes.values())
-    return state.size + added >= LEAST_NODES
+    return state.size + len(_added(state)) >= LEAST_NODES
+
+
+def _added(state: StateFields) -> list[str]:
+    """The nodes that will make the cluster larger when they start, in the order in which they were added."""
+    successors = state.successors.values()
+    return [name for name, node in state.nodes.items() if not (node.started or node.leaving or name in successors)]
+
+
+def kept_waiting(state: StateFields) -> list[str]:
+    """The nodes that would make seven while a minority of those could still hold the only copies of a write.
+
+    Small shards wait for a first snapshot too, since three of six may take the key's shares with them, and the
+    recovery key gives that back only through the archive.
+    """
+    if state.size >= LEAST_NODES or not (is_large(state) and state.bundle.shared):
+        return []
+    shards = {shard for tenant in state.tenants.values() if not tenant.gone for shard in tenant.shards}
+    if not shards or (shards <= state.snapshots.carbon_bases.keys() and not need_snapshot(state)):
+        return []
+    return _added(state)[LEAST_NODES - 1 - state.size :]
 
 
 def are_wanted(state: StateFields) -> bool:
@@ -19,17 +39,14 @@ def are_wanted(state: StateFields) -> bool:
 
 
 def archive_for(state: StateFields) -> str:
-    """Carbons are made only while the snapshots are a custodian, so that certificates list an abandoned bundle.
+    """The name under which carbons are made, or "" if none are wanted or nobody could ever open them.
 
-    Nor are they made if nobody could ever open them.
+    They need only the snapshots' key, so the name of that stands in for the marker until the archive is open.
     """
-    return state.snapshots.marker if are_wanted(state) and state.snapshots.carbon_key != b"" else ""
-
-
-def await_archive(state: StateFields) -> bool:
-    """Whether they can begin only once a snapshot has opened the archive, and none has failed to."""
     snapshots = state.snapshots
-    return not snapshots.marker and need_snapshot(state) and not (snapshots.moving or snapshots.has_just_failed)
+    if not are_wanted(state) or snapshots.carbon_key == b"":
+        return ""
+    return snapshots.marker or (snapshots.secret if state.tenants and state.version >= CarbonsBegun.since else "")
 
 
 def need_snapshot(state: StateFields) -> bool:

@@ -14,7 +14,6 @@ MOVES_KEPT = 10
 LOSSES_KEPT = 100  # of each snapshot
 OUTDATED = "head"  # the name of the loss that an old or lost head is
 _OUTDATED_REASON = "the bundle was lost, or went back to an old copy"
-_ABANDONED_REASON = "its place was abandoned"
 
 
 class Snapshot(Struct):
@@ -190,11 +189,6 @@ class Snapshots(Struct):
         return max([self.built_on, *self.carbon_bases.values()])
 
     @property
-    def has_just_failed(self) -> bool:
-        last = next((one for one in reversed(self.by_id.values()) if one.state != "running"), None)
-        return last is not None and last.state == "failed" and last.detail != _ABANDONED_REASON
-
-    @property
     def has_outdated(self) -> bool:
         return any(number <= self.outdated_through for number in self.kept)
 
@@ -234,12 +228,17 @@ class Snapshots(Struct):
         number = one.number if one and one.is_whole and one.number not in self.rolled_back else 0
         return shard in self.carbon_bases and number >= max(self.carbon_bases[shard], self.built_on)
 
+    @property
+    def carbon_names(self) -> tuple[str, str]:
+        """Those under which carbons are sealed to the present key (carbons.py)."""
+        return self.marker, self.secret
+
     def counts_carbons_of(self, marker: str) -> bool:
-        return bool(marker) and marker in (self.marker, *self.carbon_markers)
+        return bool(marker) and marker in (*self.carbon_names, *self.carbon_markers)
 
     def _carry_carbons(self) -> None:
         """Before the archive gets a new marker."""
-        self.carbon_markers = (*self.carbon_markers, self.marker)[-MOVES_KEPT:]
+        self.carbon_markers = (*self.carbon_markers, *self.carbon_names)[-2 * MOVES_KEPT :]
 
     def end_carbons(self) -> None:
         self.carbon_bases, self.carbon_markers, self.built_on = {}, (), 0
@@ -285,7 +284,7 @@ class Snapshots(Struct):
                 self.archive, self.version = command.archive, command.version
             case c.DeleteSnapshot() if not (self.in_use(command.id) or self.is_last_base(command.id)):
                 self.by_id.pop(command.id, None)
-            case c.CarbonsBegun() if command.marker == self.marker:
+            case c.CarbonsBegun() if command.marker == (self.marker or self.secret):
                 self.carbon_bases[command.shard] = command.builds_on
             case c.CarbonsBuildOn() if command.number <= self.newest_whole:
                 self.built_on = max(self.built_on, command.number)
@@ -297,6 +296,8 @@ class Snapshots(Struct):
                 self.abandoned = {old: at_ms for old, at_ms in self.abandoned.items() if old not in command.found}
             case c.AbandonArchive() if (command.marker, command.taken) == (self.marker, self.taken) and not self.kept:
                 self._abandon(command.at_ms)
+                if self.carbon_bases:
+                    self.end_carbons()
             case c.CloseArchive() if command.taken == self.taken and not self.kept and not self.carbon_bases:
                 self.marker, self.unpurged = "", ()
             case c.ArchiveTrouble():
@@ -369,7 +370,9 @@ class Snapshots(Struct):
                 self.salvaged_turn, self.trouble = self.version[0], ""
         elif move.abandon:
             if not command.marker:
-                self._fail_through(self.taken, _ABANDONED_REASON)
+                self._fail_through(self.taken, "its place was abandoned")
+                if self.marker and self.carbon_bases:
+                    self.end_carbons()
             elif self.carbon_bases:
                 self._carry_carbons()
             if command.leaves_versions:

@@ -236,6 +236,8 @@ class ClusterState(StateFields):
             case c.RekeyArchive() if command.secret == self.snapshots.secret and not self.snapshots.marker:
                 self.destroy(command.secret)
                 self.snapshots.rekeyed_at = self.position
+                if self.snapshots.carbon_bases:
+                    self.snapshots.end_carbons()
             case c.MoveArchive() | c.AdvanceArchiveMove():
                 if places := self.snapshots.steer_move(command, self.settings.values):
                     self.settings.change(places, self.position)

@@ -23,7 +23,7 @@ from efface.bundle.facts import PARALLEL, Binder, items_key
 from efface.bundle.sealing import new_key
 from efface.bundle.stores.objects import Full
 from efface.cluster.control import commands as c
-from efface.cluster.control.carbons import archive_for, await_archive
+from efface.cluster.control.carbons import archive_for
 from efface.engine.heads import keys_in
 from efface.engine.slice import size_of
 from efface.shard.facts import rows
@@ -38,7 +38,6 @@ CARBONS_A_STEP = 8
 UNSAVED_ITEMS = 4096  # then they are saved though no client waits
 SMALL_SHARD_ITEMS = 4096  # such a shard is copied whole when its carbons begin, so they need no snapshot
 SNAPSHOT_BYTES, SNAPSHOT_SHARE = 64 << 20, 0.1  # carbons beyond both this size and this share of the shard get one
-OPENING_S = 10.0  # for which writes wait for the archive. Only the bundle may stop them for longer
 
 
 class Leader(Protocol):
@@ -72,14 +71,13 @@ class Carbons:
         self._covered: set[bytes] = set()  # those that a snapshot has made needless
         self._dropping: set[bytes] = set()  # the tenants that have forgotten items
         self._archive = ""  # for which it has taken up the carbons of earlier terms, or begun anew
-        self._has_waited = False  # for the archive to open, in vain
         self._purged_through = 0  # a position of the log
         self.lacks_room = False  # more of them would take what the bundle's disk keeps for erasures
 
     @property
     def are_needed(self) -> bool:
         """Whether a change is shown only after a saving."""
-        return bool(archive_for(self._state)) or (await_archive(self._state) and not self._has_waited)
+        return bool(archive_for(self._state))
 
     @property
     def are_in_use(self) -> bool:
@@ -140,7 +138,7 @@ class Carbons:
             return
         await self._binding.claim()
         await self._primary.merged()  # until then the carbons may have more than the slice
-        if not (archive := await self._open_archive()):
+        if not (archive := archive_for(self._state)):
             await self._primary.synced()
             yield lambda binder: replace(binder, carbons={}, archive="", builds_on=0)
             self._archive, self._changed = "", {}
@@ -175,15 +173,6 @@ class Carbons:
             await self._log_base(archive)
             self._archive = archive
         self._primary.note_copied(ticket)
-
-    async def _open_archive(self) -> str:
-        """Its marker, or "" if no carbons can be made."""
-        state = self._state
-        if not self._has_waited:
-            with contextlib.suppress(Unavailable):
-                await self._replica.follower.changed.until(lambda: not await_archive(state), OPENING_S, "")
-        self._has_waited = await_archive(state)
-        return archive_for(state)
 
     def _relied_on(self, tenants: Iterable[bytes]) -> int:
         """The position through which a restore must have the log, to make sense of these tenants' items."""

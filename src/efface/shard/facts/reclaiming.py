@@ -1,11 +1,15 @@
 """Gives a shard that was given up or restored the items of its carbons, as a merge would those of a partial replica."""
 
 import asyncio
+from itertools import count
 
-from efface.base.items import Item, Kind
+from msgspec.structs import replace
+
+from efface.base.items import Head, Item, Kind
 from efface.bundle.carbons import Summary, open_items
 from efface.bundle.facts import items_key
-from efface.engine.slice import steps
+from efface.engine.catalog import TERM_SHIFT
+from efface.engine.slice import Slice, steps
 from efface.shard.facts.rows import Comparison
 from efface.shard.refilling import as_owned
 from efface.shard.replication.primary import Primary
@@ -21,7 +25,7 @@ async def reclaim(primary: Primary) -> None:
     if snapshots.newest_current < binder.builds_on:
         carbons.note_loss()
     summaries = {key: summary async for key, summary in carbons.summaries() if summary}
-    secrets = await primary.facts.binding.access.secrets(with_former=binder.archive != snapshots.marker)
+    secrets = await primary.facts.binding.access.secrets(with_former=binder.archive not in snapshots.carbon_names)
     await _take(primary, summaries, secrets, artifacts=False)
     while await _take(primary, summaries, secrets, artifacts=True):  # one may have died of an out-of-date parent
         pass
@@ -29,11 +33,12 @@ async def reclaim(primary: Primary) -> None:
 
 async def _take(primary: Primary, summaries: dict[bytes, Summary], secrets: list[bytes], artifacts: bool) -> bool:
     """Whether any was better than the slice's."""
-    binding, has_taken = primary.facts.binding, False
+    binding, has_taken, merge_term = primary.facts.binding, False, _merge_term(primary)
 
     def is_wanted(summary: Summary) -> bool:
         living = (each for each in summary.rows.items() if each[1] and _is_here(primary, each[0]))
-        return any(Comparison(rows, primary.slice(tenant)).may_be_better(artifacts) for tenant, rows in living)
+        found = (Comparison(rows, primary.slice(tenant)) for tenant, rows in living)
+        return any(one.may_be_better(artifacts) or (not artifacts and one.has_term(merge_term)) for one in found)
 
     keys = {items_key(key): key for key in summaries}
     wanted = (other for other, key in keys.items() if is_wanted(summaries[key]))
@@ -46,6 +51,22 @@ async def _take(primary: Primary, summaries: dict[bytes, Summary], secrets: list
     return has_taken
 
 
+def _merge_term(primary: Primary) -> int:
+    """That of the seqnos which a restore from folders gives out (snapshots/folders/gathering.py)."""
+    return primary.state.losses.restored_term - 1
+
+
+def _above_merged(primary: Primary, slice_: Slice, items: list[Item]) -> list[Item]:
+    """Those seqnos outrank every carbon's, however old the folders were. Only the versions can be compared."""
+    seqnos, term = count(primary.last_seqno(slice_) + 1), _merge_term(primary)
+
+    def is_outranked(head: Head) -> bool:
+        ours = slice_.catalog.heads.get(head.key) if head.kind is Kind.RECORD else None
+        return ours is not None and ours.seqno >> TERM_SHIFT == term and ours.version <= head.version
+
+    return [Item(replace(i.head, seqno=next(seqnos)), i.body) if is_outranked(i.head) else i for i in items]
+
+
 def _is_here(primary: Primary, tenant: bytes) -> bool:
     known = primary.state.tenants.get(tenant)
     return bool(known and not known.gone and primary.replica.number in known.shards)
@@ -56,6 +77,7 @@ async def _adopt(primary: Primary, tenant: bytes, items: list[Item]) -> bool:
     for step in steps(items):
         if _is_here(primary, tenant):
             owned = as_owned(primary.state.tenants[tenant], primary.replica.number, items[step])
+            owned = _above_merged(primary, primary.slice(tenant), owned)
             has_taken |= any(map(primary.slice(tenant).is_better, owned))
             primary.adopt(tenant, owned)
             await asyncio.sleep(0)

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from efface.base.items import Item, Kind
+from efface.engine.catalog import TERM_SHIFT
 from efface.engine.heads import KEY, Mask
 from efface.engine.slice import Slice
 
@@ -45,6 +46,10 @@ class Comparison:
         """An earlier version may have had other ancestors, and a remote record may have the seqno of its record."""
         is_same = (self._seqnos == self._rows["seqno"]) & (self._kinds == self._rows["kind"])
         return not (self._rows["is_bare"] | (is_same & ~self._is_absent & ~self._is_dead)).all()
+
+    def has_term(self, term: int) -> bool:
+        """Whether the slice has any of them under a seqno of this term."""
+        return bool((self._seqnos >> TERM_SHIFT == term).any())
 
     def may_be_better(self, artifacts: bool) -> bool:
         """As `Slice.is_better`, for any of the artifacts, or of the other items."""

@@ -207,10 +207,10 @@ class Follower:
         self.is_copied = True
         return differed
 
-    async def tell_caught_up(self) -> None:
-        """Lets the member show all that it holds."""
+    async def tell_caught_up(self, may_show: bool = True) -> None:
+        """Lets the member be trusted, and show all that it holds."""
         await self.drain()  # a batch from before the end of the copy does not tell the member how far it is whole
-        await self._call(calls.CaughtUp, self.synced)
+        await self._call(calls.CaughtUp, self.synced, may_show)
         self.reconciled = True
 
     async def _send_records(self) -> tuple[int, set[bytes]]:

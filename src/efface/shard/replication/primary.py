@@ -213,10 +213,11 @@ class Primary:
         self._is_tidy = True
         self._progress.notify()
 
-    async def _until_trusted_have_all(self, but_silent: bool = False) -> None:
+    async def _until_trusted_have_all(self, but_silent: bool = False) -> bool:
         """Then no record that is here now can be lost, whichever of them leads next, or if all their disks go.
 
         No carbon is saved while a silent one holds up the commits. So a spare that is to replace it waits for none.
+        Returns whether the bundle has all the carbons.
         """
         ticket, held = self._ticket, self._held[-1][1] if self._held else 0
 
@@ -233,6 +234,7 @@ class Primary:
         ):
             self._want_carbons()
             await self._progress.wait(TICK_S)
+        return not self._lacks_carbon(held)
 
     @property
     def _has_silent_trusted(self) -> bool:
@@ -304,7 +306,10 @@ class Primary:
             self.env.metrics["efface_items_levelled_total"] += await insist(partial(self._copy, link))
             self._advance()
             # One that is not trusted yet becomes so in the command that drops the silent ones.
-            await self._until_trusted_have_all(but_silent=link.node not in self.replica.shard.trusted)
+            if not await self._until_trusted_have_all(but_silent=link.node not in self.replica.shard.trusted):
+                await insist(partial(link.tell_caught_up, may_show=False))
+                self._progress.notify()
+                await self._until_trusted_have_all()
             await insist(link.tell_caught_up)
             self._progress.notify()
             await asyncio.sleep(RECOMPARE_S)

@@ -33,6 +33,7 @@ from efface.bundle.stores.objects import (
 )
 from efface.bundle.tail import PARTS, Bundle, Tail
 from efface.cluster.control import commands as c
+from efface.cluster.control.carbons import archive_for
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import ArchiveMove
 from efface.snapshots import heartbeats
@@ -112,7 +113,7 @@ class ArchiveMover:
             elif stage == "switching" and move.abandon:
                 async with unless_hung(target.stores, marker):
                     done.marker = await self._take_along(name, move)
-                    done.leaves_versions = await self._leaves_versions(target)
+                    done.leaves_versions = self._leaves_carbons(target) or await self._leaves_versions(target)
                     await self._abandon_bundle(move)
                 await self._require_unreplaced()  # a restore that claims later finds that the bundle is disowned
             elif stage == "switching":
@@ -282,6 +283,10 @@ class ArchiveMover:
         noted = await Bundle.of(self._env.config, store).read(succession.POSITION)
         if not ours.issuperset(await store.names(MARKERS)) or (noted and noted.origin != self._state.bundle.origin):
             raise ArchiveError(f"{store.place} holds another cluster's backups; give a place of its own")
+
+    def _leaves_carbons(self, target: Site) -> bool:
+        """Where no marker has the abandoned bundle listed."""
+        return self._moves_tail(target) and not self._snapshots.marker and bool(archive_for(self._state))
 
     async def _leaves_versions(self, target: Site) -> bool:
         """With no snapshots, no erasure waits for the old bundle to be cleared, and no marker has it listed."""

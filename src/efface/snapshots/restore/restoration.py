@@ -134,7 +134,8 @@ async def survey(source: Source, log_file: BinaryIO | None = None) -> Survey:
 def _has_carbons(source: Source, remains: Remains) -> bool:
     """Folders from both sides of a loss are merged under new numbers, which the carbons' artifacts would not cite."""
     may_be_forked = source.folders and remains.state.losses.any_since_restore
-    return bool(archive_for(remains.state) and remains.bundled_through and not may_be_forked)
+    has_key = remains.state.snapshots.marker  # the recovery key opens it only through the archive's head
+    return bool(has_key and archive_for(remains.state) and remains.bundled_through and not may_be_forked)
 
 
 def _keep(log_file: BinaryIO | None, scratch: LocalLog | None, page: list[bytes]) -> None:

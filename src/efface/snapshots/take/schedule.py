@@ -30,6 +30,14 @@ def interim(snapshots: Snapshots, now_ms: int) -> list[c.Command]:
     return [snapshots.next_interim(now_ms)]
 
 
+def keeps_markers(snapshots: Snapshots, settings: Settings, now_ms: int) -> bool:
+    """Whether an interim one is to be replaced, since no marker of a later deletion is forgotten while it stays."""
+    oldest = next((one for one in snapshots.by_id.values() if one.state == "ready"), None)
+    if not (oldest and oldest.is_interim and oldest.number == snapshots.newest_current):
+        return False
+    return now_ms - oldest.at_ms > 1000 * max(settings.deleted_keep_s, FIRST_S)
+
+
 def _unsound(snapshots: Snapshots) -> list[Snapshot]:
     """Those since the last whole one, the newest first."""
     return list(takewhile(lambda snapshot: not snapshot.is_whole, reversed(snapshots.by_id.values())))

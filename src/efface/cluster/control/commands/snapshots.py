@@ -145,7 +145,7 @@ class AdvanceArchiveMove(Base):
     spares: bool = False  # the places that it would abandon for others are sound: it goes on as a plain move
     salvages: bool = False  # they can only be read: `switching` is to copy the snapshots from them
     marker: str = ""  # of the copy that `switching` has made. The snapshots stay
-    leaves_versions: bool = False  # the bundle that it abandons keeps old versions of its facts
+    leaves_versions: bool = False  # the bundle that it abandons keeps carbons, or old versions of its facts
 
 
 class ArchiveTrouble(Base):
