@@ -43,3 +43,14 @@ no new file, and `recovery.key` gives the secret back. Certificates keep their f
 | Let each node make its key in memory | The operator would have to endorse it after every start. |
 
 **Left.** A running member has the secret, so it can sign together with a former node's folder, as it could before.
+
+## Found by a tester (a model)
+
+| What happened | Fix |
+| --- | --- |
+| Each added node's folder had the certificate secret. One that was never started let any dead node's folder sign. | The folder brings the secret only to a cluster in which some member has no key for certificates. |
+| With `encrypt` turned off between `efface init` and the first start, no erasure ever completed, since nothing took the secret from the folder. | The signer takes it. Such a cluster refuses later keys that need keepers. |
+| With `encrypt=false`, `cluster add` could copy a removed node's folder, and so write one with no audit key. | It copies a member's. |
+| Every node asked all before it whether they were up, and opened both keys before the overwrite. That doubled a simulated start of 60 nodes. | Turns go by rank alone, and only the voters open the keys. |
+
+That start took 477,000 steps with no common keys, 810,000 while every node opened them, and 565,000 now. Going by rank alone saved no time, and three entries of the log.

@@ -19,7 +19,8 @@ def test_the_folder_of_a_node_that_may_have_been_admitted_is_kept(refusal, is_ke
     client.__enter__.return_value = client
     client.add_node.side_effect = refusal(409, "conflict", "the nodes have changed")
     monkeypatch.setattr(membership, "_client", lambda *_, **__: client)
-    monkeypatch.setattr(membership, "layout", mock.MagicMock(layout, add_node=lambda *_: mock.MagicMock(folder=folder)))
+    written = mock.Mock(return_value=mock.MagicMock(folder=folder))
+    monkeypatch.setattr(membership, "layout", mock.MagicMock(layout, add_node=written))
     for name in "_await_second_signer", "_introduce":
         monkeypatch.setattr(membership, name, mock.Mock())
     with pytest.raises(refusal):

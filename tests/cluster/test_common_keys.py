@@ -63,6 +63,14 @@ def test_lost_shares_of_both_keys_come_back_from_the_recovery_key(tmp_path):
         check_certificate(tmp_path, client, "u1")
 
 
+def test_the_folder_of_an_added_node_never_has_either_key(tmp_path):
+    """One that is never started would otherwise let every dead node's folder sign."""
+    with LocalCluster(tmp_path, shards=1, **SMALL) as nodes:
+        run("cluster", "add", tmp_path, nodes.reserve())
+        added = load(tmp_path / "n4")
+        assert added.admissions["n4"].certificate_key and not added.certificate_secret and not added.audit_key
+
+
 @pytest.mark.parametrize("source", ["a snapshot", "folders alone"])
 def test_a_restore_gets_the_keys_that_no_node_has_written_down(tmp_path, source):
     root, places = tmp_path / "old", ["--snapshots", tmp_path / "old/snapshots", "--bundle"]

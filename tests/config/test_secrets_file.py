@@ -91,3 +91,9 @@ def test_a_removed_nodes_folder_keeps_no_key(first):
     SecretsFile(first.folder).destroy_keys()
     config = load(first.folder)
     assert config.is_removed and not config.audit_key and not config.certificate_secret
+
+
+def test_with_no_keepers_a_new_node_gets_the_audit_key_though_the_first_has_left(tmp_path):
+    first = init_cluster(tmp_path, loopback_addresses(7000, 3), settings={"encrypt": False})[0]
+    SecretsFile(first.folder).destroy_keys()
+    assert add_node(tmp_path, "127.0.0.1:8000").audit_key == first.audit_key

@@ -20,8 +20,10 @@ from efface.proof.documents import Certificate, Inclusion, Signed
 from efface.proof.receipt import Signer
 from tests.set_up import need
 from tests.simulation.plain import record
-from tests.simulation.scripted import reach, simulated
+from tests.simulation.schedule import simulate
+from tests.simulation.scripted import Tenant, reach, simulated
 from tests.simulation.test_audit_key import lose_shares, restart
+from tests.simulation.world import Shape, World, seed_of
 
 
 def signed_by(config, document, secret=None):
@@ -128,3 +130,34 @@ async def test_the_recovery_key_gives_back_a_secret_that_no_node_has(shop):
     secret = authority.certificate_secret(authority.unseal(sealed, world.recovery_key))
     await shop.ask("take_key", OpenedKey(secret.hex()))
     assert verifies(await shop.certificate(erasure), key)
+
+
+def founded_with_encryption():
+    """As when `encrypt` is turned off in each node.toml between `efface init` and the first start."""
+    add_machine, endorse = World.add_machine, authority.endorse
+
+    def with_secret(world, member):
+        machine = add_machine(world, member)
+        machine.config = replace(machine.config, certificate_secret=authority.certificate_secret(world.signing_key))
+        return machine
+
+    World.add_machine = with_secret
+    authority.endorse = lambda *arguments, **_: endorse(*arguments)
+
+
+def test_nodes_certify_though_encryption_was_turned_off_before_their_first_start():
+    async def script(clients):
+        await (shop := Tenant(clients)).store(record("a", "text", who="ada"))
+        assert verifies(await shop.certificate(await shop.erase("ada")), shop.world.signing_key)
+
+    assert simulate(0, script, Shape(shards=1, encrypt=False), founded_with_encryption).failure is None
+
+
+@simulated(encrypt=False)
+async def test_a_cluster_with_no_keepers_takes_no_key_that_needs_them(shop):
+    world, member = shop.world, shop.world.member(4)
+    with pytest.raises(Refused, match="encrypt = false"):
+        await shop.ask("rotate_keys", new_keys(world, Ed25519PrivateKey.from_private_bytes(b"k" * 32)))
+    admissions = authority.endorse(world.signing_key, world.config.cluster_id, {member.name: seed_of(member)}, 4)
+    with pytest.raises(Refused, match="encrypt = false"):
+        await shop.ask("add_node", replace(world.new_node(member), admission=admissions[member.name]))

@@ -144,10 +144,10 @@ class World:
     def add_machine(self, member: Member) -> Machine:
         self.random.randbytes(32)  # so that a seed draws the schedule that it always drew
         config = msgspec.structs.replace(self.config, me=member, node_signing_key=seed_of(member))
-        if self.shape.encrypt:
-            config = msgspec.structs.replace(config, certificate_secret=authority.certificate_secret(self.signing_key))
         if member not in config.founders:
             config = layout.for_newcomer(config)
+        elif self.shape.encrypt:
+            config = msgspec.structs.replace(config, certificate_secret=authority.certificate_secret(self.signing_key))
         self.machines[member.name] = Machine(self, config)
         if not self.shape.shares_bundle:
             place = config.settings.bundle_path

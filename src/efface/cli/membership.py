@@ -216,7 +216,8 @@ def _admit(client: Client, folder: Path, address: str, replaces: str) -> str:
     ]
     keys, control = client.keys(), [_member(node) for node in known if node.control]
     staying = sum(not _is_outgoing(keys, node.name) for node in known)
-    config = written[0] if written else layout.add_node(folder, address, control, staying)
+    has_secret = all((admission := keys.nodes[node.name].admission) and admission.certificate_key for node in known)
+    config = written[0] if written else layout.add_node(folder, address, control, staying, has_secret=has_secret)
     me = config.me
     _introduce(folder, known, me)
     try:

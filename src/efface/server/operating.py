@@ -82,6 +82,13 @@ class Operating(Front):
                 "not_endorsed",
                 f"the cluster's signing key has not endorsed {node}: use `efface cluster add` with DIR/signing.key",
             )
+        if admission.certificate_key and not self.env.settings.encrypt:
+            raise Refused(
+                409,
+                "not_encrypted",
+                f"this cluster does not encrypt, and the key of {node} is for one that does:"
+                " put `encrypt = false` in each node.toml in DIR",
+            )
 
     def keys(self) -> s.Keys:
         known, outgoing = self.state.admissions, signers.outgoing(self.state)

@@ -141,14 +141,17 @@ def init_cluster(
     return configs
 
 
-def add_node(root: Path, address: str, control: Sequence[Member] = (), staying: int | None = None) -> NodeConfig:
+def add_node(
+    root: Path, address: str, control: Sequence[Member] = (), staying: int | None = None, *, has_secret: bool = False
+) -> NodeConfig:
     """Writes the folder of one more node, with the next name. The running cluster still has to be told of it.
 
     The node finds the cluster through its present `control` nodes, or else through those that founded it.
     `staying` counts the members that will be there beside it, if the folders in `root` may not show that.
+    Unless the cluster `has_secret` for certificates, as one from before 0.4.0 may not, the folder brings it.
     """
     nodes = load_nodes(root)
-    template = nodes[0]
+    template = next((node for node in nodes if not node.is_removed), nodes[0])  # a removed node keeps no audit key
     if control:
         template = msgspec.structs.replace(template, founders=list(control), control=[one.name for one in control])
     known = [*template.founders, *(node.me for node in nodes)]
@@ -165,7 +168,7 @@ def add_node(root: Path, address: str, control: Sequence[Member] = (), staying: 
             cluster_signing_key=b"",
             authority=authority.describe(key, template.recovery_public_key),
             admissions=authority.endorse(key, template.cluster_id, {member.name: seed}, size, has_keepers=encrypt),
-            certificate_secret=authority.certificate_secret(key) if encrypt else b"",  # an older cluster may lack it
+            certificate_secret=authority.certificate_secret(key) if encrypt and not has_secret else b"",
         )
     return _write_node(template.folder.parent, for_newcomer(template), member, seed)
 

@@ -112,8 +112,7 @@ class CommonKey:
             return
         # Voters that are starting get into the log only while it is quiet, and the key can wait for them.
         await attempt(self._follower.changed.until(self._have_all_started, PATIENCE_S, "a node has yet to start"))
-        ahead = [name for name in state.members if name < me]
-        turn_s = TURN_S * (len(ahead) - len(await self._vault.silent(ahead)))
+        turn_s = TURN_S * sum(name < me for name in state.members)
         await attempt(self._follower.changed.until(lambda: self.name in state.dealings, turn_s, "it is not dealt"))
         await self._vault.adopt(self.name, self.key)
 
@@ -143,7 +142,9 @@ class CommonKey:
         # No power cut, and no new control store, may take the dealing out of the log.
         await self._env.net.call(Address(self._env.node, "log"), Keep(position), SYNC_S)
         await follower.published(position)
-        if await self._vault.open(self.name) != self.key:
+        # Only the voters test the shares, since a test by each node would cost a large cluster as much as its start.
+        # If it fails, their folders keep the key.
+        if self._env.node in state.control and await self._vault.open(self.name) != self.key:
             raise Unavailable(f"the shares do not give {self._label} of this node's folder")
 
     def _is_shared_out(self) -> bool:
@@ -167,7 +168,10 @@ class CommonKeys:
         env.net.handle(DealCertificateSecret, self._deal_next)
 
     def certificate_secret(self) -> bytes:
-        return self._secret.require()
+        secret = self._secret
+        if not secret.key:  # with encrypt=false nothing else takes it from the folder
+            secret.take(self._env.config.certificate_secret)
+        return secret.require()
 
     @property
     def _admissions(self) -> Admissions:
