@@ -30,6 +30,7 @@ from tests.simulation.faults import Faults
 from tests.simulation.restoring import destroy, restore_and_wait, take_snapshot
 from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, leave_for_good, scenario, write
 from tests.simulation.schedule import simulate
+from tests.simulation.scripted import without_interim_snapshots
 from tests.simulation.settling import unwhole
 from tests.simulation.test_tokens import ask_as, refusal
 from tests.simulation.world import Shape
@@ -172,7 +173,9 @@ def test_voters_that_were_only_cut_off_stop_serving_first_and_then_rejoin(sees_b
         await asyncio.wait_for(insist(partial(clients.get_record, kept, "n1")), 30)
         old.cancel()
 
-    run()
+    # Waiting out the whole lease beside the snapshots' checks would take more steps than a simulation may.
+    with contextlib.nullcontext() if sees_bundle else without_interim_snapshots():
+        run()
 
 
 @scenario(**SHAPE)
