@@ -126,6 +126,7 @@ async def test_a_revoked_token_begins_no_recovery_on_an_abandoned_bundle(clients
             assert await refusal(ask_as(clients, token, "recover", request=request, node="n7")) == "needs_recovery_key"
 
 
+@without_interim_snapshots()
 @scenario(**SHAPE)
 async def test_with_no_note_beside_the_snapshots_a_recovery_takes_the_recovery_key(clients):
     world = clients.world

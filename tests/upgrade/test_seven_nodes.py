@@ -7,7 +7,9 @@ import pytest
 from efface import Client
 from efface.base.errors import Refused, Unavailable
 from tests.snapshots.living import erase, until
+from tests.snapshots.test_restore import restored
 from tests.upgrade import sample
+from tests.upgrade.test_releases import word_for
 
 
 def give_up(client):
@@ -31,3 +33,18 @@ def test_a_give_up_keeps_the_writes_since_the_snapshot(tmp_path, is_lost_before_
             assert sample.recent(client) == answers["recent"]
             erase(client, tmp_path, "recent", "u7")
             assert not client.get_record("recent", "r7") and not client.get_artifact("recent", "note")
+
+
+@pytest.mark.parametrize("release", ["a36fbb64-seven"])
+@pytest.mark.restores
+@pytest.mark.usefixtures("as_the_release_left_it")
+def test_a_restore_keeps_the_writes_since_the_snapshot(tmp_path, release):
+    answers = sample.unpack(release, old := tmp_path / "old")
+    given = ["--snapshots", old / "snapshots", "--bundle", old / "recovery/bundle", "--key", old / "recovery.key"]
+    with (
+        sample.turn_to_restore(release),
+        restored(tmp_path / "new", *given, *word_for(old), says="writes since", size=1) as new,
+        Client(new.client_toml) as client,
+    ):
+        until(lambda: not client.search("recent", "recent").partial)
+        assert sample.recent(client) == answers["recent"]
