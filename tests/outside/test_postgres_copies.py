@@ -107,6 +107,14 @@ COPYING = {
     + trigger("INSERT INTO log SELECT body FROM whole WHERE name = OLD.name", "BEFORE DELETE ON chunks FOR EACH ROW"),
     "namesake": "CREATE SCHEMA audit; CREATE VIEW audit.chunks AS TABLE log;"
     + trigger("INSERT INTO audit.chunks VALUES (to_jsonb(OLD))"),
+    "namesake on its path": "CREATE SCHEMA audit; CREATE VIEW audit.chunks AS TABLE log;"
+    + trigger("INSERT INTO chunks VALUES (to_jsonb(OLD))")
+    + "ALTER FUNCTION own SET search_path = audit",
+    "hstore": "CREATE EXTENSION hstore;" + trigger("INSERT INTO log VALUES (hstore(OLD)::text)"),
+    "dynamic hstore": "CREATE EXTENSION hstore;"
+    + trigger("EXECUTE 'INS' || 'ERT INTO l' || 'og VALUES (hstore($1) -> ''body'')' USING OLD"),
+    "stable function": "CREATE FUNCTION said(text) RETURNS text STABLE RETURN (SELECT body FROM chunks WHERE name=$1);"
+    + trigger("INSERT INTO log VALUES (said(OLD.name))", "BEFORE DELETE ON chunks FOR EACH ROW"),
     "comment": trigger("INSERT INTO /* the history */ log VALUES (OLD.body)"),
     "rule": "CREATE RULE own AS ON DELETE TO chunks DO ALSO INSERT INTO log VALUES (OLD.body)",
 }
@@ -121,6 +129,45 @@ def test_a_deletion_makes_no_copy_and_leaves_the_copier_as_it_was(db, store, how
     assert f"target of {'rule' if how == 'rule' else 'trigger'} own" in named(store)
     db.execute("DELETE FROM chunks")
     assert db.execute("TABLE log").rowcount == 1 and db.execute(modes).fetchall() == before
+
+
+ASK = "CREATE TABLE asked (name text);" + trigger(
+    "INSERT INTO asked VALUES (OLD.name)", "BEFORE DELETE ON chunks FOR EACH ROW"
+)
+OPERATOR = """
+CREATE FUNCTION put(text) RETURNS void BEGIN ATOMIC {}; END; CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = put);
+"""
+HIDDEN = {
+    "second trigger": ASK
+    + trigger("INSERT INTO log SELECT body FROM chunks", "AFTER INSERT ON asked FOR EACH ROW", name="second"),
+    "operator": OPERATOR.format("INSERT INTO log VALUES ($1)") + trigger("PERFORM ### OLD.body"),
+    "update": "INSERT INTO log VALUES ('');"
+    + OPERATOR.format("UPDATE log SET line = $1")
+    + trigger("PERFORM ### OLD.body"),
+    "deferred": OPERATOR.format("INSERT INTO log VALUES ($1)")
+    + trigger(
+        "PERFORM ### OLD.body", "AFTER DELETE ON chunks INITIALLY DEFERRED FOR EACH ROW", kind="CONSTRAINT TRIGGER"
+    ),
+    "only mentions the setting": trigger(f"PERFORM current_setting('efface.deleting', true); {KEEP}"),
+}
+
+
+@pytest.mark.parametrize("how", HIDDEN)
+def test_a_table_that_a_deletion_has_written_to_is_named_whatever_the_source_says(db, store, guest, how):
+    db.execute(LOG + HIDDEN[how])
+    assert delete_first(guest) == 1 and db.execute("SELECT FROM log WHERE line LIKE '%a secret%'").rowcount
+    db.execute("DROP TRIGGER own ON chunks; ALTER TABLE log RENAME TO renamed")
+    assert "table written by deletions renamed" in named(store)
+    db.execute("TRUNCATE renamed")
+    assert "table written by deletions renamed" not in named(store)
+
+
+def test_a_server_that_counts_no_writes_has_its_triggers_named(db, store):
+    db.execute(f"ALTER DATABASE {db.info.dbname} SET track_counts = off")
+    store.reconnect()
+    assert not named(store)
+    db.execute(LOG + HIDDEN["operator"])
+    assert named(store) == {"target of trigger own"}
 
 
 @pytest.mark.parametrize("how", ["row", "cascade", "rule"])
@@ -147,7 +194,7 @@ def test_a_partitions_rows_are_not_copied_either(database, db):
         assert "table b" in named(store)
 
 
-def test_the_triggers_that_copy_nothing_still_fire_and_are_not_named(db, store):
+def test_the_triggers_that_copy_nothing_still_fire_and_only_their_tables_are_named(db, store):
     db.execute(LOG + "CREATE TABLE outbox (ticket text); CREATE TABLE counts AS SELECT 2 n;")
     db.execute(trigger("INSERT INTO outbox VALUES (OLD.ticket)", name="announce"))
     db.execute(trigger("NEW.body := lower(NEW.body)", "BEFORE UPDATE ON chunks FOR EACH ROW", name="tidy"))
@@ -155,6 +202,7 @@ def test_the_triggers_that_copy_nothing_still_fire_and_are_not_named(db, store):
     db.execute(trigger(KEEP) + trigger("UPDATE counts SET n = n - cardinality(OLD.people)", name="tally"))
     assert delete_first(store) == 1
     assert [db.execute(f"TABLE {name}").fetchall() for name in ("log", "outbox", "counts")] == [[], [("a",)], [(1,)]]
+    assert {"table written by deletions outbox", "table written by deletions counts"} < named(store)
 
 
 @pytest.mark.parametrize("veto", ["RETURN NULL", "RAISE 'on hold'"])

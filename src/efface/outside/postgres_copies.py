@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from efface.api.outside import OtherCopy
-from efface.outside.postgres_history import copiers
+from efface.outside.postgres_history import copiers, uncounted_hooks, written_tables
 from efface.outside.postgres_table import KIN, REACH, READERS, SAVE, SOURCES, Table, function_name
 from efface.outside.postgres_triggers import additions
 from efface.outside.store import StoreError
@@ -110,6 +110,8 @@ def lasting_copies(table: Table) -> Iterator[OtherCopy]:
     for each in found:
         if each.has_other_targets or not each.targets <= purged:
             yield OtherCopy(f"target of {each.kind}", each.name)
+    yield from (OtherCopy(f"target of {kind}", name) for kind, name in uncounted_hooks(table))
+    yield from (OtherCopy("table written by deletions", name) for name in written_tables(table))
     yield from (OtherCopy("table", each.spelled) for each in others if each.may_have_rows and not each.has_custodian)
     yield from (OtherCopy(kind, name) for kind, name in table.run(_DEPENDENTS, table.oid))
 

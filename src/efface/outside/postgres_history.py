@@ -1,6 +1,7 @@
 """The user's triggers and rules that copy a table's rows elsewhere, as into a history table.
 
 The catalog does not say what a function writes, so that is read from its source. What cannot be read counts as a copy.
+A source can mislead, so the tables that a deletion does write to are noted from the transaction's own counters.
 """
 
 import math
@@ -12,7 +13,7 @@ from typing import NamedTuple
 import psycopg
 from psycopg.sql import SQL, Identifier
 
-from efface.outside.postgres_table import REACH, READERS, SOURCES, Table
+from efface.outside.postgres_table import REACH, READERS, SOURCES, TREE, Table
 from efface.outside.postgres_triggers import REFUSAL
 from efface.outside.rows import Row
 from efface.outside.store import RowError
@@ -32,17 +33,35 @@ SELECT kind, name, nspname, relname, mode::text, on_delete AND mode IN ('O', 'A'
 ) hooks(kind, name, part, mode, on_delete, definition, function)
 JOIN pg_class c ON c.oid = part JOIN pg_namespace n ON n.oid = relnamespace WHERE part IN {SOURCES} ORDER BY 1, 2
 """  # noqa: E501
-# Of one function, or of those with some names that may write. It is null for one whose source cannot be read.
+# Of one function, or of those with some names. It is null for one whose source cannot be read.
 _SOURCES_OF_FUNCTIONS = """
 SELECT CASE
     WHEN lanname IN ('sql', 'plpgsql') THEN coalesce(pg_get_function_sqlbody(p.oid), prosrc)
     WHEN lanname IN ('c', 'internal') AND (p.oid <> $1 OR pronamespace = 'pg_catalog'::regnamespace) THEN ''
     WHEN proname IN ('moddatetime', 'autoinc', 'insert_username', 'lo_manage') THEN ''
 END FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-WHERE p.oid = $1 OR (lower(proname) = ANY ($2) AND provolatile = 'v' AND pronamespace <> 'pg_catalog'::regnamespace)
+WHERE p.oid = $1 OR (lower(proname) = ANY ($2) AND pronamespace <> 'pg_catalog'::regnamespace)
 """
 _READERS = f"SELECT relname FROM pg_class WHERE oid IN {READERS}"
 _INSERTED = "SELECT sum(n_tup_ins) FILTER (WHERE current_setting('track_counts')::bool) FROM pg_stat_xact_user_tables"
+
+_IS_COUNTING = "SELECT current_setting('track_counts')::bool"
+_WRITTEN = f"""
+SELECT relid, n_tup_ins + n_tup_upd FROM pg_stat_xact_user_tables
+WHERE n_tup_ins + n_tup_upd > 0 AND relid NOT IN {TREE}
+"""
+# A table keeps its oid when it is renamed, and its name in a dump. So a note has both.
+_NOTE_WRITTEN = """
+INSERT INTO {notes} SELECT concat('efface written: ', $1::text, ' ', oid), ARRAY[$1, oid::text, relname::text]::text
+FROM pg_class WHERE oid = ANY ($2::oid[]) ORDER BY oid ON CONFLICT DO NOTHING
+"""
+_NOTED_AS_WRITTEN = """
+WITH noted AS MATERIALIZED (SELECT note::text[] its FROM {notes} WHERE name LIKE 'efface written: %')
+SELECT DISTINCT oid::regclass::text FROM noted JOIN pg_class c ON its[1] = $1 AND relkind = 'r'
+AND CASE WHEN EXISTS (SELECT FROM pg_class WHERE oid = its[2]::oid) THEN c.oid = its[2]::oid ELSE relname = its[3] END
+WHERE pg_relation_size(oid) > 0 ORDER BY 1
+"""
+_HAS_NAMESAKE = "SELECT count(*) > 1 FROM pg_class WHERE relname = $1 AND relkind IN ('r', 'p', 'v', 'f')"
 
 _NAME = r'(?:"[^"]+"|\w+)'
 _TARGET = rf"(?:only\s+)?(?:({_NAME})\.)*({_NAME})"  # its schema and its name
@@ -89,14 +108,27 @@ def copiers(table: Table) -> list[Copier]:
         columns = (column for returned, column, assigned in _ROW.findall(source) if not (returned or assigned))
         reads_row = any(_unquoted(column) not in harmless for column in columns)
         reads_table = " REFERENCING " in definition or _reads(source, readers)
-        written = {(_unquoted(a + c) or schema, _unquoted(b + d)) for a, b, c, d in _WRITES.findall(source)}
-        targets = frozenset(target for _, target in written - {(schema, own)})
+        written = {(_unquoted(a + c), _unquoted(b + d)) for a, b, c, d in _WRITES.findall(source)} - {(schema, own)}
+        if ("", own) in written and not table.ask(_HAS_NAMESAKE, own):  # to which a `search_path` may lead
+            written.remove(("", own))
+        targets = frozenset(target for _, target in written)
         has_other_targets = is_opaque or bool(_SENDS.search(source))
         if (targets or has_other_targets) and (is_opaque or reads_row or reads_table):
             on_delete = on_delete and DELETING not in f"{definition} {source}"
             expands_rows = kind == "trigger" and bool(_ALL_COLUMNS.search(_IN_A_CALL.sub("", source)))
             found.append(Copier(kind, name, schema, own, mode, on_delete, targets, has_other_targets, expands_rows))
     return found
+
+
+def written_tables(table: Table) -> list[str]:
+    """Those in which the purger's deletions have inserted or updated rows, until they are truncated or dropped."""
+    return [name for (name,) in table.run(_NOTED_AS_WRITTEN, table.name)]
+
+
+def uncounted_hooks(table: Table) -> list[tuple[str, str]]:
+    """The kind and name of each trigger and rule that a deletion fires, if the server does not count their writes."""
+    hooks = () if table.ask(_IS_COUNTING) else table.run(_HOOKS, table.oid)
+    return [(kind, name) for kind, name, _, _, _, on_delete, *_ in hooks if on_delete]
 
 
 def _with_calls(table: Table, function: int, source: str = "") -> tuple[str, bool]:
@@ -132,12 +164,17 @@ def delete_without_copies(
     table.run(f"SET LOCAL {DELETING} = on")
     with table.db.transaction(force_rollback=True):  # which gives up the locks that reading a rule takes
         suspects = [each for each in copiers(table) if each.may_copy_deletions]
-    if not suspects:
-        return delete(rows)
 
     def attempt(some: Sequence[Row]) -> int:
         count = delete(some)
         table.run("SET CONSTRAINTS ALL IMMEDIATE")  # which fires the deferred triggers
+        return count
+
+    def for_good(some: Sequence[Row]) -> int:
+        before = set(table.run(_WRITTEN, table.oid))  # the counters include the trials
+        count = attempt(some)
+        if written := [oid for oid, _ in set(table.run(_WRITTEN, table.oid)) - before]:
+            table.run(_NOTE_WRITTEN, table.name, written)
         return count
 
     def trial(disabled: list[Copier]) -> tuple[float, list[Row]]:
@@ -152,8 +189,8 @@ def delete_without_copies(
                 raise
             return math.inf, []
 
-    if not trial([])[0]:
-        return attempt(rows)
+    if not (suspects and trial([])[0]):
+        return for_good(rows)
     try:
         table.run("LOCK TABLE {table} IN SHARE ROW EXCLUSIVE MODE")  # no row changes between the trials and the rest
         least, copying, kept = trial(suspects)[0], list[Copier](), set[str]()
@@ -162,7 +199,7 @@ def delete_without_copies(
             copying += [each for each in suspects if each.name == name and (inserted > least or inserted == math.inf)]
             kept.update(row.id for row in left)
         with _disabled(table, copying):
-            return attempt([row for row in rows if row.id not in kept])
+            return for_good([row for row in rows if row.id not in kept])
     except psycopg.errors.InsufficientPrivilege as error:
         raise RowError(
             f"PostgreSQL: the {suspects[0].kind} {suspects[0].name} may copy the row into another table when it is"
