@@ -7,7 +7,7 @@ import pytest
 import valkey
 from msgspec.structs import replace
 
-from efface.outside import Fields, Purger, RowError, StoreError
+from efface.outside import Fields, Purger, RowError, StoreError, valkey_copies
 from efface.outside.conformance import FIELDS, Conformance, entry, key
 from efface.outside.valkey import ValkeyCache
 from efface.outside.valkey_copies import search_indexes
@@ -311,6 +311,41 @@ def test_a_replica_that_has_lost_its_link_is_named_also_by_a_later_purger():
         until(lambda: store.other_copies() == [])
         db.set("efface:replicas", count)
         assert [copy.label for copy in store.other_copies()] == ["disconnected replica"]
+
+
+@pytest.mark.parametrize(
+    ("fault", "label"),
+    [("lags", "lagging replica"), ("is cut off", "disconnected replica"), ("is closed", "unlisted replicas")],
+)
+def test_a_replica_of_a_replica_is_named_unless_it_has_the_deletions(monkeypatch, fault, label):
+    def replica_of(server):
+        return servers.valkey_server(*at_once, "--replicaof", "127.0.0.1", server.url.rpartition(":")[2])
+
+    at_once = "--repl-diskless-sync-delay", "0"
+    with (
+        servers.valkey_server(*at_once) as server,
+        rigs.cache_rig(server) as rig,
+        replica_of(server) as middle,
+        replica_of(middle) as last,
+        valkey.Valkey.from_url(middle.url) as between,
+        valkey.Valkey.from_url(last.url) as db,
+        servers.closed_port() as nowhere,
+    ):
+        rig.put({"a": entry("a")})
+        until(db.dbsize)
+        (store := rig.open(FIELDS)).epoch()
+        assert store.other_copies() == []
+        if fault == "lags":
+            monkeypatch.setattr(valkey_copies, "CATCH_UP_S", 0)
+            db.client_pause(60_000, all=False)
+        elif fault == "is cut off":
+            db.replicaof("127.0.0.1", nowhere)
+            until(lambda: not between.info()["connected_slaves"])
+        else:
+            between.config_set("requirepass", "another")
+        assert store.delete([row for rows in store.pages() for row in rows]) == 1
+        store.settle()
+        assert label in [copy.label for copy in rig.open(FIELDS).other_copies()]
 
 
 @pytest.mark.parametrize("withheld", [(), ("-bgrewriteaof", "-bgsave")])

@@ -369,7 +369,7 @@ class ValkeyCache(Store):
     @_failing
     def epoch(self) -> str:
         """The purger asks at each poll, so this is also when replicas are seen."""
-        self._replicas.count_absent()
+        self._replicas.watch()
         return str(self._db.eval(_RUN + "return run", 0).decode())
 
     @_failing
@@ -421,8 +421,7 @@ class ValkeyCache(Store):
 
     @_failing
     def other_copies(self) -> list[OtherCopy]:
-        absent = [OtherCopy("disconnected replica")] if self._replicas.count_absent() else []
-        return [*absent, *search_indexes(self._db, self._prefix)]
+        return [*self._replicas.behind(), *search_indexes(self._db, self._prefix)]
 
     def _needed_save(self, about: Mapping[str, Any]) -> str | None:
         """The command without which a deletion would not last. It raises if that is not to be had."""
