@@ -17,7 +17,8 @@ it, or names it in the certificate. `Store.expunge` does the first two, and `Sto
 
 A name stays for ever, and an index may be called `export-ada@example.org`. A plain hash would confirm guesses. So the node masks long
 numbers and withholds any name with other than a few characters, before the log has it. It cannot tell that `ada_lovelace` is a person.
-An export of her documents is the likeliest index to have such a name, so an index without efface's `_meta` goes by its uuid.
+An export of her documents is the likeliest index to have such a name, and a clone has efface's `_meta` too. So every other index goes by its
+uuid, and a snapshot repository, which has none, by its kind alone.
 
 A former index is named and not purged, though it carries the purger's claim. An operator may have taken it out of the alias because it is
 another tenant's, and a deletion there cannot be undone. A custodian of its own purges it. A closed index that is still in the store holds
@@ -59,5 +60,6 @@ An erasure waits for at most one rewrite, one rest and its own rewrite.
 ## Valkey
 
 A primary forgets a replica that has lost its link, and that replica still answers reads. A list of addresses would name a replica for ever
-once it came back under another. So the purger keeps the highest count. No search module was at hand, so its indexes are named and not
+once it came back under another. So the purger keeps the highest count. A primary lists only its own replicas, so the purger asks each
+for the next, and compares their offsets. No search module was at hand, so its indexes are named and not
 inspected, and only made-up replies test that.

@@ -7,7 +7,7 @@ import pytest
 from opensearchpy import AuthorizationException, OpenSearch
 from opensearchpy.client import IndicesClient, SnapshotClient
 
-from efface.api.outside import Verdicts
+from efface.api.outside import OtherCopy, Verdicts
 from efface.client import Client
 from efface.outside import opensearch_segments
 from efface.outside.conformance import FIELDS, entry, key
@@ -51,6 +51,11 @@ def operator(cluster, tmp_path, monkeypatch):
 
 def labels(copies):
     return [copy.label for copy in copies]
+
+
+def by_uuid(db, *indexes):
+    uuids = (db.indices.get(index=name)[name]["settings"]["index"]["uuid"] for name in indexes)
+    return [OtherCopy("index with the uuid", uuid) for uuid in uuids]
 
 
 def reindex(db, target):
@@ -150,9 +155,9 @@ def test_an_index_that_has_left_the_alias_is_named_until_it_is_gone(db, store):
     assert store.other_copies() == []
     reindex(db, "v2")
     move_alias(db)
-    assert labels(store.other_copies()) == ["index v1"]
+    assert store.other_copies() == by_uuid(db, "v1")
     db.indices.close(index="v1")
-    assert labels(store.other_copies()) == ["index v1"]
+    assert store.other_copies() == by_uuid(db, "v1")
     db.indices.delete(index="v1")
     assert store.other_copies() == []
 
@@ -165,7 +170,7 @@ def test_a_former_index_is_not_named_while_another_purger_has_it(server, db, sto
     move_alias(db)
     assert store.other_copies() == []
     move_alias(db, "second")
-    assert labels(store.other_copies()) == ["index v1"]
+    assert store.other_copies() == by_uuid(db, "v1")
 
 
 def test_the_index_that_a_custodian_had_before_a_replacement_is_named(server, db, operator):
@@ -174,7 +179,7 @@ def test_the_index_that_a_custodian_had_before_a_replacement_is_named(server, db
     db.indices.refresh(index="v1")
     reindex(db, "v2")
     said = operator.add("--opensearch", server.url, "--index", "v2", *LINEAGE, "--yes", "--replace")
-    assert "list them as not checked: index v1." in said
+    assert f"list them as not checked: index with the uuid {by_uuid(db, 'v1')[0].name}." in said
 
 
 def test_clones_and_reindexed_copies_are_named_and_other_indexes_are_not(db, store):
@@ -191,16 +196,16 @@ def test_clones_and_reindexed_copies_are_named_and_other_indexes_are_not(db, sto
         "mappings": {"properties": {"ticket": {"type": "keyword"}}},
     }
     db.indices.create(index="unread", body=unplaced, params={"wait_for_active_shards": 0})
-    uuids = [db.indices.get(index=name)[name]["settings"]["index"]["uuid"] for name in ("export", "unread", "unswept")]
-    assert [copy.name for copy in store.other_copies()] == ["clone", *uuids]
+    assert store.other_copies() == by_uuid(db, "clone", "export", "unread", "unswept")
 
 
 def test_a_repository_is_named_unless_it_has_only_other_indexes(server, db, store):
     db.index(index="logs", body={"line": "text"})
-    snapshot(db, server, "backups", "v1")
     snapshot(db, server, "of-logs", "logs")
+    assert store.other_copies() == []
+    snapshot(db, server, "backups", "v1")
     restore(db)
-    assert labels(store.other_copies()) == ["index restored", "snapshot repository backups"]
+    assert store.other_copies() == [*by_uuid(db, "restored"), OtherCopy("snapshot repository")]
 
 
 def test_what_the_user_may_not_ask_is_named(db, store):

@@ -9,7 +9,7 @@ from typing import Any
 from opensearchpy import NotFoundError, OpenSearch, TransportError
 
 from efface.api.outside import OtherCopy
-from efface.outside.opensearch_claims import claims_on, meta_of, names_in_mapping
+from efface.outside.opensearch_claims import claims_on, names_in_mapping
 from efface.outside.opensearch_segments import is_withheld
 from efface.outside.rows import Fields, Row
 from efface.outside.store import StoreError
@@ -58,9 +58,7 @@ class Copies:
                 is_copy = self._name in names or (is_alike and not names)
             else:
                 is_copy = (self._name in names or is_alike) and self._holds_copies(index, names)
-            if is_copy and (names or "efface" in meta_of(about)):  # it was a store, or is a clone of one
-                yield OtherCopy("index", index)
-            elif is_copy:  # an export of one person's documents may well be named after her
+            if is_copy:  # a clone or an export may well be named after a person
                 yield OtherCopy("index with the uuid", about["settings"]["index.uuid"])
             elif self._name not in names:
                 self._unrelated.add(index)
@@ -97,11 +95,15 @@ class Copies:
         return {hit["_id"]: self._row_of(hit.get("_source", {})) for hit in reply["hits"]["hits"]}
 
     def _repositories(self) -> Iterator[OtherCopy]:
-        """An index that no longer exists may have been a part of the store, and so may one that cannot be listed."""
+        """An index that no longer exists may have been a part of the store, and so may one that cannot be listed.
+
+        A repository's name may be a person's, and it has no uuid. So one entry stands for all.
+        """
         for repository in sorted(self._db.snapshot.get_repository()):
             try:
                 listed = self._db.snapshot.get(repository=repository, snapshot="_all", params={"verbose": "false"})
             except TransportError:
                 listed = None
             if not listed or not all(self._unrelated.issuperset(each["indices"]) for each in listed["snapshots"]):
-                yield OtherCopy("snapshot repository", repository)
+                yield OtherCopy("snapshot repository")
+                return
