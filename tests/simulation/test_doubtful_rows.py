@@ -108,6 +108,37 @@ async def test_a_row_that_stores_only_the_day_stays_if_it_has_the_key_of_that_da
     assert await app.shown() == {"new"}
 
 
+@pytest.mark.parametrize("day", ["2026-03-02", MARCH_2 - 36_000, 20260302])
+@pytest.mark.parametrize("unit", [1, 10**6])
+@pytest.mark.parametrize("is_deletion", [False, True])
+@simulated()
+async def test_a_row_with_no_keys_and_only_the_day_of_a_removal_is_neither_deleted_nor_shown(
+    shop, day, unit, is_deletion
+):
+    app = await adopted(shop)
+    await shop.put(record("r", "more", who="ann", revision=MARCH_1 * unit))
+    await shop.put(removal(is_deletion, MARCH_2 * unit))
+    await shop.put(record("r", "later", who="ann", revision=(MARCH_2 + 60) * unit))
+    app.rows |= {"old": row("r", "ann", revision="2026-03-01"), "either": row("r", "ann", revision=day)}
+    report = await app.purger.run_once(check=True)
+    assert set(app.rows) == {"either"} and not await app.shown()
+    assert is_deletion or "has been redacted" in report.fault
+    await purged(shop, app, await shop.erase("ann"))
+    assert not app.rows
+
+
+@pytest.mark.parametrize(("old", "new"), [(20260301, 20260303), (20260302095959, 20260302100001)])
+@pytest.mark.parametrize("is_deletion", [False, True])
+@simulated()
+async def test_a_row_whose_number_spells_a_date_is_ordered_by_that(shop, old, new, is_deletion):
+    app = await adopted(shop)
+    await shop.put(record("r", "more", who="ann", revision=MARCH_1 * 10**6))
+    await shop.put(removal(is_deletion, MARCH_2 * 10**6))
+    app.rows |= {"old": row("r", "ann", revision=old), "new": row("r", "ann", revision=new)}
+    assert not (await app.purger.run_once(check=True)).fault
+    assert await app.shown() == set(app.rows) == {"new"}
+
+
 @pytest.mark.parametrize("stored", [MARCH_2, MARCH_2 * 1000 + 123, "2026-03-02T10:00:00", "2026-03-02T10:00:00.123"])
 @pytest.mark.parametrize("is_deletion", [False, True])
 @pytest.mark.parametrize("has_keys", [False, True])
@@ -121,6 +152,16 @@ async def test_a_row_is_not_deleted_for_storing_its_time_less_precisely(shop, st
     app.rows["old"] = row("r", "ann", revision=MARCH_2 - 1)
     assert not (await app.purger.run_once(check=True)).fault
     assert await app.shown() == set(app.rows) == {"new"}
+
+
+@pytest.mark.parametrize("has_keys", [False, True])
+@simulated()
+async def test_a_row_whose_time_was_rounded_past_a_deletion_does_not_undo_that(shop, has_keys):
+    await (app := await adopted(shop)).publish("old", source("r", "ann", revision=MARCH_2 * 10**6 + 600_000))
+    app.rows["old"] = row("r", "ann", revision="2026-03-02T10:00:01") | {"keys": app.rows["old"]["keys"] * has_keys}
+    await shop.put(removal(True, MARCH_2 * 10**6 + 800_000))
+    await app.purger.run_once(check=True)
+    assert not await app.shown()
 
 
 @pytest.mark.parametrize("stored", [MARCH_2, "2026-03-02T10:00:00", "2026-03-02T10:00:01"])

@@ -7,6 +7,7 @@ UNIX_UNITS = {"seconds": 1, "milliseconds": 10**3, "microseconds": 10**6, "nanos
 _UNIX_YEARS = 6e8, 4.2e9  # 1989 to 2103
 _DAY_AS_NUMBER = re.compile(r"(19|20)\d\d(0[1-9]|1[0-2])([0-3]\d(\d{6})?)?", re.ASCII)
 _SECOND_NS = 10**9
+_DAY_US = 86_400 * 10**6
 _UNITS_APART = 10  # the least factor between times in two units
 
 
@@ -23,6 +24,11 @@ def precision_of(time: int) -> int:
     return max(step for step in UNIX_UNITS.values() if step <= second and time % step == 0)
 
 
+def earliest_of(time: int) -> int:
+    """The earliest time that a store may have rounded up to this one, as PostgreSQL does."""
+    return time - precision_of(time) // 2
+
+
 def may_differ_in_unit(lower: int, higher: int) -> bool:
     """Whether the higher looks like a time, and the lower is too small to be one in that unit. Zero has no unit."""
     return 0 < lower * _UNITS_APART < higher and higher >= _UNIX_YEARS[0] and unit_of(higher) is not None
@@ -34,6 +40,17 @@ def in_one_unit(one: int, other: int) -> tuple[int, int]:
         return one, other
     step_ns = max(own[1], its[1])
     return own[0] // step_ns, its[0] // step_ns
+
+
+def in_unit(number: int, unit: int) -> int | None:
+    """The time in a unit of `UNIX_UNITS`, or None if the number is no time."""
+    return time[0] * unit // _SECOND_NS if (time := _time(number)) else None
+
+
+def end_of_day(number: int) -> int | None:
+    """Its last microsecond since 1970, if the number is a time at midnight and so may stand for the whole day."""
+    first = in_unit(number, 10**6)
+    return first + _DAY_US - 1 if first and first % _DAY_US == 0 else None
 
 
 def _time(number: int) -> tuple[int, int] | None:

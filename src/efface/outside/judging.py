@@ -22,7 +22,7 @@ from efface.api.schemas import Id, Record, Version, WriteResult, check_size
 from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Refused, Unavailable
 from efface.base.row_keys import is_key, record_of, stem_of
-from efface.base.time_units import precision_of
+from efface.base.time_units import earliest_of, end_of_day
 from efface.client import AsyncClient
 from efface.outside.rows import Row
 
@@ -121,8 +121,7 @@ def _as_microseconds(revision: int) -> int | None:
 
 
 def _just_before(revision: int | None) -> int | None:
-    """A store may have rounded a time up, as PostgreSQL does."""
-    return revision - precision_of(revision) // 2 - 1 if revision else None
+    return earliest_of(revision) - 1 if revision else None
 
 
 def _group_of(record: Record) -> Hashable:
@@ -144,12 +143,18 @@ class Judge:
         undated, rekeyed = list[Row](), list[tuple[Row, list[str], list[Record]]]()
         doubted = await self._erased_in_another_case(sourced)
         incomparable = await self._in_another_unit(results)
+        of_that_day = await self._of_that_day(results)
         for row, sources in sourced:
             keys = [_key_of(results[source]) for source in sources]
             if all(keys) and keys == row.keys and row.id not in doubted:
                 judged.unchanged.append(row)
                 continue
             statuses = [_status_of(results[source]) for source in sources]
+            for at, source in enumerate(sources):
+                if source in of_that_day and statuses[at] == _REDACTED:
+                    sources[at] = replace(source, revision=None)  # so only a key can date it
+                elif source in of_that_day and not row.keys:
+                    statuses[at] = _DOUBTED
             sure = [(why, its) for why, its in zip(statuses, sources, strict=True) if its not in incomparable]
             if all(keys) and row.id not in doubted:
                 fresh = [_registration(its) for its, key in zip(sources, keys, strict=True) if key not in row.keys]
@@ -234,6 +239,17 @@ class Judge:
         ]
         loses = [_status_of(result) in (_DELETED, _REDACTED) for result in await self._results(questions)]
         return {source for at, (source, *_) in enumerate(outranked) if loses[2 * at] and not loses[2 * at + 1]}
+
+    async def _of_that_day(self, results: dict[_Keyed, WriteResult | str]) -> set[_Keyed]:
+        """The sources that may have only a date, and lose to a deletion or a redaction on that very day."""
+        questions = {
+            source: replace(_registration(source), patch=True, revision=last)
+            for source, result in results.items()
+            if source.revision and _status_of(result) in (_DELETED, _REDACTED)
+            if (last := end_of_day(source.revision))
+        }
+        answers = zip(questions, await self._results(list(questions.values())), strict=True)
+        return {source for source, answer in answers if _status_of(answer) not in (_DELETED, _REDACTED)}
 
     async def _erased_in_another_case(self, sourced: list[tuple[Row, list[_Keyed]]]) -> set[str]:
         """The rows' ids. The cluster has only digests of what is erased, so it is asked in upper and lower case."""

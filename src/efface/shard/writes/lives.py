@@ -7,6 +7,7 @@ which it was given out. A row that neither can place gets `conflict`: it stays h
 from msgspec.structs import replace
 
 from efface.base.row_keys import life_in
+from efface.base.time_units import earliest_of
 from efface.shard.writes.events import LIFE, UNORDERED, Event, Floor, Rank, Record
 
 
@@ -23,7 +24,8 @@ def floor_for(floor: Floor | None, revision: int | None, life: int | None) -> Fl
 def may_precede_deletion(record: Record, revision: int | None, life: int | None) -> bool:
     """Of a row that a sweep has found, and that no revision condemns."""
     is_deleted_since = LIFE not in record.values or (life is not None and life < record.life)
-    is_known_to_follow = not record.deleted.tick and UNORDERED.revision < record.deleted.revision < (revision or 0)
+    earliest = earliest_of(revision or 0)
+    is_known_to_follow = not record.deleted.tick and UNORDERED.revision < record.deleted.revision < earliest
     return is_deleted_since and not (is_known_to_follow or _is_written_again(record, revision, life))
 
 
