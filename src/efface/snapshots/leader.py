@@ -13,7 +13,7 @@ from typing import Any, NoReturn
 from efface.base.ages import Age
 from efface.base.duties import keep_up
 from efface.base.errors import Unavailable
-from efface.base.net.rpc import Address
+from efface.base.net.rpc import Address, caller
 from efface.base.tasks import attempt, every, now_s, together
 from efface.bundle.carbons import public_key_of, secret_from
 from efface.bundle.stores.objects import ArchiveError, Full, ObjectStore, TakenOver, Unfit, fetch
@@ -25,7 +25,7 @@ from efface.cluster.control.follower import StateFollower
 from efface.cluster.keys.vault import Vault
 from efface.erasure.ledger import Ledger
 from efface.proof.receipt import Signer
-from efface.shard.facts.access import GetCarbonSecrets
+from efface.shard.facts.access import GetCarbonKey, GetCarbonSecrets
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import HEAD
 from efface.snapshots.election import Election, NotShared
@@ -87,6 +87,7 @@ class SnapshotLeader:
         self._failing_s = 0.0
         self._first_failed: tuple[object, float] = None, 0.0  # at which work, and when; it outlasts a turn as leader
         self._reported_s = self._searched_s = float("-inf")
+        self._env.net.handle(GetCarbonKey, self._carbon_key)
         self._env.net.handle(GetCarbonSecrets, self._carbon_secrets)
 
     async def run(self) -> None:
@@ -356,11 +357,24 @@ class SnapshotLeader:
             return True
         return False
 
-    async def _carbon_secrets(self, call: GetCarbonSecrets) -> list[bytes]:
+    async def _secret_for(self, call: GetCarbonKey | GetCarbonSecrets) -> bytes:
         await self._follower.reach(call.position)
         if call.name != self._snapshots.secret:
             raise Unavailable("the snapshots have a new key")
-        secret, former = await self._secret(), []
+        return await self._secret()
+
+    async def _carbon_key(self, call: GetCarbonKey) -> bytes:
+        return public_key_of(secret_from(await self._secret_for(call)))
+
+    async def _carbon_secrets(self, call: GetCarbonSecrets) -> list[bytes]:
+        """They open no snapshot."""
+        if node := caller.get():
+            state = self._state
+            await self._follower.propose()  # a log that lags may show a primary that has since been removed
+            is_primary = call.shard in state.losses.reloading and state.shards[call.shard].primary == node
+            if not (is_primary and state.usable(node)):
+                raise Unavailable(f"{node} has no use for that key")
+        secret, former = await self._secret_for(call), []
         if call.with_former:
             site = self._sites.at()
             former = site.own_head((await fetch(site.bundle, HEAD)).data).catalog(secret).carbon_secrets

@@ -2,15 +2,14 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import cache
-from typing import Any, Generic, TypeVar, cast
+from typing import Any, Generic, TypeVar
 
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Call, Reply
 from efface.base.tasks import TaskGroup, now_s
 from efface.bundle import facts
-from efface.bundle.carbons import public_key_of
 from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore, Stored, takes_any_writer
 from efface.bundle.tail import Bundle
 from efface.cluster.control.follower import StateFollower
@@ -48,14 +47,42 @@ class RequireNoHistory(UseSheets[None]):
     shard: int
 
 
-class GetCarbonSecrets(Call[list[bytes]]):
-    """To the coordinator. The present one comes first."""
-
-    own_node_only = True
+class GetCarbonKey(Call[bytes]):
+    """To a voter's coordinator, which makes the snapshots' key if there is none. The reply is the public half."""
 
     position: int
     name: str  # of the snapshots' secret
+
+
+class GetCarbonSecrets(Call[list[bytes]]):
+    """To a voter's coordinator, from the primary of a shard that is being reloaded. The present one comes first."""
+
+    position: int
+    name: str  # of the snapshots' secret
+    shard: int
     with_former: bool  # those of the clusters that this one was restored from
+
+
+async def _first_answer(nodes: Iterable[str], ask: Callable[[str], Awaitable[T]], problem: str) -> tuple[str, T]:
+    """With the node that gave it. If all fail, the error has the first one's reason."""
+    order, answers, failures = list(dict.fromkeys(nodes)), dict[str, T](), dict[str, Unavailable]()
+
+    async def note(node: str) -> None:
+        try:
+            answers[node] = await ask(node)
+        except Unavailable as failure:
+            failures[node] = failure
+
+    async with TaskGroup() as group:
+        unasked, running = order[::-1], set[asyncio.Task[None]]()
+        while not answers and (unasked or running):
+            running |= {group.start(note(unasked.pop()))} if unasked else set()
+            _, running = await asyncio.wait(running, timeout=NEXT_S, return_when=asyncio.FIRST_COMPLETED)
+        for task in running:
+            task.cancel()
+    if not answers:
+        raise Unavailable(f"{problem}: {failures[order[0]]}")
+    return answers.popitem()
 
 
 class Access:
@@ -78,13 +105,23 @@ class Access:
         """It seals carbons."""
         snapshots = self._state.snapshots
         if not (public := snapshots.carbon_key or self._public_keys.get(name := snapshots.secret)):
-            self._public_keys = {name: (public := public_key_of((await self.secrets())[0]))}
+            self._public_keys = {name: (public := await self._ask_voters(GetCarbonKey(self._state.position, name)))}
         return public
 
-    async def secrets(self, with_former: bool = False) -> list[bytes]:
+    async def secrets(self, shard: int, with_former: bool) -> list[bytes]:
         """They open them."""
-        call = GetCarbonSecrets(self._state.position, self._state.snapshots.secret, with_former)
-        return await self._env.net.call(Address(self._env.node, "coordinator"), call, CALL_S)
+        state = self._state
+        return await self._ask_voters(GetCarbonSecrets(state.position, state.snapshots.secret, shard, with_former))
+
+    async def _ask_voters(self, call: Call[T]) -> T:
+        """No other node is given the shares of the snapshots' key."""
+        env = self._env
+
+        def ask(node: str) -> Awaitable[T]:
+            return env.net.call(Address(node, "coordinator"), call, CALL_S)
+
+        voters = sorted(self._state.usable_voters, key=lambda node: node != env.node)
+        return (await _first_answer(voters, ask, "the copies of writes need the snapshots' key"))[1]
 
     async def names(self, shard: int) -> list[str]:
         return await self._ask(shard, ListSheets(self._state.position, shard))
@@ -106,27 +143,14 @@ class Access:
             await self._ask(shard, RequireNoHistory(self._state.position, shard))
 
     async def _ask(self, shard: int, call: UseSheets[T]) -> T:
-        env, answers, failures = self._env, dict[str, T](), dict[str, Unavailable]()
+        env = self._env
         first = self._stand_in[0] if now_s() < self._stand_in[1] else env.node
-        nodes = list(dict.fromkeys([first, env.node, *self._state.shards[shard].members]))
 
-        async def ask(node: str) -> None:
-            try:
-                asked = self._serve(call) if node == env.node else env.net.call(env.store_of(node, shard), call, CALL_S)
-                answers[node] = cast(T, await asked)
-            except Unavailable as failure:
-                failures[node] = failure
+        def ask(node: str) -> Awaitable[T]:
+            return self._serve(call) if node == env.node else env.net.call(env.store_of(node, shard), call, CALL_S)
 
-        async with TaskGroup() as group:
-            running = set[asyncio.Task[None]]()
-            while not answers and (nodes or running):
-                running |= {group.start(ask(nodes.pop(0)))} if nodes else set()
-                _, running = await asyncio.wait(running, timeout=NEXT_S, return_when=asyncio.FIRST_COMPLETED)
-            for task in running:
-                task.cancel()
-        if not answers:
-            raise Unavailable(f"the recovery bundle cannot be used: {failures[env.node]}")
-        node, answer = answers.popitem()
+        nodes = first, env.node, *self._state.shards[shard].members
+        node, answer = await _first_answer(nodes, ask, "the recovery bundle cannot be used")
         if node != first:
             self._stand_in = node, now_s() + DETOUR_S
         return answer

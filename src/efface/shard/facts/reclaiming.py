@@ -25,7 +25,8 @@ async def reclaim(primary: Primary) -> None:
     if snapshots.newest_current < binder.builds_on:
         carbons.note_loss()
     summaries = {key: summary async for key, summary in carbons.summaries() if summary}
-    secrets = await primary.facts.binding.access.secrets(with_former=binder.archive not in snapshots.carbon_names)
+    with_former = binder.archive not in snapshots.carbon_names
+    secrets = await primary.facts.binding.access.secrets(primary.replica.number, with_former)
     await _take(primary, summaries, secrets, artifacts=False)
     while await _take(primary, summaries, secrets, artifacts=True):  # one may have died of an out-of-date parent
         pass

@@ -1,0 +1,110 @@
+"""Only voters are given the shares of the snapshots' key, and yet any node can lead a shard that has carbons."""
+
+import contextlib
+from unittest.mock import patch
+
+import pytest
+
+from efface.api import schemas as s
+from efface.base.errors import Unavailable
+from efface.base.net.rpc import Address
+from efface.base.tasks import attempt
+from efface.placement.lost import LostShards
+from efface.shard.facts import replay
+from efface.shard.facts.access import GetCarbonSecrets
+from efface.shard.facts.reclaiming import reclaim
+from tests.set_up import need
+from tests.simulation.archive_faults import impaired
+from tests.simulation.plain import record
+from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.test_carbon_bases import give_up, no_snapshot_begins
+from tests.simulation.test_carbons import begin, copied
+
+NAMES = [f"r{number:02}" for number in range(60)]
+
+
+@contextlib.contextmanager
+def reclaiming_without_a_vote():
+    async def note(primary) -> None:
+        has_vote.append(primary.env.node in primary.state.control)
+        await reclaim(primary)
+
+    has_vote = list[bool]()
+    with patch.object(replay, "reclaim", note):
+        yield
+    need(not all(has_vote), "a primary that is no voter")
+
+
+def giving_up_to(*nodes: str):
+    return patch.object(LostShards, "_homes", lambda *_: nodes)
+
+
+def others(shop) -> list[str]:
+    """The nodes that hold no replica of the first shard, with the voters last."""
+    state = shop.world.etcd.state
+    return sorted((name for name in state.nodes if name not in shop.shards[0].members), key=state.control.__contains__)
+
+
+@pytest.mark.parametrize("nodes", [8, 11])
+def test_a_shard_that_is_given_up_to_a_node_with_no_vote_keeps_its_writes(nodes):
+    @simulated(nodes=nodes)
+    async def script(shop):
+        await begin(shop)
+        await shop.store(record("late", "text"))
+        with reclaiming_without_a_vote(), giving_up_to(*others(shop)[:3]):
+            assert (await give_up(shop)).has_copies
+            assert await within(60, lambda: shop.has_text("early", "text"))
+        assert await shop.found("text") == ["early", "late"]
+
+    script()
+
+
+@pytest.mark.parametrize("nodes", [8, 11])
+def test_a_restore_keeps_the_writes_of_a_shard_whose_primary_has_no_vote(nodes):
+    @simulated(nodes=nodes, shards=nodes)
+    async def script(shop):
+        await shop.ask("put_tenant", s.TenantSettings(nodes))
+        taken = await begin(shop)
+        await shop.store(*(record(name, "text") for name in NAMES))
+        with reclaiming_without_a_vote():
+            await shop.restore(taken)
+            await shop.settle()
+        assert await shop.found("text") == ["early", *NAMES]
+
+    script()
+
+
+@pytest.mark.parametrize("place", ["not shared", "away"])
+@pytest.mark.parametrize("nodes", [8, 11])
+def test_a_primary_with_no_vote_takes_the_first_writes_though_no_snapshot_can_begin(nodes, place):
+    @simulated(nodes=nodes, shards=nodes)
+    async def script(shop):
+        state = shop.world.etcd.state
+        with contextlib.ExitStack() as faults:
+            for machine in shop.world.machines.values() if place == "away" else ():
+                faults.enter_context(impaired(machine, shop.archive.place))
+            if place == "not shared":
+                faults.enter_context(no_snapshot_begins())
+            await shop.ask("put_tenant", s.TenantSettings(nodes))
+            need(any(shard.primary not in state.control for shard in shop.shards), "a primary that is no voter")
+            assert await within(20, lambda: shop.is_stored(*(record(name, "text") for name in NAMES)))
+            assert all(name.encode() in copied(shop) for name in NAMES)
+
+    script()
+
+
+@simulated(nodes=8)
+async def test_a_voter_opens_the_carbons_only_to_the_primary_of_a_shard_that_is_being_reloaded(shop):
+    async def are_opened_to(node: str) -> bool:
+        end = shop.world.machines[node].ends[Address(node, "coordinator")]
+        call = GetCarbonSecrets(0, state.snapshots.secret, 0, False)
+        return bool(await attempt(end.call(Address(voter, "coordinator"), call, 5.0)))
+
+    await begin(shop)
+    state, (primary, backup, third, *_, voter) = shop.world.etcd.state, others(shop)
+    assert not await are_opened_to(shop.shards[0].primary)
+    with giving_up_to(primary, backup, third), patch.object(replay, "reclaim", side_effect=Unavailable("not yet")):
+        await give_up(shop)
+        assert await are_opened_to(primary) and not await are_opened_to(backup)
+    await reach("the shard to serve", lambda: shop.has_text("early", "text"))
+    assert not await are_opened_to(primary)
