@@ -25,14 +25,18 @@ NAMES = [f"r{number:02}" for number in range(60)]
 
 @contextlib.contextmanager
 def reclaiming_without_a_vote():
-    async def note(primary) -> None:
-        has_vote.append(primary.env.node in primary.state.control)
-        await reclaim(primary)
+    """In time such a node may get the vote of one that is lost. It must not need that."""
 
-    has_vote = list[bool]()
+    async def note(primary) -> None:
+        began.append(primary.env.node not in primary.state.control)
+        await reclaim(primary)
+        ended.append(primary.env.node not in primary.state.control)
+
+    began, ended = list[bool](), list[bool]()
     with patch.object(replay, "reclaim", note):
         yield
-    need(not all(has_vote), "a primary that is no voter")
+    need(any(began), "a primary that is no voter")
+    assert any(ended)
 
 
 def giving_up_to(*nodes: str):
@@ -77,18 +81,18 @@ def test_a_restore_keeps_the_writes_of_a_shard_whose_primary_has_no_vote(nodes):
 @pytest.mark.parametrize("place", ["not shared", "away"])
 @pytest.mark.parametrize("nodes", [8, 11])
 def test_a_primary_with_no_vote_takes_the_first_writes_though_no_snapshot_can_begin(nodes, place):
-    @simulated(nodes=nodes, shards=nodes)
+    @patch("efface.cluster.control.state.first_placement", lambda *_: [(f"n{nodes}", "n1", "n2")])
+    @simulated(nodes=nodes)
     async def script(shop):
-        state = shop.world.etcd.state
+        primary = shop.world.etcd.state.shards[0].primary
+        need(primary not in shop.world.etcd.state.control, "a primary that is no voter")
         with contextlib.ExitStack() as faults:
             for machine in shop.world.machines.values() if place == "away" else ():
                 faults.enter_context(impaired(machine, shop.archive.place))
             if place == "not shared":
                 faults.enter_context(no_snapshot_begins())
-            await shop.ask("put_tenant", s.TenantSettings(nodes))
-            need(any(shard.primary not in state.control for shard in shop.shards), "a primary that is no voter")
-            assert await within(20, lambda: shop.is_stored(*(record(name, "text") for name in NAMES)))
-            assert all(name.encode() in copied(shop) for name in NAMES)
+            assert await within(10, lambda: shop.is_stored(record("first", "text")))
+            assert b"first" in copied(shop) and shop.shards[0].primary == primary
 
     script()
 
