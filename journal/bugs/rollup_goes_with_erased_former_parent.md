@@ -30,5 +30,14 @@ The test is `test_a_roll_up_awaits_a_lost_post_though_its_former_record_is_erase
 | A preview called the children lost, though they stay set aside. | The preview and the certificate's count ask the door's own rule (`awaited_post`). |
 | Earlier snapshots kept the erased parent's name, since their purge took the vacant outline for one that will be rebuilt. | The purge takes every row of an artifact whose outline has no name. |
 
-**What is left.** That purge also takes the vacant outline from a snapshot, and a snapshot that shares the parent's row with an earlier one never has it.
-So a second restore before the parent is posted again may remove the roll-up, which its client must then post again too.
+**A second restore** still removed the roll-up, if it came after the erasure and before the parent was posted again. The purge takes every row of
+that parent, so the snapshot no longer told that a post was awaited. The replay did not mend that, since the row already had the fact's seqno.
+
+| Option | Verdict |
+| --- | --- |
+| Replay a fact whose seqno a stub already has | Not built. A sheet goes once every kept snapshot is later than it, and a rebuild raises the seqno. |
+| A third row with the nameless outline, which the purge spares | Not built. The purge and the verifier would each need a second kind of target. |
+| The index keeps each row's `superseded_at`, and a row with no key is read as a vacant outline | Chosen. It is one seqno, so the purge still takes every row, and snapshots that share the row have it too. |
+
+A parent that is deleted later goes with its fact, and the children of one that is posted and erased go with their own rows.
+The tests are the last two of tests/simulation/test_replaced_parents.py.

@@ -293,3 +293,48 @@ async def test_no_snapshot_keeps_the_name_of_an_erased_artifact_that_awaits_a_lo
     await shop.certificate(await shop.erase("of a"))
     assert not remains_on_disks(shop, name) and name not in await words_in_snapshots(shop.world, unshown=True)
     assert await month_after(shop, post) == "new"
+
+
+@pytest.mark.parametrize("has_recipe", [True, False])
+@pytest.mark.parametrize("source", ["the snapshot before", "a snapshot after"])
+@simulated()
+async def test_a_roll_up_awaits_a_lost_post_through_an_erasure_and_a_second_restore(shop, source, has_recipe):
+    await post_month(shop, has_recipe)
+    first = await shop.snapshot()
+    posts = await replace_days(shop, "nothing", has_recipe=has_recipe)
+    await restored(shop, first)
+    taken = await shop.snapshot()
+    for parent in DAYS.values():
+        await shop.certificate(await shop.erase(f"of {parent}"))
+    if source == "a snapshot after":
+        taken = await shop.snapshot()
+    await restored(shop, taken)
+    assert not remains_on_disks(shop, "canary") and not remains_on_disks(shop, "monday")
+    assert await month_after(shop, *posts) == "new monday + new tuesday"
+    await shop.certificate(await shop.erase("of c"))
+    assert not await shop.text("month") and not remains_on_disks(shop, "new monday")
+
+
+@pytest.mark.parametrize("then", ["posts", "deletions", "erased posts"])
+@simulated()
+async def test_a_second_restore_awaits_a_vacant_parent_only_until_it_is_gone_for_good(shop, then):
+    await post_month(shop)
+    await shop.store(record("d", "a stranger's"))
+    taken = await shop.snapshot()
+    posts = await replace_days(shop, "nothing")
+    for parent in DAYS.values():
+        await shop.certificate(await shop.erase(f"of {parent}"))
+    await restored(shop, taken)
+    taken = await shop.snapshot()
+    await shop.certificate(await shop.erase("of d"))
+    if then == "deletions":
+        await shop.store(*(s.Artifact(day, deleted=True) for day in DAYS))
+    elif then == "erased posts":
+        await shop.store(*posts)
+        await shop.certificate(await shop.erase("of c"))
+    await restored(shop, taken)
+    await shop.work(2 * REFRESH_S)
+    assert await shop.set_aside() == ({"week", "month"} if then == "posts" else set())
+    await shop.store(record("e", "fifth"))
+    expected = "monday + tuesday" if then == "posts" else None
+    assert await month_after(shop, *(posted(day, "e", day) for day in DAYS)) == expected

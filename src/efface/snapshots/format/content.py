@@ -26,7 +26,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from efface.base.digests import DIGEST_BYTES
-from efface.base.items import Body, Head, Item, Kind, artifact_detail, has_words, outline_of
+from efface.base.items import Body, Head, Item, Kind, artifact_detail, has_words, outline_of, vacant_outline
 from efface.bundle.copies import Damaged
 from efface.bundle.sealing import new_key, seal, unseal
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
@@ -95,6 +95,7 @@ class Index(Struct, array_like=True, frozen=True):
     deleted: list[int] = []  # the rows that stand for what a client has deleted
     metas: list[int] = []  # only in files of version 0.2.0: the rows with no content that hold an artifact's `meta`
     other_sources: dict[int, bytes] = {}  # by row, for artifacts without content, which others may cite
+    superseded: dict[int, int] = {}  # by row, each `superseded_at`, which must outlast the key for the children's sake
 
     def frames(self) -> tuple[NDArray[np.uint64], NDArray[np.uint64]]:
         """Where each row's frame starts and ends. A row without a body has an empty one."""
@@ -172,10 +173,12 @@ def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, by
     ]
     heads = [row.head for row in rows]
     listed = {*sources, *outlines}
-    people = [
-        artifact_detail(row.body.detail).namesakes if row.body and row.head.kind is Kind.ARTIFACT else row.head.subjects
-        for row in rows
-    ]
+    details = {
+        row: artifact_detail(item.body.detail)
+        for row, item in enumerate(rows)
+        if item.body and item.head.kind is Kind.ARTIFACT
+    }
+    people = [details[row].namesakes if row in details else head.subjects for row, head in enumerate(heads)]
     index = Index(
         keys=b"".join([head.key for head in heads]),
         unused=b"",
@@ -187,6 +190,7 @@ def pack(name: str, items: Sequence[Item], plain: bool) -> tuple[ContentFile, by
         outlines=outlines,
         deleted=[row for row, head in enumerate(heads) if head.deleted],
         other_sources={row: head.sources for row, head in enumerate(heads) if head.sources and row not in listed},
+        superseded={row: detail.superseded_at for row, detail in details.items() if detail.superseded_at},
     )
     heads, index = [replace(head, subjects=b"") for head in heads], _with_masks_flipped(index, tree)
     sealed_heads, sealed_index = seal(index_key, f"heads of {name}", heads), seal(index_key, name, index)
@@ -252,7 +256,8 @@ def inspect(file: ContentFile, data: bytes) -> Inspection:
 def unpack(file: ContentFile, data: bytes, wanted: NDArray[np.bool_]) -> Iterator[Item | None]:
     """The items of the wanted rows, and None for each that is damaged.
 
-    Of an erased one comes its outline if that is left, or else its purged head. A damaged one's outline comes too.
+    Of an erased one comes its outline if that is left, or else its purged head, with a vacant outline if it
+    awaits a lost post. A damaged one's outline comes too.
     """
     heads = _heads(file, data, index := _index(file, data)[0])[0]
     starts, ends = (bounds.tolist() for bounds in index.frames())
@@ -274,7 +279,8 @@ def unpack(file: ContentFile, data: bytes, wanted: NDArray[np.bool_]) -> Iterato
             if outline := next(filter(None, map(body, takewhile(outlines.__contains__, count(row + 1)))), None):
                 yield to_rebuild(heads[row], _decode_body(outline))
             elif whole is not None:
-                yield stub_of(heads[row])
+                post = index.superseded.get(row)
+                yield Item(stub_of(heads[row]).head, vacant_outline(post) if post else None)
             elif heads[row].sources:
                 yield lineage_only(heads[row])
 
