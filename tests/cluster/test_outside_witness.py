@@ -63,7 +63,7 @@ def test_a_backup_of_the_whole_folder_needs_the_word_wherever_it_is_known_to_be_
         shutil.copytree(backup, folder)
         is_refused(cluster, b"efface cluster trust-backup")
         said = CliRunner().invoke(main, ["cluster", "trust-backup", str(folder / "n1")]).output
-        assert "may now start" in said and "Its log ends at 20" in said
+        assert "may now start" in said and "Its log ends at 20" in said and "destroy all earlier ones" in said
         cluster.wait_healthy()
         listed = client.certificate(client.erase("acme", "gone").wait(60)[0].id)["custodians"]
         assert ("restore", "abandoned") in {(each["kind"], each["outcome"]) for each in listed}

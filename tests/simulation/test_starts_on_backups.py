@@ -5,6 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
+from efface.base.config.settings import ConfigError
 from efface.base.tasks import attempt
 from efface.base.versions import SPOKEN, Versions
 from efface.bundle import backups
@@ -15,6 +16,7 @@ from efface.cluster.control import commands as c
 from efface.proof.documents import RESTORE
 from efface.shard.facts import upkeep
 from tests.set_up import need
+from tests.simulation import restoring
 from tests.simulation.bundling import Backup, bundle_away, bundled, copy_of_bundle, running_on
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
@@ -124,3 +126,22 @@ async def test_after_a_copy_the_facts_that_it_lacks_are_saved_again(shop):
     await reach("a read", lambda: attempt(shop.once("get_record", id="a")))
     await asyncio.sleep(5)
     assert not await has_gap()
+
+
+@simulated()
+async def test_a_restore_says_why_a_snapshot_from_before_a_trusted_copy_is_gone_and_takes_its_successor(shop):
+    await shop.store(record("a", "secret"), record("b", "text"))
+    taken, objects = await shop.snapshot(), dict(shop.bundle.objects)
+    await shop.certificate(await shop.erase("of a"))
+    stop_all(shop)
+    put_back(shop.bundle, objects)
+    need(await backups.trust(Bundle.of(shop.world.config, shop.bundle)), "a copy")
+    await restart_all(shop.clients)
+    assert await within(60, lambda: shop.world.etcd.state.snapshots.by_id[taken].state == "failed")
+    await asyncio.sleep(5)
+    restoring.destroy(shop.world)
+    with pytest.raises(ConfigError, match=f"{taken} cannot be restored .*went back to an old copy.*these can: auto-2"):
+        await restoring.restore(shop.clients, (taken, 0))
+    await shop.restore("auto-2")
+    await shop.settle()
+    assert await shop.text("b") == "text" and not await shop.found("secret")

@@ -184,6 +184,10 @@ async def _trust_backup(config: NodeConfig, place: str) -> None:
     click.echo(f"The nodes may now start on the copy in {place}. Later certificates say that they rest on your word.")
     for at_ms in times_ms:
         click.echo(f"Its log ends at {rfc3339(at_ms)}. Repeat every erasure, deletion and revocation since then.")
+    click.echo(
+        "If their data folders are newer than the copy, they may take a full snapshot and destroy all earlier ones,"
+        " since the copy may have the keys of erased people."
+    )
 
 
 def _node_in(folder: Path) -> NodeConfig:

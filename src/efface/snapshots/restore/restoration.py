@@ -354,7 +354,9 @@ def _choose(restorable: dict[str, bool], wanted: str | None, remains: Remains) -
     if not restorable:
         raise ConfigError(f"{place} holds no whole snapshot that this bundle has the keys to{hint}")
     if wanted is not None and wanted not in restorable:
-        raise ConfigError(f"{wanted} cannot be restored from {place}; these can: {', '.join(restorable)}{hint}")
+        known = remains.state.snapshots.by_id.get(wanted)
+        why = f" ({known.detail})" if known and known.detail else ""
+        raise ConfigError(f"{wanted} cannot be restored from {place}{why}; these can: {', '.join(restorable)}{hint}")
     return wanted or max(reversed(restorable), key=restorable.__getitem__)
 
 
