@@ -151,6 +151,8 @@ class AwaitTasks(ToShard[None]):
     `LoadSlices` does not count. It writes nothing to the snapshots, and may wait long for room on a disk.
     """
 
+    turn: Turn  # this leader's earlier tasks that are still on their way are refused
+
 
 class AwaitCopies(Call[None]):
     """The reply says that the node has reached the position, and that no copying or clearing of a move runs there."""

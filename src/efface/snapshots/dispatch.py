@@ -106,7 +106,7 @@ async def await_writers(follower: StateFollower, archive: Archive, shard: int) -
     """
     if archive.site.plain:
         env, state = follower.env, follower.state
-        call, holders = calls.AwaitTasks(shard, state.position), state.shards[shard].holders
+        call, holders = calls.AwaitTasks(shard, state.position, archive.next_turn()), state.shards[shard].holders
 
         async def ask(node: str) -> None:
             try:

@@ -1,7 +1,8 @@
 """Runs the snapshot leader's tasks on each node, so that content goes straight between a replica and the stores.
 
 A task is one step for one shard. It commits nothing: its objects count only if the leader takes its answer, so
-one that is late, repeated or given up does no harm.
+one that is late, repeated or given up does no harm. Plain files can be read all the same, so a task writes those only
+while every purge would wait for it or shut it out.
 """
 
 import asyncio
@@ -35,7 +36,7 @@ from efface.snapshots.erase.purge import purge, retain
 from efface.snapshots.erase.reach import Erased, Reach
 from efface.snapshots.scrub import scrub
 from efface.snapshots.section import Section, Ticket
-from efface.snapshots.sites import Sites, for_each
+from efface.snapshots.sites import Site, Sites, for_each
 from efface.snapshots.take import saving
 
 T = TypeVar("T")
@@ -64,6 +65,7 @@ class SnapshotWorker:
         self._ledger = ledger
         self._follower, self._env, self._state, self._site = follower, follower.env, follower.state, sites.at
         self._running: dict[Turn, int | None] = {}  # with the shard that it may write to
+        self._awaited: dict[int, Turn] = {}  # by shard: the last turn that has waited for the tasks before it
         # By snapshot, shard and tenant: the slices that are partly saved, from which replica, and since when.
         self._paused: dict[tuple[str, int, bytes], tuple[saving.Progress, str, float]] = {}
         self._ended, self._reach, self._election = Signal(), Reach(follower), election
@@ -80,6 +82,9 @@ class SnapshotWorker:
     def _take(self, kind: type[E], run: Callable[[E], Awaitable[object]]) -> None:
         async def handle(call: E) -> object:
             ticket = call.brief.ticket
+            awaited = self._awaited.get(ticket.shard, ticket.turn)
+            if ticket.turn.leader == awaited.leader and ticket.turn.task < awaited.task:
+                raise Unavailable("the task has come too late")
             self._running[ticket.turn] = None if kind is calls.LoadSlices else ticket.shard
             try:
                 await self._follower.reach(call.brief.position)
@@ -120,19 +125,26 @@ class SnapshotWorker:
         raise ArchiveError(f"{self._env.node} does not find in {places} what the snapshot leader has just written")
 
     async def _claim(self, ticket: Ticket) -> Section:
-        """The last claim wins, so one that comes after a move's would put plain text where nobody looks again."""
+        """The last claim wins, so a late task is stopped only by what it finds in the log afterwards."""
         if (site := self._site()).holds_plain:
             for store in site.stores:
                 await _require_answer(store)
         section = await Section.claim(site, ticket)
         if site.holds_plain:
-            await self._follower.propose()
-            if self._site().content is not site.content:
-                raise Unavailable("the snapshots have moved")
+            await self._require_in_force(ticket, site)
         return section
+
+    async def _require_in_force(self, ticket: Ticket, site: Site) -> None:
+        """No purge looks in a place that has been left, or waits for an earlier leader."""
+        await self._follower.propose()
+        if self._site().content is not site.content:
+            raise Unavailable("the snapshots have moved")
+        if ticket.turn.leader < self._state.snapshots.version[0]:
+            raise TakenOver(site.content.place)
 
     async def _await_tasks(self, call: calls.AwaitTasks) -> None:
         await self._follower.reach(call.position)
+        self._awaited[call.shard] = call.turn
         earlier = {turn for turn, shard in self._running.items() if shard == call.shard}
         problem = f"{self._env.node} is still writing to the snapshots"
         await self._ended.until(lambda: earlier.isdisjoint(self._running), AWAIT_S, problem)
@@ -144,7 +156,7 @@ class SnapshotWorker:
         if snapshots.taking != call.snapshot:
             raise Unavailable("the snapshot has ended")
         number = snapshots.by_id[call.snapshot].number
-        section = await self._claim(brief.ticket)
+        site, section = self._site(), await self._claim(brief.ticket)
         # An outdated snapshot's files may hold erased rows again, and those of one that is not kept may be shed.
         base = 0 if snapshots.has_outdated else max((kept for kept in snapshots.kept if kept < number), default=0)
         deadline_s, saved, obstacles = now_s() + STEP_S, list[bytes](), list[str]()
@@ -153,6 +165,11 @@ class SnapshotWorker:
 
         def due() -> Iterator[bytes]:
             return (tenant for tenant in call.tenants if now_s() < deadline_s)
+
+        async def require_in_force() -> None:
+            await self._require_in_force(brief.ticket, site)
+            if brief.replica not in self._state.shards[section.shard].holders:  # for whom no purge waits either
+                raise Unavailable(f"{brief.replica} no longer holds shard {section.shard}")
 
         async def save(tenant: bytes) -> None:
             name = call.snapshot, section.shard, tenant
@@ -165,7 +182,7 @@ class SnapshotWorker:
                     live = _LiveSlice(self._follower, brief, tenant, self._reach.logged, signed)
                     progress = progress if replica == brief.replica else None
                     if left := await saving.save(
-                        section, number, tenant, live, base, progress, lambda: now_s() < ends_s
+                        section, number, tenant, live, base, progress, lambda: now_s() < ends_s, require_in_force
                     ):
                         self._paused[name] = left, brief.replica, now_s()
                         paused.append(tenant)

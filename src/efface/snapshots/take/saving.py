@@ -6,7 +6,7 @@ A large slice takes many steps, and purges run between them. So a step stages al
 content. It never stages an artifact without its ancestors, since a purge takes one whose source has no row.
 """
 
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
@@ -68,10 +68,12 @@ async def save(
     base: int = LAST,
     progress: Progress | None = None,
     may_go_on: Callable[[], bool] = lambda: True,
+    require_in_force: Callable[[], Awaitable[None]] | None = None,
 ) -> Progress | None:
     """Stages the slice as part of snapshot `number`. It reuses files of snapshot `base`, or of its own earlier try.
 
     Returns None once all is staged. It begins anew if the last step was not committed, or a file has gone since.
+    In a bucket, `require_in_force` raises if a purge may have listed the files before a plain one was reserved.
     """
     before = await section.key_file(tenant)
     if progress is None or progress.layout != _layout_of(before):
@@ -79,7 +81,7 @@ async def save(
         base = number if base and before.view_of(number).since == number else min(base, number)
         reusable = [file.name for file, _ in files_in(before, base)] if base else []
         progress = Progress(listed, dict(listed), reusable[::-1])
-    step = _Step(section, tenant, live, progress, may_go_on)
+    step = _Step(section, tenant, live, progress, may_go_on, require_in_force)
     try:
         is_done = await step.reuse(before) and await step.write_records() and await step.write_dependent()
     except Unavailable:
@@ -106,10 +108,16 @@ class _Step:
     """Each phase returns whether it has ended. It pauses only after it has read or written a whole file."""
 
     def __init__(
-        self, section: Section, tenant: bytes, live: Live, progress: Progress, may_go_on: Callable[[], bool]
+        self,
+        section: Section,
+        tenant: bytes,
+        live: Live,
+        progress: Progress,
+        may_go_on: Callable[[], bool],
+        require_in_force: Callable[[], Awaitable[None]] | None,
     ) -> None:
         self._section, self._site, self._tenant, self._live = section, section.site, tenant, live
-        self._progress, self._may_go_on = progress, may_go_on
+        self._progress, self._may_go_on, self._require_in_force = progress, may_go_on, require_in_force
         # Artifacts get files of their own: they are replaced far more often than records.
         self._drafts = {False: _Draft(), True: _Draft()}
         self._is_over = False
@@ -220,6 +228,8 @@ class _Step:
         file, data = await site.offload(lambda: content.pack(name, items, site.plain))
         await site.content.require_room(len(data))
         if site.plain and (tag := await reserve(site.content, file.name)):
+            if self._require_in_force:
+                await self._require_in_force()
             await site.content.replace(file.name, data, tag)
         else:
             await site.content.put(file.name, data)
