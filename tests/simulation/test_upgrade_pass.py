@@ -189,21 +189,21 @@ async def test_an_erasure_reaches_the_moved_records_that_an_earlier_release_has_
     assert await shop.found("canary") == sorted(held_by(shop, 0) + held_by(shop, 1))
 
 
-@without_interim_snapshots()  # which that release did not take
 @losing_writes()
 @founded_by(2, nodes=9, shards=3, evict_after_s=5.0)
 async def test_the_snapshots_lose_such_records_of_a_person_who_was_erased_before_the_upgrade(shop):
     words = {name: make_word("c", number) for number, name in enumerate(NAMES)}
-    await shop.store(*(record(name, words[name]) for name in NAMES))
-    await shop.spread(2)
-    earlier = await shop.snapshot()
-    await shop.spread(3)
-    shop.lose(*shop.shards[1].holders)
-    await give_up(shop, 1)
-    await rebuild_as_an_earlier_release(shop, earlier)
-    await shop.store(*(record(name, words[name], who="lin") for name in held_by(shop, 2)))
-    await shop.certificate(await shop.erase("lin"))
-    await shop.snapshot()
+    with without_interim_snapshots():  # which that release did not take
+        await shop.store(*(record(name, words[name]) for name in NAMES))
+        await shop.spread(2)
+        earlier = await shop.snapshot()
+        await shop.spread(3)
+        shop.lose(*shop.shards[1].holders)
+        await give_up(shop, 1)
+        await rebuild_as_an_earlier_release(shop, earlier)
+        await shop.store(*(record(name, words[name], who="lin") for name in held_by(shop, 2)))
+        await shop.certificate(await shop.erase("lin"))
+        await shop.snapshot()
     hers = {words[name] for name in held_by(shop, 2)}
     need(hers & await words_in_snapshots(shop.world), "her records in a snapshot")
     await upgrade(shop)
