@@ -40,3 +40,9 @@
 - **Cost.** About 100 MB of memory while such a record is sorted, and its words are hashed twice.
 - **Left.** Hashing and copying still grow with the record, up to its limit of 4 MiB. A start, a copy and a move index it as before.
   A later write to the same shard is shown after that record, and so still waits for the thread.
+
+## A small write met a step at each of its waits
+
+The binder's count added one bundle write before a reply, and the simulated worst wait of another tenant's write rose past its limit of
+a second, to 1.10 s. Parsing yielded only one turn of the loop between steps, so each wait for a disk or a peer cost a whole step. It now
+rests for a tenth of each step's estimate, and the worst wait is 0.39 s. Only texts that need several steps pay that tenth.

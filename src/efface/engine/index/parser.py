@@ -1,5 +1,6 @@
 """An item enters the index in one step. A long one's words are found beforehand, between turns of the event loop."""
 
+import asyncio
 from collections.abc import AsyncIterator, Iterable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
 
@@ -11,6 +12,8 @@ from efface.engine.index.terms import words_of
 _LEAST_SLOW_CHARS = 16_384
 
 _Text = tuple[str, str]  # with its language
+# Of each step's length. Another tenant's write waits ten times for a disk or a peer, and would meet a step after each.
+REST_SHARE = 0.1
 
 
 def _cost_us(text: _Text) -> int:
@@ -40,6 +43,7 @@ class Parser:
         try:
             async for some in paced_by((text for text in texts if text not in self.parsed), STEP_US, _cost_us):
                 self.parsed.update({text: words_of(*text) for text in some})
+                await asyncio.sleep(REST_SHARE * sum(map(_cost_us, some)) / 1e6)
             yield
         finally:
             for text in texts:
