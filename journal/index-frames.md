@@ -10,7 +10,7 @@ chunk, found its words and mentions, coded its vector, and trained the lists aga
 been a second copy of everyone, with centroids in it, to purge and to verify.
 
 So each record keeps what the index takes of it: codes, words, tags, locators, and the numbers of its lists. The format is in
-[docs/formats.md](../docs/formats.md#index-frame). Commit 9481f4a first built this, on an index that did not land. It started a
+[docs/formats.md](../docs/internals/formats.md#index-frame). Commit 9481f4a first built this, on an index that did not land. It started a
 full shard in 48, 52 and 70 s, and copied 4 million chunks in 68 and 79 s.
 
 ## Where a frame lies
