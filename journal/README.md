@@ -3,6 +3,21 @@
 One entry for each design decision: the problem, what was tried with its numbers, and the wrong guesses. An entry names files
 and figures as they were when it was written. [The manual](../README.md#documents) describes the product as it is.
 
+## Read these first
+
+| Entry | What it decided |
+| --- | --- |
+| 1. [One log for everything](control-log.md) | Erasures, members and receipts are commands of one log, which every process replays. |
+| 2. [Freshness](freshness.md) | A read asks a majority for the newest erasure, so it trusts no clock. |
+| 3. [The door and the gate](boundaries.md) | Content has one way in and one way out, and a test lists who may call each. |
+| 4. [Replication by state](replication.md) | Replicas compare what they store, since a log of writes would be one more copy to purge. |
+| 5. [Verifying one erasure](verification.md) | Verification keeps its own notes of each file, and takes nothing from the purge. |
+| 6. [Keys that a majority can destroy](keys.md) | Each node's key is shared among the nodes, so an erasure can complete without a dead disk. |
+| 7. [The bundle as the outside witness](outside-witness.md) | An erasure is acknowledged by a swap outside the cluster, which also shows a take-over. |
+| 8. [One order for a record's events](event-order.md) | Each part of a record has its own stamp, so events may come in any order. |
+| 9. [The path of a search](search-path.md) | Searches run in batches that share a round and a call to the kernel. |
+| 10. [The simulation](simulation.md) | The real code runs on a virtual clock, disk and network, so a seed repeats a failure. |
+
 ## Erasing and proving
 
 - [Making the door and the gate hard to go round](boundaries.md)
@@ -114,7 +129,6 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Old folders are input to a restore, and never run](folder-restore.md)
 - [Deletions, first subjects and seqnos go to the bundle before the reply](facts.md)
 - [Primaries sign their binders](signed-binders.md)
-- [Primaries sign their binders](signed-binders.md)
 - [From seven nodes up, writes are copied to the bundle](carbons.md)
 - [The copies in the bundle know their snapshot, and come before a change is shown](carbon-bases.md)
 - [A snapshot's row takes its subjects with it](snapshot-subjects.md)
@@ -177,8 +191,8 @@ and figures as they were when it was written. [The manual](../README.md#document
 
 ## Bugs
 
-[bugs/](bugs) has a file for each bug of the last round: who found it, how it showed, its cause, its fix and its test.
-[bugs/open/](bugs/open) has those that were found in this round and are not fixed.
+[The bugs by cause](bugs/README.md) lists a file for each bug: who found it, how it showed, its cause, its fix and its test.
+[bugs/open/](bugs/open) has those that are not fixed.
 [outcomes.md](outcomes.md) says what became of each limit that the manual or this journal had admitted.
 
 ## Not landed
