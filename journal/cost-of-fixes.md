@@ -230,3 +230,29 @@ medians. No run leaked or lost a write.
 | Taking the snapshot, s | 25.2; 19.6; 20.1 | 20.7; 20.7; 24.7 |
 | Memory, bytes a chunk | 1,830; 1,839; 1,832 | 1,840; 1,835; 1,846 |
 | Disk, bytes a chunk | 2,143; 2,143; 2,143 | 2,147; 2,146; 2,146 |
+
+## Every cost of 0.3.0
+
+- In [alternating runs](#the-last-fixes-through-bd06e2fc) with 0.2.0, searches a CPU-second during a burst of erasures fell by 24%, from 4,314 to 3,279.
+  The p99 to `blocked` rose from 78 to 181 ms, that of a write from 114 to 234 ms, and that of searches in the worst 10 s from 51 to 67 ms. So no run
+  at 45,000 searches a second was valid. A small write takes 1.5 to 2.1 times the CPU time. A bundle on another machine was not timed.
+- Most writes wait for one small object in the bundle: two syncs in a folder, or a PUT and a GET in a bucket. The bundle grows by about 100
+  bytes for each record that is written, until the snapshots cover it. Purges and give-ups wait for the bundle too.
+- Every request but an erasure waits for a shared read of the bundle: about 1.3 ms with a local folder, and one or two read times of a remote bucket.
+  A bundle that hangs costs one wait of 250 ms. A bare majority of the nodes opens no key while the bundle is away.
+- From seven nodes up, each write waits for one more round of PUTs, and needs room in the bundle. Each new plain connection on loopback takes one more round trip.
+- Erasures wait while `--abandon` copies readable snapshots. With `encrypt=false`, deleting snapshots may take 35 minutes to make room in a full bucket.
+- An idle PostgreSQL purger reads its table for up to a hundredth of the time. A small tenant's index takes up to 40% more processor time to build.
+- A spread sizes its ranges so that writes wait about a second, so a slow one takes longer in all. A replica with no room to catch up
+  stays behind, and after a minute the next erasure on its shard deletes it.
+- Updates, artifacts and jobs' results take one more round trip between the replicas.
+- Searches whose recall was low scan up to six times as many rows. Two hybrid searches in three take a hop inside the cluster, and are not cached.
+- In a language with accented endings, text has up to 30% more postings, and takes a few times as long to stem.
+- From 11 nodes up, an outage of five voters for over half a minute ends in a recovery, for which all nodes restart.
+- An update of a small record takes more processor time, and each remembered write four more bytes on disk.
+- After the upgrade, starts are slower until the index frames have been made again in the background.
+- An import parses its file twice, and holds a pipe in memory. `expire` holds the matching ids in memory.
+- A purger reads its whole store twice for each batch of tasks, and checks all rows at each start. Valkey may save a snapshot, or rewrite its
+  append-only file, for each batch. OpenSearch may reorder the top-level fields of a document that gets its keys from the purger.
+- A shard's writes wait for a slow node during the last step of a move, a removal or a rotation, and throughout a rebuild.
+- With `encrypt=false` in a bucket, each new file takes one more PUT and GET, and each deleted file leaves an empty object for at least a day.
