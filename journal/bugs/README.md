@@ -70,6 +70,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A stalled publisher's row lands after the certificate](late_outside_row.md)
 - [A late PUT brought plain text back into the bucket after the certificate](late_put_brings_plain_text_back.md)
 - [A late PUT brought an erased person's digest back to the bundle](late_put_brings_sheet_back.md)
+- [A late step of a snapshot wrote plain files behind a purge](late_step_writes_plain_files.md)
 - [A delayed write with no `seen` replaced a later one](late_write_without_seen.md)
 - [A worker got a 500 for the job of a tenant that its node did not know yet](lease_of_a_new_tenant.md)
 - [A node that handed over its replicas lost them if it restarted](leaving_node_deletes_before_the_copy.md)
