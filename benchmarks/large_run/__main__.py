@@ -1,7 +1,7 @@
 """A run of `efface bench` and `efface chaos` on many machines, from packing the build to the table of results.
 
 `pack` and `plan` write a kit, which is copied to every machine. Each later stage is one command, which all machines run
-at about the same time, and in which each does its own part. docs/large-run.md has the whole sequence.
+at about the same time, and in which each does its own part. docs/internals/large-run.md has all steps.
 """
 
 import subprocess

@@ -1,6 +1,6 @@
 """Certificates are valid, lie in one log, and tell the truth about who was there.
 
-This is a second verifier, written from docs/proof.md and RFC 9162 alone.
+This is a second verifier, written from docs/internals/certificates.md and RFC 9162 alone.
 """
 
 import functools

@@ -1,6 +1,6 @@
 """Where things lie in a segment file: a header, a table of 64-byte slots, index frames, then frames.
 
-docs/formats.md has the fields.
+docs/internals/formats.md has the fields.
 
 A slot is an item's head and the range of its frame. Slots have one size and never cross a sector, so a bad one hides no
 other, a power loss never tears one, and a whole table can be judged as an array. Every byte after the table that no
