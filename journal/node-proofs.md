@@ -25,3 +25,4 @@ loopback, and so had each `client.toml`, a proxy, and a client with only a URL a
   to free its port, so the proof says whether the address is the node's own.
 - **Earlier releases give no proof,** and the benchmark and the makers of upgrade samples run against them. To accept their 404 would let any
   stranger in. It is accepted only if `/proc/net/tcp` shows that the client's own user holds the other end, who could read the token anyway.
+  0.4.0 dropped that exception, since its client is not meant for those nodes.

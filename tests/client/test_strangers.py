@@ -3,7 +3,6 @@
 import contextlib
 import http.client
 import json
-import os
 import socket
 import ssl
 import threading
@@ -128,13 +127,9 @@ def test_a_proxy_on_a_port_of_its_own_is_used_whether_or_not_it_keeps_connection
         assert len(connect(urls=[url], token=nodes.token).cluster().nodes) == 3
 
 
-def test_what_answers_as_an_earlier_release_is_believed_only_if_the_same_user_runs_it(nodes, connect, monkeypatch):
-    with listener(nodes, 0, NO_SUCH_PATH) as (url, calls):
-        assert len(connect(urls=[url], token=nodes.token).cluster().nodes) == 3
-        calls.clear()
-        monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
-        with pytest.raises(Unavailable, match="upgrade it first"):
-            connect(urls=[url], token=nodes.token, retry_s=0).cluster()
+def test_what_answers_as_an_earlier_release_gets_no_token(nodes, connect):
+    with listener(nodes, 0, NO_SUCH_PATH) as (url, calls), pytest.raises(Unavailable, match="upgrade it first"):
+        connect(urls=[url], token=nodes.token, retry_s=0).cluster()
     assert set(calls) == {(node_proof.PATH, None, b"")}
 
 

@@ -70,11 +70,6 @@ def test_a_check_counts_no_deleted_record(tmp_path):
         assert "holds 1 tenant, 1 record, 1 chunk" in efface("restore", "--check", *places, *folders).output
 
 
-def test_the_option_that_started_old_folders_says_what_to_do_instead(tmp_path):
-    refused = efface("node", tmp_path, "--trust-disk")
-    assert refused.exit_code and "efface restore --folder" in refused.output
-
-
 def test_two_nodes_of_three_go_on_in_new_places_when_both_are_destroyed(tmp_path):
     """A power cut has taken the end of their own copies of the log, so only their etcd has the erasure."""
     old, synced = tmp_path / "old", tmp_path / "synced"

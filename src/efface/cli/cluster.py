@@ -53,15 +53,6 @@ def init(folder: Path, addresses: tuple[str, ...], shards: int | None, pairs: tu
     click.echo(f"Keep {folder / 'recovery.key'} offline: a lost cluster cannot be restored without it.")
 
 
-def _refuse_trust(_: click.Context, __: click.Parameter, is_given: bool) -> None:
-    if is_given:
-        raise click.UsageError(
-            "--trust-disk is gone, since it could lose acknowledged writes. To go on from a backup of the data folders,"
-            " or without a bundle that is destroyed, give the folders to `efface restore --folder`. A node that"
-            " `efface cluster recover` needs now starts without the option"
-        )
-
-
 def _allow_founding(config: NodeConfig) -> None:
     try:
         founding.allow(config)
@@ -98,7 +89,6 @@ def found(folder: Path) -> None:
 @click.command()
 @folder_argument
 @click.option("--data", type=click.Path(file_okay=False, path_type=Path), help="Its state.  [default: DIR/data]")
-@click.option("--trust-disk", is_flag=True, hidden=True, expose_value=False, callback=_refuse_trust)
 @click.option("--parent", type=int, hidden=True, help="Stop when this process is no longer the parent.")
 def node(folder: Path, data: Path | None, parent: int | None) -> None:
     """Run one node in the foreground. DIR is a node's folder, such as cluster/n1."""

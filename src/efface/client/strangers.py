@@ -3,11 +3,9 @@
 import errno
 import hmac
 import ipaddress
-import os
 import secrets
 import socket
 from contextlib import suppress
-from pathlib import Path
 from urllib.parse import urlencode
 
 import msgspec
@@ -18,7 +16,6 @@ from efface.client.access import Node
 from efface.client.response import Response
 
 REPLY_BYTES = 1 << 16
-_ESTABLISHED = "01"
 
 
 class Unproven(ConnectionRefusedError):
@@ -30,8 +27,8 @@ class Unproven(ConnectionRefusedError):
 
 
 class Challenge:
-    def __init__(self, node: Node, host: str, port: int, own_port: int) -> None:
-        self._secret, self._own_port, self._received = node.secret, own_port, 0
+    def __init__(self, node: Node, host: str, port: int) -> None:
+        self._secret, self._received = node.secret, 0
         self._asked = node_proof.AskProof(node.secret[: node_proof.HINT_BYTES].hex(), secrets.token_hex(32), host, port)
         path = f"{node_proof.PATH}?{urlencode(msgspec.structs.asdict(self._asked))}"
         self.request, self.response = node.without_token(node.secret).request(b"GET", path), Response()
@@ -41,7 +38,7 @@ class Challenge:
         """None if the connection needs none."""
         host, port = stream.getpeername()[:2]
         address = ipaddress.ip_address(host.removeprefix("::ffff:"))
-        return cls(node, str(address), port, stream.getsockname()[1]) if address.is_loopback and not node.tls else None
+        return cls(node, str(address), port) if address.is_loopback and not node.tls else None
 
     def is_met(self, data: bytes) -> bool:
         """Takes the next bytes of the reply. Raises OSError unless that is, or may yet become, a node's.
@@ -65,8 +62,6 @@ class Challenge:
                 problem = msgspec.json.decode(response.body, type=Failure).error
                 if problem.code != "no_such_path":
                     return problem.message
-                if response.keep_alive and _is_own_users(self._asked.port, self._own_port):
-                    return ""  # a node of 0.2.0 or earlier, whose user could read the token anyway
                 self.response = Response()
                 return "it gives no proof that it is a node. If it is one of 0.2.0 or earlier, upgrade it first"
             given = msgspec.json.decode(response.body, type=node_proof.NodeProof)
@@ -74,13 +69,3 @@ class Challenge:
             if hmac.compare_digest(given.proof.encode(), expected.proof.encode()):
                 return "the node is stopping" if given.direct and not response.keep_alive else ""
         return f"HTTP {response.status}, from something other than an efface node"
-
-
-def _is_own_users(port: int, own_port: int) -> bool:
-    """Whether the other end of a connection on loopback belongs to this process's user. Only Linux tells."""
-    ports, ends = (f":{port:04X}", f":{own_port:04X}"), set()
-    for table in "tcp", "tcp6":
-        with suppress(FileNotFoundError, PermissionError):
-            rows = map(str.split, Path("/proc/net", table).read_text().splitlines())
-            ends |= {(row[3], row[7]) for row in rows if (row[1][-5:], row[2][-5:]) == ports}
-    return ends == {(_ESTABLISHED, str(os.geteuid()))}
