@@ -22,7 +22,8 @@ from efface.bundle.facts import (
 )
 from efface.bundle.sealing import new_key
 from efface.bundle.tail import Bundle
-from efface.cluster.control import commands as c
+from efface.cluster.control.bundle import ANY_KEY, BundleState
+from efface.shard.facts.binding import Binding
 from tests.set_up import need
 from tests.simulation import restoring
 from tests.simulation.archive import items_in_carbons
@@ -143,16 +144,20 @@ async def write_as_0_3_0(shop) -> str:
     need(not shop.world.etcd.state.bundle.signers, "a log with no key")
     put_binder(shop, binder_in(shop), "0.3.0")
     del shop.bundle.objects[count_of(0)]
-    c.BinderKey.since = 6
+    patch.stopall()
     return taken
 
 
 def as_0_3_0(script):
-    """The cluster logs no key until the script has stopped it."""
+    """The cluster logs no key, and believes any, until the script has stopped it."""
 
     def test():
-        with patch.object(c.BinderKey, "since", 99):
+        patch.object(Binding, "_lacks_key", False).start()
+        patch.object(BundleState, "signers_of", lambda *_: [ANY_KEY]).start()
+        try:
             simulated()(script)()
+        finally:
+            patch.stopall()
 
     return test
 

@@ -85,7 +85,7 @@ class Erasing(Previewing, Noting):
 
     async def _lowered(self, key: bytes, request: s.Erase, digests: list[bytes]) -> list[c.LogLowered]:
         """A purger can guess only the ids that are all in one case."""
-        if self.state.version < c.LogLowered.since or not self.state.outside.covers(key):
+        if not self.state.outside.covers(key):
             return []
         lowered = set[bytes]()
         async for some in paced(request.targets, TARGETS_A_STEP):

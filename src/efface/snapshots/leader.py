@@ -397,7 +397,7 @@ class SnapshotLeader:
     async def _log_carbon_key(self, name: str, public: bytes) -> None:
         """Also in a cluster that makes no carbons yet, since it may grow."""
         known = self._snapshots.carbon_key
-        if not known and known != public and self._state.version >= c.CarbonKey.since:
+        if not known and known != public:
             await self._follower.propose(c.CarbonKey(name, public))
 
 

@@ -45,8 +45,8 @@ class Outside(Struct):
     def covers(self, tenant: bytes) -> bool:
         return bool(self.custodians and self.of(tenant))
 
-    def counts_lives(self, tenant: bytes, version: int) -> bool:
-        return version >= c.ListLives.since and bool(self._first_covered_at(tenant))
+    def counts_lives(self, tenant: bytes) -> bool:
+        return bool(self._first_covered_at(tenant))
 
     def goes_by_stems(self, tenant: bytes) -> bool:
         return tenant in self.by_stems or ALL_TENANTS in self.by_stems

@@ -101,7 +101,7 @@ class Binding:
         while True:
             stored = await self.access.read(self._shard, binder_of(shard))
             binder, signers = open_binder(self.access.bundle, shard, stored), state.bundle.signers_of(shard)
-            if not binder or binder.signer in signers or ANY_KEY in signers or state.version < c.BinderKey.since:
+            if not binder or binder.signer in signers or ANY_KEY in signers:
                 return binder, stored
             if stored == doubted and signers:
                 return None, stored
@@ -114,7 +114,7 @@ class Binding:
     def _lacks_key(self) -> bool:
         """Whether the log lacks this primary's key, or still allows any."""
         signers = self._state.bundle.signers_of(self._shard)
-        return self._state.version >= c.BinderKey.since and (self._signer not in signers or ANY_KEY in signers)
+        return self._signer not in signers or ANY_KEY in signers
 
     async def _log_key(self, found: Binder) -> None:
         """The bundle has the key before any binder under it. Old folders would otherwise take that one for damaged."""
@@ -161,7 +161,7 @@ class Binding:
         """The log learns of a binder before it has any fact, so that its loss shows too."""
         await self.claim()
         known = self._state.bundle
-        if self._shard not in known.binders and self._state.version >= c.BinderMade.since:
+        if self._shard not in known.binders:
             await self.propose(c.BinderMade(self._shard))
         await self._replica.follower.bundled(known.binders.get(self._shard, 0))
 

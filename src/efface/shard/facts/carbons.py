@@ -94,8 +94,7 @@ class Carbons:
 
     @property
     def _is_unlogged(self) -> bool:
-        state = self._state
-        return self._replica.number not in state.snapshots.carbon_bases and state.version >= c.CarbonsBegun.since
+        return self._replica.number not in self._state.snapshots.carbon_bases
 
     def note(self, tenant: bytes, keys: Iterable[bytes]) -> bool:
         """In the step in which these items are put. Returns whether many wait."""
@@ -226,8 +225,7 @@ class Carbons:
     async def _log_base(self, archive: str) -> None:
         """The log then keeps that snapshot, or has it taken."""
         number, snapshots, builds_on = self._replica.number, self._state.snapshots, self._binding.held.builds_on
-        is_news = self._is_unlogged or builds_on > max(snapshots.carbon_bases.get(number, 0), snapshots.built_on)
-        if is_news and self._state.version >= c.CarbonsBegun.since:
+        if self._is_unlogged or builds_on > max(snapshots.carbon_bases.get(number, 0), snapshots.built_on):
             await self._primary.propose(c.CarbonsBegun(number, archive, builds_on))
 
     async def summaries(self) -> AsyncIterator[tuple[bytes, Summary | None]]:
@@ -373,7 +371,7 @@ class Carbons:
         state, snapshots = self._state, self._state.snapshots
         dates, newest = self._binding.held.carbons, snapshots.newest_current
         if covered := {key for key, taken in dates.items() if taken is not None and taken < newest}:
-            if snapshots.built_on < newest and state.version >= c.CarbonsBuildOn.since:
+            if snapshots.built_on < newest:
                 await self._primary.propose(c.CarbonsBuildOn(newest))
                 if snapshots.built_on < newest:  # it has just been deleted
                     return

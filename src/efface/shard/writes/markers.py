@@ -64,7 +64,7 @@ async def forget_markers(primary: Primary) -> None:
 
     async def forget() -> None:
         nonlocal passed_s, has_young
-        if now_s() >= passed_s + _period_s(env) - LOOK_S and primary.is_writable and state.version >= c.Aged.since:
+        if now_s() >= passed_s + _period_s(env) - LOOK_S and primary.is_writable:
             passed_s = now_s()
             has_outside_rows = state.outside.covers  # which the id's next record would bring back to life
             slices = (each for each in primary.replica.slices() if each.catalog.markers)

@@ -66,7 +66,7 @@ class Plan:
         self._erased = door.tombstones(tenant, heads) | door.lost_with_a_subject(self.slice, heads, absent)
         self._forgotten = door.forgotten_subjects(heads)
         self._has_outside_rows = primary.state.outside.covers(tenant)
-        self._counts_lives = primary.state.outside.counts_lives(tenant, primary.state.version)
+        self._counts_lives = primary.state.outside.counts_lives(tenant)
         self._given: dict[bytes, list[Item]] = {}  # by record
         for item, _ in drafts:
             self._given.setdefault(item.head.key, []).append(item)
