@@ -60,7 +60,7 @@ async def time_reads(timer: Timer, client: AsyncClient, roster: Roster) -> None:
         "get a record",
         records,
         lambda number: client.get_record(TENANT, record_id(number)),
-        lambda number, record: record.subjects == [subject_id(roster.owners[number])],
+        lambda number, record: record.subjects == [subject_id(int(roster.owners[number]))],
     )
     await timer.time(
         "get a summary",
@@ -73,7 +73,9 @@ async def time_reads(timer: Timer, client: AsyncClient, roster: Roster) -> None:
             name,
             cases,
             lambda person: client.lineage(TENANT, subject=subject_id(person)),
-            lambda person, found: set(found.records) == set(map(record_id, np.flatnonzero(roster.owners == person))),
+            lambda person, found: (
+                set(found.records) == set(map(record_id, np.flatnonzero(roster.owners == person).tolist()))
+            ),
         )
     await timer.time(
         "preview of 100 people",

@@ -8,6 +8,7 @@ The time is that of the scan, up to the candidates whose vectors would be read f
 import asyncio
 import os
 import time
+from typing import Any
 
 import click
 import numpy as np
@@ -28,7 +29,7 @@ class Reads:
     def __init__(self) -> None:
         self.locators: set[int] = set()
 
-    def read_all(self, folder: str, locators: list[int], may_wait: bool) -> list[None]:
+    def read_all(self, folder: str, locators: list[int], may_wait: bool) -> list[Any]:
         self.locators.update(locators)
         return [None] * len(locators)
 

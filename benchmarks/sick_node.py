@@ -22,7 +22,7 @@ import re
 import sys
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
 from typing import Any
@@ -88,7 +88,7 @@ class Caller:
     def now(self) -> float:
         return time.monotonic() - self.zero
 
-    async def offer(self, rate: float, call: Callable[[int, float], Awaitable[object]]) -> None:
+    async def offer(self, rate: float, call: Callable[[int, float], Coroutine[Any, Any, object]]) -> None:
         async with asyncio.TaskGroup() as calls:
             phase = self.random.random()
             for number in range(int(rate * self.options.seconds)):
@@ -269,7 +269,8 @@ def report(options: argparse.Namespace, parts: list[Seen]) -> None:
     for start in range(0, options.seconds, options.window_s):
         print(table.row(start, min(start + options.window_s, options.seconds)))
     for fault in options.fault:
-        print(table.row(*map(float, fault.split(":")), SETTLED_S), "(fault)")
+        began, ended = map(float, fault.split(":"))
+        print(table.row(began, ended, SETTLED_S), "(fault)")
     for text, due in (each for part in parts for each in part.problems.items()):
         print(f"{due:6.1f} status: {text}")
     for text, count in sorted(sum((part.notes for part in parts), Counter()).items()):

@@ -65,8 +65,8 @@ def balanced(ward: Ward, kind: str) -> Iterator[Path]:
     fields = {"folder": ward.folder, "port": BALANCER_PORT, "ca": ward.configs[0].folder / "ca.pem"}
     config.write_text((HAPROXY if kind == "haproxy" else NGINX).format(**fields, servers=servers))
     toml.write_text(f'urls = ["http://127.0.0.1:{BALANCER_PORT}"]\ntoken = "{ward.token}"\n')
-    command = ["haproxy", "-db", "-f", config] if kind == "haproxy" else ["nginx", "-e", "/dev/null", "-c", config]
-    with subprocess.Popen(command) as balancer:
+    command = ["haproxy", "-db", "-f"] if kind == "haproxy" else ["nginx", "-e", "/dev/null", "-c"]
+    with subprocess.Popen([*command, config]) as balancer:
         try:
             yield toml
         finally:

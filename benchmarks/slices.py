@@ -15,8 +15,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from types import SimpleNamespace
+from typing import Any, cast
 
 import click
+import numpy as np
 import psutil
 from msgspec.structs import replace
 
@@ -62,7 +64,7 @@ def summaries_of(roster: Roster) -> Iterator[Item]:
         head = Head(digest(name), Kind.ARTIFACT, version=FIRST, sources=sources, chunks=1)
         return Item(head, Body(name, "summary", [Chunk("a summary")], encode_detail(detail)))
 
-    sets = [encode(numbers - roster.first_record + FIRST + 1) for numbers in roster.summaries]
+    sets = [encode((numbers - roster.first_record + FIRST + 1).view(np.uint64)) for numbers in roster.summaries]
     for at, sources in enumerate(sets):
         yield summary(f"s{at}", sources, ArtifactDetail("summary", None, []))
     for at, group in enumerate(roster.overviews):
@@ -78,12 +80,13 @@ class Rig:
         self.erased: set[bytes] = set()
         self.tenant = Tenant(b"")
         state = ClusterState(tenants=defaultdict(lambda: self.tenant))
-        board = SimpleNamespace(unsettle=lambda _: None)
+        board = SimpleNamespace(unsettle=lambda _: None, serving=lambda _: 0)
         env = SimpleNamespace(disk=RealDisk(root), metrics=defaultdict(float), board=board, digests=Digests(bytes(32)))
-        door = Door(state, SimpleNamespace(among=lambda digests, _: self.erased.intersection(digests)))
+        env.node = "n1"
+        door = Door(state, cast(Any, SimpleNamespace(among=lambda digests, _: self.erased.intersection(digests))))
         heap = IndexHeap(create_arena(1, 1, 0), 0, asyncio.to_thread)
         self.context = EngineContext(
-            env, state, door, Cipher(bytes(32)), heap, "shards", lambda _: None, lambda *_: None
+            cast(Any, env), state, door, Cipher(bytes(32)), heap, "shards", lambda _: None, lambda *_: None
         )
         self.cpu_s: dict[str, float] = defaultdict(float)
 

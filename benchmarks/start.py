@@ -44,7 +44,7 @@ from efface.engine.query import Query
 from efface.engine.slice import EngineContext, Slice
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.reader import ChunkReader
-from efface.engine.verify import find_leftovers, mark
+from efface.engine.verify import find_leftovers, verify_from
 from efface.engine.view import Parcel, PeerView
 
 TENANT, CIPHER, TERM = digest(0), Cipher(bytes(range(32))), 1 << 32
@@ -73,6 +73,7 @@ class Bench:
         state, self.arena = ClusterState(tenants={TENANT: Tenant(b"", erased_at=1)}), create_arena(1, 1, memory_mb)
         env = cast(Any, SimpleNamespace(disk=disk, metrics=Counter(), digests=Digests(bytes(32)), node="n1"))
         env.pace = SimpleNamespace(run=lambda work: work)
+        env.board = SimpleNamespace(unsettle=lambda _: None, serving=lambda _: 0)
         door, self.heap = Door(state, Tombstones(db)), IndexHeap(self.arena, 0, disk.run)
         context = EngineContext(env, state, door, CIPHER, self.heap, "shards", lambda _: None, lambda *_: None)
         self.slice, self.reader = Slice(context, 0, TENANT), IndexReader(self.arena, 0, ChunkReader(disk, CIPHER))
@@ -144,7 +145,7 @@ class Bench:
         detail, items = encode_detail(ArtifactDetail("summary", None, [])), []
         for seqno, numbers in enumerate(sets, TERM + records + 1):
             chunk = Chunk(" ".join(map(record_id, numbers.tolist())), self.workload.query_vectors(rng, 1)[0].tobytes())
-            head = Head(digest(seqno), Kind.ARTIFACT, seqno, 1, sources=encode(numbers), chunks=1)
+            head = Head(digest(seqno), Kind.ARTIFACT, seqno, 1, sources=encode(numbers.view(np.uint64)), chunks=1)
             items.append(Item(head, Body(f"s{seqno}", "summary", [chunk], detail)))
             if len(items) == 64:
                 self.slice.admit(items)
@@ -164,7 +165,7 @@ class Bench:
             )
             times = [(time.perf_counter(), time.process_time())]
             self.slice.erase([targets])
-            before, hidden = mark(self.slice), len(self.slice.catalog.hidden)
+            before, hidden = verify_from(self.slice), len(self.slice.catalog.hidden)
             times.append((time.perf_counter(), time.process_time()))
             await purge(self.slice)
             times.append((time.perf_counter(), time.process_time()))

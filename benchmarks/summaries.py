@@ -10,6 +10,7 @@ import tempfile
 import time
 from collections.abc import Awaitable
 from pathlib import Path
+from typing import Any
 
 import click
 import numpy as np
@@ -66,7 +67,7 @@ async def run(nodes: LocalCluster, workload: Workload, shards: int, outside: boo
         owners = roster.owners_of(workload.block_numbers(0, block))
         await client.put_records(TENANT, as_requests(workload.block(0, block), owners))
 
-    async def post(indexes: range, **fields: object) -> None:
+    async def post(indexes: range, **fields: Any) -> None:
         parents = {i: [Parent(record_id(number)) for number in roster.summaries[i].tolist()] for i in indexes}
         artifacts = [Artifact(summary_id(i), "summary", parents[i], **fields) for i in indexes]
         if {result.status for result in await client.put_artifacts(TENANT, artifacts)} != {"stored"}:
@@ -75,7 +76,7 @@ async def run(nodes: LocalCluster, workload: Workload, shards: int, outside: boo
     async def erase(people: list[int]) -> None:
         await (await client.erase(TENANT, *map(subject_id, people))).wait()
 
-    def post_all(indexes: range, **fields: object) -> Awaitable[object]:
+    def post_all(indexes: range, **fields: Any) -> Awaitable[object]:
         calls = [indexes[at : at + SUMMARIES_PER_OVERVIEW] for at in range(0, len(indexes), SUMMARIES_PER_OVERVIEW)]
         return each(calls, lambda some: post(some, **fields), 6)
 
@@ -96,7 +97,7 @@ async def run(nodes: LocalCluster, workload: Workload, shards: int, outside: boo
         await timed("post and build, parents known", 4 * turn, post_all(everything, recipe="summary"))
         people = np.unique(roster.owners)[1::100]
         reached = sum(np.isin(roster.owners_of(numbers), people).any() for numbers in roster.summaries)
-        await timed("erase and rebuild", reached, erase(people.tolist()))
+        await timed("erase and rebuild", int(reached), erase(people.tolist()))
 
 
 @click.command()

@@ -18,6 +18,7 @@ from collections import Counter
 from collections.abc import Iterable
 from itertools import pairwise
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import psutil
@@ -126,9 +127,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     own, options = parser.parse_known_args()
+    settings: dict[str, Any] = split_settings(own.set)
     with (
         tempfile.TemporaryDirectory(prefix="efface-timeline-") as scratch,
-        LocalCluster(Path(scratch, "cluster"), **split_settings(own.set)) as cluster,
+        LocalCluster(Path(scratch, "cluster"), **settings) as cluster,
     ):
         cluster.wait_healthy()
         output = Path(scratch, "run.json")

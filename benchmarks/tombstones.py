@@ -93,7 +93,7 @@ async def compare(clusters: list[LocalCluster], work: Callable[[AsyncClient, int
                 done = await work(client, round_)
                 costs.append(1e6 * (cpu_s(cluster) - before) / done)
     full, empty = map(statistics.median, costs_us)
-    low, middle, high = np.percentile(np.divide(*costs_us), [25, 50, 75])
+    low, middle, high = np.percentile(np.divide(costs_us[0], costs_us[1]), [25, 50, 75])
     click.echo(f"{work.__name__}: {full:.1f} us of CPU with tombstones, {empty:.1f} without")
     click.echo(f"  ratio {middle:.3f}, quartiles {low:.3f} and {high:.3f}")
 

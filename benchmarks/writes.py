@@ -14,6 +14,7 @@ import time
 from collections import Counter
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -142,7 +143,7 @@ def main() -> None:
     workload = profile.workload(given.chunks, given.tenants, given.dim or profile.workload().dim)
     workload = workload if given.words is None else replace(workload, words=given.words)
     chunks = given.seconds * (given.write_rate or profile.chunk_writes_per_s)
-    settings = {"snapshot_interval_s": 0} | split_settings(given.set)
+    settings: dict[str, Any] = {"snapshot_interval_s": 0} | split_settings(given.set)
     with tempfile.TemporaryDirectory() as folder, LocalCluster(Path(folder), **settings) as cluster:
         cluster.wait_healthy()
         with Client(cluster.client_toml) as client:

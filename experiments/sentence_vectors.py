@@ -1,4 +1,4 @@
-"""Embeds real text and short real queries, as data for `benchmarks/index_recall.py`.
+"""Embeds real text and short real queries, as data for `experiments/benchmarks/index_recall.py`.
 
     python experiments/sentence_vectors.py OUT.npz docstrings|manuals minilm|e5 [CHUNKS]
 

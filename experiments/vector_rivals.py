@@ -1,4 +1,4 @@
-"""Library indexes on the data of benchmarks/index_recall.py, each tuned with hindsight to recall@10 of 0.97.
+"""Library indexes on the data of experiments/benchmarks/index_recall.py, each tuned in hindsight to recall@10 of 0.97.
 
     python -m experiments.vector_rivals [SENTENCES.npy]      (needs faiss-cpu and usearch)
 
@@ -17,7 +17,7 @@ import faiss
 import numpy as np
 from usearch.index import Index
 
-from benchmarks.index_recall import data_sets, measure, nearest_ten, recall
+from experiments.benchmarks.index_recall import data_sets, measure, nearest_ten, recall
 
 TARGET = 0.97
 Search = Callable[[np.ndarray, int], np.ndarray]  # a query and an effort

@@ -25,7 +25,7 @@ A catalog and a queue in one process, one run each, on a busy machine:
 
 That is for an import, whose numbers are consecutive. A waiting record that is alone in its page costs the whole page.
 
-`benchmarks/backlog.py` has three real nodes on four shared cores, with the backlog and a neighbour on one shard. One run each:
+`experiments/benchmarks/backlog.py` has three real nodes on four shared cores, with the backlog and a neighbour on one shard. One run each:
 
 | | 100,000 jobs | 4 million |
 | --- | --- | --- |

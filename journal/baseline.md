@@ -374,7 +374,7 @@ Why the misses, by profiles of e2178d0:
 
 ### When a node fails
 
-`python benchmarks/failover.py --share 0.6 --repeats 1 --nodes N` kills, freezes, cuts off and destroys the largest minority,
+`python experiments/benchmarks/failover.py --share 0.6 --repeats 1 --nodes N` kills, freezes, cuts off and destroys the largest minority,
 once each, and probes the other nodes every 20 ms. It ran twice for each size, with all nodes on one machine's ext4 disk,
 shortly before the index of 1d888f0 was merged.
 

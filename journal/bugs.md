@@ -71,7 +71,7 @@
 | `promtool test rules`: `EffaceLeftovers` missed the first finding of each kind | That series begins at 1, so `increase` is 0 | The rule also takes a series that is new | `deploy/alerts.test.yml` |
 | An unhandled `RuntimeError` in the log process after partitions | A race in uvloop; see [assumptions.md](assumptions.md#libraries) | That one report is dropped. The first filter was tested on a made-up error, and missed the real one | `test_a_cancelled_dial_whose_peer_hangs_up_is_not_logged` |
 | A zone destroyed: `blocked` p99 was 3.1 s | The client tried dead nodes again with real calls | Probes in the background ([failover.md](failover.md)) | `test_no_call_goes_to_a_silent_node_until_it_answers_a_probe` |
-| `benchmarks/failover.py`: a frozen hub disturbed erasures for 6.6 s | Real proposals tried it again every 5 s | Each log process watches its hub | `test_no_erasure_pays_for_finding_a_silent_hub_and_the_hub_is_used_again_on_its_return` |
+| `experiments/benchmarks/failover.py`: a frozen hub disturbed erasures for 6.6 s | Real proposals tried it again every 5 s | Each log process watches its hub | `test_no_erasure_pays_for_finding_a_silent_hub_and_the_hub_is_used_again_on_its_return` |
 | Reading the code after that, then a scenario | A round's hedge put slow living witnesses behind dead ones | Failed witnesses stay last | `test_slow_witnesses_are_not_passed_over_for_silent_ones` |
 | A zone destroyed: one tenant's erasures waited minutes | The balancer kept adding holders, each of which had to sign | Balancing gives way to repairs and open erasures | `test_balancing_waits_for_an_open_erasure_and_moves_once_if_it_stays_open` |
 | A zone destroyed: a living node was revoked | It owed a receipt, which it could not give while it caught up | Such a node has an hour at least | `test_a_node_that_is_catching_up_is_not_revoked_for_the_receipt_that_it_owes` |

@@ -104,7 +104,7 @@ start that must pass 4.2 million records in 25 s has about 5 µs for each.
 | From subject to rows | A scan of one 32-bit id a row | A list for each subject: 8 more bytes a record, and upkeep in every write |
 | One key or many | Both, held to one model by the same test | Columns alone: a call costs 130 to 210 µs for ten heads, and summaries come one at a time |
 
-`python benchmarks/catalog.py [RECORDS]`, old and new one after the other, one pair at each size. The machine's load was 50 on
+`python experiments/benchmarks/catalog.py [RECORDS]`, old and new one after the other, one pair at each size. The machine's load was 50 on
 32 cores, which at least doubles every figure.
 
 | µs | 100,000 records: C | Python | 4.2 million: C | Python |

@@ -24,7 +24,7 @@ through `rfc8785`. It refuses integers past 2^53, so a receipt's incarnation is 
 ## Tiles, not nodes
 
 A row for each node would be 60 million rows. The log stores every fifth level in blobs of 32 hashes, and hashes what lies
-between when a proof needs it. Only this layout was built. Measured with `benchmarks/merkle_log.py` at 30 million leaves:
+between when a proof needs it. Only this layout was built. Measured with `experiments/benchmarks/merkle_log.py` at 30 million leaves:
 1.9 µs a leaf in bursts, 79 µs for an append alone, 44 bytes a leaf, 0.8 ms for an inclusion proof.
 
 It keeps no frontier in memory. That costs an append two small reads, and means that a rolled-back transaction needs no
@@ -49,7 +49,7 @@ against changes by anyone outside, and against the cluster taking back its word.
 
 ## What a certificate costs
 
-`python benchmarks/merkle_log.py`, with 30 million entries, on one core of an AMD EPYC:
+`python experiments/benchmarks/merkle_log.py`, with 30 million entries, on one core of an AMD EPYC:
 
 | | |
 | --- | --- |

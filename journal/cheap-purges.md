@@ -7,7 +7,7 @@ risen to between 525 and 629 for no known reason. Writes waited up to 2 s during
 calls of a thread and 12 syncs on its three replicas.
 
 All figures are from a shared virtual machine, on which the same code varied by a third within minutes. Those marked *in process* are of one
-replica with 120,000 chunks of 384 dimensions in 60 tenants (`benchmarks/burst_steps.py`), multiplied up to the full burst on three replicas.
+replica with 120,000 chunks of 384 dimensions in 60 tenants (`experiments/benchmarks/burst_steps.py`), multiplied up to the full burst on three replicas.
 
 ## The untraced loss was the count
 

@@ -70,7 +70,7 @@ between two calls of `asyncio.run`. All three tests in `tests/client/test_moved.
 
 ## The client and the commands, timed
 
-`python benchmarks/client.py` runs three nodes on one machine, with one serving and one store process each, and one
+`python experiments/benchmarks/client.py` runs three nodes on one machine, with one serving and one store process each, and one
 tenant on one shard. The ranges span two runs on a 32-core AMD EPYC virtual machine that was busy with other work (load
 20 to 50), so wall times are high.
 

@@ -54,7 +54,7 @@ efface bench $OPTIONS --part 0/6 --stage run --start-at 1800000000 --output run0
 efface bench --merge run?.json
 
 # To lose a zone, also run these on a seventh machine, and destroy the zone 12 s after the start.
-python benchmarks/zone_loss.py client.toml --start-at 1800000000
+python experiments/benchmarks/zone_loss.py client.toml --start-at 1800000000
 efface chaos --cluster client.toml --seconds 1800 --set evict_after_s=120   # SIGTERM once the cluster is healthy
 ```
 
@@ -123,7 +123,7 @@ efface init big --node 127.0.0.1:7400 --shards 1 --set stores=1 --set workers=6 
 efface up big &
 SIZE="--dim 384 --chunks 16700000 --tenants 1 --summaries-per-record 1 --shard-chunks 100000000"
 efface bench --cluster big/client.toml $SIZE --stage load --stage run --rate 500
-python benchmarks/big_shard.py big/client.toml --tenants 1 1 1 1 1 leave
+python experiments/benchmarks/big_shard.py big/client.toml --tenants 1 1 1 1 1 leave
 ```
 
 | | One tenant | 1,000 tenants | One tenant, all resident |

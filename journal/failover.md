@@ -45,7 +45,7 @@ show what pacing the copies ([placement.md](placement.md#copies-take-turns)) doe
 
 ## The hub
 
-The longest disturbance of erasures in `benchmarks/failover.py`:
+The longest disturbance of erasures in `experiments/benchmarks/failover.py`:
 
 | Code, reads a second | n1, the hub, frozen | Any other fault | No fault |
 | --- | --- | --- | --- |

@@ -26,7 +26,7 @@ filter is against the query, and the old floor applies.
 A range of times went from 3,202 to 320-430 µs. A hybrid search with a status went from 14,193 to 1,660-2,050. A filter that keeps nine tenths took 1,919 µs before the last step and 543 after.
 That step gains less once purges have left holes between rows.
 
-`benchmarks/filtered_recall.py`, on 130,000 rows of the reference data at 384 dimensions. Cells are recall@10 and rows scanned.
+`experiments/benchmarks/filtered_recall.py`, on 130,000 rows of the reference data at 384 dimensions. Cells are recall@10 and rows scanned.
 
 | The filter keeps | Before | After |
 | --- | --- | --- |

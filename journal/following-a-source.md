@@ -52,7 +52,7 @@ Three nodes shared three cores of a busy machine. One client wrote 5,000 records
 | A deletion | 0.80 to 0.90 |
 | A stale write | 0.68 to 0.71 |
 
-`benchmarks/following.py --shards 6` has a million records of four chunks and 64 dimensions. This is one run on 14 cores. The CPU time lasts until
+`experiments/benchmarks/following.py --shards 6` has a million records of four chunks and 64 dimensions. This is one run on 14 cores. The CPU time lasts until
 the stores are idle, so it holds whatever sweeps and stamps fell into it.
 
 | | Records a second | Stores, µs a record | A neighbour's p99, ms |
@@ -66,7 +66,7 @@ the stores are idle, so it holds whatever sweeps and stamps fell into it.
 Expiry misses its aim of 20,000. Twice the parts and three times the batches in flight gave 9,500 on half as many records, and were not kept. The stores' profile is flat:
 planning on the primary takes 18%, storing on the three replicas 30%, the scan 9%, and calibrating the shrinking indexes 10%.
 
-`benchmarks/steady_size.py --set stores=1` wrote and expired 200 records a second for an hour, 696,000 in all, with 24,000 alive. The figures are means over about five minutes, in MB on three nodes.
+`experiments/benchmarks/steady_size.py --set stores=1` wrote and expired 200 records a second for an hour, 696,000 in all, with 24,000 alive. The figures are means over about five minutes, in MB on three nodes.
 
 | Minute | 10 | 20 | 30 | 40 | 50 | 60 |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -96,4 +96,4 @@ In that run an update cost the stores 973 µs, a patch 710 and a deletion 283.
 A second hour at a steady size listed each process's anonymous memory. The stores' rose from 335 to 395 MB while other work starved their cores, and then stayed between 389 and 398 MB for 28 minutes.
 The log processes' rose by about 3 MB an hour each, for a cause that was not found, and the small files by 2 MB an hour. In the simulation, `tracemalloc` found nothing of the product that grows with the records.
 
-`benchmarks/events.py` sent 109,584 late and repeated events to a million records, through three kills and a spread. All 991,947 records that should be left were right.
+`experiments/benchmarks/events.py` sent 109,584 late and repeated events to a million records, through three kills and a spread. All 991,947 records that should be left were right.

@@ -82,7 +82,7 @@ own key, and enters the records as a start does. A parcel skips whatever the rec
 usual comparison follows and sends the rest, so parcels need no rule of their own to be right. They go in the stream of changes, so that
 the primary can tell when no erased content is still on its way.
 
-`benchmarks/restart_and_copy.py` copied a million chunks in 22.7 s, the new node's own start included, where item by item took about 48.
+`experiments/benchmarks/restart_and_copy.py` copied a million chunks in 22.7 s, the new node's own start included, where item by item took about 48.
 That was one run, before the receiver sorted its rows on a thread. **The aim of 90 s for a full shard is missed:** the receiver's loop
 needs about 40 µs a record, which makes at least 170 s. A third of that is sealing and a sixth is writing to the files, and both wait for memory.
 

@@ -11,7 +11,7 @@ updates tickets all day. In a million chunks of 1 KB a profile showed three caus
 
 ## What it gave
 
-`benchmarks/keywords.py`, in process, with a million chunks. Times are CPU in ms, as the range of three runs, with old and new side by side on a crowded machine.
+`experiments/benchmarks/keywords.py`, in process, with a million chunks. Times are CPU in ms, as the range of three runs, with old and new side by side on a crowded machine.
 The old index got only five searches of each kind a run. The new one also has index frames and the new vector scan, which changes no keyword search.
 
 | | Before | After | Mostly from |

@@ -79,7 +79,7 @@ These are single runs of the commits before and after, with three nodes on two c
 A link still costs about five plain summaries. Lineage is no longer in its profile. It reads 200 records that no other build shares, and
 is stored and indexed by itself.
 
-The burst costs about what it did. In `python benchmarks/burst_steps.py`, three alternating runs, hiding first rose from 3.0 to 4.8
+The burst costs about what it did. In `python experiments/benchmarks/burst_steps.py`, three alternating runs, hiding first rose from 3.0 to 4.8
 CPU-seconds a reference burst to 4.9 to 5.9. Most of that was cutting each artifact's key out of its lineage's name. With a table
 for it, hiding takes 0.6 to 1.8 more than before, and all steps up to the receipt 2 to 7% more. Rebuilding is cheaper, since a second-level summary no longer
 lists 4,000 records: 0.35 to 0.53 s against 0.58 to 0.61 in a simulated burst on 10,000 records. No full-size burst has compared the two.

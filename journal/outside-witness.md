@@ -52,7 +52,7 @@ ones still running. It now keeps its stamp to itself until it is refilled.
 
 ## What it costs
 
-`python benchmarks/blocked.py`: three nodes on six cores of a machine that was busy with other work, 133 erasures a
+`python experiments/benchmarks/blocked.py`: three nodes on six cores of a machine that was busy with other work, 133 erasures a
 second that reach 96,000 records, no searches. Each figure is from one run.
 
 | | `blocked` p50, ms | p99 |

@@ -4,7 +4,7 @@ An erasure that is sent alone has four receipts to itself, and every node keeps 
 those bytes are names, keys and endorsements that every receipt repeats. So all but the newest 2,048 rows are compressed in blocks of 64 KiB,
 without the hash that links an entry to the one before, which can be worked out again.
 
-| `benchmarks/erasure_bytes.py --erasures 400`, one run; bytes an erasure | Before | Packed |
+| `experiments/benchmarks/erasure_bytes.py --erasures 400`, one run; bytes an erasure | Before | Packed |
 | --- | --- | --- |
 | Entries of the log | 2,335 | 696 |
 | Proofs | 1,956 | 358 |

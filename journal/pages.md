@@ -1,6 +1,6 @@
 # `meta` in the hit, one hit a record, and rows from disk
 
-Times are CPU for the index alone, from `benchmarks/index_pages.py`, with ten chunks a record. They are single runs on a busy machine.
+Times are CPU for the index alone, from `experiments/benchmarks/index_pages.py`, with ten chunks a record. They are single runs on a busy machine.
 
 ## `meta`
 

@@ -29,7 +29,7 @@ that one. The size never changes, and this also moves a cluster of one to anothe
 ## Stopping
 
 A node that is told to stop appends one command that does what a failover would do two seconds later. The slowest write
-in a rolling restart fell from 2,164 ms to 28 ms (`benchmarks/restarts.py`). Since such a node starts again outside its
+in a rolling restart fell from 2,164 ms to 28 ms (`experiments/benchmarks/restarts.py`). Since such a node starts again outside its
 shards, "all my replicas in sync are loaded" was true at once, so `/readyz` also waits until it has caught up.
 
 ## Revoking waits for three copies
@@ -107,7 +107,7 @@ node all the same, since it turns 129 contested entries into 15.
 
 ## Rolling restarts, timed
 
-From `benchmarks/restarts.py`, with three nodes on one busy 32-core virtual machine.
+From `experiments/benchmarks/restarts.py`, with three nodes on one busy 32-core virtual machine.
 
 | Each of 3 nodes in turn is | Slowest write | Slowest search | Failed or partial searches |
 | --- | --- | --- | --- |

@@ -49,7 +49,7 @@ and it stays with a peer that answers.
 
 ## A recovery, measured
 
-`benchmarks/recovery.py`, one run, with 21 nodes on six cores of a machine under other load. Five voters and five others
+`experiments/benchmarks/recovery.py`, one run, with 21 nodes on six cores of a machine under other load. Five voters and five others
 lost their disks, and seven tenants had 40 records each.
 
 | Step | Seconds |

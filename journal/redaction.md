@@ -38,7 +38,7 @@ would have been simpler, and would have cost every restored summary its `meta` a
 
 ## Figures
 
-`benchmarks/redactions.py`, with three nodes on 14 cores of one machine, one tenant on two shards, and every record in a summary. Each row is one run.
+`experiments/benchmarks/redactions.py`, with three nodes on 14 cores of one machine, one tenant on two shards, and every record in a summary. Each row is one run.
 
 | Records | Redactions a second | Erasures a second | To `blocked`: median | p99 |
 | --- | --- | --- | --- | --- |

@@ -42,7 +42,7 @@ restore could end it, but needs its own command and state. The cost has not been
 
 ## The ids that a burst reaches
 
-They take 1.5 MB of log for 96,000 records. Indexing them was the trouble, as `benchmarks/blocked.py` showed:
+They take 1.5 MB of log for 96,000 records. Indexing them was the trouble, as `experiments/benchmarks/blocked.py` showed:
 
 | | `blocked` p99, ms |
 | --- | --- |

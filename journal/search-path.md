@@ -4,7 +4,7 @@
 interpreter, 27% to the index and 26% to Linux. No Python function stood out. The cost also fell as the rate rose, from 490 µs at
 500 searches/s a process to 96 at 7,000, which pointed at work done for each wake-up, and at cold caches.
 
-**Method.** `benchmarks/search_path.py` drives an old and a new cluster at the same moment, open loop. The machine was shared, and
+**Method.** `experiments/benchmarks/search_path.py` drives an old and a new cluster at the same moment, open loop. The machine was shared, and
 the same code measured anything from 58 to 81 µs at different times, so only figures in one row compare. Three nodes with one
 serving process each, 1 million chunks of 64 dimensions, no TLS, Python 3.11 built without profile-guided optimisation.
 
@@ -61,7 +61,7 @@ no longer beats. At the full size the gain was smaller, 8% at 64 dimensions ([ba
 The loop does not say when it has no work left, so turns of under 20 µs counted as empty. On a machine where an empty turn takes
 longer, a beating process would never have rested. That is [gone](#batches).
 
-Tried beside it with `benchmarks/search_path.py`, six pairs each, and not kept:
+Tried beside it with `experiments/benchmarks/search_path.py`, six pairs each, and not kept:
 
 | | CPU saved | Why not |
 | --- | --- | --- |
@@ -86,7 +86,7 @@ loop and guessed when it was idle. And nothing bounded the queue in time.
 - **The pacer** tests its own effect: it stops if the rate halves when beats begin. So it no longer needs 32 connections, and
   starts at 2.5 requests a beat, not 14.
 
-`benchmarks/search_path.py`, 400,000 chunks of 64 dimensions in 250 tenants, all searches to one node, both clusters at once. Six
+`experiments/benchmarks/search_path.py`, 400,000 chunks of 64 dimensions in 250 tenants, all searches to one node, both clusters at once. Six
 cores of a machine at a load of 70 to 110, so latencies are mostly the machine's. Serving CPU in µs a search, every run:
 
 | | Before → after | p50, ms |

@@ -27,7 +27,7 @@ Nothing that could be measured over plain HTTP. The guess, from a trial patch, w
 general decoding, and kept a second copy of the gate's rule. Here the gate is asked once for each shard and batch, and a new query
 skips the cache's look-up by a cheap hint (the look-up and its loop had 7% of the profile). But each search is now an object in a queue, and is timed.
 
-`benchmarks/search_path.py`, 60,000 chunks of 384 dimensions, all searches to one of three nodes. Both clusters ran at once on two cores
+`experiments/benchmarks/search_path.py`, 60,000 chunks of 384 dimensions, all searches to one of three nodes. Both clusters ran at once on two cores
 of a machine at a load of about 50. Serving CPU in µs a search, every run. The new side also had other changes of the index.
 
 | Searches a second | Before | After | p50, ms |

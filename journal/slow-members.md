@@ -58,7 +58,7 @@ one figure for each run.
 "Before" also lacks the verdict, which was built at the same time. Six nodes on the same two cores, beside a full test suite, had a
 median search of up to 170 ms and writes of 640 to 9,068 ms, and the node was often not named.
 
-`benchmarks/failover.py --rate 200 --every 0.1` gives the longest wait of a write, in seconds:
+`experiments/benchmarks/failover.py --rate 200 --every 0.1` gives the longest wait of a write, in seconds:
 
 | Fault | Before | After | After, on four cores of its own |
 | --- | --- | --- | --- |

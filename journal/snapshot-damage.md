@@ -25,7 +25,7 @@ A frame was already sealed by itself, but a bit in the heads, the index, a key f
 everything. Each is now written twice. Parity would be smaller, and needs a library and a format; these parts are small.
 A test flips every seventh byte of every object, and loses at most one record and what was made from it.
 
-`benchmarks/snapshots.py 200000 200 1600`, one run each on a busy machine:
+`experiments/benchmarks/snapshots.py 200000 200 1600`, one run each on a busy machine:
 
 | | Before | After |
 | --- | --- | --- |

@@ -33,7 +33,7 @@ a fixed key and its input fed forward, which is how libraries for distributed po
 
 ## What it gained
 
-`python benchmarks/snapshots.py 1000000 1`, old and new at the same time on two cores, one run each. The figures are CPU-seconds.
+`python experiments/benchmarks/snapshots.py 1000000 1`, old and new at the same time on two cores, one run each. The figures are CPU-seconds.
 
 | | Before | After |
 | --- | --- | --- |

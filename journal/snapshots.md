@@ -47,7 +47,7 @@ same reason a rebuild must not put an old version into a replica, whose door cou
 Taking a summary's key also took its recipe and parents, so a restored cluster could never have rebuilt it for the
 bystanders. Such an artifact is now stored twice, once without content.
 
-With `benchmarks/snapshots.py`, purging 8,000 people from 1 million records first took 15.6 CPU-s. The profile showed
+With `experiments/benchmarks/snapshots.py`, purging 8,000 people from 1 million records first took 15.6 CPU-s. The profile showed
 `searchsorted` called once for each row and summary, and a fixed 1 MB sieve made for each tenant. One sieve sized to its
 values brought it to 11.1 CPU-s, which is less than was hoped for. Verification takes another 5.7 CPU-s.
 
@@ -154,7 +154,7 @@ they reuse.
 With 20,000 tenants on 48 shards the first snapshot took 29 s, since each slice is three objects: records, summaries and
 keys. Snapshots and rebuilds on separate machines have not been measured.
 
-`python benchmarks/snapshots.py` times one shard's part alone, in a folder on the same machine: 1 million records of 4 chunks
+`python experiments/benchmarks/snapshots.py` times one shard's part alone, in a folder on the same machine: 1 million records of 4 chunks
 with 64 dimensions, 19,000 summaries and 1,000 tenants.
 
 | | CPU-s | Bundle |

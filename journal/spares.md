@@ -36,7 +36,7 @@ other replicas are kept until those shards have been copied too. When every shar
 
 ## Measured
 
-`benchmarks/absences.py` ran six nodes with one core each and 12 shards, with TLS, 2,000 chunk writes and 10 erasures a second. Each cell is one run
+`experiments/benchmarks/absences.py` ran six nodes with one core each and 12 shards, with TLS, 2,000 chunk writes and 10 erasures a second. Each cell is one run
 on a busy virtual machine. "Before" also lacks other changes of the same day, in searches and in the client's routing.
 
 | | Before | After |

@@ -1,6 +1,6 @@
 # Spreading a tenant: small frozen ranges
 
-Figures are from `benchmarks/spreading.py`: three nodes on one busy 32-core virtual machine, a tenant of 400,000 chunks of
+Figures are from `experiments/benchmarks/spreading.py`: three nodes on one busy 32-core virtual machine, a tenant of 400,000 chunks of
 64 dimensions going from one shard to four, with one writer and one searcher running.
 
 ## The problem
@@ -65,7 +65,7 @@ gathered onto fewer shards. One range of a tenant moves at a time, so at this ra
 
 ## A spread under load
 
-From `benchmarks/spreading.py`, with three nodes on one busy 32-core virtual machine.
+From `experiments/benchmarks/spreading.py`, with three nodes on one busy 32-core virtual machine.
 
 | 300,000 of 400,000 chunks moved, at 14,800 a second | Median | p99 | Slowest |
 | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Service after a stall
 
 ## The problem
-After all nodes were frozen for 6 s, 81% of searches failed from 10 to 54 s later. `benchmarks/thaw.py` shows it on one
+After all nodes were frozen for 6 s, 81% of searches failed from 10 to 54 s later. `experiments/benchmarks/thaw.py` shows it on one
 machine: at 2,000 searches a second, release e2178d0 failed every search in the 20 s after the thaw.
 
 The client served its queue in order, so each call got its turn just before its caller gave up. It then reset the
@@ -47,7 +47,7 @@ cleared; that is fixed. And a freeze lines up every node's 10 s checkpoints, whi
 - A node closes a new connection unanswered if its client has gone, and takes the newest first. While its kept connections
   are busy, it begins a TLS handshake only every 3 ms. It drops a read or a write whose connection has closed.
 
-`python benchmarks/thaw.py` freezes three local nodes under 2,000 searches a second, with TLS and callers that give up
+`python experiments/benchmarks/thaw.py` freezes three local nodes under 2,000 searches a second, with TLS and callers that give up
 after 5 s. It gives the time from the thaw until no search fails and p99 is under 250 ms. On six shared cores:
 
 | Freeze | `AsyncClient` | A pool that drops each connection that it gives up (`--plain`) |

@@ -251,7 +251,7 @@ with no text in memory: `python benchmarks/index_growth.py --dim 384 1000000`. K
 proportion to the tenant.
 
 The next table gives the serving process's CPU for one search at a time over HTTP. The tenant has a million chunks of the help-desk
-workload, with 384 dimensions, on one shard. `python benchmarks/keywords.py` times such searches in the index alone.
+workload, with 384 dimensions, on one shard. `python experiments/benchmarks/keywords.py` times such searches in the index alone.
 
 | Search | CPU, ms |
 | --- | --- |

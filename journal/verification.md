@@ -35,7 +35,7 @@ a replica has dropped an unacknowledged write, which leaves no grave to find.
 ## Result
 
 One tenant of 4 million chunks of 64 dimensions with four summaries over each record, on one node of a busy machine;
-`benchmarks/big_shard.py`. The people differ between the columns.
+`experiments/benchmarks/big_shard.py`. The people differ between the columns.
 
 | One person | Whole look, 6 people | With notes, 20 people |
 | --- | --- | --- |

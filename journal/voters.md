@@ -33,7 +33,7 @@ Five new nodes on busy cores could fail to start at all; [etcd.md](etcd.md#a-fix
 
 ## Measured
 
-`benchmarks/failover.py --rate 10 --every 0.15`, with all nodes on six cores of a busy machine and their disks in memory.
+`experiments/benchmarks/failover.py --rate 10 --every 0.15`, with all nodes on six cores of a busy machine and their disks in memory.
 Each of kill, freeze, cut and destroy struck once. The figures are the longest wait over the four, in seconds.
 
 | Failing at once | Search | Erasure | Write, two replicas left | Write, one left |

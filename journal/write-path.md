@@ -111,7 +111,7 @@ The price is that the serving processes do a third more for an import, and that 
 Entering a step's new records in the catalog as columns loses about a tenth in steps of 64, since the calls of numpy cost more than they save. So records that are parsed
 already go in steps of up to 256, and a hundred or more enter as columns. Another tenant's write may wait for one such step, of 5 to 10 ms.
 
-| `benchmarks/admit.py`, µs a record on one replica | Storing | Showing |
+| `experiments/benchmarks/admit.py`, µs a record on one replica | Storing | Showing |
 | --- | --- | --- |
 | 16 dimensions and no words, in steps of 250, singly | 24.7 | 26.5 |
 | The same as columns, with less Python in each step | 17.6 | 17.5 |

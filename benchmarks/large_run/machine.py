@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Sequence
 from functools import cached_property
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import click
 import psutil
@@ -67,7 +67,7 @@ class Machine:
         if self.process(name):
             return
         with (log or self.work / f"{name}.log").open("ab") as output:
-            streams = {"stdin": subprocess.DEVNULL, "stdout": output, "stderr": output}
+            streams: dict[str, Any] = {"stdin": subprocess.DEVNULL, "stdout": output, "stderr": output}
             child = psutil.Popen(command, env=os.environ | environment, start_new_session=True, **streams)
         (self.work / f"{name}.pid").write_text(f"{child.pid} {_age_mark(child.pid)}")
 

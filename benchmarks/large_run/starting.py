@@ -76,9 +76,9 @@ async def _is_ready(machine: Machine) -> bool:
 def _start_bucket(machine: Machine) -> None:
     host, port = machine.plan.bucket.rsplit(":", 1)
     address = machine.plan.bucket if host.startswith("127.") else f":{port}"
-    command = ["minio", "server", f"--address={address}", f"--certs-dir={machine.work}/certs", machine.work / "bucket"]
+    command = ["minio", "server", f"--address={address}", f"--certs-dir={machine.work}/certs", f"{machine.work}/bucket"]
     login = {"MINIO_ROOT_USER": BUCKET, "MINIO_ROOT_PASSWORD": machine.plan.bucket_secret}
-    machine.spawn("bucket", command, MINIO_UPDATE="off", MINIO_BROWSER="off", **login)
+    machine.spawn("bucket", command, None, MINIO_UPDATE="off", MINIO_BROWSER="off", **login)
 
 
 async def _has_bucket(machine: Machine) -> bool:

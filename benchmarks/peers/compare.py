@@ -21,7 +21,7 @@ from efface import Client
 from efface.base.errors import Unavailable
 
 # By profile and peer: its script, and the options of each of its settings.
-PEERS = {
+PEERS: dict[str, dict[str, tuple[str, list[list[str]]]]] = {
     "reference": {"qdrant": ("qdrant.py", [[], ["--quantised"]]), "faiss": ("faiss_index.py", [[]])},
     "helpdesk": {"qdrant and tantivy": ("helpdesk.py", [[], ["--quantised"]])},
 }

@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from pathlib import Path
+from typing import Any
 
 import click
 import numpy as np
@@ -124,7 +125,7 @@ class Peer:
 
     def _copy_rows(self, block) -> bytes:
         count = len(block.vectors)
-        fields = {
+        fields: dict[str, tuple[Any, Any]] = {
             "id": (">i8", block.numbers[0] * CHUNKS_PER_RECORD + np.arange(count)),
             "tenant": (">i4", block.tenant),
             "subject": (">i4", np.repeat(self.corpus.owners[block.numbers], CHUNKS_PER_RECORD)),

@@ -70,7 +70,7 @@ def running(prefix: Path, data: Path, port: int, cores: list[int]) -> Iterator[P
         data.mkdir(exist_ok=True)
         if user:
             shutil.chown(data, user)
-        initdb = [prefix / "bin" / "initdb", "-U", "peer", "--no-locale", "-A", "trust", data]
+        initdb: list[str | Path] = [prefix / "bin" / "initdb", "-U", "peer", "--no-locale", "-A", "trust", data]
         subprocess.run(initdb, check=True, user=user, cwd=data, stdout=subprocess.DEVNULL)
     flags = [f"--{name}={value}" for name, value in (SETTINGS | {"port": port}).items()]
     server = subprocess.Popen(

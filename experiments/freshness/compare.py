@@ -78,7 +78,7 @@ def side_by_side(root: Path, names: list[str], rates: list[int], **shape: object
             subprocess.run([sys.executable, "-m", "efface", *load, *WORKLOAD], check=True, capture_output=True)
         for rate in rates:
             print(f"{rate} searches a second", flush=True)
-            driver = HERE.parents[1] / "benchmarks/search_path.py"
+            driver = HERE.parent / "experiments/benchmarks/search_path.py"
             subprocess.run(
                 [sys.executable, driver, *files, *WORKLOAD, f"--rate={rate}", f"--generators={1 + rate // 20_000}"],
                 check=True,

@@ -15,4 +15,4 @@ index of every file, so the directory of large slices, a shortcut that both had 
 `test_a_slice_with_the_directory_of_an_earlier_release_is_purged`.
 
 **Cost.** Purging and verifying one erasure in a slice of 1 million records and 20,000 summaries took 0.8 CPU-s before and
-5.1 after (`python benchmarks/snapshots.py 1000000 1`, one run each, on a busy machine). With 8,000 erasures it was 6.8 and 9.1.
+5.1 after (`python experiments/benchmarks/snapshots.py 1000000 1`, one run each, on a busy machine). With 8,000 erasures it was 6.8 and 9.1.

@@ -2,7 +2,7 @@
 
 A neighbour on the same shard writes all the time, and each step gives the longest that one of its writes took.
 
-    python benchmarks/backlog.py --jobs 4000000
+    python experiments/benchmarks/backlog.py --jobs 4000000
 """
 
 import asyncio

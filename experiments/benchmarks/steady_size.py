@@ -1,6 +1,6 @@
 """Whether memory and disk level off while records are written and expired at a steady size.
 
-    python benchmarks/steady_size.py [--minutes 60] [--rate 200] [--life-s 120] [--set stores=2]
+    python experiments/benchmarks/steady_size.py [--minutes 60] [--rate 200] [--life-s 120] [--set stores=2]
 
 Every record has a new id and a new person, and is deleted by `expire` once it is `--life-s` old. Markers are forgotten
 after `deleted_keep_s`, once the snapshots that had their records are gone. All figures are sums over three nodes.

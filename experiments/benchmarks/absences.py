@@ -1,7 +1,7 @@
 """Takes a node or a zone of a local cluster away, under the load of sick_node.py, and says how much was copied for it.
 
-    python benchmarks/absences.py --nodes 6 --fault freeze --fault restart -- --rate 1000
-    python benchmarks/absences.py --nodes 6 --fault lose_zone --away-s 60 --evict-after-s 10 -- --rate 6000
+    python experiments/benchmarks/absences.py --nodes 6 --fault freeze --fault restart -- --rate 1000
+    python experiments/benchmarks/absences.py --nodes 6 --fault lose_zone --away-s 60 --evict-after-s 10 -- --rate 6000
 
 What follows `--` goes to sick_node.py's run. Given more cores than nodes, each node gets one and the load the rest.
 """
@@ -22,7 +22,7 @@ from efface.base.config import layout
 from efface.bench import meters
 from efface.node.local import NodeGroup
 
-LOAD = Path(__file__).with_name("sick_node.py")
+LOAD = Path(__file__).parents[2] / "benchmarks/sick_node.py"
 CALM_S, LEAD_S, AFTER_S, ZONES, FIRST_PORT = 5, 3, 5, 3, 7400
 COPIED = "efface_items_levelled_total", "efface_parcel_bytes_total"
 CORES = sorted(os.sched_getaffinity(0))

@@ -1,6 +1,6 @@
 """How long a request for an erasure takes during a burst, with no other load, and what the burst adds to the log.
 
-python benchmarks/blocked.py [--people 8000] [--records 12] [--rate 133]
+python experiments/benchmarks/blocked.py [--people 8000] [--records 12] [--rate 133]
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """The CPU of each step of a burst on one replica, in one process, multiplied up to 8,000 erasures on three replicas.
 
-python benchmarks/burst_steps.py [--chunks N] [--tenants N] [--dim N]
+python experiments/benchmarks/burst_steps.py [--chunks N] [--tenants N] [--dim N]
 """
 
 import asyncio

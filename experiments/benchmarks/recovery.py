@@ -3,7 +3,7 @@
 The ten are chosen so that every shard keeps a replica. It checks every record, tombstone and certificate afterwards,
 then starts the ten on empty disks, and waits until the cluster is whole. It needs about six cores and 8 GB.
 
-    python benchmarks/recovery.py
+    python experiments/benchmarks/recovery.py
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """Recall and rows scanned of vector searches under filters, which go with the vectors' topics or do not.
 
-python benchmarks/filtered_recall.py [SENTENCES.npz...]      (made by experiments/sentence_vectors.py)
+python experiments/benchmarks/filtered_recall.py [SENTENCES.npz...]      (made by experiments/sentence_vectors.py)
 """
 
 import asyncio

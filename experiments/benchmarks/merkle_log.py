@@ -1,6 +1,6 @@
 """Times the Merkle log on disk: leaves, appends in bursts, and certificates.
 
-python benchmarks/merkle_log.py [LEAVES]
+python experiments/benchmarks/merkle_log.py [LEAVES]
 """
 
 import os

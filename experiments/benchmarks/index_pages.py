@@ -1,6 +1,6 @@
 """What `meta`, `collapse` and rows on disk add to a vector search of one tenant, and what a new axis costs its purge.
 
-python benchmarks/index_pages.py [reference|helpdesk] [CHUNKS] [MEMORY_MB]
+python experiments/benchmarks/index_pages.py [reference|helpdesk] [CHUNKS] [MEMORY_MB]
 """
 
 import asyncio

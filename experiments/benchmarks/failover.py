@@ -13,8 +13,8 @@ The load behind the probes is that of `efface chaos`. `--share` first finds its 
 are answered, and their number doubles until that adds under a tenth. Each step says how busy the clients and the
 machine were. If neither was near 100%, the cluster set the limit.
 
-    python benchmarks/failover.py --rate 3000
-    python benchmarks/failover.py --share 0.6 --nodes 9 --victims 4
+    python experiments/benchmarks/failover.py --rate 3000
+    python experiments/benchmarks/failover.py --share 0.6 --nodes 9 --victims 4
 """
 
 import argparse

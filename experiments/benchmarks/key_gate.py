@@ -1,6 +1,6 @@
 """The gate for outside keys beside a Valkey set of tombstones, and the speed of a sweep. Every answer is checked.
 
-python -m benchmarks.key_gate [--records 400000] [--tenants 1000] [--server-cores 4] [--parts gate sweep]
+python -m experiments.benchmarks.key_gate [--records 400000] [--tenants 1000] [--server-cores 4] [--parts gate sweep]
 
 Tenants have Zipf sizes and are asked in proportion, and one person in a hundred is erased. The servers get the first
 cores of this process, and the clients the rest. Valkey has no replicas, and knows no subjects: it gets the dead keys.

@@ -1,6 +1,6 @@
 """Whether a tenant ends with its source's records, after events in random order, with repeats, kills and a spread.
 
-    python benchmarks/events.py [--records 1000000] [--changed 40000]
+    python experiments/benchmarks/events.py [--records 1000000] [--changed 40000]
 
 Each changed record gets up to four later revisions, of which a fifth are deletions. A tenth of the events come twice.
 """

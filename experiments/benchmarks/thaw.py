@@ -4,7 +4,7 @@ Each caller gives up after `--deadline-s`. A second is normal if no search that 
 `--normal-ms`. With `--plain`, the callers use a bare pool that drops a connection whenever it gives a call up, as most
 HTTP libraries do. The script uses only what the last release has too, so that release's Python can run it.
 
-    python benchmarks/thaw.py --freeze-s 6 --rate 2000
+    python experiments/benchmarks/thaw.py --freeze-s 6 --rate 2000
 """
 
 import argparse

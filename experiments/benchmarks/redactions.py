@@ -1,6 +1,7 @@
 """How long a redaction takes to be blocked, and what redactions add to the CPU time of a tenant's other calls.
 
-python benchmarks/redactions.py [--records 100000] [--shards 2] [--redactions 1000] [--rate 20] [--erasures 0]
+python experiments/benchmarks/redactions.py [--records 100000] [--shards 2] [--redactions 1000] [--rate 20]
+        [--erasures 0]
 
 Each record is in a nightly summary, which the built-in workers rebuild meanwhile. `--redactions 0` is the control for
 the other calls.

@@ -1,6 +1,6 @@
 """What the catalog's table costs, one key at a time and in columns.
 
-python benchmarks/catalog.py [RECORDS]
+python experiments/benchmarks/catalog.py [RECORDS]
 """
 
 import sys

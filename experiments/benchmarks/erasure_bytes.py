@@ -1,6 +1,6 @@
 """The bytes that an erasure which is sent alone leaves for good in one node's log and ledger, by table.
 
-python benchmarks/erasure_bytes.py [--erasures 200]
+python experiments/benchmarks/erasure_bytes.py [--erasures 200]
 
 Each person has one record, in a snapshot too, and is certified before the next is erased. A node leaves its newest rows
 as they are, so the second column is taken after packing those too.

@@ -1,6 +1,6 @@
 """Recall@10, search time and build time of one large slice, on real text and on made-up data of several kinds.
 
-python benchmarks/index_recall.py [SENTENCES.npz...]      (made by experiments/sentence_vectors.py)
+python experiments/benchmarks/index_recall.py [SENTENCES.npz...]      (made by experiments/sentence_vectors.py)
 """
 
 import asyncio

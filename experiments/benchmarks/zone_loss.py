@@ -1,6 +1,6 @@
 """Runs beside `efface bench` while a zone is lost: a rebuild from the oldest snapshot, and an embedding backlog.
 
-    python benchmarks/zone_loss.py DIR/client.toml --start-at UNIX_TIME --backlog CHUNKS
+    python experiments/benchmarks/zone_loss.py DIR/client.toml --start-at UNIX_TIME --backlog CHUNKS
 
 Both begin at that time; destroying the zone is up to you. A line of JSON every few seconds follows the cluster. The
 last one says when each ended, and the exit code is 0 only if both did, and the cluster is healthy again.

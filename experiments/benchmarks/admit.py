@@ -1,6 +1,6 @@
 """What one replica's loop spends on a new record, from the primary's message to the index, in one process.
 
-    python benchmarks/admit.py [--dim 384] [--words 16] [--step 64]
+    python experiments/benchmarks/admit.py [--dim 384] [--words 16] [--step 64]
 
 Each figure is the lowest quarter of the steps, in microseconds a record, so that other work on the machine counts less.
 """

@@ -1,6 +1,6 @@
 """Times one shard's part of the archive in a folder: snapshots, a burst's purge and a tenant leaving.
 
-python benchmarks/snapshots.py [RECORDS] [TENANTS] [ERASURES]
+python experiments/benchmarks/snapshots.py [RECORDS] [TENANTS] [ERASURES]
 """
 
 import asyncio

@@ -1,6 +1,6 @@
 """What keyword searches and filters cost in one large tenant of the help-desk workload, in process.
 
-    python benchmarks/keywords.py --chunks 1000000
+    python experiments/benchmarks/keywords.py --chunks 1000000
 
 It also times what the runs cost their writer: loading, small updates, a purge and its verification.
 """

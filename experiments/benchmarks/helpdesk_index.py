@@ -1,6 +1,6 @@
 """The index alone on the help-desk workload's own mix of tenants and searches, by the kind of search.
 
-python benchmarks/helpdesk_index.py [--chunks 1000000] [--tenants 5000]
+python experiments/benchmarks/helpdesk_index.py [--chunks 1000000] [--tenants 5000]
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """One shard of one tenant on a real node: its memory and disk, its restart, and its copy to a second node.
 
-    python benchmarks/restart_and_copy.py FOLDER [--chunks 4000000] [--dim 384] [--words 16] [--no-copy]
+    python experiments/benchmarks/restart_and_copy.py FOLDER [--chunks 4000000] [--dim 384] [--words 16] [--no-copy]
 
 A chunk of 384 dimensions takes 2 KB of FOLDER on each node. Memory is that of all the node's processes, less what they
 took when it was empty. With `--memory-mb 1`, the default, no text or vector is cached.

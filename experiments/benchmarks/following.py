@@ -1,6 +1,6 @@
 """What it costs to follow a source: an update, a patch, a deletion, `efface export` and `efface expire`.
 
-    python benchmarks/following.py [--records 1000000] [--dim 64] [--shards 1] [--set stores=2]
+    python experiments/benchmarks/following.py [--records 1000000] [--dim 64] [--shards 1] [--set stores=2]
 
 The records are one tenant's, and have four chunks each. A neighbour searches 100 times a second meanwhile.
 """

@@ -1,6 +1,6 @@
 """Times the client and the commands on large inputs, against a throw-away cluster of three nodes.
 
-    python benchmarks/client.py [--records 1000000] [--erasures 100000]
+    python experiments/benchmarks/client.py [--records 1000000] [--erasures 100000]
 
 Each line gives the wall time, and the CPU time and peak memory of the client's side alone.
 """

@@ -1,6 +1,6 @@
 """Times erasures in the largest tenant of a cluster filled by `efface bench --stage load`, and watches for pauses.
 
-    python benchmarks/big_shard.py DIR/client.toml --chunks N --tenants N STEP...
+    python experiments/benchmarks/big_shard.py DIR/client.toml --chunks N --tenants N STEP...
 
 A step is a number of people to erase in one go, or `leave` to erase the whole tenant. All the while a record of
 another tenant is read, which the store process has to answer. `efface bench` counts these erasures as losses, so run

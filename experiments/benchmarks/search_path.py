@@ -2,7 +2,8 @@
 
 Several clusters are driven at the same time, so that a noisy machine treats them alike:
 
-    python benchmarks/search_path.py OLD/client.toml NEW/client.toml --chunks 1000000 --tenants 250 --rate 21000
+    python experiments/benchmarks/search_path.py OLD/client.toml NEW/client.toml --chunks 1000000 --tenants 250
+        --rate 21000
 
 For overload, offer more than the cluster can serve, and add `--erasures` to time `blocked` meanwhile.
 """
