@@ -7,7 +7,7 @@ import shutil
 from msgspec.structs import replace
 
 from efface import Client
-from efface.base.config import trust
+from efface.base.config import authority, trust
 from efface.client.access import read_config
 from efface.node.local import LocalCluster
 from tests.cluster.test_identity import certify, verified
@@ -33,7 +33,8 @@ def test_a_drill_speaks_for_nobody_and_a_restore_revives_no_token(tmp_path):
         assert efface("cluster", "rotate-keys", old).exit_code == 0
         shutil.copy(old / "cluster.pub", key)
         admissions = {name: node.admission for name, node in client.keys().nodes.items()}
-        forged = made_up(*(replace(config, admissions=admissions) for config in cluster.configs))
+        secret = authority.certificate_secret(authority.read_key(old / authority.KEY_FILE))  # which running nodes have
+        forged = made_up(*(replace(one, admissions=admissions, certificate_secret=secret) for one in cluster.configs))
 
         with restored(tmp_path / "drill", *sources, "--drill") as drill, Client(drill.client_toml) as rehearsing:
             assert [status(drill, token) for token in (admin, kept.token)] == [401, 401]
