@@ -11,14 +11,16 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import attempt
 from efface.placement.lost import LostShards
 from efface.shard.facts import replay
-from efface.shard.facts.access import GetCarbonSecrets
+from efface.shard.facts.access import Access, GetCarbonSecrets
 from efface.shard.facts.reclaiming import reclaim
 from tests.set_up import need
+from tests.simulation.archive import words_in_snapshots
 from tests.simulation.archive_faults import impaired
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_carbon_bases import give_up, no_snapshot_begins
 from tests.simulation.test_carbons import begin, copied
+from tests.simulation.words import make_word
 
 NAMES = [f"r{number:02}" for number in range(60)]
 
@@ -112,3 +114,29 @@ async def test_a_voter_opens_the_carbons_only_to_the_primary_of_a_shard_that_is_
         assert await are_opened_to(primary) and not await are_opened_to(backup)
     await reach("the shard to serve", lambda: shop.has_text("early", "text"))
     assert not await are_opened_to(primary)
+
+
+@pytest.mark.parametrize("lost", ["the primary", "a voter"])
+@patch("efface.cluster.control.state.first_placement", lambda members, _: [tuple(m.name for m in members[:-4:-1])])
+@simulated(nodes=11, evict_after_s=5.0)
+async def test_a_restore_keeps_the_writes_and_an_open_erasure_if_a_node_is_lost_as_the_key_is_asked_for(shop, lost):
+    async def lose(node: str) -> None:
+        shop.lose(node)
+
+    async def ask(access, *arguments) -> list[bytes]:
+        if not askers:
+            askers.append(node := access._env.node)
+            need(node not in access._state.control, "a primary that is no voter")
+            shop.world.spawn(lose(node if lost == "the primary" else next(iter(access._state.usable_voters))))
+        return await secrets(access, *arguments)
+
+    taken, secrets, askers = await begin(shop), Access.secrets, list[str]()
+    await shop.store(record("late", "text"), record("hers", f"text {(word := make_word('c', 1))}"))
+    erasure = await shop.erase("of hers")
+    with patch.object(Access, "secrets", ask):
+        await shop.restore(taken)
+        assert await within(60, lambda: shop.once("get_record", id="early"))
+    need(askers, "a call for the key")
+    assert await shop.found("text") == ["early", "late"]
+    await shop.certificate(erasure)
+    assert word not in await words_in_snapshots(shop.world, unshown=True)
