@@ -18,7 +18,8 @@ it, or names it in the certificate. `Store.expunge` does the first two, and `Sto
 A name stays for ever, and an index may be called `export-ada@example.org`. A plain hash would confirm guesses. So the node masks long
 numbers and withholds any name with other than a few characters, before the log has it. It cannot tell that `ada_lovelace` is a person.
 An export of her documents is the likeliest index to have such a name, and a clone has efface's `_meta` too. So every other index goes by its
-uuid, and a snapshot repository, which has none, by its kind alone.
+uuid, and a snapshot repository, which has none, by its kind alone. A copy in PostgreSQL goes by its oid, and a slot, a standby or a search
+index by its place in a list. That number has a field of its own, since the node would mask it in a name, and the name never leaves the purger.
 
 A former index is named and not purged, though it carries the purger's claim. An operator may have taken it out of the alias because it is
 another tenant's, and a deletion there cannot be undone. A custodian of its own purges it. A closed index that is still in the store holds
@@ -61,5 +62,6 @@ An erasure waits for at most one rewrite, one rest and its own rewrite.
 
 A primary forgets a replica that has lost its link, and that replica still answers reads. A list of addresses would name a replica for ever
 once it came back under another. So the purger keeps the highest count. A primary lists only its own replicas, so the purger asks each
-for the next, and compares their offsets. No search module was at hand, so its indexes are named and not
+for the next, and compares their offsets. At first it sent its own password to each. But whoever may replicate can announce any address, and need not
+have the right to write. So it sends none, and a replica that wants one is named as not checked. No search module was at hand, so its indexes are named and not
 inspected, and only made-up replies test that.

@@ -108,7 +108,8 @@ class TestJourneys(Journeys):
         operator("run", operator.name, "--once")
         erasing.wait(PATIENCE_S)
         listed = {each["name"]: each["outcome"] for each in operator.client.certificate(erasure)["custodians"]}
-        assert [outcome for name, outcome in listed.items() if "trigger keep_history" in name] == ["abandoned"]
+        [(oid,)] = db.execute("SELECT oid FROM pg_trigger WHERE tgname = 'keep_history'")
+        assert listed[f"{operator.name}: target of trigger {oid}"] == "abandoned" and "history" not in str(listed)
         assert not tickets_in(rig) and not db.execute("TABLE history").rowcount
 
     def test_physical_means_that_no_file_of_the_database_holds_the_rows(self, operator, server, database, rig, where):

@@ -57,7 +57,10 @@ def guest(database, db, store):
 
 
 def named(store):
-    return {f"{copy.kind} {copy.name}".strip() for copy in (*store.expunge(), *store.other_copies())}
+    """What the operator is told. A certificate gets none of the names."""
+    copies = *store.expunge(), *store.other_copies()
+    assert all(copy.label == (f"{copy.kind} {copy.number}" if copy.name else copy.kind) for copy in copies)
+    return {f"{copy.kind} {copy.name}".strip() for copy in copies}
 
 
 def files_of(server, db):
@@ -268,13 +271,31 @@ def test_the_keys_column_is_not_added_while_it_would_break_a_trigger(db, rig):
         (CHILD.format("CASCADE"), []),
         (CHILD.format("CASCADE") + "CREATE MATERIALIZED VIEW m AS TABLE child", ["materialized view m"]),
         (CHILD.format("SET NULL"), ["referring table child"]),
-        ("ALTER TABLE chunks ADD attachment oid", ["large objects of column attachment"]),
+        ("ALTER TABLE chunks ADD attachment oid", ["large objects in table attachment"]),
         (trigger("PERFORM pg_notify('feed', OLD.body)"), ["target of trigger own"]),
     ],
 )
 def test_what_holds_the_rows_is_named_to_any_role(db, store, guest, made, copies):
     db.execute(made)
     assert named(store) == named(guest) == set(copies)
+
+
+@pytest.mark.parametrize(
+    ("made", "kind", "catalog", "column"),
+    [
+        ("CREATE TABLE ada AS TABLE chunks", "table", "pg_class", "relname"),
+        ("CREATE MATERIALIZED VIEW ada AS TABLE chunks", "materialized view", "pg_class", "relname"),
+        ("CREATE PUBLICATION ada FOR TABLE chunks", "publication", "pg_publication", "pubname"),
+        (LOG + trigger(KEEP, name="ada"), "target of trigger", "pg_trigger", "tgname"),
+        (f"{LOG} CREATE RULE ada AS ON DELETE TO chunks DO {KEEP}", "target of rule", "pg_rewrite", "rulename"),
+    ],
+)
+def test_a_certificate_has_the_oid_of_a_copy_in_place_of_its_name(db, store, made, kind, catalog, column):
+    db.execute(made)
+    [(oid,)] = db.execute(f"SELECT oid FROM {catalog} WHERE {column} = 'ada'")
+    assert [(copy.label, copy.description) for copy in store.other_copies()] == [
+        (f"{kind} {oid}", f"{kind} {oid} (ada)")
+    ]
 
 
 def test_a_slot_that_decodes_every_table_is_named(db, store):

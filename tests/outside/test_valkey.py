@@ -348,6 +348,24 @@ def test_a_replica_of_a_replica_is_named_unless_it_has_the_deletions(monkeypatch
         assert label in [copy.label for copy in rig.open(FIELDS).other_copies()]
 
 
+def test_the_address_that_a_replica_announces_gets_no_password():
+    purger = "--user", "purger", "on", ">secret", "~*", "+@all"
+    with (
+        servers.valkey_server("--repl-diskless-sync-delay", "0", *purger) as server,
+        servers.valkey_server() as stranger,
+        servers.valkey_server("--replica-announce-port", stranger.url.rpartition(":")[2]) as replica,
+        valkey.Valkey.from_url(server.url) as db,
+        valkey.Valkey.from_url(stranger.url) as other,
+        valkey.Valkey.from_url(replica.url) as follower,
+        closing(ValkeyCache(server.url.replace("//", "//purger:secret@"), rigs.PREFIX, FIELDS)) as store,
+    ):
+        other.config_set("requirepass", "another")
+        follower.replicaof("127.0.0.1", server.url.rpartition(":")[2])
+        until(lambda: db.info()["connected_slaves"])
+        assert store.epoch() and [copy.label for copy in store.other_copies()] == ["unlisted replicas"]
+        assert not {"cmdstat_auth", "cmdstat_hello"} & other.info("commandstats").keys()
+
+
 @pytest.mark.parametrize("withheld", [(), ("-bgrewriteaof", "-bgsave")])
 def test_the_files_of_a_server_are_rewritten_or_named(withheld):
     settings = "--appendonly", "yes", "--user", "default", "on", "nopass", "~*", "+@all", *withheld
@@ -393,3 +411,4 @@ def test_a_search_index_over_the_prefix_is_named():
 
     db = mock.Mock(info=lambda _: {"modules": [{"name": "search"}]}, execute_command=execute)
     assert [copy.name for copy in search_indexes(db, "a:")] == ["all", "narrower", "wider"]
+    assert [copy.label for copy in search_indexes(db, "a:")] == ["search index 1", "search index 3", "search index 4"]

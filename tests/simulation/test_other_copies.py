@@ -33,6 +33,13 @@ async def test_a_certificate_lists_the_copies_that_were_there_at_its_receipt(sho
 
 
 @simulated()
+async def test_a_copy_with_a_number_goes_by_that_alone(shop):
+    copies = [OtherCopy("table", "export_ann", 16502), OtherCopy("table", "export_bob", 16503)]
+    listed = await copies_after_erasing(shop, await adopted(shop), "ann", copies)
+    assert listed == ["store: table 16502", "store: table 16503"]
+
+
+@simulated()
 async def test_a_trickle_of_erasures_shares_rewrites_and_deletes_each_row_at_once(shop):
     app, clock, rewrites = await adopted(shop), asyncio.get_running_loop().time, []
     app.store.expunge, app.store.rewriting_s = lambda: rewrites.append(clock()) or [], lambda: 5

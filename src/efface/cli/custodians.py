@@ -279,7 +279,7 @@ def _tell(report: Report) -> None:
     for warning in report.warnings:
         remark(f"Warning: {warning}")
     if report.copies:
-        places = ", ".join(f"{copy.kind} {copy.name}".strip() for copy in report.copies)
+        places = ", ".join(copy.description for copy in report.copies)
         remark(f"Warning: these may still hold erased rows, so certificates list them as not checked: {places}.")
 
 

@@ -14,22 +14,24 @@ _PUBLICATIONS = """
 SELECT DISTINCT pubname FROM pg_publication_tables JOIN pg_namespace n ON nspname = schemaname
 JOIN pg_class c ON (relnamespace, relname) = (n.oid, tablename) WHERE c.oid IN {}
 """
+# The kind, name and oid of each. A slot has no oid, so slots are counted in the order of their names.
 _DEPENDENTS = f"""
-SELECT 'materialized view', oid::regclass::text FROM pg_class
+SELECT 'materialized view', oid::regclass::text, oid::bigint FROM pg_class
 WHERE oid IN {READERS} AND relkind = 'm' AND relispopulated
-UNION SELECT 'publication', pubname FROM ({_PUBLICATIONS.format(SOURCES)}) publications
-UNION SELECT 'replication slot', slot_name FROM pg_replication_slots
+UNION SELECT 'publication', pubname, oid::bigint FROM pg_publication WHERE pubname IN ({_PUBLICATIONS.format(SOURCES)})
+UNION SELECT 'replication slot', slot_name, row_number() OVER (ORDER BY slot_name) FROM pg_replication_slots
 WHERE datoid = {_THIS_DATABASE} AND plugin <> 'pgoutput'
-UNION SELECT 'publisher of subscription', subname FROM pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid
-WHERE srrelid IN {SOURCES}
-UNION SELECT 'referring table', conrelid::regclass::text FROM pg_constraint
+UNION SELECT 'publisher of subscription', subname, s.oid::bigint
+FROM pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid WHERE srrelid IN {SOURCES}
+UNION SELECT 'referring table', conrelid::regclass::text, conrelid::bigint FROM pg_constraint
 WHERE confrelid IN {REACH} AND conrelid NOT IN {REACH} AND confdeltype IN ('n', 'd') AND conparentid = 0
-UNION SELECT 'large objects of column', attname FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+UNION SELECT 'large objects in table', attname, coalesce(pg_partition_root(attrelid)::oid, attrelid)::bigint
+FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
 WHERE attrelid IN {REACH} AND attnum > 0 AND 'oid'::regtype IN (t.oid, typbasetype, typelem)
 AND NOT EXISTS (
     SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = attrelid AND proname = 'lo_manage'
 )
-ORDER BY 1, 2
+ORDER BY 1, 2, 3
 """
 # The other tables that have the keys' column or all of the table's own, or one of some names. So it finds backups,
 # former partitions and the table under a former name.
@@ -62,7 +64,7 @@ _STANDBYS = """
 SELECT coalesce(slot_name::text, application_name), replay_lsn IS NOT NULL
 FROM pg_stat_replication FULL JOIN pg_replication_slots ON active_pid = pid
 WHERE slot_type IS DISTINCT FROM 'logical' AND (pid IS NOT NULL OR restart_lsn IS NOT NULL)
-AND (replay_lsn >= $1::pg_lsn) IS NOT TRUE
+AND (replay_lsn >= $1::pg_lsn) IS NOT TRUE ORDER BY 1
 """
 # What a publication would send of what `set_up` adds. A list of columns leaves a new column out.
 _SENDS_NEW_COLUMN = f"""
@@ -109,11 +111,12 @@ def lasting_copies(table: Table) -> Iterator[OtherCopy]:
     purged = {each.name for each in others} - {each.name for each in others if not each.has_custodian}
     for each in found:
         if each.has_other_targets or not each.targets <= purged:
-            yield OtherCopy(f"target of {each.kind}", each.name)
-    yield from (OtherCopy(f"target of {kind}", name) for kind, name in uncounted_hooks(table))
-    yield from (OtherCopy("table written by deletions", name) for name in written_tables(table))
-    yield from (OtherCopy("table", each.spelled) for each in others if each.may_have_rows and not each.has_custodian)
-    yield from (OtherCopy(kind, name) for kind, name in table.run(_DEPENDENTS, table.oid))
+            yield OtherCopy(f"target of {each.kind}", each.name, each.oid)
+    yield from (OtherCopy(f"target of {kind}", name, oid) for kind, name, oid in uncounted_hooks(table))
+    yield from (OtherCopy("table written by deletions", name, oid) for name, oid in written_tables(table))
+    unpurged = (each for each in others if each.may_have_rows and not each.has_custodian)
+    yield from (OtherCopy("table", each.spelled, each.oid) for each in unpurged)
+    yield from (OtherCopy(kind, name, number) for kind, name, number in table.run(_DEPENDENTS, table.oid))
 
 
 def unnamed_histories(table: Table) -> list[Table]:
@@ -136,7 +139,7 @@ class Followers:
         standbys = table.run(_STANDBYS, self._position).fetchall()
         self.may_catch_up = bool(self._readers) or any(is_watched for _, is_watched in standbys)
         readers = [OtherCopy("open transaction")] * bool(self._readers)
-        return readers + [OtherCopy("standby", name) for name, _ in standbys]
+        return readers + [OtherCopy("standby", name, number) for number, (name, _) in enumerate(standbys, 1)]
 
 
 def require_safe_set_up(table: Table) -> None:

@@ -20,17 +20,17 @@ from efface.outside.store import RowError
 
 DELETING = "efface.deleting"  # a setting that is `on` in the purger's deletions
 
-# Each one's kind, name, table and mode, whether the purger's deletion fires it, its definition, its function, and the
-# columns of its table's primary and foreign keys. A rule is its own function.
+# Each one's kind, name, oid, table and mode, whether the purger's deletion fires it, its definition, its function, and
+# the columns of its table's primary and foreign keys. A rule is its own function. A partition's has its parent's oid.
 _HOOKS = f"""
-SELECT kind, name, nspname, relname, mode::text, on_delete AND mode IN ('O', 'A') AND c.oid IN {REACH}, definition, function, ARRAY(
+SELECT kind, name, hook, nspname, relname, mode::text, on_delete AND mode IN ('O', 'A') AND c.oid IN {REACH}, definition, function, ARRAY(
     SELECT attname::text FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
     WHERE conrelid = c.oid AND contype IN ('p', 'f')
 ) FROM (
-    SELECT 'trigger', tgname, tgrelid, tgenabled, tgtype & 8 > 0, pg_get_triggerdef(oid), tgfoid FROM pg_trigger
+    SELECT 'trigger', tgname, coalesce(nullif(tgparentid, 0), oid), tgrelid, tgenabled, tgtype & 8 > 0, pg_get_triggerdef(oid), tgfoid FROM pg_trigger
     WHERE (tgconstraint = 0 OR NOT tgisinternal) AND tgname NOT IN ('efface_refuse_erased', '~efface_mark', '~efface_mark_undo')
-    UNION ALL SELECT 'rule', rulename, ev_class, ev_enabled, ev_type = '4', NULL, oid FROM pg_rewrite
-) hooks(kind, name, part, mode, on_delete, definition, function)
+    UNION ALL SELECT 'rule', rulename, oid, ev_class, ev_enabled, ev_type = '4', NULL, oid FROM pg_rewrite
+) hooks(kind, name, hook, part, mode, on_delete, definition, function)
 JOIN pg_class c ON c.oid = part JOIN pg_namespace n ON n.oid = relnamespace WHERE part IN {SOURCES} ORDER BY 1, 2
 """  # noqa: E501
 # Of one function, or of those with some names. It is null for one whose source cannot be read.
@@ -57,7 +57,7 @@ FROM pg_class WHERE oid = ANY ($2::oid[]) ORDER BY oid ON CONFLICT DO NOTHING
 """
 _NOTED_AS_WRITTEN = """
 WITH noted AS MATERIALIZED (SELECT note::text[] its FROM {notes} WHERE name LIKE 'efface written: %')
-SELECT DISTINCT oid::regclass::text FROM noted JOIN pg_class c ON its[1] = $1 AND relkind = 'r'
+SELECT DISTINCT oid::regclass::text, oid FROM noted JOIN pg_class c ON its[1] = $1 AND relkind = 'r'
 AND CASE WHEN EXISTS (SELECT FROM pg_class WHERE oid = its[2]::oid) THEN c.oid = its[2]::oid ELSE relname = its[3] END
 WHERE pg_relation_size(oid) > 0 ORDER BY 1
 """
@@ -82,6 +82,7 @@ class Copier(NamedTuple):
 
     kind: str
     name: str
+    oid: int
     schema: str
     table: str
     mode: str  # as `pg_trigger.tgenabled`
@@ -95,7 +96,7 @@ def copiers(table: Table) -> list[Copier]:
     """One that reads only keys and revisions copies nothing, as when it keeps a count or announces an id."""
     found, fields, hooks = [], table.fields, table.run(_HOOKS, table.oid).fetchall()
     readers = {name for (name,) in table.run(_READERS, table.oid)} if hooks else set()
-    for kind, name, schema, own, mode, on_delete, definition, function, keys in hooks:
+    for kind, name, oid, schema, own, mode, on_delete, definition, function, keys in hooks:
         if kind == "rule":
             rule = table.ask("SELECT pg_get_ruledef($1::oid)", function)
             definition, _, action = rule.partition(" DO ")
@@ -116,19 +117,21 @@ def copiers(table: Table) -> list[Copier]:
         if (targets or has_other_targets) and (is_opaque or reads_row or reads_table):
             on_delete = on_delete and DELETING not in f"{definition} {source}"
             expands_rows = kind == "trigger" and bool(_ALL_COLUMNS.search(_IN_A_CALL.sub("", source)))
-            found.append(Copier(kind, name, schema, own, mode, on_delete, targets, has_other_targets, expands_rows))
+            found.append(
+                Copier(kind, name, oid, schema, own, mode, on_delete, targets, has_other_targets, expands_rows)
+            )
     return found
 
 
-def written_tables(table: Table) -> list[str]:
+def written_tables(table: Table) -> list[tuple[str, int]]:
     """Those in which the purger's deletions have inserted or updated rows, until they are truncated or dropped."""
-    return [name for (name,) in table.run(_NOTED_AS_WRITTEN, table.name)]
+    return list(table.run(_NOTED_AS_WRITTEN, table.name))
 
 
-def uncounted_hooks(table: Table) -> list[tuple[str, str]]:
-    """The kind and name of each trigger and rule that a deletion fires, if the server does not count their writes."""
+def uncounted_hooks(table: Table) -> list[tuple[str, str, int]]:
+    """The kind, name and oid of each trigger and rule that a deletion fires, if the server counts no writes."""
     hooks = () if table.ask(_IS_COUNTING) else table.run(_HOOKS, table.oid)
-    return [(kind, name) for kind, name, _, _, _, on_delete, *_ in hooks if on_delete]
+    return [(kind, name, oid) for kind, name, oid, _, _, _, on_delete, *_ in hooks if on_delete]
 
 
 def _with_calls(table: Table, function: int, source: str = "") -> tuple[str, bool]:

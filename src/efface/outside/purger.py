@@ -267,7 +267,8 @@ def _covered_by(custodian: Custodian) -> frozenset[str] | None:
 
 def _within_limits(copies: list[OtherCopy]) -> list[OtherCopy]:
     """If there are too many, each kind stands for all of its places."""
-    distinct = list({copy.label: OtherCopy(copy.kind, copy.name[: limits.ID_BYTES]) for copy in copies}.values())
+    sent = (OtherCopy(copy.kind, "" if copy.number else copy.name[: limits.ID_BYTES], copy.number) for copy in copies)
+    distinct = list({copy.label: copy for copy in sent}.values())
     kinds = sorted({copy.kind for copy in copies})
     return distinct if len(distinct) <= limits.OTHER_COPIES else [OtherCopy(kind, "*") for kind in kinds]
 

@@ -81,9 +81,9 @@ class Replicas:
         return list(found.values())
 
     def _ask(self, host: str, port: int) -> Any:
-        """It uses the primary's user and TLS settings."""
+        """It uses the primary's TLS settings but no password, since a replica may announce anyone's address."""
         own = self._db.connection_pool
-        settings = own.connection_kwargs | {"host": host, "port": port}
+        settings = own.connection_kwargs | {"host": host, "port": port, "username": None, "password": None}
         settings |= {"socket_timeout": ASK_S, "socket_connect_timeout": ASK_S}
         kind = valkey.Connection if settings.pop("path", None) else own.connection_class
         pool = valkey.ConnectionPool(connection_class=kind, **settings)
@@ -103,11 +103,11 @@ def search_indexes(db: Any, prefix: str) -> Iterator[OtherCopy]:
     if not any(module["name"] in ("search", "ft") for module in db.info("modules").get("modules", ())):
         return
     try:
-        for name in sorted(db.execute_command("FT._LIST")):
+        for number, name in enumerate(sorted(db.execute_command("FT._LIST")), 1):
             definition = _as_map(_as_map(db.execute_command("FT.INFO", name)).get(b"index_definition", []))
             own = prefix.encode()
             if any(own.startswith(its) or its.startswith(own) for its in definition.get(b"prefixes") or [b""]):
-                yield OtherCopy("search index", name.decode(errors="replace"))
+                yield OtherCopy("search index", name.decode(errors="replace"), number)
     except valkey.ResponseError:
         yield OtherCopy("unlisted search indexes")
 
