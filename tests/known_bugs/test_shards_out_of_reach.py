@@ -3,6 +3,8 @@
 import asyncio
 from unittest.mock import patch
 
+from efface.base.errors import Unavailable
+from efface.shard.facts import replay
 from tests.known_bugs.marks import known_bug
 from tests.simulation.faults import Faults
 from tests.simulation.plain import record
@@ -49,3 +51,16 @@ async def test_a_shard_serves_without_its_third_node_after_the_other_two_have_le
         await reach("a start in it", lambda: not {"n4", "n5"} <= set(shop.world.etcd.state.awaited))
         shop.lose("n3")
     assert await within(300, lambda: shop.once("get_record", id="a"), 5)
+
+
+@known_bug("one_node_killed_in_restore_loses_shard")
+@simulated(nodes=11, evict_after_s=5.0)
+async def test_a_shard_needs_no_second_give_up_if_its_new_primary_is_lost_before_its_first_merge(shop):
+    await shop.store(record("a", "text"))
+    await shop.snapshot()
+    shop.lose(*shop.shards[0].members)
+    with patch.object(replay, "reclaim", side_effect=Unavailable("not yet")) as reclaim:
+        await shop.give_up_first_shard()
+        await reach("the refill to end", lambda: reclaim.called)
+        shop.lose(shop.shards[0].primary)
+    assert await within(60, lambda: shop.once("get_record", id="a"), 5), (await shop.ask("cluster")).problems
