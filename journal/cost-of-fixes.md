@@ -3,7 +3,7 @@
 Release 0.2.0 (7b6c808b) and 0f4a0122 were timed alternately, the release first, three runs each with no warm-up, on an
 otherwise idle virtual machine with 32 cores (AMD EPYC). Nothing was tuned, and no run is left out. Fixes after 0f4a0122
 are timed [below](#the-later-fixes-through-519dc7b9), and they slow small writes. **[The last fixes](#the-last-fixes-through-bd06e2fc)
-also lower the main figure, by about a quarter.**
+also lower the main figure, by about a quarter.** [The fixes since 0.3.0](#the-fixes-since-030-through-d5322de0) show no further fall.
 Each run was these two commands, in a checkout that `./dev run --help` had built:
 
 ```sh
@@ -153,7 +153,7 @@ No run leaked or lost a write.
 
 By bd06e2fc, each shard kept its facts in a binder (a4460c14), which is on the write path. That commit and the release were timed by
 the first method, on the same kind of machine, each under its own copy of the two programs. Nothing was tuned, and no run is left out.
-Fixes after bd06e2fc were not timed, and some of them touch writes and the log.
+Fixes from bd06e2fc to release 0.3.0 were not timed apart, and some of them touch writes and the log.
 
 **The main figure fell by 24%, from 4,314 to 3,279 searches a CPU-second.** In that median and each of these, every run of bd06e2fc
 was worse than every run of the release:
@@ -256,3 +256,90 @@ medians. No run leaked or lost a write.
   append-only file, for each batch. OpenSearch may reorder the top-level fields of a document that gets its keys from the purger.
 - A shard's writes wait for a slow node during the last step of a move, a removal or a rotation, and throughout a rebuild.
 - With `encrypt=false` in a bucket, each new file takes one more PUT and GET, and each deleted file leaves an empty object for at least a day.
+
+## The fixes since 0.3.0, through d5322de0
+
+Release 0.3.0 (a36fbb64) and d5322de0 were timed alternately, the release first, three runs each with no warm-up, on the same kind of
+machine with 32 cores. The two programs are the same in both commits. Nothing was tuned, no run is left out, and commits after d5322de0
+were not timed. Each run was these commands, in a checkout that `./dev run --help` had built:
+
+```sh
+.venv/bin/efface bench --dim 384 --rate 45000
+.venv/bin/python benchmarks/writes.py --dim 384 --seconds 5
+```
+
+**None of the six runs was valid.** Each missed the limit on search latency and the one on `blocked`, as bd06e2fc did. In the release's
+second run, 3.3% of the searches also timed out. Every run counts in the medians. No run leaked or lost a write.
+
+**The runs show no cost in the main figure, and they do not prove a gain.** Its median went from 2,933 to 3,318 searches a CPU-second,
+just above the release's best run. But the cores waited far longer for the host's in the release's first two runs, which favours d5322de0.
+The quietest run of each commit gave 3,295 and 3,193. With no erasures, the median went from 5,231 to 5,147. Three runs with this spread
+could hide a cost of a tenth.
+
+**Writes take longer, and the last certificate comes later.** Each of these medians is worse than the release's worst run:
+
+- The p99 of a small call in `writes.py` rose from 34 to 49 ms, in every run. Its p50 rose from 17.2 to 21.5 ms.
+  A run has only 250 such calls, so its p99 rests on three.
+- The write p99 during the burst rose from 283 to 344 ms.
+- The time to the last certificate rose from 108 to 116 s, in every run.
+- Memory rose from 1,839 to 1,855 bytes a chunk, in every run, and the stores' cores with no erasures from 1.38 to 1.44.
+
+The medians of a search's CPU time, a write's CPU time, the burst's CPU time, recall and both ingest rates are inside the release's range.
+Nothing was profiled, and the runs do not tell which fix causes which cost. The bundle was a local folder.
+
+| Each run, in order | a36fbb64 | d5322de0 |
+| --- | --- | --- |
+| Time of both commands, s | 362; 350; 369 | 351; 345; 338 |
+| Time that the cores waited for the host's, s | 56.4; **362.3**; 14.2 | 5.6; 40.9; 29.6 |
+
+### Writes at d5322de0
+
+No call was put off.
+
+| `benchmarks/writes.py` | a36fbb64 | d5322de0 |
+| --- | --- | --- |
+| Bulk, chunks a second | 47,292; 47,886; 44,731 | 45,484; 46,911; 50,310 |
+| Bulk, CPU time of a chunk, µs | 328; 321; 344 | 333; 322; 321 |
+| Small calls, CPU time of one, ms | 23.0; 16.2; 26.0 | 25.5; 27.8; 25.8 |
+| Small calls, p50 ms | 17.2; 16.8; 21.0 | 20.3; 28.3; 21.5 |
+| Small calls, p99 ms | 34; 27; 38 | 42; 50; 49 |
+| Idle cores | 0.364; 0.404; 0.452 | 0.395; 0.445; 0.381 |
+
+### The main job at d5322de0
+
+The burst's CPU time is what the servers used above the calm phase's rate, so a slow calm phase lowers it, and a part of it can be negative.
+
+| `efface bench` | a36fbb64 | d5322de0 |
+| --- | --- | --- |
+| **Searches a CPU-second, in the 90 s from the first erasure** | **2,920; 2,933; 3,295** | **3,193; 3,396; 3,318** |
+| Searches a CPU-second with no erasures | 5,602; 4,275; 5,231 | 4,941; 5,194; 5,147 |
+| Servers' cores | 12.79; 13.40; 11.97 | 12.31; 11.28; 11.81 |
+| Idle cores | 0.386; 0.495; 0.694 | 0.378; 0.428; 0.443 |
+| Cores with no erasures: serving processes | 5.64; 7.79; 6.22 | 6.55; 6.04; 5.72 |
+| Cores with no erasures: stores | 1.41; 1.38; 1.19 | 1.36; 1.44; 1.95 |
+| Cores with no erasures: log processes | 0.76; 1.09; 0.95 | 0.94; 0.94; 0.84 |
+| CPU time of a search, µs | 122.1; 167.6; 138.0 | 155.8; 134.3; 149.0 |
+| CPU time of a write of 40 chunks, ms | 43.1; 49.8; 34.0 | 34.4; 43.9; 31.9 |
+| CPU time of the whole burst, s | 664; 367; 455 | 449; 413; 434 |
+| Of that, the serving processes | 211; -10; 52 | 51; 48; 94 |
+| Of that, the stores | 299; 283; 287 | 286; 270; 216 |
+| Of that, the log processes | 97.3; 46.0; 66.2 | 66.2; 48.7; 74.4 |
+| Search p99 with no erasures, ms | 26.1; 34.1; 26.6 | 28.8; 26.1; 26.9 |
+| Search p50 during the burst, ms | 19.2; 414.7; 16.7 | 17.4; 16.5; 17.0 |
+| Search p99 of the worst 10 s, ms (limit 50) | **167.7; 2,142; 90.5** | **67.8; 108.2; 148.8** |
+| Searches that failed | 0; **196,862**; 0 | 0; 0; 0 |
+| Recall@10, large tenants | 0.9811; 0.9819; 0.9788 | 0.9804; 0.9797; 0.9782 |
+| Recall@10, small tenants | 0.9933; 0.9929; 0.9920 | 0.9921; 0.9934; 0.9934 |
+| Request to `blocked`, p50 ms | 119.7; 179.2; 90.1 | 104.7; 60.9; 83.6 |
+| Request to `blocked`, p99 ms (limit 100) | **210.1; 325.7; 163.8** | **194.6; 145.9; 152.9** |
+| Write p99 with no erasures, ms | 66; 95; 68 | 83; 74; 76 |
+| Write p99 during the burst, ms | 279; 283; 331 | 399; 320; 344 |
+| A write is searchable, p99 ms | 35; 42; 36 | 34; 32; 31 |
+| Start of the burst to the last certificate, s | 113; 103; 108 | 114; 116; 117 |
+| Start of the burst to the last rebuild, s | 134; 134; 133 | 131; 129; 123 |
+| Rebuilds for each summary | 1.050; 1.051; 1.049 | 1.053; 1.052; 1.051 |
+| Ingest, chunks a second | 48,130; 54,510; 41,577 | 51,209; 55,046; 52,957 |
+| Building the summaries, s | 25.5; 21.2; 29.3 | 25.8; 19.1; 20.3 |
+| Taking the snapshot, s | 22.2; 19.2; 19.7 | 18.2; 21.7; 24.8 |
+| Memory, bytes a chunk | 1,823; 1,840; 1,839 | 1,898; 1,853; 1,855 |
+| Disk, bytes a chunk | 2,146; 2,146; 2,146 | 2,146; 2,146; 2,147 |
