@@ -604,6 +604,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A job whose records were in constant use was never done](edits_keep_summary_away.md)
 - [A build lost its lease when a record that it no longer waited for was embedded](hastened_lease.md)
 - [A summary kept the text of an edit that its record no longer had](late_merge_misses_report.md)
+- [A summary kept no vector after a change of model](withheld_artifact_misses_new_model.md)
 - [A lease that had run out swallowed the record's next job](lost_embed_job.md)
 - [Overdue builds lost vectors, were set aside, and kept their roll-ups away](overdue_builds.md)
 - [A roll-up kept edited-out text if its parent's new content came by a post](posted_parent_leaves_old_text.md)

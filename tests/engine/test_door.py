@@ -109,6 +109,18 @@ async def test_an_artifact_is_withheld_until_all_its_sources_have_come(rig, orde
     assert ("a" in rig.found(), view.get(item.head.key)) == ((False, None) if erased else (True, item))
 
 
+async def test_an_artifact_that_is_withheld_through_a_change_of_model_gets_its_job(rig):
+    rig.slice.admit([item := artifact("a", 1, recipe="summary")])
+    tenant = rig.state.tenants[TENANT]
+    tenant.model_at = tenant.rebuilt_at = 1
+    rig.slice.change_model()
+    while rig.slice.is_renewing:
+        await rig.slice.renew_some()
+    assert "a" not in rig.found()
+    rig.slice.admit([record(1, "bob")])
+    assert "a" in rig.found() and rig.slice.catalog.waiting.get(item.head.key) == "summary"
+
+
 async def test_an_artifact_is_taken_for_an_orphan_only_if_its_source_is_still_missing(rig):
     rig.slice.admit([artifact("a", 1)])
     before = verify_from(rig.slice)

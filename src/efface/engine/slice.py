@@ -623,7 +623,9 @@ class Slice:
             if size >= STEP_BYTES:
                 break
         async with self.parsing(keys):
-            found = [self.read(self.segment_store.get_located, key) for key in filter(self.catalog.readable, keys)]
+            catalog = self.catalog  # an artifact that waits for its sources is not entered again when they come
+            due = (key for key in keys if catalog.readable(key) or (key in catalog.withheld and catalog.alive(key)))
+            found = [self.read(self.segment_store.get_located, key) for key in due]
             with self.closing_on_failure():
                 pairs = zip(found, self._renewed(found), strict=True)
                 self._enter([new for old, new in pairs if self.has_old_words or new[0] is not old[0]], {})
