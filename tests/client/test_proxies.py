@@ -74,9 +74,9 @@ def test_a_proxy_with_no_node_behind_it_is_unavailable(kind, tmp_path):
 
 def test_a_path_that_the_proxy_has_rewritten_is_not_taken_for_a_missing_record(cluster, connect, tenant, tmp_path):
     with proxy("nginx", f"{cluster.urls[0]}/wrong/", tmp_path) as front:
-        client = connect(urls=[front.url], token=cluster.token)
+        client = connect(urls=[front.url], token=cluster.token, retry_s=0)
         for call in (lambda: client.get_record(tenant, "r"), lambda: client.get_tenant(tenant)):
-            with pytest.raises(Refused, match="no endpoint has this path"):
+            with pytest.raises(Unavailable, match="no endpoint has this path"):
                 call()
 
 

@@ -63,7 +63,10 @@ class Challenge:
                 if problem.code != "no_such_path":
                     return problem.message
                 self.response = Response()
-                return "it gives no proof that it is a node. If it is one of 0.2.0 or earlier, upgrade it first"
+                return (
+                    "it gives no proof that it is a node, since no endpoint has this path. A proxy must not rewrite"
+                    " paths. If it is one of 0.2.0 or earlier, upgrade it first"
+                )
             given = msgspec.json.decode(response.body, type=node_proof.NodeProof)
             expected = node_proof.prove(self._secret, self._asked, given.direct)
             if hmac.compare_digest(given.proof.encode(), expected.proof.encode()):
