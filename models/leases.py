@@ -1,4 +1,7 @@
-"""The lease that the bundle gives, and how a restore or a recovery learns that every old one has ended."""
+"""The lease that the bundle gives, and how a restore or a recovery learns that every old one has ended.
+
+Then the look that a machine needs if its clocks may have stood still, and the header that stands in for that look.
+"""
 
 from collections import namedtuple
 
@@ -72,6 +75,79 @@ class Succession:
         return s.acknowledged or not s.claimed
 
 
+LIFE, LONG, SHORT = 2, 3, 1  # in ticks: how long a value is sent, and two lengths of the lease
+
+# `age`, `seen` and `cleared` are of the sender's present value. `look` is None, or what the node knows of one under way.
+# `setting` is the lease that the node goes by, and `terms` the longest that the bundle has. `waited` counts from a claim.
+Look = namedtuple("Look", "covers found", defaults=(None,))
+Thawed = namedtuple(
+    "Thawed",
+    "age seen cleared look setting terms whole waited acknowledged served",
+    defaults=(0, False, False, None, SHORT, SHORT, False, None, False, False),
+)
+
+
+class Recency:
+    """`Efface-Recent` (gate/recent.py), on a node whose clocks may stand still, so that its lease never seems to end.
+
+    Any number of ticks may pass between two of its steps. `whole` says that it has taken a long lease on terms that the
+    bundle has, and holds the lock that goes with it. Otherwise a new cluster may find its host vacant, and not wait.
+    """
+
+    start = Thawed()
+
+    def __init__(self, flaw=""):
+        self.flaw = flaw
+
+    def steps(self, s):
+        yield from self.steps_of_sender(s)
+        yield from self.steps_of_node(s)
+        age = s.age if self.flaw == "frozen sender" else min(s.age + 1, 2 * LIFE)
+        yield "a tick passes", s._replace(age=age, waited=s.waited if s.waited is None else min(s.waited + 1, LONG))
+        if s.waited is None:
+            yield "the bundle hears of the setting", s._replace(terms=max(s.terms, s.setting))
+            yield "!the bundle is claimed", s._replace(waited=0)
+        elif s.waited >= s.terms:
+            yield "a lease's time has passed, and an erasure is acknowledged", s._replace(acknowledged=True)
+        elif not s.whole:
+            yield "no lock is seen, and an erasure is acknowledged", s._replace(acknowledged=True)
+
+    def steps_of_sender(self, s):
+        if self.flaw == "counter":
+            yield "the sender starts again, with the same first value", s._replace(age=0)
+        look = s.look and s.look._replace(covers=False)
+        yield "the sender makes a new value", s._replace(age=0, seen=False, cleared=False, look=look)
+        if s.age < (2 * LIFE if self.flaw == "ages from use" else LIFE):
+            if s.cleared:
+                yield "a request goes without a look", s._replace(served=s.acknowledged)
+            else:
+                yield "a request shows the value, as its own or as the next", s._replace(seen=True)
+
+    def steps_of_node(self, s):
+        yield "the table drops the value", s._replace(seen=False, cleared=False)
+        yield "!the node restarts", s._replace(seen=False, cleared=False, look=None, whole=False)
+        for setting in SHORT, LONG:
+            yield f"the lease is set to {setting}", s._replace(setting=setting)
+        length = s.setting if self.flaw == "own setting" else min(s.setting, s.terms)
+        if s.waited is None and (length > LIFE or self.flaw == "short lease"):
+            yield "the node takes a whole lease", s._replace(whole=True)
+        yield "a look begins", s._replace(look=Look(s.seen))
+        if s.look and not s.look.found:
+            yield "it reads the tail", s._replace(look=s.look._replace(found="ours" if s.waited is None else "claim"))
+            yield "!it fails", s._replace(look=s.look._replace(found="nothing"))
+        elif s.look:
+            covers = s.seen if self.flaw == "earlier look" else s.look.covers
+            is_ours = s.look.found == "ours" or (s.look.found, self.flaw) == ("nothing", "failed look")
+            clears = covers and is_ours and (s.whole or self.flaw == "no lock")
+            yield "it ends", s._replace(look=None, cleared=s.cleared or clears)
+
+    def broken(self, s):
+        return SERVED if s.served else None
+
+    def settled(self, s):
+        return s.acknowledged or s.cleared
+
+
 if __name__ == "__main__":
     check(
         ("succession", Succession(), None),
@@ -81,4 +157,13 @@ if __name__ == "__main__":
         ("new terms count at once", Succession("no doubt"), SERVED),
         ("a node locks only when the answer has come", Succession("locks late"), SERVED),
         ("a look that has taken over ten seconds gives a lease", Succession("slow look"), SERVED),
+        ("recent values", Recency(), None),
+        ("a look that was under way when the value came clears it", Recency("earlier look"), SERVED),
+        ("a look that fails clears it", Recency("failed look"), SERVED),
+        ("the header counts under a short lease", Recency("short lease"), SERVED),
+        ("the node goes by a long lease of which the bundle has not heard", Recency("own setting"), SERVED),
+        ("a node that holds no whole lease, and so no lock, clears it", Recency("no lock"), SERVED),
+        ("the values are counted, not random", Recency("counter"), SERVED),
+        ("a value's life begins only when it is no longer the next", Recency("ages from use"), SERVED),
+        ("the sender's clock stands still too, which is a known limit", Recency("frozen sender"), SERVED),
     )
