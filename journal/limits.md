@@ -313,7 +313,7 @@ A limit's test now asserts what does hold.
 | --- | --- | --- |
 | A bare number in an artifact's name may be a week's | That is true of short numbers and years alone. | [Fixed](artifact-names.md#ids-that-are-numbers) from four digits up. |
 | Serbian needs guessed accents | They found 0.1% more forms. | [Removed](accents-and-stems.md#turkish-and-serbian). |
-| A machine whose clocks stood still sees just what a sound cluster sees in an outage | That holds only while the bundle cannot be read at all. The node gives up after 250 ms, and a machine that has just thawed must reconnect first. Its caller's clock has also run on, and could tell it so. | Still an open bug. A longer look for requests that cannot show themselves to be recent would leave only a bundle that is away, or a caller that was frozen too. |
+| A machine whose clocks stood still sees just what a sound cluster sees in an outage | That holds only while the bundle cannot be read at all. The node gives up after 250 ms, and a machine that has just thawed must reconnect first. Its caller's clock has also run on, and could tell it so. | [Fixed](recent-values.md) by a longer look for requests that cannot show themselves to be recent. That leaves only a bundle that is away, or a caller that was frozen too. |
 
 ### What stands
 

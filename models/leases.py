@@ -77,8 +77,8 @@ class Succession:
 
 LIFE, LONG, SHORT = 2, 3, 1  # in ticks: how long a value is sent, and two lengths of the lease
 
-# `age`, `seen` and `cleared` are of the sender's present value. `look` is None, or what the node knows of one under way.
-# `setting` is the lease that the node goes by, and `terms` the longest that the bundle has. `waited` counts from a claim.
+# `age`, `seen` and `cleared` are of the sender's present value, and `look` is one that is under way. `setting` is the
+# lease that the node goes by, and `terms` the longest that the bundle has. `waited` counts the ticks since a claim.
 Look = namedtuple("Look", "covers found", defaults=(None,))
 Thawed = namedtuple(
     "Thawed",

@@ -24,4 +24,6 @@ every request came later, and `test_counts_and_hits_are_exact_at_every_moment` m
 Searches that come together share a read, but throughput was not measured. A remote bucket adds one or two of its read times to each
 search, and a busy node reads the tail without pause, which costs money where requests do.
 
+**Since.** [The look has left the usual search's path](../recent-values.md), and gets two tries of 2 s.
+
 **Left.** A machine that cannot read the bundle in time still goes by its lease. [The limits](../limits.md) say why.

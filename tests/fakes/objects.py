@@ -41,6 +41,12 @@ class MemoryStore:
     async def get(self, name: str) -> Stored | None:
         return Stored(self.objects[name], str(hash(self.objects[name]))) if name in self.objects else None
 
+    async def reread(self, name: str, before: Stored) -> Stored | None:
+        return await self.get(name)
+
+    def peek(self, name: str, size: int) -> bytes | None:
+        return None
+
     async def get_range(self, name: str, start: int, end: int) -> bytes:
         return (await fetch(self, name)).data[start:end]
 

@@ -17,8 +17,8 @@ from efface.base.items import Item
 from efface.bundle import carbons, facts
 from efface.bundle.stores.objects import ArchiveError, Stored, TakenOver
 from efface.bundle.tail import Bundle
-from efface.cluster.bundling.lookout import Lookout
 from efface.cluster.keys import vault
+from efface.gate.glances import Glances
 from efface.snapshots import slices
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import HEAD, KeyFile, Turn, View
@@ -40,8 +40,9 @@ class SlowStore(MemoryStore):
     A late write lands, as in a bucket, unless it `heeds_claims` of its parts, as a folder does.
     """
 
-    def __init__(self, place: str, rng: random.Random) -> None:
+    def __init__(self, place: str, rng: random.Random, is_local: bool = False) -> None:
         super().__init__(place=place)
+        self.is_local = is_local  # as a folder on each machine's own disk, at which a process may peek
         self._random, self.trouble, self.heeds_claims = rng, 0.0, False
         self._writers: dict[str, object] = {}  # by part; the whole store's is a process
 
@@ -62,6 +63,9 @@ class SlowStore(MemoryStore):
     async def get(self, name: str) -> Stored | None:
         await self._travel()
         return await super().get(name)
+
+    def peek(self, name: str, size: int) -> bytes | None:
+        return self.objects.get(name, b"")[:size] if self.is_local and not self.trouble else None
 
     async def replace(self, name: str, data: bytes, tag: str | None) -> str:
         tag = await super().replace(name, data, tag)
@@ -189,13 +193,13 @@ def _secret(world: "World") -> bytes:
 
 def hasten_glances() -> None:
     """The look before each request takes no time in the store. A pause there would hide races with the last reply."""
-    keep_glancing = Lookout._keep_glancing
+    keep_glancing = Glances.run
 
-    async def marked(self: Lookout) -> None:
+    async def marked(self: Glances[Any]) -> None:
         _IS_GLANCE.set(True)
         await keep_glancing(self)
 
-    Lookout._keep_glancing = marked
+    Glances.run = marked
 
 
 def watch_dealings(world: "World") -> None:

@@ -257,7 +257,7 @@ class Machine:
             case "store":
                 await roles.run_store(env, IndexHeap(arena, slot, env.disk.run), self._watched_cipher, self._open_store)
             case "serve":
-                await roles.run_serve(env, lambda *given: IndexReader(arena, slot, *given), listen)
+                await roles.run_serve(env, lambda *given: IndexReader(arena, slot, *given), listen, self._open_store)
 
     def _watched_cipher(self, key: bytes | None) -> Cipher:
         """GCM keeps each byte in its place, so the checks can look for a word inside the encryption."""

@@ -15,7 +15,7 @@ from efface.engine.search import SearchView
 from efface.engine.storage.segment import Segment
 from efface.erasure import custody
 from efface.erasure.queries import StatusQueries
-from efface.gate.rounds import Rounds
+from efface.gate.freshness import Freshness
 from efface.server.access import Access
 from efface.server.cache import ResultCache
 from efface.server.erasing import Erasing
@@ -35,14 +35,14 @@ def _replace(owner: object, name: str, broken: object) -> None:
 
 
 def _stale_gate() -> None:
-    when_fresh = Rounds.when_fresh
+    when_fresh = Freshness.when_fresh
 
-    def at_once(self: Rounds, callback: Callable[[ReadIndex | None], None], urgent: bool = False) -> None:
-        when_fresh(self, callback if self.succeeded_s is None else lambda _: None, urgent)
+    def at_once(self: Freshness, callback: Callable[[ReadIndex | None], None], *how: bool, **named: bool) -> None:
+        when_fresh(self, callback if self.succeeded_s is None else lambda _: None, *how, **named)
         if self.succeeded_s is not None:
             callback(ReadIndex(0))
 
-    _replace(Rounds, "when_fresh", at_once)
+    _replace(Freshness, "when_fresh", at_once)
 
 
 def _ungated_cache() -> None:

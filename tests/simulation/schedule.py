@@ -70,6 +70,7 @@ def shape_of(seed: int) -> Shape:
         shrunk=tuple(name for name in choose(((), TINY, TINY)) if choose((True, False))),
         bundle_lease_s=choose((10.0, 10.0, 900.0)),
         deleted_keep_s=choose((604_800.0, 2.0)),
+        local_bundle=choose((False, False, True)),
     )
 
 

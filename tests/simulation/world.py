@@ -42,6 +42,7 @@ class Shape:
     workers: int = 1
     encrypt: bool = True
     shares_bundle: bool = True  # otherwise its path is another folder on each machine
+    local_bundle: bool = False  # serving processes peek at it
     apart: bool = False  # each node has a host of its own
     bundle_lease_s: float = 900.0
     etcd_endpoints: list[str] = field(default_factory=list)  # any makes etcd an outside one
@@ -73,7 +74,7 @@ class World:
         self.config = self._found()
         self.digests = Digests(self.config.audit_key)
         places = self.config.settings.snapshot_dir, self.config.settings.bundle_path
-        self.stores = {place: SlowStore(place, self.random) for place in places}
+        self.stores = {place: SlowStore(place, self.random, shape.local_bundle) for place in places}
         self.secrets: dict[str, bytes] = {}
         self.trusts_backups = False  # the operator's word to the restores that follow
         self.inherited_secret: bytes | None = None  # of the archive of a cluster that this one was restored from

@@ -67,7 +67,7 @@ class Probe:
         if service.living(self._tenant) is None:
             return []
         fresh: asyncio.Future[ReadIndex | None] = asyncio.get_running_loop().create_future()
-        service.when_fresh(lambda at: None if fresh.done() else fresh.set_result(at))
+        service.when_fresh(lambda at: None if fresh.done() else fresh.set_result(at), needs_look=False)
         if (at := await fresh) is None:
             raise Unavailable("the freshness round failed")
         position = service.state.position

@@ -9,15 +9,15 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.read_index import ReadIndex
 from efface.cluster.bundling.revocations import PATIENCE_S, AllMembers
-from efface.gate.rounds import Rounds
+from efface.gate.freshness import Freshness
 from efface.server.access import Access
 
 _LOCALHOST = "127.0.0.1", "::1"
 
 
 class Prover:
-    def __init__(self, access: Access, rounds: Rounds) -> None:
-        self._access, self._rounds = access, rounds
+    def __init__(self, access: Access, freshness: Freshness) -> None:
+        self._access, self._freshness = access, freshness
 
     async def prove(self, request: node_proof.AskProof) -> node_proof.NodeProof:
         """A stranger at another node's address could pass the challenge on to this one, as a proxy does."""
@@ -47,7 +47,7 @@ class Prover:
         if not self._access.follower.booted:
             raise Unavailable("this node is starting")
         ended: asyncio.Future[ReadIndex | None] = asyncio.get_running_loop().create_future()
-        self._rounds.when_fresh(lambda at: None if ended.done() else ended.set_result(at))
+        self._freshness.when_fresh(lambda at: None if ended.done() else ended.set_result(at), needs_look=False)
         if await ended is None:
             raise Unavailable("this node cannot reach a majority of the control nodes")
 

@@ -24,6 +24,7 @@ import shutil
 import stat
 import time
 from collections.abc import Callable, Iterator
+from functools import cached_property
 from pathlib import Path
 from typing import BinaryIO, TypeVar
 
@@ -31,7 +32,7 @@ from efface.base.birth_times import birth_ns
 from efface.base.config.files import sync_folder
 from efface.base.reserve import fits_a_backup
 from efface.bundle.stores.objects import ANCHOR, ArchiveError, Conflict, Full, Identity, Stored, TakenOver, Times
-from efface.bundle.stores.threads import Threads
+from efface.bundle.stores.threads import Threads, is_on_own_disk
 
 T = TypeVar("T")
 
@@ -114,6 +115,26 @@ class FolderStore:
 
     async def get(self, name: str) -> Stored | None:
         return await self._run(lambda: _read(self._root / name))
+
+    async def reread(self, name: str, before: Stored) -> Stored | None:
+        return await self.get(name)
+
+    def peek(self, name: str, size: int) -> bytes | None:
+        """It blocks, which is safe only on the machine's own disk. There the page cache has such an object."""
+        if not self._is_on_own_disk:
+            return None
+        try:
+            fd = os.open(f"{self.place}/{name}", os.O_RDONLY | os.O_NOATIME)  # noting the access could wait
+            try:
+                return os.read(fd, size)
+            finally:
+                os.close(fd)
+        except OSError:
+            return None
+
+    @cached_property
+    def _is_on_own_disk(self) -> bool:
+        return is_on_own_disk(self._root)
 
     async def get_range(self, name: str, start: int, end: int) -> bytes:
         def read(file: BinaryIO) -> bytes:

@@ -78,6 +78,12 @@ class ObjectStore(Protocol):
 
     async def get(self, name: str) -> Stored | None: ...
 
+    async def reread(self, name: str, before: Stored) -> Stored | None:
+        """As `get`, but the store need not send what is still as it was."""
+
+    def peek(self, name: str, size: int) -> bytes | None:
+        """The first bytes of an object that is in constant use. None unless they can be had with no wait. No error."""
+
     async def get_range(self, name: str, start: int, end: int) -> bytes: ...
 
     async def put(self, name: str, data: bytes) -> None:

@@ -110,10 +110,18 @@ class BucketStore:
         stored = await self._get(name)
         return None if stored and _is_tombstone(name, len(stored.data)) else stored
 
-    async def _get(self, name: str) -> Stored | None:
+    async def reread(self, name: str, before: Stored) -> Stored | None:
+        stored = await self._get(name, before)
+        return None if stored and _is_tombstone(name, len(stored.data)) else stored
+
+    def peek(self, name: str, size: int) -> None:
+        """Every read waits."""
+
+    async def _get(self, name: str, before: Stored | None = None) -> Stored | None:
         with self._translated():
             try:
-                return Stored(*await self._calls.make(lambda s3: s3.get(name)))
+                changed = await self._calls.make(lambda s3: s3.get(name, before.tag if before else ""))
+                return Stored(*changed) if changed else before
             except FileNotFoundError as error:
                 if "NoSuchBucket" in str(error):
                     raise ArchiveError(f"cannot use {self.place}: the bucket does not exist") from error

@@ -13,7 +13,7 @@ from functools import cache
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 from xml.etree import ElementTree
 
-from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
+from obstore.exceptions import AlreadyExistsError, BaseError, NotModifiedError, PreconditionError
 from obstore.store import S3Store
 
 from efface.bundle.stores.versions import Answer, Bucket
@@ -59,8 +59,11 @@ class _Library:
             retry_config={"max_retries": 3, "retry_timeout": timedelta(seconds=30)},
         )
 
-    async def get(self, name: str) -> tuple[bytes, str]:
-        result = await self._s3.get_async(name)
+    async def get(self, name: str, unless_tag: str = "") -> tuple[bytes, str] | None:
+        try:
+            result = await self._s3.get_async(name, options={"if_none_match": unless_tag} if unless_tag else None)
+        except NotModifiedError:
+            return None
         tag = result.meta["e_tag"] or ""
         return bytes(await result.bytes_async()), tag
 
@@ -97,9 +100,9 @@ class _Signed:
     ) -> Answer:
         return await self._bucket.send(method, self._prefix + name, {}, body, headers, CALL_S)
 
-    async def get(self, name: str) -> tuple[bytes, str]:
-        answer = _checked(await self._send("GET", name))
-        return answer.body, answer.tag
+    async def get(self, name: str, unless_tag: str = "") -> tuple[bytes, str] | None:
+        answer = await self._send("GET", name, headers={"if-none-match": unless_tag} if unless_tag else None)
+        return None if answer.status == 304 else (_checked(answer).body, answer.tag)
 
     async def get_range(self, name: str, start: int, end: int) -> bytes:
         answer = _checked(await self._send("GET", name, headers={"range": f"bytes={start}-{end - 1}"}))
@@ -145,7 +148,7 @@ Caller = _Library | _Signed
 
 
 class Calls:
-    """An absent object raises FileNotFoundError. `put_if` gives None if its condition is false."""
+    """An absent object raises FileNotFoundError. `get` and `put_if` give None if their condition is false."""
 
     def __init__(self, bucket: Bucket, prefix: str) -> None:
         self._bucket, self._library, self._signed = bucket, _Library(bucket, prefix), _Signed(bucket, prefix)

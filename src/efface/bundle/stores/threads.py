@@ -6,6 +6,7 @@ machine's mounts have changed, or else after a pause that doubles, so that a lon
 
 import asyncio
 import contextlib
+import os
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -20,10 +21,24 @@ THREADS = 16
 STUCK_S = 10.0
 LOOK_S = 1.0
 
+_OWN_DISKS = {b"ext4", b"xfs", b"btrfs", b"zfs", b"tmpfs", b"overlay"}
+
 
 def mounts() -> bytes:
     """Reading this touches no file system, so it cannot hang."""
     return Path("/proc/self/mountinfo").read_bytes()
+
+
+def is_on_own_disk(root: Path) -> bool:
+    """Then no call there hangs. It follows no link, and touches no folder before it knows that folder's mount."""
+    lines = map(bytes.split, mounts().splitlines())
+    kinds = {os.fsdecode(fields[4]): fields[fields.index(b"-", 6) + 1] for fields in lines}
+    if any("\\" in point and kind not in _OWN_DISKS for point, kind in kinds.items()):  # its name is escaped
+        return False
+    folders = *reversed(root.parents), root
+    return root.is_absolute() and all(
+        kinds.get(str(folder), b"ext4") in _OWN_DISKS and not os.path.islink(folder) for folder in folders
+    )
 
 
 class _Pool(ThreadPoolExecutor):

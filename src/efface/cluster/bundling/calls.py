@@ -31,8 +31,10 @@ class Vouch(Call[Word]):
     """Asked by a node that cannot look at the bundle."""
 
 
-class Glance(Call[None]):
-    """Returns after a look for a claim of the bundle that began after this call. A claim ends the node's lease."""
+class SawClaim(Call[None]):
+    """A serving process has found a later generation in the bundle, which ends the node's lease."""
+
+    generation: int
 
     own_node_only = True
 

@@ -11,6 +11,7 @@ import math
 from collections.abc import Callable
 from typing import NoReturn
 
+from efface.api import recent
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt, now_s, to_tick_s
@@ -23,6 +24,7 @@ from efface.proof.documents import rfc3339
 
 TICK_S = 0.5
 PATIENCE_S = 2.0
+LONG_LEASE_S = 2 * recent.VALUE_LASTS_S  # under a shorter one, `Efface-Recent` is ignored
 UNACKNOWLEDGED = "no erasure is acknowledged yet"  # a problem, which commands look for
 AWAITED = "predecessor_awaited"
 
@@ -42,7 +44,9 @@ class Lease:
         if terms.knows(env.node, env.presence.trace) and terms.changed_at <= position and self._may_hold(terms.host):
             self.announce()
             if env.uptime_s() < began_s + LOOK_LASTS_S:  # else a claim may have found the host vacant meanwhile
-                self.extend(began_s + min(env.settings.bundle_lease_s, terms.longest_s), terms.host)
+                lease_s = min(env.settings.bundle_lease_s, terms.longest_s)
+                self.extend(began_s + lease_s, terms.host)
+                env.board.set_long_lease_began_s(began_s if lease_s >= LONG_LEASE_S else 0)
 
     def announce(self) -> None:
         self._env.presence.hold(self._state.bundle.generation)
@@ -61,6 +65,7 @@ class Lease:
     def end(self) -> None:
         self.ends_s = -math.inf
         self._env.board.lease_until(0)
+        self._env.board.set_long_lease_began_s(0)
 
     def give_up(self) -> None:
         """Not while a question is under way."""

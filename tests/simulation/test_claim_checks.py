@@ -1,0 +1,81 @@
+"""The look for a restore's claim before a read: a peek at a local bundle, and two patient tries at any other."""
+
+import asyncio
+import itertools
+
+import pytest
+
+from efface.base.errors import Unavailable
+from efface.base.tasks import attempt
+from efface.bundle.stores.objects import ArchiveError
+from efface.gate.glances import GLANCE_S
+from tests.simulation.loop import current
+from tests.simulation.plain import record
+from tests.simulation.scripted import simulated
+from tests.simulation.test_stopped_machines import resume_after_a_restore
+
+
+def count_looks(shop):
+    """The reads of the bundle by serving processes, from now on."""
+    get, looks = shop.bundle.get, []
+
+    def counted(name):
+        looks.extend([name] * ("/serve/" in current().name))
+        return get(name)
+
+    shop.bundle.get = counted
+    return looks
+
+
+async def answers_late(_):
+    await asyncio.sleep(0.9 * GLANCE_S)
+
+
+async def fails_at_first(tried):
+    if not tried:
+        raise ArchiveError("the connection was reset")
+
+
+async def hangs_at_first(tried):
+    await (answers_late(tried) if tried else asyncio.Future())
+
+
+@pytest.mark.parametrize("trouble", [answers_late, fails_at_first, hangs_at_first])
+def test_a_replaced_machine_whose_clocks_stood_still_serves_nobody_erased_though_it_must_reconnect(trouble):
+    @simulated(nodes=1, bundle_lease_s=10.0)
+    async def run(shop):
+        old = await resume_after_a_restore(shop)
+        store, tries = shop.bundle.copy(), itertools.count()
+        get = store.get
+
+        async def troubled(name):
+            await (trouble(next(tries)) if "/serve/" in current().name else asyncio.Future())
+            return await get(name)
+
+        store.get = troubled
+        old.world.machines["n1"].mounts[old.world.config.settings.bundle_path] = store
+        with pytest.raises(Unavailable, match="replaced this cluster"):
+            await old.once("get_record", id="a")
+
+    run()
+
+
+@simulated(nodes=1, bundle_lease_s=10.0, local_bundle=True)
+async def test_a_peek_at_a_local_bundle_meets_the_claim(shop):
+    old = await resume_after_a_restore(shop)
+    for _ in range(20):
+        assert not await attempt(old.once("get_record", id="a"))
+
+
+@pytest.mark.parametrize(("is_local", "reads"), [(True, 0), (False, 20)])
+def test_only_a_remote_bundle_is_read_for_each_request(is_local, reads):
+    @simulated(local_bundle=is_local)
+    async def run(shop):
+        await shop.store(record("a", "text"))
+        looks = count_looks(shop)
+        for _ in range(20):
+            assert await shop.once("get_record", id="a")
+            await asyncio.sleep(0.5)
+        assert len(looks) == reads
+
+    run()
