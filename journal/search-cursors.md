@@ -29,5 +29,5 @@ stream. It now covers the float32 values before scaling.
 
 **Cost.** Beside its search, a page of ten hits of 600 bytes takes 33 µs if it is the first, 0.23 ms as the tenth, and 2.6 ms as the 99th.
 
-**Left.** Pages by `offset` are as they were. A hybrid search is pinned only if it gives `candidates` or `offset`, as 0.3.0's manual
-told every pager to do. The Python client used to send `candidates` always, and now does so only if its caller does.
+**Left.** Pages by `offset` are as they were. A hybrid search is pinned only if it gives `offset`. At first `candidates` pinned it too, since 0.3.0's manual
+let a first page give only that. But most callers who set `candidates` never page, and each paid a hop for it.

@@ -8,7 +8,8 @@ from hypothesis import strategies as st
 
 from efface.server.http.capacity import Capacity
 from efface.server.http.exchange import ServerState
-from efface.server.http.intake import Intake
+from efface.server.http.intake import Intake, lone_search
+from efface.server.http.known_heads import KnownHeads
 from efface.server.http.router import Router
 from tests.http.wire import Recorder, erasure, request, search
 
@@ -17,6 +18,7 @@ PIECES = [
     search(),
     search("b"),
     search(token="read"),
+    search("longer", headers=["Efface-Recent: 12"]),
     erasure(),
     search(headers=["Connection: close"]),
     search(headers=["Connection: Upgrade", "Upgrade: h2c"]),
@@ -31,8 +33,8 @@ PIECES = [
 ]
 
 
-class Forgetful(dict):
-    def __setitem__(self, key, value):
+class Forgetful(KnownHeads):
+    def remember(self, *_):
         pass
 
 
@@ -41,7 +43,7 @@ def parse(server_state, reads):
     intake = Intake(server_state, arrived, lambda: None)
     for data in reads:
         intake.feed(data)
-    return [(getattr(e.match, "status", e.match), e.token, bytes(e.body)) for e in arrived], intake.ended
+    return [(getattr(e.match, "status", e.match), e.token, e.recent, bytes(e.body)) for e in arrived], intake.ended
 
 
 @settings(max_examples=500, deadline=None)
@@ -52,6 +54,42 @@ def test_the_parser_alone_agrees(pieces, cuts):
     plain.known_heads = Forgetful()
     for piece in [*PIECES, stream]:
         parse(primed, [piece])
-    assert primed.known_heads
+    assert primed.known_heads.whole
     reads = [stream[start:stop] for start, stop in pairwise([0, *sorted(cuts), None])]
     assert parse(primed, reads) == parse(primed, pieces) == parse(plain, [stream])
+
+
+def lone(server_state, data):
+    found = lone_search(server_state, None, data)
+    return found and (found.match, found.token, found.recent, found.body)
+
+
+def test_a_search_needs_no_parser_once_its_tenant_and_its_sender_have_each_been_seen():
+    def asked(tenant, text, recent):
+        return request("POST", f"/v1/tenants/{tenant}/search", {"text": text}, headers=[f"Efface-Recent: {recent}"])
+
+    server_state = ServerState(Recorder(), ROUTER, Capacity())
+    parse(server_state, [asked("t", "a", "x"), asked("u", "a", "y")])
+    match = ROUTER.find(b"POST", b"/v1/tenants/t/search")
+    assert lone(server_state, asked("t", "longer", "y")) == (match, b"admin", b"y", b'{"text": "longer"}')
+    assert not lone(server_state, asked("v", "a", "x")) and not lone(server_state, asked("t", "a", "z"))
+
+
+LINES = [b"Content-Length: 13", b"content-length: 9", b"X-Length: 13", b"X-Length: 9", b"Content-Length: 130", b"A: b"]
+LINES += [b"Content-L", b"Content-Length: 13 ", b"Content-Length:13", b"Transfer-Encoding: chunked", b"Expect: a"]
+SEARCHES = st.builds(
+    lambda lines, size: b"\r\n".join([b"POST /v1/tenants/t/search HTTP/1.1", *lines, b"", b"x" * size]),
+    st.lists(st.sampled_from(LINES), max_size=2),
+    st.sampled_from([0, 9, 13, 130]),
+)
+
+
+@settings(max_examples=500, deadline=None)
+@given(st.lists(SEARCHES, min_size=4, max_size=20))
+def test_a_search_that_skips_the_parser_is_what_the_parser_would_make_of_it(searches):
+    server_state = ServerState(Recorder(), ROUTER, Capacity())
+    for data in searches:
+        parse(server_state, [data])
+    for data in searches:
+        if found := lone(server_state, data):
+            assert parse(ServerState(Recorder(), ROUTER, Capacity()), [data]) == ([found], False)

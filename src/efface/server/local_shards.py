@@ -30,6 +30,10 @@ class LocalShards:
     def lags(self, at: ReadIndex, tenant: Tenant, shards: Sequence[int]) -> bool:
         return any(self._gate.check(at, tenant, shard) is Verdict.LAGGING for shard in shards)
 
+    def why_shut(self, at: ReadIndex, tenant: Tenant) -> Verdict:
+        """Of a tenant that has just got no view."""
+        return Verdict.LAGGING if self.lags(at, tenant, tenant.shards) else Verdict.CLOSED
+
     async def outwait_lag(self, at: ReadIndex, tenant: Tenant, shards: Sequence[int], most_polls: int) -> None:
         for polls in range(most_polls):
             if not self.lags(at, tenant, shards):
