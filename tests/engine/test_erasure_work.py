@@ -1,12 +1,14 @@
 """How many syncs, reads, writes and calls of a thread an erasure costs a slice."""
 
 from collections import Counter
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from efface.base.items import Item
 from efface.engine.footprint import lineage_bytes
+from efface.engine.namesakes import Namesakes
 from efface.engine.purge import _without, purge
 from efface.engine.storage.segment_store import SegmentStore
 from efface.engine.verify import find_leftovers, verify_from
@@ -90,3 +92,10 @@ async def test_many_ids_take_one_read_each_unless_the_first_block_is_long(rig, m
     assert len(reads) == len(items) + 1
     with pytest.raises(KeyError):
         store.get_ids(items[0].head.key + digest("unknown"))
+
+
+async def test_the_names_of_a_summary_are_searched_for_people_once(rig):
+    rig.slice.admit([record(1, "ada"), record(2, "ben"), artifact("searched-once-1", 1, 2, recipe="summary")])
+    with patch.object(Namesakes, "_guesses", autospec=True, side_effect=Namesakes._guesses) as guesses:
+        await work_of_erasing(rig, "ada")
+    assert guesses.call_count <= 1 and rig.slice.has_future(digest("searched-once-1"))
