@@ -137,3 +137,8 @@ def test_the_kernel_passes_under_the_sanitizers(tmp_path):
     command = [sys.executable, "-m", "pytest", "-qs", "-p", "no:cacheprovider", "tests/index", "-k", chosen]
     run = subprocess.run(command, cwd=ROOT, env=os.environ | settings, capture_output=True)
     assert run.returncode == 0, (run.stdout + run.stderr).decode()
+    catalog = ["tests/lineage/test_ancestry.py", "tests/engine/test_table.py", "tests/engine/test_loops.py"]
+    settings["PYTHONMALLOC"] = "malloc"  # or it would not see the ends of Python's small arrays
+    command[-3:] = *catalog, "-k", "plain_sets or plain_dictionaries or test_loops"
+    run = subprocess.run(command, cwd=ROOT, env=os.environ | settings, capture_output=True)
+    assert run.returncode == 0, (run.stdout + run.stderr).decode()
