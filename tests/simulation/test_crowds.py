@@ -7,7 +7,7 @@ from efface.api import schemas as s
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt_all
 from efface.shard.calls import GetRecord
-from efface.shard.replication import primary
+from efface.shard.replication import admission
 from efface.shard.replication.turns import PUBLISHERS
 from tests.simulation.scenarios import TENANT, delay, is_a, scenario, write
 
@@ -36,7 +36,7 @@ async def test_a_crowd_of_writers_is_served_in_order_and_another_tenant_does_not
     await asyncio.gather(put("crowd", 0), put("other", 0))
     done.clear()
     delay(clients, 0.5, lambda _, __, call: is_a(call, "Replicate") and call.changes)
-    with patch.object(primary, "WINDOW_BYTES", 1), patch.object(primary, "UNCOMMITTED_BYTES", 3 << 20):
+    with patch.object(admission, "WINDOW_BYTES", 1), patch.object(admission, "UNCOMMITTED_BYTES", 3 << 20):
         await asyncio.gather(*(put("crowd", number) for number in range(1, 21)), put("other", 30))
     order = [number for tenant, number in done if tenant == "crowd"]
     assert all(abs(number - place) < 8 for place, number in enumerate(order, 1))  # several share each commit

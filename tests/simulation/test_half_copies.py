@@ -270,7 +270,7 @@ async def test_the_erasure_of_one_tenant_does_not_end_the_wait_for_anothers_sync
     writing = world.spawn(plain.store(record("ticket", "second")))
     await asyncio.sleep(0.6)
     await world.ask("erase", "doomed", s.Erase([s.Target(everything=True)]))
-    with mock.patch("efface.shard.replication.primary.SLOW_DISK_S", 60):  # or the other two may go on without it
+    with mock.patch("efface.shard.replication.reconfiguring.SLOW_DISK_S", 60):  # or the others may go on without it
         [version] = await writing
     inspection.check_durable(world, TENANT, "ticket", version, 3)
     mend()

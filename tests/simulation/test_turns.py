@@ -8,7 +8,7 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.errors import Overloaded
-from efface.shard.replication import primary, turns
+from efface.shard.replication import admission, turns
 from tests.set_up import need
 from tests.simulation.plain import record, summary
 from tests.simulation.scenarios import delay, is_a
@@ -28,7 +28,7 @@ async def test_a_refused_writer_keeps_its_place_before_those_who_came_later(shop
             await asyncio.sleep(0.02)
 
     await shop.store(s.Record("first", ["ada"]))
-    monkeypatch.setattr(primary, "WINDOW_BYTES", 1)
+    monkeypatch.setattr(admission, "WINDOW_BYTES", 1)
     monkeypatch.setattr(turns, "WORKING_BYTES", 1)
     monkeypatch.setattr(turns, "WAITING_BYTES", waiting_bytes)
     delay(shop.clients, 0.5, lambda _, __, call: is_a(call, "Replicate") and call.changes)

@@ -8,7 +8,7 @@ import pytest
 from efface.api import schemas as s
 from efface.base.tasks import attempt
 from efface.shard.replica import Replica
-from efface.shard.replication.primary import Primary
+from efface.shard.replication.reconfiguring import Reconfiguring
 from tests.set_up import need
 from tests.simulation.inspection import items_on
 from tests.simulation.plain import record
@@ -109,7 +109,7 @@ async def test_a_snapshot_waits_until_a_new_record_is_committed(shop):
             await mended.wait()
         await sync(replica, *arguments)
 
-    stays = mock.patch.object(Primary, "_relief", return_value=None)  # a successor would commit it
+    stays = mock.patch.object(Reconfiguring, "_relief", return_value=None)  # a successor would commit it
     with stays, mock.patch.object(Replica, "sync", sync_but_on_the_primary):
         need(not await shop.is_stored(record("uncommitted", "text")), "a write with no answer")
         taking = shop.world.spawn(shop.snapshot())

@@ -8,7 +8,7 @@ import pytest
 
 from efface.base.tasks import every
 from efface.placement.plan import changes
-from efface.shard.replication import primary
+from efface.shard.replication import reconfiguring
 from efface.shard.replication.follower import Follower
 from tests.simulation.plain import record
 from tests.simulation.scenarios import NEVER_S, delay, is_a
@@ -124,7 +124,7 @@ def test_a_tick_that_comes_as_a_term_ends_does_not_crash_the_store(monkeypatch):
         try:
             await every(interval_s, step, wake)
         except asyncio.CancelledError:
-            if "Primary._tick" in repr(step):
+            if "Reconfiguring._tick" in repr(step):
                 with mock.patch.multiple(Follower, is_overdue=True, is_silent=False):
                     try:
                         ticks.append(await step())
@@ -140,7 +140,7 @@ def test_a_tick_that_comes_as_a_term_ends_does_not_crash_the_store(monkeypatch):
         assert ticks == [None]
 
     ticks = []
-    monkeypatch.setattr(primary, "every", with_a_late_tick)
+    monkeypatch.setattr(reconfiguring, "every", with_a_late_tick)
     script()
 
 
