@@ -12,6 +12,7 @@ UPGRADE = b"Connection: Upgrade\r\nUpgrade: %b\r\n" % PROTOCOL
 SEARCH = struct.Struct("<IHHHH")  # its number and flags, and the sizes of the tenant's name, JSON body and vector
 REPLY = struct.Struct("<IHI")  # the search's number, the HTTP status, and the size of the JSON body
 HURRIED = 1  # a flag: its client waits for each reply before it asks again, so batching would only slow it
+RECENT = 2  # a flag: the frame is no search, and its body is the `Efface-Recent` of those that follow
 FIELD_BYTES = 0xFFFF
 VECTOR_BYTES = 4 * DIMENSIONS
 STAND_IN = b'"vector":[1]'  # in the body of a search whose vector follows it
@@ -30,6 +31,10 @@ def search_frame(number: int, tenant: bytes, body: bytes, vector: bytes = b"", f
 
 def cancel_frame(number: int) -> bytes:
     return SEARCH.pack(number, 0, 0, 0, 0)
+
+
+def recent_frame(values: bytes) -> bytes:
+    return search_frame(0, b"", values, flags=RECENT)
 
 
 class Replies:

@@ -10,6 +10,8 @@ from urllib.parse import urlsplit
 import msgspec
 
 from efface.api.node_proof import secret_of
+from efface.api.recent import LINE
+from efface.client.recent import recent_values
 
 StrPath = str | PathLike[str]
 
@@ -31,8 +33,9 @@ class Node:
         return replace(self, headers=b"".join(lines), secret=secret)
 
     def request(self, method: bytes, path: str, body: bytes = b"") -> bytes:
-        fields = (method, self.base_path, path.encode(), self.headers, len(body), body)
-        return b"%b %b%b HTTP/1.1\r\n%bcontent-length: %d\r\n\r\n%b" % fields
+        """It is to be sent at once, since it says that it is recent."""
+        fields = (method, self.base_path, path.encode(), self.headers, len(body), LINE, recent_values(), body)
+        return b"%b %b%b HTTP/1.1\r\n%bcontent-length: %d%b%b\r\n\r\n%b" % fields
 
 
 class Config(msgspec.Struct):

@@ -12,6 +12,7 @@ from efface.api import stream as wire
 from efface.client.access import Node
 from efface.client.dialling import open_connection
 from efface.client.pool import CONNECT_TIMEOUT_S
+from efface.client.recent import recent_values
 from efface.client.response import Response
 from efface.client.searches import Search
 from efface.client.waiting import KeptConnectionLost, Vigil, Watch, timed_out
@@ -33,7 +34,7 @@ class Stream(asyncio.Protocol):
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
         self._replies = wire.Replies()
-        self._number = 0
+        self._number, self._recent = 0, b""
         self._owed: dict[int, tuple[Waiter, float]] = {}  # with the time at which each was sent
         self._unsent: list[bytes] = []
         self._check: asyncio.TimerHandle | None = None
@@ -80,6 +81,9 @@ class Stream(asyncio.Protocol):
         if not self._owed:
             self.oldest_s = now_s
         self._owed[number] = waiter, now_s
+        if (recent := recent_values()) != self._recent:
+            self._recent = recent
+            self._write(wire.recent_frame(recent))
         self._write(wire.search_frame(number, search.tenant, search.body, search.vector, search.flags))
         return number
 
