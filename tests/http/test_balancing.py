@@ -7,7 +7,7 @@ from contextlib import closing
 
 import pytest
 
-from efface.api.stream import GO_AWAY, search_frame
+from efface.api.stream import GO_AWAY, recent_frame, search_frame
 from efface.base.config.layout import init_cluster
 from efface.base.config.pki import public_context
 from efface.base.counters import ServerLoad, SharedCounters
@@ -198,3 +198,12 @@ async def test_a_stream_under_tls_is_told_to_go_away_and_is_served_until_it_does
     await streamed.ask()
     node.narrow()
     assert [await streamed.reply(), await streamed.ask()] == [(0, GO_AWAY, b""), (200, b"1")]
+
+
+async def test_a_stream_takes_its_recent_value_along(node):
+    await node.start()
+    streamed = await Streamed.over(wire := await node.connect(1))
+    wire.send(recent_frame(b"cleared"))
+    await streamed.ask()
+    node.narrow()
+    assert (await streamed.ask(), node.services[0].looks) == ((200, b"0"), [False])

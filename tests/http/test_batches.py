@@ -123,3 +123,21 @@ async def test_a_lone_search_needs_neither_its_connections_queues_nor_its_intake
         for name in "_running", "_held", "_intake":
             patch.delattr([*batched.server._connections][-1], name)
         assert [(await wire.ask(search(text))).body for text in "ab"] == [found("a"), found("b")]
+
+
+async def test_only_searches_with_no_cleared_value_wait_for_a_look(batched):
+    values = {"a": "cleared", "b": "new", "c": "cleared", "d": ""}
+    asked = [search(text, headers=[f"Efface-Recent: {value}"] * bool(value)) for text, value in values.items()]
+    batched.service.looks.clear()
+    wires = await hold(batched, *asked)
+    await until(lambda: len(batched.service.rounds) == 2)
+    assert batched.service.looks == [False, True]
+    batched.service.end_rounds()
+    assert [sorted(batch) for batch in batched.batches] == [["a", "c"], ["b", "d"]]
+    assert [(await wire.reply()).body for wire in wires] == list(map(found, values))
+
+
+async def test_other_requests_need_a_look_only_for_a_tenants_data(site):
+    for path, value in ("tenants/t/records/r", "cleared"), ("tenants/t/records/r", "new"), ("cluster", "new"):
+        assert (await site.ask(request("GET", f"/v1/{path}", headers=[f"efface-RECENT: {value}"]))).status == 200
+    assert site.service.looks == [False, True, False]

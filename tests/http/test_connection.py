@@ -250,7 +250,7 @@ async def test_a_call_that_can_do_without_a_round_still_learns_of_a_revocation(s
 
 
 async def test_a_failed_round_serves_nothing_but_health(site):
-    site.service.when_fresh = lambda callback, urgent: callback(False)
+    site.service.when_fresh = lambda callback, *_: callback(False)
     assert (await site.ask(search())).status == 503
     assert site.service.calls == []
     assert (await site.ask(request("GET", "/v1/cluster"))).status == 200
@@ -422,7 +422,7 @@ def has_hung_up(connection):
 @pytest.mark.parametrize("change", CHANGES.values(), ids=CHANGES)
 async def test_a_change_is_dropped_whose_client_went_while_the_node_stood_still(site, change):
     await site.start()
-    site.service.when_fresh = lambda callback, _: callback(ReadIndex(1))  # as on a lone node
+    site.service.when_fresh = lambda callback, *_: callback(ReadIndex(1))  # as on a lone node
     with socket.create_connection(("127.0.0.1", site.server.port)) as client:
         await until(lambda: site.server._connections)
         client.sendall(change)

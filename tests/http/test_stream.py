@@ -183,3 +183,10 @@ async def test_each_search_counts_towards_a_batch_unless_it_is_hurried(streamed,
     streamed.wire.send(b"".join(stream.search_frame(number, b"t", TEXT, flags=flags) for number in range(10)))
     await streamed.reply()
     assert seen == [counted]
+
+
+async def test_a_recent_value_holds_for_the_searches_that_follow_it(site, streamed):
+    for value in None, b"cleared", None, b"new":
+        streamed.wire.send(stream.recent_frame(value) if value else b"")
+        assert (await streamed.ask())[0] == 200
+    assert site.service.looks == [True, False, False, True]

@@ -209,7 +209,7 @@ class Machine:
         end, board = self._endpoint(address), SharedCounters(self._board, self.config.settings.workers, CELLS_BYTES)
         env = Environment(self.config, address, self._boot, end, self.disk, board, self._wall_ms, self.databases.open)
         self.envs[address], env.era, end.era, env.speaks = env, self.era, self.era.number, self.speaks
-        env.presence, env.sensors = self._presence, self.sensors
+        env.presence, env.sensors, env.boot_secret = self._presence, self.sensors, self._boot.to_bytes(32)
         self.world.keep(self.world.loop.start(end.process, self._supervise(env, end.process)))
 
     def _open_store(self, place: str) -> Any:

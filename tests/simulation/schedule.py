@@ -71,6 +71,7 @@ def shape_of(seed: int) -> Shape:
         bundle_lease_s=choose((10.0, 10.0, 900.0)),
         deleted_keep_s=choose((604_800.0, 2.0)),
         local_bundle=choose((False, False, True)),
+        sends_recent=choose((False, True)),
     )
 
 

@@ -13,6 +13,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
+from efface.api.recent import VALUE_LASTS_S
 from efface.api.schemas import NewNode
 from efface.base.config import authority, layout
 from efface.base.config.settings import Admission, Authority, Member, NodeConfig, Settings
@@ -43,6 +44,7 @@ class Shape:
     encrypt: bool = True
     shares_bundle: bool = True  # otherwise its path is another folder on each machine
     local_bundle: bool = False  # serving processes peek at it
+    sends_recent: bool = False  # its clients send `Efface-Recent`
     apart: bool = False  # each node has a host of its own
     bundle_lease_s: float = 900.0
     etcd_endpoints: list[str] = field(default_factory=list)  # any makes etcd an outside one
@@ -155,6 +157,11 @@ class World:
             self.machines[member.name].mounts[place] = SlowStore(place, self.random)
         return self.machines[member.name]
 
+    def recent(self) -> bytes:
+        """As a client's, by a clock that never stands still. No value is known before its time."""
+        period = int(self.loop.now_s // (VALUE_LASTS_S / 2))
+        return b"%032d, %032d" % (period, period + 1) if self.shape.sends_recent else b""
+
     def note(self, text: str) -> None:
         self.notes.append(f"{self.loop.now_s:9.4f} {text}")
 
@@ -192,7 +199,7 @@ class World:
         if name == "change_model":
             task = self.loop.start(process, service.change_model(tenant, request))
         else:
-            task = self.loop.start(process, gateway.ask(name, TOKEN, tenant, id, request))
+            task = self.loop.start(process, gateway.ask(name, TOKEN, tenant, id, request, self.recent()))
         self.keep(task)
         await asyncio.wait([task], timeout=CLIENT_S)
         if not task.done():

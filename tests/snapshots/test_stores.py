@@ -49,6 +49,18 @@ async def test_the_contract(connect):
         await store.get_range("x/1", 0, 1)
 
 
+async def test_a_conditional_read_shows_each_change(connect):
+    store = connect()
+    await store.swap("tail", b"first", None)
+    first = await store.get("tail")
+    again = await store.reread("tail", first)
+    assert again is first if isinstance(store, BucketStore) else again == first
+    await connect().swap("tail", b"second", first.tag)
+    assert await store.reread("tail", first) == await store.get("tail") != first
+    await store.delete(["tail"])
+    assert await store.reread("tail", first) is None
+
+
 async def test_a_later_writer_shuts_out_the_earlier(connect):
     store = connect()
     await store.claim()

@@ -6,7 +6,7 @@ HEADER = b"efface-recent"
 LINE = b"\r\n%b: " % HEADER  # as our clients send it, last of all
 VALUE_LASTS_S = 60.0  # from its making. No request bears it later
 
-_VALUES = re.compile(rb"\s*([\w+/=-]{16,64})(?:\s*,\s*([\w+/=-]{16,64}))?\s*")
+_VALUES = re.compile(rb"([\w+/=-]{16,64})(?: ?, ?([\w+/=-]{16,64}))?")
 
 
 def values_in(header: bytes) -> list[bytes]:
